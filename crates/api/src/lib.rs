@@ -1,0 +1,1 @@
+//! The public gRPC API: generated code, conversions and tokens.

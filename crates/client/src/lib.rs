@@ -1,0 +1,1 @@
+//! What an application links to seal, submit and follow trades.

@@ -1,0 +1,1 @@
+//! The messages of the commit protocol: all that a mediator can understand.

@@ -1,0 +1,1 @@
+//! Parties, contracts, legs and trades: plain data and its rules.

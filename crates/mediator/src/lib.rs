@@ -1,0 +1,1 @@
+//! Counts votes on a blinded tree and issues the verdict.

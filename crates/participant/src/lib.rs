@@ -1,0 +1,1 @@
+//! The node that hosts parties, confirms their trades and keeps their contracts.

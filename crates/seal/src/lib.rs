@@ -1,0 +1,1 @@
+//! Splitting a trade into encrypted views, and opening them.

@@ -1,0 +1,1 @@
+//! The replicated ordering service, which sees only ciphertext.

@@ -1,0 +1,1 @@
+//! An ordered key-value store: RocksDB in production, memory in tests.

@@ -1,0 +1,162 @@
+//! What goes into the log and what comes out of it: all that the sequencer knows.
+
+use std::fmt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The most bytes that one submission may carry, over its common part and all of its recipients'.
+pub const MAX_SUBMISSION_BYTES: usize = 4 << 20;
+
+/// How long, in sequencer time, the sequencer remembers a [`OnceTag`].
+pub const ONCE_WINDOW: Duration = Duration::from_secs(10);
+
+/// Sequencer time, in microseconds since the Unix epoch. It means the same moment on every node.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(transparent)]
+pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    /// Earlier than everything in the log.
+    pub const ZERO: Self = Self(0);
+    /// Later than everything in the log.
+    pub const MAX: Self = Self(u64::MAX);
+
+    /// Saturates, because members choose some of the times that we add to.
+    pub fn plus(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(micros(span)))
+    }
+
+    pub fn minus(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(micros(span)))
+    }
+
+    /// Zero if `earlier` is not earlier.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+fn micros(span: Duration) -> u64 {
+    u64::try_from(span.as_micros()).unwrap_or(u64::MAX)
+}
+
+impl fmt::Display for Timestamp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Someone who may write to the log and read a slice of it. Replicas share one id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct MemberId(pub u16);
+
+impl MemberId {
+    pub const GOVERNANCE: Self = Self(0);
+    pub const MEDIATOR: Self = Self(1);
+    pub const FIRST_PARTICIPANT: Self = Self(2);
+}
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "member-{}", self.0)
+    }
+}
+
+/// What a submission does to the ledger's workload, which decides who waits under overload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// New work, such as a trade. Shed first.
+    Starts,
+    /// Votes and verdicts, which release locks.
+    Finishes,
+    /// A change to the registry. Only governance may send one, and it is never pruned.
+    Registry,
+}
+
+/// Marks submissions as alternatives: the log holds at most one with the same sender and tag in any
+/// [`ONCE_WINDOW`]. A tag is a keyed hash, which tells the sequencer nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OnceTag(pub [u8; 16]);
+
+/// Envelopes that get one timestamp, and are delivered to all of their recipients or to none.
+///
+/// It names no sender: that is whoever the connection's certificate names.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    pub class: Class,
+    /// It is never given a later timestamp than this.
+    pub expires_at: Timestamp,
+    pub once: Option<OnceTag>,
+    /// Delivered to every recipient.
+    pub common: Bytes,
+    /// The recipients in strictly ascending order, each with the bytes that only it receives.
+    pub parts: Vec<(MemberId, Bytes)>,
+}
+
+impl Submission {
+    /// The bytes that count against [`MAX_SUBMISSION_BYTES`].
+    pub fn payload_bytes(&self) -> usize {
+        self.common.len() + self.parts.iter().map(|(_, part)| part.len()).sum::<usize>()
+    }
+
+    /// What `reader` receives if this is sequenced at `timestamp`.
+    pub fn delivery_to(
+        &self,
+        reader: MemberId,
+        sender: MemberId,
+        timestamp: Timestamp,
+    ) -> Option<Delivery> {
+        let index = self.parts.binary_search_by_key(&reader, |(member, _)| *member).ok()?;
+        let recipients = match reader {
+            MemberId::MEDIATOR => self.parts.iter().map(|(member, _)| *member).collect(),
+            _ => Vec::new(),
+        };
+        let (common, part) = (self.common.clone(), self.parts[index].1.clone());
+        Some(Delivery { timestamp, sender, common, part, recipients })
+    }
+}
+
+/// One reader's share of one sequenced submission.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub timestamp: Timestamp,
+    pub sender: MemberId,
+    pub common: Bytes,
+    pub part: Bytes,
+    /// Attested to the mediator alone. A participant never learns who else received a trade.
+    pub recipients: Vec<MemberId>,
+}
+
+/// A place in the log, and proof of which log that is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// The timestamp of a committed entry.
+    pub offset: Timestamp,
+    /// A hash chained over the log up to that entry. A reader that comes back presents it, so that
+    /// it cannot resume on a fork.
+    pub chain: [u8; 16],
+}
+
+/// The next stretch of one reader's stream. Without deliveries, it is a heartbeat.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// In timestamp order.
+    pub deliveries: Vec<Delivery>,
+    /// The reader has now been sent everything addressed to it up to and including here.
+    pub through: Position,
+}
+
+/// Where a reader begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// Everything after a position. The default position is the beginning of the log.
+    After(Position),
+    /// The reader's [`Class::Registry`] deliveries since the beginning, and all its others since
+    /// this long before the head. It serves a reader that keeps no disk.
+    Recent(Duration),
+}

@@ -1,0 +1,1 @@
+//! A salted Merkle tree over opaque leaves, and its blinding.

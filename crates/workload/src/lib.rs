@@ -1,0 +1,1 @@
+//! Traces, the driver that replays them, and the checker that judges the result.
