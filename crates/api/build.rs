@@ -1,1 +1,22 @@
-fn main() {}
+//! Generates the API's Rust code from its definition, without needing `protoc`.
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::{env, fs};
+
+use prost::Message;
+
+const DEFINITIONS: &str = "../../proto";
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo:rerun-if-changed={DEFINITIONS}");
+    let descriptors = protox::compile(["harbourline/v1/ledger.proto"], [DEFINITIONS])?;
+    let out_dir = PathBuf::from(env::var("OUT_DIR")?);
+    fs::write(out_dir.join("descriptors.bin"), descriptors.encode_to_vec())?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        // A derived `Debug` would put memos in logs.
+        .skip_debug([".harbourline.v1.Leg"])
+        .compile_fds(descriptors)?;
+    Ok(())
+}
