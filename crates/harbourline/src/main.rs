@@ -1,1 +1,60 @@
-fn main() {}
+//! The one binary: nodes, a local cluster, the client's commands and the benchmark.
+
+// Until the first commands arrive, nothing calls the shared helpers.
+#![allow(dead_code)]
+
+mod commands;
+mod failure;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A settlement ledger in which each party sees only its own part of a trade.
+#[derive(Parser)]
+#[command(name = "harbourline", version)]
+struct Arguments {
+    /// Print JSON for scripts, rather than text for people
+    #[arg(long, global = true, help_heading = "Output")]
+    json: bool,
+
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// Each variant holds the `Arguments` of one module in `commands`, and calls its `run`.
+#[derive(Subcommand)]
+enum Command {
+    // Running a consortium.
+
+    // Using the ledger.
+
+    // Measuring it.
+}
+
+impl Command {
+    fn run(self, output: Output) -> Result<ExitCode, Failure> {
+        let _ = output;
+        match self {
+            // Running a consortium.
+
+            // Using the ledger.
+
+            // Measuring it.
+        }
+    }
+}
+
+#[allow(unreachable_code)]
+fn main() -> ExitCode {
+    let Arguments { json, command } = Arguments::parse();
+    let output = if json { Output::Json } else { Output::Text };
+    command.run(output).unwrap_or_else(|failure| failure.report(output))
+}

@@ -1,0 +1,54 @@
+//! The one way in which a command says that it failed.
+
+use std::io;
+use std::process::ExitCode;
+
+use serde_json::json;
+
+use crate::output::Output;
+
+/// A stable code, a sentence on what to do, and whether a retry can help.
+#[derive(Debug)]
+pub struct Failure {
+    code: String,
+    message: String,
+    retryable: bool,
+    exit_code: u8,
+}
+
+impl Failure {
+    /// A failure that running the same command again will not cure. It exits with 1.
+    pub fn new(code: impl Into<String>, message: impl Into<String>) -> Self {
+        Self { code: code.into(), message: message.into(), retryable: false, exit_code: 1 }
+    }
+
+    pub fn retryable(self, retryable: bool) -> Self {
+        Self { retryable, ..self }
+    }
+
+    pub fn exit_code(self, exit_code: u8) -> Self {
+        Self { exit_code, ..self }
+    }
+
+    /// The operating system would not give us the threads or descriptors for a runtime.
+    pub fn no_runtime(error: io::Error) -> Self {
+        let message = format!("Cannot start: {error}. Raise the limits on threads and open files.");
+        Self::new("OUT_OF_RESOURCES", message).retryable(true)
+    }
+
+    /// Prints to standard error, so that standard output holds only results.
+    pub fn report(self, output: Output) -> ExitCode {
+        let Self { code, message, retryable, exit_code } = self;
+        match output {
+            Output::Json => {
+                let error = json!({ "code": code, "message": message, "retryable": retryable });
+                eprintln!("{}", json!({ "error": error }));
+            }
+            Output::Text => {
+                let advice = if retryable { "can help" } else { "will not help" };
+                eprintln!("error[{code}]: {message}\nTrying the same again {advice}.");
+            }
+        }
+        ExitCode::from(exit_code)
+    }
+}

@@ -1,0 +1,41 @@
+//! Results on standard output: text for people, or JSON for scripts.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use comfy_table::{Table, presets};
+
+use crate::failure::Failure;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Output {
+    Text,
+    Json,
+}
+
+impl Output {
+    /// Prints one result in the chosen form. JSON takes exactly one line.
+    pub fn print(self, text: impl Display, json: serde_json::Value) -> Result<(), Failure> {
+        let mut stdout = io::stdout().lock();
+        let written = match self {
+            Self::Text => writeln!(stdout, "{text}"),
+            Self::Json => writeln!(stdout, "{json}"),
+        };
+        match written {
+            Ok(()) => Ok(()),
+            // The reader, such as `head`, has all that it wants.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+            Err(error) => Err(Failure::new(
+                "OUTPUT_FAILED",
+                format!("Cannot write the result: {error}. Send it somewhere else."),
+            )),
+        }
+    }
+}
+
+/// An empty table in the style that all commands share.
+pub fn table<const COLUMNS: usize>(header: [&str; COLUMNS]) -> Table {
+    let mut table = Table::new();
+    table.load_style(presets::UTF8_FULL_CONDENSED).set_header(header);
+    table
+}
