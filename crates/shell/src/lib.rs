@@ -1,1 +1,18 @@
 //! What every node's I/O shell shares: mutual TLS, framing, health and the data directory.
+
+mod authority;
+mod data_dir;
+mod error;
+pub mod frame;
+pub mod health;
+mod net;
+mod objects;
+pub mod tls;
+
+pub use authority::{Authority, Credentials, Identity};
+pub use data_dir::DataDir;
+pub use error::NodeError;
+pub use health::Health;
+pub use net::listen;
+pub use objects::ObjectStoreConfig;
+pub use tls::TlsFiles;

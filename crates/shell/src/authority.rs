@@ -1,0 +1,149 @@
+//! Who a node is: a name in a certificate that the consortium signed, and never an address.
+
+use std::fmt;
+use std::fs::OpenOptions;
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeError, TlsFiles};
+
+/// Reserved (RFC 2606), so that no real host's name can be taken for an identity.
+const DOMAIN: &str = ".harbourline.invalid";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Identity {
+    Member(u16),
+    /// Replicas count from zero.
+    Sequencer(u8),
+}
+
+impl Identity {
+    pub(crate) fn dns_name(self) -> String {
+        format!("{self}{DOMAIN}")
+    }
+
+    pub(crate) fn from_dns_name(name: &str) -> Option<Self> {
+        match name.strip_suffix(DOMAIN)?.split_once('-')? {
+            ("member", number) => number.parse().ok().map(Self::Member),
+            ("sequencer", number) => number.parse().ok().map(Self::Sequencer),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Member(number) => write!(f, "member-{number}"),
+            Self::Sequencer(number) => write!(f, "sequencer-{number}"),
+        }
+    }
+}
+
+/// A certificate and its secret key, both PEM.
+pub struct Credentials {
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Credentials {
+    /// Only the file's owner may read the key.
+    pub fn write(&self, certificate: &Path, key: &Path) -> io::Result<()> {
+        std::fs::write(certificate, &self.certificate)?;
+        let mut options = OpenOptions::new();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        options.open(key)?.write_all(self.key.as_bytes())
+    }
+}
+
+/// The consortium's certificate authority.
+pub struct Authority {
+    issuer: CertifiedIssuer<'static, KeyPair>,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self, NodeError> {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "Harbourline consortium");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let key = KeyPair::generate().map_err(cannot_issue)?;
+        Ok(Self { issuer: CertifiedIssuer::self_signed(params, key).map_err(cannot_issue)? })
+    }
+
+    /// The certificate (PEM) that every node and client trusts.
+    pub fn certificate(&self) -> String {
+        self.issuer.pem()
+    }
+
+    /// The authority's own certificate and key, for safe keeping away from every node.
+    pub fn credentials(&self) -> Credentials {
+        Credentials { certificate: self.certificate(), key: self.issuer.key().serialize_pem() }
+    }
+
+    pub fn issue(&self, identity: Identity) -> Result<Credentials, NodeError> {
+        let purposes = match identity {
+            Identity::Member(_) => vec![ClientAuth],
+            Identity::Sequencer(_) => vec![ClientAuth, ServerAuth],
+        };
+        self.sign(identity.to_string(), vec![identity.dns_name()], purposes)
+    }
+
+    /// For a participant's public API. It is no use as an [`Identity`].
+    pub fn issue_for_api(
+        &self,
+        names: &[String],
+        ips: &[IpAddr],
+    ) -> Result<Credentials, NodeError> {
+        if let Some(name) = names.iter().find(|name| name.to_lowercase().contains(DOMAIN)) {
+            return Err(cannot_issue(format_args!("{name} is reserved for a node's identity")));
+        }
+        let names = names.iter().cloned().chain(ips.iter().map(IpAddr::to_string)).collect();
+        self.sign("Harbourline API".to_owned(), names, vec![ServerAuth])
+    }
+
+    /// Writes `authority.pem`, `node.pem` and `node.key` into `directory`, creating it if need be.
+    pub fn issue_files(&self, identity: Identity, directory: &Path) -> Result<TlsFiles, NodeError> {
+        let credentials = self.issue(identity)?;
+        let files = TlsFiles {
+            authority: directory.join("authority.pem"),
+            certificate: directory.join("node.pem"),
+            key: directory.join("node.key"),
+        };
+        std::fs::create_dir_all(directory)
+            .and_then(|()| std::fs::write(&files.authority, self.certificate()))
+            .and_then(|()| credentials.write(&files.certificate, &files.key))
+            .map_err(|error| cannot_issue(format_args!("{}: {error}", directory.display())))?;
+        Ok(files)
+    }
+
+    fn sign(
+        &self,
+        subject: String,
+        names: Vec<String>,
+        purposes: Vec<ExtendedKeyUsagePurpose>,
+    ) -> Result<Credentials, NodeError> {
+        let mut params = CertificateParams::new(names).map_err(cannot_issue)?;
+        params.distinguished_name.push(DnType::CommonName, subject);
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = purposes;
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate().map_err(cannot_issue)?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(cannot_issue)?;
+        Ok(Credentials { certificate: certificate.pem(), key: key.serialize_pem() })
+    }
+}
+
+fn cannot_issue(cause: impl fmt::Display) -> NodeError {
+    let message = format!("cannot issue a certificate ({cause}); check the host names and paths");
+    NodeError::permanent("CERTIFICATE_NOT_ISSUED", message)
+}

@@ -1,0 +1,53 @@
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::NodeError;
+
+/// A directory that no other process is using. The lock ends with this value or with the process,
+/// so a crash leaves nothing to clean up.
+#[derive(Debug)]
+pub struct DataDir {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDir {
+    /// Creates the directory if it is missing.
+    pub fn lock(path: impl AsRef<Path>) -> Result<Self, NodeError> {
+        let path = path.as_ref();
+        let shown = path.display();
+        let unusable = |error: io::Error| {
+            let message = format!("cannot use {shown} ({error}); check its path and permissions");
+            NodeError::permanent("DATA_DIR_UNUSABLE", message)
+        };
+        fs::create_dir_all(path).map_err(unusable)?;
+        let directory = File::open(path).map_err(unusable)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Self { path: path.to_owned(), _lock: directory }),
+            Err(TryLockError::WouldBlock) => Err(NodeError::transient(
+                "DATA_DIR_IN_USE",
+                format!("another process is using {shown}; stop it, or choose another directory"),
+            )),
+            Err(TryLockError::Error(error)) => Err(unusable(error)),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_has_one_user_at_a_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let first = DataDir::lock(directory.path()).unwrap();
+        assert_eq!(DataDir::lock(directory.path()).unwrap_err().code, "DATA_DIR_IN_USE");
+        drop(first);
+        DataDir::lock(directory.path()).unwrap();
+    }
+}

@@ -1,0 +1,23 @@
+/// Why a node cannot start or go on.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct NodeError {
+    /// Stable, for scripts and runbooks.
+    pub code: &'static str,
+    /// What went wrong, and what to do about it.
+    pub message: String,
+    /// Whether starting the node again, with nothing changed, can help.
+    pub retryable: bool,
+}
+
+impl NodeError {
+    /// Somebody has to change something first.
+    pub fn permanent(code: &'static str, message: impl Into<String>) -> Self {
+        Self { code, message: message.into(), retryable: false }
+    }
+
+    /// The cause may pass by itself.
+    pub fn transient(code: &'static str, message: impl Into<String>) -> Self {
+        Self { code, message: message.into(), retryable: true }
+    }
+}

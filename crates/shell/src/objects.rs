@@ -1,0 +1,68 @@
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, RetryConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeError;
+
+/// Where backups and old log segments go. It must not share a fate with the node's data directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum ObjectStoreConfig {
+    Directory {
+        path: PathBuf,
+    },
+    /// Credentials come from the usual `AWS_*` environment variables, or from the machine's role.
+    S3 {
+        bucket: String,
+        #[serde(default)]
+        prefix: String,
+        region: Option<String>,
+        /// For a server other than Amazon's.
+        endpoint: Option<String>,
+    },
+}
+
+impl ObjectStoreConfig {
+    /// Once a put to the returned store succeeds, the object survives a loss of power.
+    pub fn open(&self) -> Result<Arc<dyn ObjectStore>, NodeError> {
+        let unusable = |error: &dyn std::error::Error| {
+            let message = format!("cannot open the object store ({error}); check its settings");
+            NodeError::permanent("OBJECT_STORE_UNUSABLE", message)
+        };
+        match self {
+            Self::Directory { path } => {
+                std::fs::create_dir_all(path).map_err(|error| unusable(&error))?;
+                let store = LocalFileSystem::new_with_prefix(path).map_err(|e| unusable(&e))?;
+                Ok(Arc::new(store.with_fsync(true)))
+            }
+            Self::S3 { bucket, prefix, region, endpoint } => {
+                // Callers retry for ever, and want to say meanwhile that the store is away.
+                let retry_timeout = Duration::from_secs(5);
+                let retry = RetryConfig { max_retries: 2, retry_timeout, ..RetryConfig::default() };
+                let mut s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+                if let Some(region) = region {
+                    s3 = s3.with_region(region);
+                }
+                if let Some(endpoint) = endpoint {
+                    s3 = s3.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http:"));
+                }
+                let store = s3.build().map_err(|error| unusable(&error))?;
+                Ok(Arc::new(PrefixStore::new(store, prefix.as_str())))
+            }
+        }
+    }
+
+    /// The path that a configuration file gave, so that a relative one can be resolved.
+    pub fn path_mut(&mut self) -> Option<&mut PathBuf> {
+        match self {
+            Self::Directory { path } => Some(path),
+            Self::S3 { .. } => None,
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Mutual TLS 1.3 between members and sequencer replicas.
+
+use std::fmt::Display;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{Identity, NodeError};
+
+pub type Connection = tokio_rustls::TlsStream<TcpStream>;
+
+/// PEM files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub authority: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+/// A node's identity, ready to dial and to accept with.
+#[derive(Clone)]
+pub struct Tls {
+    identity: Identity,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn load(files: &TlsFiles) -> Result<Self, NodeError> {
+        let TlsFiles { authority, certificate, key } = files;
+        let mut roots = RootCertStore::empty();
+        let root = CertificateDer::from_pem_file(authority).map_err(unusable(authority))?;
+        roots.add(root).map_err(unusable(authority))?;
+        let roots = Arc::new(roots);
+        let own = CertificateDer::from_pem_file(certificate).map_err(unusable(certificate))?;
+        let identity =
+            identity_in(&own).ok_or("it names no node").map_err(unusable(certificate))?;
+        let secret = PrivateKeyDer::from_pem_file(key).map_err(unusable(key))?;
+
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let verifier = verifier.build().map_err(unusable(authority))?;
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .and_then(|builder| {
+                let builder = builder.with_root_certificates(roots);
+                builder.with_client_auth_cert(vec![own.clone()], secret.clone_key())
+            })
+            .map_err(unusable(key))?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])
+            .and_then(|builder| {
+                builder.with_client_cert_verifier(verifier).with_single_cert(vec![own], secret)
+            })
+            .map_err(unusable(key))?;
+        // Without resumption, every connection proves its certificate afresh.
+        server.send_tls13_tickets = 0;
+        Ok(Self { identity, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    /// Fails unless whoever answers at `address` proves to be `peer`.
+    pub async fn connect(&self, address: &str, peer: Identity) -> io::Result<Connection> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let name = ServerName::try_from(peer.dns_name()).map_err(io::Error::other)?;
+        Ok(self.connector.connect(name, socket).await?.into())
+    }
+
+    /// Fails unless the caller proves an identity that the authority issued.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Identity, Connection)> {
+        socket.set_nodelay(true)?;
+        let connection = self.acceptor.accept(socket).await?;
+        let certificate = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let identity = certificate.and_then(identity_in).ok_or(io::ErrorKind::PermissionDenied)?;
+        Ok((identity, connection.into()))
+    }
+}
+
+fn identity_in(certificate: &CertificateDer<'_>) -> Option<Identity> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    certificate.valid_dns_names().find_map(Identity::from_dns_name)
+}
+
+fn unusable<E: Display>(path: &Path) -> impl FnOnce(E) -> NodeError {
+    move |error| {
+        let path = path.display();
+        let message = format!("cannot use {path} ({error}); give the PEM file made for this node");
+        NodeError::permanent("BAD_TLS_FILES", message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Authority;
+
+    /// `signer` vouches for the node, which trusts `trusted`.
+    fn node(signer: &Authority, trusted: &Authority, identity: Identity) -> Tls {
+        let directory = tempfile::tempdir().unwrap();
+        let files = signer.issue_files(identity, directory.path()).unwrap();
+        std::fs::write(&files.authority, trusted.certificate()).unwrap();
+        Tls::load(&files).unwrap()
+    }
+
+    async fn meet(server: &Tls, client: &Tls, expected: Identity) -> Option<Identity> {
+        let listener = crate::listen("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let accept = async { server.accept(listener.accept().await?.0).await };
+        let (accepted, dialled) = tokio::join!(accept, client.connect(&address, expected));
+        dialled.and(accepted).ok().map(|(identity, _)| identity)
+    }
+
+    #[tokio::test]
+    async fn each_side_is_who_the_authority_says_or_nobody() {
+        let (ours, theirs) = (Authority::generate().unwrap(), Authority::generate().unwrap());
+        let (replica, member) = (Identity::Sequencer(0), Identity::Member(7));
+        let (server, client) = (node(&ours, &ours, replica), node(&ours, &ours, member));
+        assert_eq!(meet(&server, &client, replica).await, Some(member));
+        assert_eq!(meet(&server, &client, Identity::Sequencer(1)).await, None);
+        assert_eq!(meet(&server, &node(&theirs, &ours, member), replica).await, None);
+        assert_eq!(meet(&client, &client, member).await, None);
+    }
+
+    #[test]
+    fn an_api_certificate_cannot_name_a_node() {
+        let names = [Identity::Sequencer(0).dns_name()];
+        assert!(Authority::generate().unwrap().issue_for_api(&names, &[]).is_err());
+    }
+}
