@@ -1,0 +1,143 @@
+//! What breaks during a trace, where, and for how long.
+
+use super::{ParticipantId, TraceCode, TraceError, World};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Fault {
+    pub at_ms: f64,
+    pub action: Action,
+    pub target: Target,
+    pub for_ms: f64,
+}
+
+impl Fault {
+    pub(super) fn parse(
+        at_ms: f64,
+        action: &str,
+        node: &str,
+        for_ms: f64,
+        world: &World,
+    ) -> Result<Self, TraceError> {
+        let Some(action) = Action::ALL.into_iter().find(|known| known.as_str() == action) else {
+            return Err(bad_fault(format!(
+                "`{action}` is no fault. Use pause, kill, cut, wipe or rollback."
+            )));
+        };
+        let target = Target::parse(node, world)?;
+        if target.is_group() && action.damages_disk() {
+            return Err(bad_fault(format!(
+                "the group `{node}` takes only pause, kill and cut. Name one node instead."
+            )));
+        }
+        if ![at_ms, for_ms].iter().all(|time_ms| (0.0..=super::line::MAX_MS).contains(time_ms)) {
+            return Err(bad_fault("give its start and its length in milliseconds, from 0 up."));
+        }
+        Ok(Self { at_ms, action, target, for_ms })
+    }
+}
+
+fn bad_fault(message: impl Into<String>) -> TraceError {
+    TraceError::new(TraceCode::BadFault, message)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Action {
+    /// Frozen, then woken.
+    Pause,
+    /// Killed without warning, then started again.
+    Kill,
+    /// Running, but reaching no other node.
+    Cut,
+    /// Killed, and back with an empty data disk.
+    Wipe,
+    /// Killed, and back with its data disk as it was before the clock started.
+    Rollback,
+}
+
+impl Action {
+    pub const ALL: [Self; 5] = [Self::Pause, Self::Kill, Self::Cut, Self::Wipe, Self::Rollback];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Pause => "pause",
+            Self::Kill => "kill",
+            Self::Cut => "cut",
+            Self::Wipe => "wipe",
+            Self::Rollback => "rollback",
+        }
+    }
+
+    pub fn damages_disk(self) -> bool {
+        matches!(self, Self::Wipe | Self::Rollback)
+    }
+}
+
+/// A role is resolved when the fault falls due.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Target {
+    /// All of its replicas.
+    Participant(ParticipantId),
+    /// Counted from 0, so `p017/1` is the node `p017-1`.
+    Replica(ParticipantId, u8),
+    SequencerLeader,
+    SequencerFollower,
+    /// One replica.
+    Mediator,
+    Mediators,
+    Sequencers,
+    All,
+}
+
+impl Target {
+    pub(super) const ROLES: [Self; 6] = [
+        Self::SequencerLeader,
+        Self::SequencerFollower,
+        Self::Mediator,
+        Self::Mediators,
+        Self::Sequencers,
+        Self::All,
+    ];
+
+    pub fn is_group(self) -> bool {
+        matches!(self, Self::Mediators | Self::Sequencers | Self::All)
+    }
+
+    /// As a trace spells it.
+    pub fn name(self, world: &World) -> String {
+        match self {
+            Self::Participant(id) => world[id].name.clone(),
+            Self::Replica(id, replica) => format!("{}/{replica}", world[id].name),
+            Self::SequencerLeader => "sequencer-leader".into(),
+            Self::SequencerFollower => "sequencer-follower".into(),
+            Self::Mediator => "mediator".into(),
+            Self::Mediators => "mediators".into(),
+            Self::Sequencers => "sequencers".into(),
+            Self::All => "all".into(),
+        }
+    }
+
+    pub(super) fn role(name: &str, world: &World) -> Option<Self> {
+        Self::ROLES.into_iter().find(|role| role.name(world) == name)
+    }
+
+    fn parse(node: &str, world: &World) -> Result<Self, TraceError> {
+        if let Some(role) = Self::role(node, world) {
+            return Ok(role);
+        }
+        let (name, replica) = node.split_once('/').map_or((node, None), |(a, b)| (a, Some(b)));
+        let Some(id) = world.participant_id(name) else {
+            return Err(bad_fault(format!(
+                "there is no node `{node}`. Name a participant, sequencer-leader, \
+                 sequencer-follower, mediator, mediators, sequencers or all."
+            )));
+        };
+        match replica.map(str::parse) {
+            None => Ok(Self::Participant(id)),
+            Some(Ok(replica)) if replica < world[id].replicas => Ok(Self::Replica(id, replica)),
+            Some(_) => Err(bad_fault(format!(
+                "there is no replica `{node}`. Count from {name}/0 to {name}/{}.",
+                world[id].replicas - 1
+            ))),
+        }
+    }
+}
