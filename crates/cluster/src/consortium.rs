@@ -1,0 +1,274 @@
+//! The one file that describes a consortium: its nodes, their addresses, parties and instruments.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::loopback::Loopback;
+use crate::{ClusterError, Endpoint, Node, Role, files};
+
+const DEFAULT_DECISION_TIMEOUT_MS: u32 = 2_000;
+
+/// `examples/consortium.toml` shows the format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Consortium {
+    /// How long a trade waits for a silent confirmer before it aborts.
+    #[serde(default = "default_decision_timeout_ms")]
+    pub decision_timeout_ms: u32,
+    /// Three or five.
+    #[serde(rename = "sequencer")]
+    pub sequencers: Vec<SequencerPlan>,
+    /// Two.
+    #[serde(rename = "mediator")]
+    pub mediators: Vec<MediatorPlan>,
+    #[serde(rename = "participant")]
+    pub participants: Vec<ParticipantPlan>,
+    #[serde(rename = "instrument", default)]
+    pub instruments: Vec<InstrumentPlan>,
+}
+
+fn default_decision_timeout_ms() -> u32 {
+    DEFAULT_DECISION_TIMEOUT_MS
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SequencerPlan {
+    /// For members and for the other replicas.
+    pub address: Endpoint,
+    pub health: Endpoint,
+}
+
+/// A mediator only dials out, so its health check is all that it serves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MediatorPlan {
+    pub health: Endpoint,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ParticipantPlan {
+    pub name: String,
+    pub parties: Vec<String>,
+    /// One, or two for a participant that many depend on.
+    pub replicas: Vec<ReplicaPlan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaPlan {
+    pub api: Endpoint,
+    pub health: Endpoint,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InstrumentPlan {
+    pub name: String,
+    pub kind: InstrumentKind,
+    /// A party.
+    pub issuer: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum InstrumentKind {
+    Cash,
+    Bond,
+    Fund,
+}
+
+/// A participant that has no addresses yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LocalParticipant {
+    pub name: String,
+    pub parties: Vec<String>,
+    pub replicas: usize,
+}
+
+impl LocalParticipant {
+    /// With one replica.
+    pub fn new(name: &str, parties: &[&str]) -> Self {
+        let parties = parties.iter().map(|party| (*party).to_owned()).collect();
+        Self { name: name.to_owned(), parties, replicas: 1 }
+    }
+}
+
+impl InstrumentPlan {
+    pub fn new(name: &str, kind: InstrumentKind, issuer: &str) -> Self {
+        Self { name: name.to_owned(), kind, issuer: issuer.to_owned() }
+    }
+}
+
+impl Consortium {
+    pub fn load(path: &Path) -> Result<Self, ClusterError> {
+        let consortium: Self = files::read_toml(path)?;
+        consortium.check().map_err(|error| ClusterError {
+            message: format!("{}: {}", path.display(), error.message),
+            ..error
+        })?;
+        Ok(consortium)
+    }
+
+    /// A consortium on this machine, at loopback addresses that no other cluster has.
+    pub fn local(
+        sequencers: usize,
+        participants: impl IntoIterator<Item = LocalParticipant>,
+        instruments: impl IntoIterator<Item = InstrumentPlan>,
+    ) -> Result<Self, ClusterError> {
+        let mut loopback = Loopback::draw();
+        let mut consortium = Self {
+            decision_timeout_ms: DEFAULT_DECISION_TIMEOUT_MS,
+            sequencers: Vec::new(),
+            mediators: Vec::new(),
+            participants: Vec::new(),
+            instruments: instruments.into_iter().collect(),
+        };
+        for _ in 0..sequencers {
+            let (address, health) = (loopback.take()?, loopback.take()?);
+            consortium.sequencers.push(SequencerPlan { address, health });
+        }
+        for _ in 0..2 {
+            consortium.mediators.push(MediatorPlan { health: loopback.take()? });
+        }
+        for LocalParticipant { name, parties, replicas } in participants {
+            let replicas = (0..replicas)
+                .map(|_| Ok(ReplicaPlan { api: loopback.take()?, health: loopback.take()? }))
+                .collect::<Result<_, ClusterError>>()?;
+            consortium.participants.push(ParticipantPlan { name, parties, replicas });
+        }
+        consortium.check()?;
+        Ok(consortium)
+    }
+
+    /// Sequencers, then mediators, then participants.
+    pub(crate) fn nodes(&self) -> Vec<Node> {
+        let sequencers = self.sequencers.iter().enumerate().map(|(replica, plan)| Node {
+            name: format!("sequencer-{replica}"),
+            role: Role::Sequencer,
+            participant: None,
+            replica,
+            address: Some(plan.address.advertised.to_string()),
+            health: plan.health.advertised.to_string(),
+        });
+        let mediators = self.mediators.iter().enumerate().map(|(replica, plan)| Node {
+            name: format!("mediator-{replica}"),
+            role: Role::Mediator,
+            participant: None,
+            replica,
+            address: None,
+            health: plan.health.advertised.to_string(),
+        });
+        let participants = self.participants.iter().flat_map(|participant| {
+            participant.replicas.iter().enumerate().map(|(replica, plan)| Node {
+                name: match replica {
+                    0 => participant.name.clone(),
+                    _ => format!("{}-{replica}", participant.name),
+                },
+                role: Role::Participant,
+                participant: Some(participant.name.clone()),
+                replica,
+                address: Some(plan.api.advertised.to_string()),
+                health: plan.health.advertised.to_string(),
+            })
+        });
+        sequencers.chain(mediators).chain(participants).collect()
+    }
+
+    /// Everything that the file's shape alone does not guarantee.
+    pub(crate) fn check(&self) -> Result<(), ClusterError> {
+        self.check_counts()
+            .and_then(|()| self.check_names())
+            .and_then(|()| self.check_addresses())
+            .map_err(ClusterError::config)
+    }
+
+    fn check_counts(&self) -> Result<(), String> {
+        let (sequencers, mediators) = (self.sequencers.len(), self.mediators.len());
+        if ![3, 5].contains(&sequencers) {
+            return Err(format!("there are {sequencers} sequencers. List 3 or 5."));
+        }
+        if mediators != 2 {
+            return Err(format!("there are {mediators} mediators. List 2."));
+        }
+        let most = usize::from(u16::MAX - stream::MemberId::FIRST_PARTICIPANT.0);
+        if !(1..=most).contains(&self.participants.len()) {
+            let count = self.participants.len();
+            return Err(format!("there are {count} participants. List from 1 to {most}."));
+        }
+        for ParticipantPlan { name, replicas, .. } in &self.participants {
+            if !(1..=2).contains(&replicas.len()) {
+                let count = replicas.len();
+                return Err(format!("participant `{name}` has {count} replicas. List 1 or 2."));
+            }
+        }
+        // Below the lower bound, a change of sequencer leader would abort every trade in flight.
+        if !(500..=60_000).contains(&self.decision_timeout_ms) {
+            return Err("decision_timeout_ms is out of range. Give from 500 to 60000.".to_owned());
+        }
+        Ok(())
+    }
+
+    fn check_names(&self) -> Result<(), String> {
+        let mut parties = BTreeSet::new();
+        for participant in &self.participants {
+            check_name("participant", &participant.name)?;
+            for party in &participant.parties {
+                check_name("party", party)?;
+                if !parties.insert(party) {
+                    return Err(format!("party `{party}` is listed twice. Give it one host."));
+                }
+            }
+        }
+        let mut nodes = BTreeSet::new();
+        for Node { name, .. } in self.nodes() {
+            if let Some(name) = nodes.replace(name) {
+                return Err(format!("two nodes would be named `{name}`. Rename the participant."));
+            }
+        }
+        let mut instruments = BTreeSet::new();
+        for InstrumentPlan { name, issuer, .. } in &self.instruments {
+            if !instruments.insert(name) {
+                return Err(format!("instrument `{name}` is listed twice. Remove one."));
+            }
+            if !parties.contains(issuer) {
+                return Err(format!(
+                    "nobody hosts `{issuer}`, the issuer of `{name}`. Add it to a participant's parties."
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Listen addresses may repeat, since they can be on different machines.
+    fn check_addresses(&self) -> Result<(), String> {
+        let sequencers = self.sequencers.iter().flat_map(|plan| [&plan.address, &plan.health]);
+        let mediators = self.mediators.iter().map(|plan| &plan.health);
+        let replicas = self.participants.iter().flat_map(|participant| &participant.replicas);
+        let replicas = replicas.flat_map(|plan| [&plan.api, &plan.health]);
+        let mut seen = BTreeSet::new();
+        for Endpoint { advertised, .. } in sequencers.chain(mediators).chain(replicas) {
+            if advertised.ip().is_some_and(|ip| ip.is_unspecified()) {
+                return Err(format!(
+                    "nobody can dial {advertised}. Write {{ advertised = \"HOST:PORT\", listen = \"{advertised}\" }}."
+                ));
+            }
+            if !seen.insert(advertised) {
+                return Err(format!("{advertised} is listed twice. Give each its own port."));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// These names become file names, so they are checked before anything is written.
+fn check_name(kind: &str, name: &str) -> Result<(), String> {
+    let allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-';
+    if (1..=40).contains(&name.len()) && name.bytes().all(allowed) {
+        return Ok(());
+    }
+    Err(format!("`{name}` cannot name a {kind}. Use 1 to 40 of a-z, 0-9 and `-`."))
+}

@@ -1,0 +1,94 @@
+//! `up`, `down` and `status`: a local cluster that runs on after the command has ended.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt};
+use nix::sys::signal::Signal;
+use shell::{Health, health};
+
+use crate::process::{self, Lifetime};
+use crate::supervisor::{POLL_INTERVAL, STOP_PATIENCE};
+use crate::{Cluster, ClusterError, Node, Role, Supervisor, pid_file};
+
+/// Well within the usual limit of 1,024 open files.
+const CONCURRENT_PROBES: usize = 128;
+
+#[derive(Clone, Debug)]
+pub struct NodeStatus {
+    pub node: Node,
+    /// `None` unless it runs on this machine.
+    pub pid: Option<u32>,
+    /// `None` if it does not answer.
+    pub health: Option<Health>,
+}
+
+/// Starts the nodes that are not running, waits until all are ready, and says how many it started.
+/// If that fails, it takes down those that it started.
+pub async fn up(
+    binary: &Path,
+    cluster: &Cluster,
+    patience: Duration,
+) -> Result<usize, ClusterError> {
+    let deadline = Instant::now() + patience;
+    let already_up = running(cluster, cluster.nodes.iter())?;
+    let is_down = |node: &&Node| already_up.iter().all(|(up, _)| up.name != node.name);
+    let missing: Vec<_> = cluster.nodes.iter().filter(is_down).collect();
+    let started = missing.len();
+
+    let supervisor = Supervisor::with_lifetime(binary, cluster.clone(), Lifetime::Detached);
+    supervisor.start_in_order(missing, patience).await?;
+    for (node, _) in already_up {
+        supervisor.wait_until(node, deadline).await?;
+    }
+    supervisor.release();
+    Ok(started)
+}
+
+/// Stops every node that runs on this machine, whoever started it, and says how many there were.
+pub async fn down(cluster: &Cluster) -> Result<usize, ClusterError> {
+    let members = cluster.nodes.iter().filter(|node| node.role != Role::Sequencer).collect();
+    let sequencers = cluster.nodes_with(Role::Sequencer).collect();
+    Ok(stop(cluster, members).await? + stop(cluster, sequencers).await?)
+}
+
+async fn stop(cluster: &Cluster, nodes: Vec<&Node>) -> Result<usize, ClusterError> {
+    let mut left = running(cluster, nodes.into_iter())?;
+    let count = left.len();
+    for signal in [Signal::SIGTERM, Signal::SIGKILL] {
+        for (_, pid) in &left {
+            process::send(*pid, signal);
+            process::send(*pid, Signal::SIGCONT);
+        }
+        let deadline = Instant::now() + STOP_PATIENCE;
+        while !left.is_empty() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            left = running(cluster, left.into_iter().map(|(node, _)| node))?;
+        }
+    }
+    let Some((node, pid)) = left.first() else { return Ok(count) };
+    let message =
+        format!("{} (pid {pid}) does not stop. Run this as the user who started it.", node.name);
+    Err(ClusterError::new("NOT_STOPPED", message))
+}
+
+/// Asks every node, on this machine or not.
+pub async fn status(cluster: &Cluster) -> Result<Vec<NodeStatus>, ClusterError> {
+    let statuses = cluster.nodes.iter().map(|node| async {
+        let pid = pid_file::holder(&cluster.pid_file(&node.name))?;
+        Ok(NodeStatus { node: node.clone(), pid, health: health::probe(&node.health).await.ok() })
+    });
+    let statuses: Vec<_> = statuses.collect();
+    futures::stream::iter(statuses).buffered(CONCURRENT_PROBES).try_collect().await
+}
+
+fn running<'a>(
+    cluster: &Cluster,
+    nodes: impl Iterator<Item = &'a Node>,
+) -> Result<Vec<(&'a Node, u32)>, ClusterError> {
+    let mut running = Vec::new();
+    for node in nodes {
+        running.extend(pid_file::holder(&cluster.pid_file(&node.name))?.map(|pid| (node, pid)));
+    }
+    Ok(running)
+}

@@ -1,0 +1,45 @@
+//! Why a cluster could not be made, started or stopped.
+
+use std::io;
+use std::path::Path;
+
+/// A stable code, a sentence that says what to do, and whether trying again can help.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct ClusterError {
+    /// One of this crate's codes, or the one that a node reported as it failed.
+    pub code: String,
+    pub message: String,
+    pub retryable: bool,
+}
+
+impl ClusterError {
+    pub fn new(code: &str, message: impl Into<String>) -> Self {
+        Self { code: code.to_owned(), message: message.into(), retryable: false }
+    }
+
+    pub(crate) fn retryable(self) -> Self {
+        Self { retryable: true, ..self }
+    }
+
+    pub(crate) fn config(message: impl Into<String>) -> Self {
+        Self::new("BAD_CONFIG", message)
+    }
+
+    /// For `map_err`. `verb` completes "cannot ... PATH".
+    pub(crate) fn io<'a>(verb: &'a str, path: &'a Path) -> impl Fn(io::Error) -> Self + 'a {
+        move |error| {
+            let message = format!(
+                "cannot {verb} {}: {error}. Check the path, its permissions and the free space.",
+                path.display()
+            );
+            Self::new("IO_FAILED", message)
+        }
+    }
+}
+
+impl From<shell::NodeError> for ClusterError {
+    fn from(shell::NodeError { code, message, retryable }: shell::NodeError) -> Self {
+        Self { code: code.to_owned(), message, retryable }
+    }
+}

@@ -1,0 +1,152 @@
+//! What `init` leaves in a cluster's folder, and where.
+//!
+//! ```text
+//! cluster.toml                    the nodes and their addresses; no secrets
+//! nodes/NAME/                     all that one machine needs: node.toml, keys/, data/, node.log
+//! clients/PARTY.toml              a client profile for one party
+//! clients/participants/NAME.toml  one for all the parties of a participant
+//! governance/                     the keys that sign the registry and certificates; no node has them
+//! objects/                        backups and archived log, apart from every data disk
+//! ```
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterError, InstrumentPlan, files};
+
+pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Sequencer,
+    Mediator,
+    Participant,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Sequencer => "sequencer",
+            Self::Mediator => "mediator",
+            Self::Participant => "participant",
+        })
+    }
+}
+
+/// One process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    /// `sequencer-N`, `mediator-N`, a participant's name, or that and `-1` for its second replica.
+    pub name: String,
+    pub role: Role,
+    /// The participant of which this is a replica.
+    pub participant: Option<String>,
+    /// Counted from 0 among the sequencers, the mediators or one participant's replicas.
+    pub replica: usize,
+    /// Where a sequencer is dialled, or a participant's API. A mediator has none.
+    pub address: Option<String>,
+    pub health: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Participant {
+    pub name: String,
+    pub parties: Vec<String>,
+}
+
+/// The content of `cluster.toml`, and the folder that it is in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    #[serde(skip)]
+    pub(crate) dir: PathBuf,
+    pub decision_timeout_ms: u32,
+    /// Sequencers, then mediators, then participants.
+    #[serde(rename = "node")]
+    pub nodes: Vec<Node>,
+    #[serde(rename = "participant")]
+    pub participants: Vec<Participant>,
+    #[serde(rename = "instrument", default)]
+    pub instruments: Vec<InstrumentPlan>,
+}
+
+impl Cluster {
+    /// Takes `cluster.toml`, or the folder that holds it.
+    pub fn load(path: &Path) -> Result<Self, ClusterError> {
+        let file = if path.is_file() { path.to_owned() } else { path.join(CLUSTER_FILE) };
+        if !file.exists() {
+            let message = format!(
+                "there is no cluster at {}. Name a folder that `harbourline init` has made.",
+                path.display()
+            );
+            return Err(ClusterError::new("NO_CLUSTER", message));
+        }
+        let mut dir = std::path::absolute(&file).map_err(ClusterError::io("find", &file))?;
+        dir.pop();
+        Ok(Self { dir, ..files::read_toml(&file)? })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node, ClusterError> {
+        self.nodes.iter().find(|node| node.name == name).ok_or_else(|| {
+            let message = format!("there is no node `{name}`. {CLUSTER_FILE} lists them all.");
+            ClusterError::new("UNKNOWN_NODE", message)
+        })
+    }
+
+    pub fn nodes_with(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn replicas_of<'a>(&'a self, participant: &'a str) -> impl Iterator<Item = &'a Node> {
+        self.nodes.iter().filter(move |node| node.participant.as_deref() == Some(participant))
+    }
+
+    pub fn host_of(&self, party: &str) -> Option<&Participant> {
+        self.participants.iter().find(|host| host.parties.iter().any(|hosted| hosted == party))
+    }
+
+    pub fn node_dir(&self, node: &str) -> PathBuf {
+        self.dir.join("nodes").join(node)
+    }
+
+    pub fn node_file(&self, node: &str) -> PathBuf {
+        self.node_dir(node).join("node.toml")
+    }
+
+    /// The node's data disk. Its keys, configuration and log are outside it.
+    pub fn data_dir(&self, node: &str) -> PathBuf {
+        self.node_dir(node).join("data")
+    }
+
+    pub fn log_file(&self, node: &str) -> PathBuf {
+        self.node_dir(node).join("node.log")
+    }
+
+    pub(crate) fn pid_file(&self, node: &str) -> PathBuf {
+        self.node_dir(node).join("node.pid")
+    }
+
+    pub fn objects_dir(&self) -> PathBuf {
+        self.dir.join("objects")
+    }
+
+    /// A client profile that reads and acts for this party alone.
+    pub fn party_profile(&self, party: &str) -> PathBuf {
+        self.dir.join("clients").join(format!("{party}.toml"))
+    }
+
+    /// A client profile for all the parties of a participant, with an endpoint for each replica.
+    /// It has a folder of its own, because a party may have the same name as a participant.
+    pub fn participant_profile(&self, participant: &str) -> PathBuf {
+        self.dir.join("clients").join("participants").join(format!("{participant}.toml"))
+    }
+}

@@ -1,0 +1,75 @@
+//! Which process, if any, is a given node.
+//!
+//! A number in a file outlives its process, and after a reboot it names a stranger. So a node holds
+//! a POSIX lock on its pid file for as long as it lives, and we ask the kernel who holds the lock.
+//! The number written in the file only says that this process has got its health port.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
+
+use crate::ClusterError;
+
+/// The kernel releases the lock when the process ends, however it ends.
+pub(crate) struct PidFile {
+    file: File,
+    path: PathBuf,
+}
+
+impl PidFile {
+    pub(crate) fn lock(path: &Path) -> Result<Self, ClusterError> {
+        let failed = ClusterError::io("lock", path);
+        let mut options = OpenOptions::new();
+        let file = options.write(true).create(true).truncate(false).open(path).map_err(&failed)?;
+        match fcntl(&file, FcntlArg::F_SETLK(&whole_file())) {
+            Ok(_) => file.set_len(0).map_err(&failed)?,
+            Err(Errno::EAGAIN | Errno::EACCES) => {
+                let owner = holder(path)?.map_or(String::new(), |pid| format!(" (pid {pid})"));
+                let message = format!(
+                    "another process{owner} is this node already: it has locked {}. Stop it first.",
+                    path.display()
+                );
+                return Err(ClusterError::new("DATA_DIR_IN_USE", message));
+            }
+            Err(errno) => return Err(failed(errno.into())),
+        }
+        Ok(Self { file, path: path.to_owned() })
+    }
+
+    /// From now on, whatever answers at the node's health address is this process.
+    pub(crate) fn announce(&mut self) -> Result<(), ClusterError> {
+        let line = format!("{}\n", std::process::id());
+        self.file.write_all(line.as_bytes()).map_err(ClusterError::io("write", &self.path))
+    }
+}
+
+pub(crate) fn holder(path: &Path) -> Result<Option<u32>, ClusterError> {
+    let failed = ClusterError::io("inspect", path);
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        opened => opened.map_err(&failed)?,
+    };
+    let mut lock = whole_file();
+    fcntl(&file, FcntlArg::F_GETLK(&mut lock)).map_err(|errno| failed(errno.into()))?;
+    // An unlocked file leaves the pid at 0, as does a holder in another container. A signal to 0
+    // would go to our own process group.
+    Ok(u32::try_from(lock.l_pid).ok().filter(|pid| *pid > 0))
+}
+
+pub(crate) fn has_announced(path: &Path, pid: u32) -> bool {
+    fs::read_to_string(path).is_ok_and(|content| content == format!("{pid}\n"))
+}
+
+fn whole_file() -> libc::flock {
+    libc::flock {
+        l_type: libc::F_WRLCK as libc::c_short,
+        l_whence: libc::SEEK_SET as libc::c_short,
+        l_start: 0,
+        l_len: 0,
+        l_pid: 0,
+    }
+}
