@@ -52,3 +52,9 @@ impl Failure {
         ExitCode::from(exit_code)
     }
 }
+
+impl From<cluster::ClusterError> for Failure {
+    fn from(error: cluster::ClusterError) -> Self {
+        Self::new(error.code, error.message).retryable(error.retryable)
+    }
+}

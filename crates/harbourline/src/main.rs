@@ -33,7 +33,14 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     // Running a consortium.
-
+    /// Make every node's keys and configuration from one file
+    Init(commands::init::Arguments),
+    /// Start a whole cluster on this machine, and leave it running
+    Up(commands::up::Arguments),
+    /// Stop a cluster's nodes on this machine, and keep their data
+    Down(commands::down::Arguments),
+    /// Show whether each node is ready, and if not, what it is waiting for
+    Status(commands::status::Arguments),
     // Using the ledger.
 
     // Measuring it.
@@ -41,10 +48,12 @@ enum Command {
 
 impl Command {
     fn run(self, output: Output) -> Result<ExitCode, Failure> {
-        let _ = output;
         match self {
             // Running a consortium.
-
+            Self::Init(arguments) => commands::init::run(arguments, output),
+            Self::Up(arguments) => commands::up::run(arguments, output),
+            Self::Down(arguments) => commands::down::run(arguments, output),
+            Self::Status(arguments) => commands::status::run(arguments, output),
             // Using the ledger.
 
             // Measuring it.

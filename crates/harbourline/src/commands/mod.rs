@@ -1,10 +1,40 @@
 //! One module for each subcommand, with its `Arguments` and
 //! `fn run(Arguments, Output) -> Result<ExitCode, Failure>`.
 
+pub mod down;
+pub mod init;
+pub mod status;
+pub mod up;
+
+use std::path::PathBuf;
+
+use cluster::{Cluster, ClusterError};
+
 use crate::failure::Failure;
 
 /// Runs a command that only waits for others. One that does real work builds its own runtime.
 pub fn block_on<T>(command: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.map_err(Failure::no_runtime)?.block_on(command)
+}
+
+/// The folder of a whole cluster, for the commands that run one.
+#[derive(clap::Args)]
+pub struct ClusterDir {
+    /// The cluster's folder
+    #[arg(long, env = "HARBOURLINE_DIR", default_value = "harbourline-data")]
+    pub dir: PathBuf,
+}
+
+impl ClusterDir {
+    pub fn load(&self) -> Result<Cluster, ClusterError> {
+        Cluster::load(&self.dir)
+    }
+}
+
+/// Nodes run the same build as the command that starts them.
+pub fn this_binary() -> Result<PathBuf, Failure> {
+    std::env::current_exe().map_err(|error| {
+        Failure::new("IO_FAILED", format!("Cannot find this program: {error}. Mount /proc."))
+    })
 }

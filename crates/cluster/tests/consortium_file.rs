@@ -1,0 +1,53 @@
+//! A broken consortium file is refused, with the place or the name that is wrong.
+
+use harbourline_cluster::{ClusterError, Consortium};
+
+const EXAMPLE: &str = include_str!("../../../examples/consortium.toml");
+
+fn load(text: &str) -> Result<Consortium, ClusterError> {
+    let dir = tempfile::tempdir().expect("a temporary folder");
+    let path = dir.path().join("consortium.toml");
+    std::fs::write(&path, text).expect("room for a file");
+    Consortium::load(&path)
+}
+
+#[test]
+fn an_address_may_be_advertised_under_another_name_than_it_listens_on() {
+    let split = r#"{ advertised = "ledger.bank-a.example:443", listen = "0.0.0.0:7400" }"#;
+    let consortium = load(&EXAMPLE.replace(r#""127.0.0.1:7400""#, split)).unwrap();
+    let api = &consortium.participants[1].replicas[0].api;
+    assert_eq!(api.advertised.to_string(), "ledger.bank-a.example:443");
+    assert_eq!(api.listen.to_string(), "0.0.0.0:7400");
+    assert_eq!(load(&toml::to_string(&consortium).unwrap()).unwrap(), consortium);
+}
+
+#[test]
+fn each_mistake_is_named() {
+    let third = "[[sequencer]]\naddress = \"127.0.0.1:7102\"\nhealth = \"127.0.0.1:7112\"";
+    let bank_a = r#"[{ api = "127.0.0.1:7400", health = "127.0.0.1:7410" }]"#;
+    let mistakes = [
+        ("decision_timeout_ms = 2000", "decision_timeout = 2000", "line 15: unknown field"),
+        ("decision_timeout_ms = 2000", "decision_timeout_ms = ", "line 15"),
+        ("decision_timeout_ms = 2000", "decision_timeout_ms = 2", "decision_timeout_ms"),
+        (third, "", "2 sequencers"),
+        ("[[mediator]]\nhealth = \"127.0.0.1:7211\"", "", "1 mediators"),
+        (bank_a, "[]", "`bank-a` has 0 replicas"),
+        ("127.0.0.1:7100", "127.0.0.1", "`127.0.0.1` is not HOST:PORT"),
+        ("127.0.0.1:7100", "0.0.0.0:7100", "nobody can dial 0.0.0.0:7100"),
+        ("127.0.0.1:7100", "127.0.0.1:7400", "127.0.0.1:7400 is listed twice"),
+        ("name = \"custodian\"", "name = \"../up\"", "`../up` cannot name a participant"),
+        ("name = \"custodian\"", "name = \"bank-a\"", "named `bank-a`"),
+        ("name = \"custodian\"", "name = \"central-bank-1\"", "named `central-bank-1`"),
+        ("name = \"custodian\"", "name = \"sequencer-0\"", "named `sequencer-0`"),
+        ("\"pension-fund\"", "\"Pension Fund\"", "`Pension Fund` cannot name a party"),
+        ("\"pension-fund\"", "\"bank-a\"", "party `bank-a` is listed twice"),
+        ("\"LU0001\"", "\"EUR\"", "instrument `EUR` is listed twice"),
+        ("issuer = \"central-bank\"", "issuer = \"mint\"", "nobody hosts `mint`"),
+        ("kind = \"cash\"", "kind = \"gold\"", "unknown variant `gold`"),
+    ];
+    for (right, wrong, named) in mistakes {
+        let error = load(&EXAMPLE.replace(right, wrong)).expect_err(named);
+        assert_eq!((error.code.as_str(), error.retryable), ("BAD_CONFIG", false), "{error}");
+        assert!(error.message.contains(named), "{error} does not say {named}");
+    }
+}

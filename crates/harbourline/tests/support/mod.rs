@@ -1,0 +1,124 @@
+//! A small cluster of real processes, for tests. Declare it with `mod support;`.
+//!
+//! | participant    | parties                  | issues                           |
+//! | -------------- | ------------------------ | -------------------------------- |
+//! | `central-bank` | `central-bank`           | `EUR` (cash)                     |
+//! | `registrar`    | `registrar`              | `XS0001` (bond), `LU0001` (fund) |
+//! | `bank-a`       | `bank-a`                 |                                  |
+//! | `custodian`    | `bank-b`, `pension-fund` |                                  |
+//! | `bank-c`       | `bank-c`                 |                                  |
+
+// Each test program compiles its own copy, and uses only part of it.
+#![allow(dead_code)]
+
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use cluster::{Cluster, Consortium, InstrumentKind, InstrumentPlan, LocalParticipant, Supervisor};
+use tempfile::TempDir;
+
+/// How long a test waits for something that must happen. It says nothing about speed.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub fn binary() -> &'static Path {
+    Path::new(env!("CARGO_BIN_EXE_harbourline"))
+}
+
+/// The binary, with none of the settings of whoever runs the tests.
+pub fn harbourline() -> Command {
+    let mut command = Command::new(binary());
+    for (name, _) in std::env::vars_os() {
+        if name.to_string_lossy().starts_with("HARBOURLINE_") {
+            command.env_remove(name);
+        }
+    }
+    command
+}
+
+pub fn participants() -> Vec<LocalParticipant> {
+    vec![
+        LocalParticipant::new("central-bank", &["central-bank"]),
+        LocalParticipant::new("registrar", &["registrar"]),
+        LocalParticipant::new("bank-a", &["bank-a"]),
+        LocalParticipant::new("custodian", &["bank-b", "pension-fund"]),
+        LocalParticipant::new("bank-c", &["bank-c"]),
+    ]
+}
+
+pub fn instruments() -> Vec<InstrumentPlan> {
+    vec![
+        InstrumentPlan::new("EUR", InstrumentKind::Cash, "central-bank"),
+        InstrumentPlan::new("XS0001", InstrumentKind::Bond, "registrar"),
+        InstrumentPlan::new("LU0001", InstrumentKind::Fund, "registrar"),
+    ]
+}
+
+/// The consortium of the table above. Its decision timeout is long, so that a busy machine does not
+/// abort a trade that a test expects to commit. A test of timeouts sets its own.
+pub fn consortium(sequencers: usize) -> Consortium {
+    let local = Consortium::local(sequencers, participants(), instruments());
+    Consortium { decision_timeout_ms: 20_000, ..local.expect("a valid consortium") }
+}
+
+/// Dropping it kills the nodes and deletes their files. After a failure it first prints their logs.
+pub struct TestCluster {
+    /// Pauses, kills and starts single nodes.
+    pub nodes: Supervisor,
+    dir: TempDir,
+}
+
+impl TestCluster {
+    /// The usual consortium with three sequencers, all ready.
+    pub async fn start() -> Self {
+        Self::start_with(&consortium(3)).await
+    }
+
+    pub async fn start_with(consortium: &Consortium) -> Self {
+        let this = Self::init(consortium);
+        this.nodes.start_all().await.expect("the cluster starts");
+        this
+    }
+
+    /// Makes the files, and starts nothing.
+    pub fn init(consortium: &Consortium) -> Self {
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a temporary folder");
+        let cluster = cluster::init(consortium, dir.path()).expect("init succeeds");
+        Self { nodes: Supervisor::new(binary(), cluster), dir }
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        self.nodes.cluster()
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            return;
+        }
+        for node in &self.cluster().nodes {
+            let log = std::fs::read_to_string(self.cluster().log_file(&node.name));
+            let log = log.unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(15)..].join("\n");
+            eprintln!("---- {}\n{tail}", node.name);
+        }
+    }
+}
+
+/// Polls until `attempt` gives a value, and fails the test after [`PATIENCE`].
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(value) = attempt().await {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
