@@ -1,1 +1,29 @@
-//! Keys, encryption and signatures.
+//! Keys, encryption and signatures. Every primitive is a library's; this crate only chooses them.
+//!
+//! | need | primitive |
+//! | --- | --- |
+//! | encrypt to a member, as anyone | HPKE (RFC 9180): X25519, HKDF-SHA256, AES-128-GCM |
+//! | encrypt under a shared key | AES-256-GCM-SIV (RFC 8452) |
+//! | sign | Ed25519, verified strictly |
+//! | derive keys | BLAKE3 |
+//!
+//! Each use names its [`Purpose`], so that bytes made for one cannot be replayed as another.
+
+mod keys;
+mod symmetric;
+
+pub use keys::{PublicKeys, SecretKeys, Seed, Signature, Verifier};
+pub use symmetric::SymmetricKey;
+
+/// What a signature, ciphertext or derived key is for: a constant that no other use shares.
+pub type Purpose = &'static str;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CryptoError {
+    #[error("the bytes were not made with this key for this purpose")]
+    NotAuthentic,
+    #[error("the public key is not usable")]
+    BadPublicKey,
+    #[error("a seed is 64 hexadecimal digits")]
+    BadSeed,
+}

@@ -1,1 +1,183 @@
 //! A salted Merkle tree over opaque leaves, and its blinding.
+//!
+//! Whoever is shown some of the leaves and a [`Blinding`] of the rest can rebuild the same top hash
+//! as everyone else, and learns nothing of the rest but how many there are. Every kind of hash
+//! starts with its own tag, so that none can pass for another.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Hash(pub [u8; 32]);
+
+/// Makes a leaf's hash useless for guessing its content.
+pub type Salt = [u8; 16];
+
+#[derive(Clone, Copy)]
+enum Tag {
+    Content,
+    Leaf,
+    Branch,
+    Top,
+    Root,
+}
+
+/// `first` has a fixed length for each tag, so the boundary between the two is unambiguous.
+fn hash(tag: Tag, first: &[u8], second: &[u8]) -> Hash {
+    Hash(blake3::Hasher::new().update(&[tag as u8]).update(first).update(second).finalize().into())
+}
+
+/// Commits to `bytes` without revealing them.
+pub fn content(salt: &Salt, bytes: &[u8]) -> Hash {
+    hash(Tag::Content, salt, bytes)
+}
+
+/// Binds a label to some content. The label can be shown to someone who may not see the content.
+pub fn leaf(content: Hash, label: &[u8]) -> Hash {
+    hash(Tag::Leaf, &content.0, label)
+}
+
+/// The hash over all leaves, of which there must be between 1 and 255.
+pub fn top(leaves: &[Hash]) -> Hash {
+    hash(Tag::Top, &[count(leaves)], &subtree(leaves).0)
+}
+
+/// Binds a secret to a tree: whoever rebuilds this root holds the same secret.
+pub fn root(top: Hash, secret: &[u8]) -> Hash {
+    hash(Tag::Root, &top.0, secret)
+}
+
+fn count(leaves: &[Hash]) -> u8 {
+    assert!(!leaves.is_empty(), "a tree has a leaf");
+    u8::try_from(leaves.len()).expect("a tree has at most 255 leaves")
+}
+
+fn subtree(leaves: &[Hash]) -> Hash {
+    if let [only] = leaves {
+        return *only;
+    }
+    let (left, right) = halves(0..leaves.len());
+    hash(Tag::Branch, &subtree(&leaves[left]).0, &subtree(&leaves[right]).0)
+}
+
+fn halves(span: Range<usize>) -> (Range<usize>, Range<usize>) {
+    let middle = span.start + span.len().div_ceil(2);
+    (span.start..middle, middle..span.end)
+}
+
+/// Stands in for the leaves that a reader is not shown: one hash for each wholly hidden subtree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blinding {
+    leaf_count: u8,
+    hidden: Vec<Hash>,
+}
+
+impl Blinding {
+    pub fn new(leaves: &[Hash], is_shown: impl Fn(usize) -> bool) -> Self {
+        let mut hidden = Vec::new();
+        let mut spans = Vec::new();
+        spans.push(0..leaves.len());
+        while let Some(span) = spans.pop() {
+            if !span.clone().any(&is_shown) {
+                hidden.push(subtree(&leaves[span]));
+            } else if span.len() > 1 {
+                let (left, right) = halves(span);
+                spans.extend([right, left]);
+            }
+        }
+        Self { leaf_count: count(leaves), hidden }
+    }
+
+    pub fn leaf_count(&self) -> usize {
+        self.leaf_count.into()
+    }
+
+    /// The top hash, given the shown leaves by strictly ascending index. `None` unless they and the
+    /// hidden hashes fill the tree exactly.
+    pub fn top(&self, shown: &[(usize, Hash)]) -> Option<Hash> {
+        let ascending = shown.windows(2).all(|pair| pair[0].0 < pair[1].0);
+        if !ascending || shown.last()?.0 >= self.leaf_count() {
+            return None;
+        }
+        let mut hidden = self.hidden.iter().copied();
+        let whole = rebuild(0..self.leaf_count(), shown, &mut hidden)?;
+        hidden.next().is_none().then(|| hash(Tag::Top, &[self.leaf_count], &whole.0))
+    }
+}
+
+fn rebuild(
+    span: Range<usize>,
+    shown: &[(usize, Hash)],
+    hidden: &mut impl Iterator<Item = Hash>,
+) -> Option<Hash> {
+    match shown {
+        [] => hidden.next(),
+        [(_, leaf)] if span.len() == 1 => Some(*leaf),
+        _ => {
+            let (left, right) = halves(span);
+            let (shown_left, shown_right) =
+                shown.split_at(shown.partition_point(|(index, _)| *index < right.start));
+            let left = rebuild(left, shown_left, hidden)?;
+            let right = rebuild(right, shown_right, hidden)?;
+            Some(hash(Tag::Branch, &left.0, &right.0))
+        }
+    }
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        blake3::Hash::from(self.0).fmt(f)
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.8}", self.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// A tree, and the leaves of it that one reader sees. Leaf 0 is always among them.
+    fn tree_and_shown(mask: &[bool]) -> (Vec<Hash>, Vec<(usize, Hash)>, Blinding) {
+        let leaves: Vec<_> = (0..mask.len()).map(|n| content(&[0; 16], &n.to_le_bytes())).collect();
+        let is_shown = |index| index == 0 || mask[index];
+        let shown = leaves.iter().copied().enumerate().filter(|(n, _)| is_shown(*n)).collect();
+        let blinding = Blinding::new(&leaves, is_shown);
+        (leaves, shown, blinding)
+    }
+
+    fn masks() -> impl Strategy<Value = Vec<bool>> {
+        prop::collection::vec(any::<bool>(), 1..66)
+    }
+
+    proptest! {
+        #[test]
+        fn every_reader_rebuilds_the_same_top(mask in masks()) {
+            let (leaves, shown, blinding) = tree_and_shown(&mask);
+            prop_assert_eq!(blinding.top(&shown), Some(top(&leaves)));
+        }
+
+        #[test]
+        fn a_changed_leaf_changes_the_top(mask in masks(), victim: prop::sample::Index) {
+            let (leaves, mut shown, blinding) = tree_and_shown(&mask);
+            victim.get_mut(&mut shown).1.0[0] ^= 1;
+            prop_assert_ne!(blinding.top(&shown), Some(top(&leaves)));
+        }
+
+        #[test]
+        fn a_leaf_cannot_be_shown_in_another_place(mask in masks(), place in 0..300usize) {
+            let (leaves, mut shown, blinding) = tree_and_shown(&mask);
+            let last = shown.last_mut().unwrap();
+            prop_assume!(last.0 != place);
+            last.0 = place;
+            prop_assert_ne!(blinding.top(&shown), Some(top(&leaves)));
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! A member's keys, which all derive from one seed.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use hpke::aead::AesGcm128;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::X25519HkdfSha256 as Kem;
+use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use x25519_dalek::StaticSecret;
+
+use crate::{CryptoError, Purpose, SymmetricKey};
+
+const ENCAPSULATION_BYTES: usize = 32;
+
+/// The one secret that a member must keep safe, and apart from its data disk.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Seed(#[serde(with = "hex")] [u8; 32]);
+
+impl Seed {
+    pub fn random(rng: &mut impl CryptoRng) -> Self {
+        let mut bytes = [0; 32];
+        rng.fill_bytes(&mut bytes);
+        Self(bytes)
+    }
+
+    /// What a seed file holds. There is no `Display`, so that a seed is never printed by accident.
+    pub fn to_hex(&self) -> String {
+        hex::encode(self.0)
+    }
+
+    pub fn key(&self, purpose: Purpose) -> SymmetricKey {
+        SymmetricKey::derive(purpose, &self.0)
+    }
+}
+
+impl FromStr for Seed {
+    type Err = CryptoError;
+
+    fn from_str(text: &str) -> Result<Self, CryptoError> {
+        hex::FromHex::from_hex(text.trim()).map(Self).map_err(|_| CryptoError::BadSeed)
+    }
+}
+
+impl fmt::Debug for Seed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Seed(..)")
+    }
+}
+
+pub struct SecretKeys {
+    seed: Seed,
+    signing: SigningKey,
+    sealing: <Kem as hpke::Kem>::PrivateKey,
+    pairing: StaticSecret,
+    public: PublicKeys,
+}
+
+impl SecretKeys {
+    pub fn derive(seed: &Seed) -> Self {
+        let material = |purpose| blake3::derive_key(purpose, &seed.0);
+        let signing = SigningKey::from_bytes(&material("harbourline signing key"));
+        let (sealing, sealing_public) = Kem::derive_keypair(&material("harbourline sealing key"));
+        let pairing = StaticSecret::from(material("harbourline pairing key"));
+        let public = PublicKeys {
+            signing: signing.verifying_key().to_bytes(),
+            sealing: sealing_public.to_bytes().into(),
+            pairing: x25519_dalek::PublicKey::from(&pairing).to_bytes(),
+        };
+        Self { seed: seed.clone(), signing, sealing, pairing, public }
+    }
+
+    pub fn public(&self) -> PublicKeys {
+        self.public
+    }
+
+    /// A key that only this member and its replicas have.
+    pub fn own_key(&self, purpose: Purpose) -> SymmetricKey {
+        self.seed.key(purpose)
+    }
+
+    pub fn sign(&self, purpose: Purpose, message: &[u8]) -> Signature {
+        let signature = self.signing.sign(&blake3::derive_key(purpose, message));
+        Signature(*signature.r_bytes(), *signature.s_bytes())
+    }
+
+    /// Opens what [`PublicKeys::seal`] made. That proves nothing about who made it.
+    pub fn open(&self, purpose: Purpose, sealed: &[u8]) -> Result<Vec<u8>, CryptoError> {
+        let (encapsulation, ciphertext) =
+            sealed.split_at_checked(ENCAPSULATION_BYTES).ok_or(CryptoError::NotAuthentic)?;
+        Deserializable::from_bytes(encapsulation)
+            .and_then(|encapsulation| {
+                hpke::single_shot_open::<AesGcm128, HkdfSha256, Kem>(
+                    &OpModeR::Base,
+                    &self.sealing,
+                    &encapsulation,
+                    purpose.as_bytes(),
+                    ciphertext,
+                    &[],
+                )
+            })
+            .map_err(|_| CryptoError::NotAuthentic)
+    }
+
+    /// The key that this member shares with `other` and nobody else. Both derive the same one.
+    pub fn pair_with(&self, other: &PublicKeys) -> SymmetricKey {
+        let shared = self.pairing.diffie_hellman(&other.pairing.into());
+        let (ours, theirs) = (self.public.pairing, other.pairing);
+        let material = [shared.to_bytes(), ours.min(theirs), ours.max(theirs)];
+        SymmetricKey::derive("harbourline pair key", material.as_flattened())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicKeys {
+    #[serde(with = "hex")]
+    pub signing: [u8; 32],
+    #[serde(with = "hex")]
+    pub sealing: [u8; 32],
+    #[serde(with = "hex")]
+    pub pairing: [u8; 32],
+}
+
+impl PublicKeys {
+    /// Encrypts under a fresh key, and puts that key in front, wrapped for this member.
+    pub fn seal(
+        &self,
+        purpose: Purpose,
+        plaintext: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Result<Vec<u8>, CryptoError> {
+        let (encapsulation, ciphertext) = Deserializable::from_bytes(&self.sealing)
+            .and_then(|recipient| {
+                hpke::single_shot_seal_with_rng::<AesGcm128, HkdfSha256, Kem>(
+                    &OpModeS::Base,
+                    &recipient,
+                    purpose.as_bytes(),
+                    plaintext,
+                    &[],
+                    rng,
+                )
+            })
+            .map_err(|_| CryptoError::BadPublicKey)?;
+        Ok([encapsulation.to_bytes().as_slice(), &ciphertext].concat())
+    }
+
+    /// Decompresses the signing key, which is worth doing only once.
+    pub fn verifier(&self) -> Verifier {
+        Verifier(VerifyingKey::from_bytes(&self.signing).ok())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature([u8; 32], [u8; 32]);
+
+/// An unusable public key verifies nothing.
+#[derive(Clone)]
+pub struct Verifier(Option<VerifyingKey>);
+
+impl Verifier {
+    /// Strict verification, so that every node accepts exactly the same signatures.
+    pub fn verify(
+        &self,
+        purpose: Purpose,
+        message: &[u8],
+        signature: &Signature,
+    ) -> Result<(), CryptoError> {
+        let signature = ed25519_dalek::Signature::from_components(signature.0, signature.1);
+        let key = self.0.as_ref().ok_or(CryptoError::BadPublicKey)?;
+        key.verify_strict(&blake3::derive_key(purpose, message), &signature)
+            .map_err(|_| CryptoError::NotAuthentic)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn keys() -> SecretKeys {
+        SecretKeys::derive(&Seed::random(&mut rand::rng()))
+    }
+
+    #[test]
+    fn only_the_recipient_opens_an_envelope_and_only_for_its_purpose() {
+        let (recipient, other) = (keys(), keys());
+        let sealed = recipient.public().seal("view", b"100 EUR", &mut rand::rng()).unwrap();
+        assert_eq!(recipient.open("view", &sealed).unwrap(), b"100 EUR");
+        assert!(recipient.open("vote", &sealed).is_err());
+        assert!(recipient.open("view", &sealed[..20]).is_err());
+        assert!(other.open("view", &sealed).is_err());
+    }
+
+    #[test]
+    fn a_signature_holds_for_one_signer_message_and_purpose() {
+        let signer = keys();
+        let signature = signer.sign("verdict", b"commit");
+        let verifier = signer.public().verifier();
+        assert!(verifier.verify("verdict", b"commit", &signature).is_ok());
+        assert!(verifier.verify("verdict", b"abort", &signature).is_err());
+        assert!(verifier.verify("request", b"commit", &signature).is_err());
+        assert!(keys().public().verifier().verify("verdict", b"commit", &signature).is_err());
+    }
+
+    #[test]
+    fn a_pair_key_is_shared_by_its_two_members_alone() {
+        let (a, b, c) = (keys(), keys(), keys());
+        let ciphertext = a.pair_with(&b.public()).encrypt(b"a to b", b"approve");
+        assert_eq!(b.pair_with(&a.public()).decrypt(b"a to b", &ciphertext).unwrap(), b"approve");
+        assert!(b.pair_with(&a.public()).decrypt(b"b to a", &ciphertext).is_err());
+        assert!(c.pair_with(&a.public()).decrypt(b"a to b", &ciphertext).is_err());
+    }
+
+    #[test]
+    fn a_seed_file_gives_back_the_same_keys() {
+        let seed = Seed::random(&mut rand::rng());
+        let read: Seed = format!("{}\n", seed.to_hex()).parse().unwrap();
+        assert_eq!(SecretKeys::derive(&read).public(), SecretKeys::derive(&seed).public());
+    }
+}
