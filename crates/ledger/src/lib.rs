@@ -1,1 +1,25 @@
 //! Parties, contracts, legs and trades: plain data and its rules.
+//!
+//! A value of these types has been checked once, where it was parsed or decoded. Neither the
+//! sequencer nor the mediator depends on this crate, so neither can so much as name a contract.
+
+mod amount;
+mod contract;
+mod mandate;
+mod names;
+mod outcome;
+mod problem;
+mod trade;
+
+pub use amount::Amount;
+pub use contract::{Balance, Contract, ContractId, ContractRun, LotName};
+pub use mandate::{MAX_MANDATE_CHANGES, Mandate, MandateTerms, Revocation};
+pub use names::{Instrument, InstrumentKind, LotLabel, Party, TradeId};
+pub use outcome::{Outcome, TradeState, TradeStatus, Update};
+pub use problem::{Code, Problem};
+/// To a client, a sequencer timestamp is an offset into the ledger.
+pub use stream::Timestamp as Offset;
+pub use trade::{
+    Coordination, Instruction, Leg, LegKind, MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MEMO_BYTES, Memo,
+    Trade, TradeKey,
+};

@@ -1,0 +1,96 @@
+//! Contracts: immutable holdings, created once and consumed at most once.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, Code, Instrument, LotLabel, Offset, Party, Problem};
+
+/// Says which commit created a contract, so that owner and issuer arrive at the same id without
+/// talking, and ids sort by age.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ContractId {
+    pub offset: Offset,
+    /// The leg's place in its trade, from 1.
+    pub leg: u8,
+    /// From 0 for what the leg's receiver gets. The sender's change is 1.
+    pub serial: u32,
+}
+
+impl fmt::Display for ContractId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}", self.offset, self.leg, self.serial)
+    }
+}
+
+/// Names one contract that moves only as a whole: `L17` as issued, then `L17@1`, `L17@2`. Each
+/// transfer consumes one name and creates the next, so at most one trade can ever spend a name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LotName {
+    pub label: LotLabel,
+    pub transfers: u64,
+}
+
+impl LotName {
+    pub fn successor(&self) -> Self {
+        Self { label: self.label.clone(), transfers: self.transfers.saturating_add(1) }
+    }
+}
+
+impl FromStr for LotName {
+    type Err = Problem;
+
+    fn from_str(text: &str) -> Result<Self, Problem> {
+        let (label, transfers) = text.split_once('@').unwrap_or((text, "0"));
+        let transfers = transfers.parse().map_err(|_| {
+            Problem::new(Code::InvalidName, "A lot's name is its label, or LABEL@NUMBER")
+        })?;
+        Ok(Self { label: label.parse()?, transfers })
+    }
+}
+
+impl fmt::Display for LotName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.transfers {
+            0 => write!(f, "{}", self.label),
+            transfers => write!(f, "{}@{transfers}", self.label),
+        }
+    }
+}
+
+/// Stored by its owner's node and its issuer's node, and nowhere else.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contract {
+    pub id: ContractId,
+    pub owner: Party,
+    pub instrument: Instrument,
+    pub amount: Amount,
+    pub lot: Option<LotName>,
+}
+
+/// Contracts with consecutive serial numbers, so that a bulk issue is one line of an update.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContractRun {
+    pub owner: Party,
+    pub instrument: Instrument,
+    pub first: ContractId,
+    pub count: u32,
+    /// Of the whole run.
+    pub amount: u64,
+    pub lot: Option<LotName>,
+}
+
+/// What one party holds of one instrument.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Balance {
+    pub owner: Party,
+    pub instrument: Instrument,
+    /// What a leg can pay by amount: lots aside.
+    pub amount: u64,
+    pub contracts: u64,
+    pub amount_in_lots: u64,
+    pub lots: u64,
+}

@@ -1,0 +1,103 @@
+//! The names that members choose. None can hold a space, a slash, an `@` or a zero byte.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, de};
+use smol_str::SmolStr;
+
+use crate::{Code, Problem};
+
+struct Spelling {
+    max_length: usize,
+    allows: fn(u8) -> bool,
+    rule: &'static str,
+}
+
+const LOWER_CASE: Spelling = Spelling {
+    max_length: 40,
+    allows: |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'),
+    rule: "1 to 40 of a-z, 0-9 and '-'",
+};
+
+const MIXED_CASE: Spelling = Spelling {
+    max_length: 64,
+    allows: |byte| byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'_' | b'-'),
+    rule: "1 to 64 of A-Z, a-z, 0-9, '.', '_' and '-'",
+};
+
+macro_rules! name {
+    ($(#[$doc:meta])* $type:ident, $what:literal, $spelling:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $type(SmolStr);
+
+        impl $type {
+            pub fn as_str(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl FromStr for $type {
+            type Err = Problem;
+
+            /// The error does not echo the text, which could be anything, a memo included.
+            fn from_str(text: &str) -> Result<Self, Problem> {
+                let fits = (1..=$spelling.max_length).contains(&text.len());
+                if fits && text.bytes().all($spelling.allows) {
+                    return Ok(Self(text.into()));
+                }
+                Err(Problem::new(Code::InvalidName, format!("{} is {}", $what, $spelling.rule)))
+            }
+        }
+
+        impl fmt::Display for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&self.0)
+            }
+        }
+
+        impl fmt::Debug for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&self.0)
+            }
+        }
+
+        impl Serialize for $type {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.serialize_str(&self.0)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $type {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                SmolStr::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+            }
+        }
+    };
+}
+
+name!(
+    /// A legal entity. One participant hosts it and acts for it.
+    Party, "A party's name", LOWER_CASE
+);
+name!(
+    /// A currency, a bond or a fund. One party issues it.
+    Instrument, "An instrument's name", MIXED_CASE
+);
+name!(
+    /// Chosen by the submitter, and unique among that submitter's trades for ever.
+    TradeId, "A trade id", MIXED_CASE
+);
+name!(
+    /// Chosen by the issuer, and unique among that instrument's lots for ever.
+    LotLabel, "A lot's label", MIXED_CASE
+);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum InstrumentKind {
+    Cash,
+    Bond,
+    Fund,
+}

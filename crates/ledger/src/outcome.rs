@@ -1,0 +1,60 @@
+//! What became of a trade, as one party sees it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, ContractRun, Leg, Offset, Party, Problem, TradeId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed,
+    Aborted(Code),
+}
+
+/// One entry of a party's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    /// When it took effect: the timestamp of the verdict, or the deadline if none came in time.
+    pub offset: Offset,
+    pub requested_at: Offset,
+    pub submitter: Party,
+    pub trade_id: TradeId,
+    pub outcome: Outcome,
+    /// The legs of which the party is a stakeholder.
+    pub legs: Vec<Leg>,
+    /// Contracts that the party owns or has issued.
+    pub consumed: Vec<ContractRun>,
+    pub created: Vec<ContractRun>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TradeStatus {
+    /// The offset that this answer reflects.
+    pub offset: Offset,
+    pub state: TradeState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TradeState {
+    /// The party has not met this id.
+    Unknown,
+    /// On its way to the log, or sequenced and not yet decided.
+    Pending,
+    Decided(Update),
+    /// The node has read past the trade's expiry without meeting it.
+    Refused,
+}
+
+impl TradeState {
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Decided(_) | Self::Refused)
+    }
+
+    /// Why the trade will never commit, if it never will.
+    pub fn problem(&self) -> Option<Problem> {
+        match self {
+            Self::Decided(Update { outcome: Outcome::Aborted(code), .. }) => Some((*code).into()),
+            Self::Refused => Some(Code::Expired.into()),
+            _ => None,
+        }
+    }
+}

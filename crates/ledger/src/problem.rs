@@ -1,0 +1,124 @@
+//! Every way in which a call can fail or a trade abort.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+macro_rules! codes {
+    ($($variant:ident $name:literal $retryable:literal $advice:literal,)*) => {
+        /// A code's name never changes, in the API or on disk.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum Code {
+            $(#[doc = $advice] $variant,)*
+        }
+
+        impl Code {
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            pub fn as_str(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+
+            /// Whether the same call, under the same id, can succeed later.
+            pub fn retryable(self) -> bool {
+                match self { $(Self::$variant => $retryable,)* }
+            }
+
+            /// What to do about it.
+            pub fn advice(self) -> &'static str {
+                match self { $(Self::$variant => $advice,)* }
+            }
+        }
+    };
+}
+
+codes! {
+    // The call is turned away.
+    InvalidName "INVALID_NAME" false "Correct the name.",
+    InvalidAmount "INVALID_AMOUNT" false "Give an amount from 1 to 2^63 - 1, in the instrument's smallest unit.",
+    InvalidRequest "INVALID_REQUEST" false "Correct the request.",
+    TooLarge "TOO_LARGE" false "Split the request, or shorten it.",
+    UnknownParty "UNKNOWN_PARTY" false "Check the name against the registry.",
+    UnknownInstrument "UNKNOWN_INSTRUMENT" false "Check the name against the registry.",
+    Unauthenticated "UNAUTHENTICATED" false "Send a current token of this node, as `authorization: Bearer TOKEN`.",
+    PermissionDenied "PERMISSION_DENIED" false "Use a token that names this party.",
+    WrongNode "WRONG_NODE" false "Call the node that hosts this party.",
+    ForeignLeg "FOREIGN_LEG" false "Seal the trade with the client library, or have each side instruct its own node.",
+    IdConflict "ID_CONFLICT" false "To retry, send the same terms with the same sealing key. For another trade, take a new id.",
+    // This send did not go out, or its fate is not known.
+    NotReady "NOT_READY" true "Try again after the delay given.",
+    Overloaded "OVERLOADED" true "Send it again under the same id, after the delay given.",
+    Unavailable "UNAVAILABLE" true "The outcome is not known. Try again under the same id.",
+    Internal "INTERNAL" true "Try again under the same id. If it persists, tell the node's operator.",
+    // The trade is over, and nothing moved.
+    Expired "EXPIRED" false "The trade was not sequenced before its expiry. Submit it under a new id.",
+    NoMandate "NO_MANDATE" false "A sender or receiver has no mandate on file that lets the submitter move this much. Have it granted, then submit under a new id.",
+    InstructionMismatch "INSTRUCTION_MISMATCH" false "The sides' instructions do not agree. Compare them, then instruct under a new id.",
+    InsufficientFunds "INSUFFICIENT_FUNDS" false "A sender holds less than it must pay. Fund it, then submit under a new id.",
+    UnknownLot "UNKNOWN_LOT" false "The sender does not hold a lot of that name and size. List its contracts, then submit under a new id.",
+    LotLabelTaken "LOT_LABEL_TAKEN" false "This instrument has had a lot with that label. Choose another, and submit under a new id.",
+    BalanceOverflow "BALANCE_OVERFLOW" false "A receiver's balance would reach 2^63. Move less, under a new id.",
+    Contended "CONTENDED" false "Another undecided trade had locked a contract that this one needs. Submit it under a new id.",
+    TimedOut "TIMED_OUT" false "No verdict came within the decision timeout. Submit it under a new id, once all of its nodes are up.",
+    Malformed "MALFORMED" false "A node could not verify its view of the trade. Seal it with a current registry, under a new id.",
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}
+
+impl FromStr for Code {
+    type Err = Problem;
+
+    fn from_str(name: &str) -> Result<Self, Problem> {
+        let code = Self::ALL.iter().find(|code| code.as_str() == name);
+        code.copied().ok_or_else(|| Problem::new(Self::Internal, "The error code is not known"))
+    }
+}
+
+impl Serialize for Code {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.as_str())
+    }
+}
+
+impl<'de> Deserialize<'de> for Code {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        smol_str::SmolStr::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+    }
+}
+
+/// An error as a client sees it. The message never holds a memo.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct Problem {
+    pub code: Code,
+    /// What went wrong, and what to do about it.
+    pub message: String,
+    pub retry_after: Option<Duration>,
+}
+
+impl Problem {
+    /// `what` is a sentence without its full stop. The code's advice follows it.
+    pub fn new(code: Code, what: impl fmt::Display) -> Self {
+        Self { code, message: format!("{what}. {}", code.advice()), retry_after: None }
+    }
+
+    pub fn retry_after(self, delay: Duration) -> Self {
+        Self { retry_after: Some(delay), ..self }
+    }
+
+    pub fn retryable(&self) -> bool {
+        self.code.retryable()
+    }
+}
+
+impl From<Code> for Problem {
+    fn from(code: Code) -> Self {
+        Self { code, message: code.advice().to_owned(), retry_after: None }
+    }
+}

@@ -1,0 +1,197 @@
+//! Legs, and the three things that a client can make of them.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, Code, Instrument, LotName, Party, Problem, TradeId};
+
+pub const MAX_LEGS: usize = 64;
+pub const MAX_MEMO_BYTES: usize = 4096;
+/// Bounds how long one bulk issue keeps a node busy.
+pub const MAX_CONTRACTS_ISSUED: u64 = 100_000;
+
+/// Text for a leg's stakeholders alone. It has no `Display`, and its `Debug` hides it, so that it
+/// cannot slip into a log.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Memo(String);
+
+impl Memo {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for Memo {
+    type Error = Problem;
+
+    fn try_from(text: String) -> Result<Self, Problem> {
+        if text.len() > MAX_MEMO_BYTES {
+            return Err(Problem::new(Code::TooLarge, "A memo has at most 4,096 bytes"));
+        }
+        Ok(Self(text))
+    }
+}
+
+impl From<Memo> for String {
+    fn from(memo: Memo) -> String {
+        memo.0
+    }
+}
+
+impl fmt::Debug for Memo {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Memo({} bytes)", self.0.len())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LegKind {
+    Transfer,
+    /// Creates the amount, as this many contracts. The issuer counts as the sender.
+    Issue {
+        contracts: u32,
+    },
+    /// Destroys the amount. The issuer counts as the receiver.
+    Redeem,
+}
+
+/// One movement of one instrument. Its stakeholders are sender, receiver and issuer.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Leg {
+    pub kind: LegKind,
+    pub sender: Party,
+    pub receiver: Party,
+    pub instrument: Instrument,
+    pub amount: Amount,
+    /// If set, the leg moves this one contract whole, and `amount` must be its size.
+    pub lot: Option<LotName>,
+    pub memo: Memo,
+}
+
+impl Leg {
+    /// A payment by amount, without a memo.
+    pub fn transfer(
+        sender: Party,
+        receiver: Party,
+        instrument: Instrument,
+        amount: Amount,
+    ) -> Self {
+        let (kind, lot, memo) = (LegKind::Transfer, None, Memo::default());
+        Self { kind, sender, receiver, instrument, amount, lot, memo }
+    }
+
+    pub fn has_side(&self, party: &Party) -> bool {
+        self.sender == *party || self.receiver == *party
+    }
+
+    /// The rules for a leg of an instrument that `issuer` issues.
+    pub fn check(&self, issuer: &Party) -> Result<(), Problem> {
+        let broken = match (self.kind, &self.lot) {
+            (LegKind::Issue { .. }, _) if self.sender != *issuer => "Only the issuer can issue",
+            (LegKind::Redeem, _) if self.receiver != *issuer => "Only the issuer can redeem",
+            (LegKind::Issue { contracts }, Some(lot)) if contracts != 1 || lot.transfers != 0 => {
+                "A lot is issued as one contract, under a plain label"
+            }
+            (LegKind::Issue { contracts }, None)
+                if !(1..=self.amount.get()).contains(&contracts.into()) =>
+            {
+                "Each issued contract needs at least one unit"
+            }
+            _ => return Ok(()),
+        };
+        Err(Problem::new(Code::InvalidRequest, broken))
+    }
+
+    /// The limits on a trade's size. What holds for a whole trade holds for any part of it.
+    pub fn check_size<'a>(legs: impl ExactSizeIterator<Item = &'a Self>) -> Result<(), Problem> {
+        if legs.len() > MAX_LEGS {
+            return Err(Problem::new(Code::TooLarge, "A trade has at most 64 legs"));
+        }
+        let issued = legs.map(|leg| match leg.kind {
+            LegKind::Issue { contracts } => u64::from(contracts),
+            LegKind::Transfer | LegKind::Redeem => 0,
+        });
+        if issued.sum::<u64>() > MAX_CONTRACTS_ISSUED {
+            return Err(Problem::new(Code::TooLarge, "A trade issues at most 100,000 contracts"));
+        }
+        Ok(())
+    }
+}
+
+fn check_legs(legs: &[Leg]) -> Result<(), Problem> {
+    if legs.is_empty() {
+        return Err(Problem::new(Code::InvalidRequest, "There must be at least one leg"));
+    }
+    Leg::check_size(legs.iter())
+}
+
+/// Identifies a trade across the whole ledger. It has one outcome, for ever.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TradeKey {
+    /// For an instructed trade, its coordinator.
+    pub submitter: Party,
+    pub id: TradeId,
+}
+
+/// Legs that settle together or not at all, handed in whole under mandates.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trade {
+    pub key: TradeKey,
+    pub legs: Vec<Leg>,
+}
+
+impl Trade {
+    pub fn check(&self) -> Result<(), Problem> {
+        check_legs(&self.legs)
+    }
+}
+
+/// One party's side of a trade that nobody knows as a whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Instruction {
+    pub party: Party,
+    pub key: TradeKey,
+    /// Every leg that the party sends or receives, in any order.
+    pub legs: Vec<Leg>,
+}
+
+impl Instruction {
+    pub fn check(&self) -> Result<(), Problem> {
+        if !self.legs.iter().all(|leg| leg.has_side(&self.party)) {
+            let rule = "An instruction holds only legs that its party sends or receives";
+            return Err(Problem::new(Code::InvalidRequest, rule));
+        }
+        check_legs(&self.legs)
+    }
+
+    /// Whether `legs` are exactly this instruction's, each as often, in whatever order.
+    pub fn matches<'a>(&self, legs: impl Iterator<Item = &'a Leg>) -> bool {
+        let (mut ours, mut theirs) = (Vec::from_iter(&self.legs), Vec::from_iter(legs));
+        ours.sort();
+        theirs.sort();
+        ours == theirs
+    }
+}
+
+/// All that the coordinator of an instructed trade knows of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coordination {
+    pub key: TradeKey,
+    /// Every party that sends or receives.
+    pub sides: BTreeSet<Party>,
+}
+
+impl Coordination {
+    pub fn check(&self) -> Result<(), Problem> {
+        match self.sides.len() {
+            0 => Err(Problem::new(Code::InvalidRequest, "There must be at least one side")),
+            sides if sides > 2 * MAX_LEGS => {
+                Err(Problem::new(Code::TooLarge, "A trade has at most 128 sides"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
