@@ -1,1 +1,49 @@
 //! The messages of the commit protocol: all that a mediator can understand.
+//!
+//! 1. **Seal.** The submitter hashes a trade into a tree. Each leaf names its [`Confirmers`].
+//! 2. **Order.** The sequencer gives the [`Message::Request`] one timestamp.
+//! 3. **Confirm.** Each recipient checks its view, locks, and sends the mediator a [`Vote`].
+//! 4. **Decide.** The mediator, which has only the [`BlindTree`], issues the [`Verdict`].
+//! 5. **Apply.** Each recipient applies a commit at the verdict's timestamp.
+//!
+//! Nothing here can name a party, an instrument or an amount.
+
+pub mod codec;
+mod keyring;
+mod request;
+mod roster;
+mod verdict;
+mod vote;
+
+use bytes::Bytes;
+use envelope::Signature;
+pub use keyring::{Keyring, MissingKey};
+pub use request::{BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, Root, TradeSecret};
+pub use roster::{Member, Roster};
+use serde::{Deserialize, Serialize};
+pub use verdict::{Decision, SealedVerdict, Verdict};
+pub use vote::{Ballot, Reason, Vote};
+
+/// The common part of every submission. It says how to read each recipient's own part.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Message {
+    /// A trade. The sender vouches for its root, and each part is a view or the blind tree.
+    Request {
+        signature: Signature,
+    },
+    /// The mediator's part is a [`Vote`].
+    Vote,
+    Verdict(SealedVerdict),
+    /// Each part is something that one participant tells another: a mandate, or an instruction.
+    Notice,
+    /// A new [`Roster`], signed by governance.
+    Roster {
+        roster: Bytes,
+        signature: Signature,
+    },
+    /// The parties and instruments, signed by governance. Each participant's part is the key.
+    Directory {
+        ciphertext: Bytes,
+        signature: Signature,
+    },
+}

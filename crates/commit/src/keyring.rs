@@ -1,0 +1,93 @@
+//! One member's secret keys, together with everybody's public ones as of some moment in the log.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use envelope::{PublicKeys, Purpose, SecretKeys, Signature, SymmetricKey, Verifier};
+use stream::MemberId;
+
+use crate::Roster;
+use crate::codec::{Malformed, encode};
+
+/// A node that went on would reject what its replicas approve, and so must stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the registry announces keys for {0} that this node does not have; restore its seed file")]
+pub struct MissingKey(pub MemberId);
+
+pub struct Keyring {
+    me: MemberId,
+    secret: Arc<SecretKeys>,
+    roster: Roster,
+    peers: BTreeMap<MemberId, Peer>,
+}
+
+/// Each of these costs a public-key operation, so it is worked out once, when first needed.
+struct Peer {
+    keys: PublicKeys,
+    verifier: OnceLock<Verifier>,
+    pair_key: OnceLock<SymmetricKey>,
+}
+
+impl Keyring {
+    /// Knows no members until it is given a roster.
+    pub fn new(me: MemberId, secret: SecretKeys) -> Self {
+        Self { me, secret: Arc::new(secret), roster: Roster::default(), peers: BTreeMap::new() }
+    }
+
+    pub fn with_roster(&self, roster: Roster) -> Result<Self, MissingKey> {
+        if roster.keys(self.me) != Some(&self.secret.public()) {
+            return Err(MissingKey(self.me));
+        }
+        let peer = |keys| Peer { keys, verifier: OnceLock::new(), pair_key: OnceLock::new() };
+        let peers = roster.members.iter().map(|(id, member)| (*id, peer(member.keys))).collect();
+        Ok(Self { me: self.me, secret: Arc::clone(&self.secret), roster, peers })
+    }
+
+    pub fn me(&self) -> MemberId {
+        self.me
+    }
+
+    pub fn secret(&self) -> &SecretKeys {
+        &self.secret
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn verify(
+        &self,
+        signer: MemberId,
+        purpose: Purpose,
+        message: &[u8],
+        signature: &Signature,
+    ) -> Result<(), Malformed> {
+        let peer = self.peers.get(&signer).ok_or(Malformed)?;
+        let verifier = peer.verifier.get_or_init(|| peer.keys.verifier());
+        Ok(verifier.verify(purpose, message, signature)?)
+    }
+
+    /// Only `recipient` can read this, and it can be sure that this member wrote it.
+    pub fn encrypt_for(
+        &self,
+        recipient: MemberId,
+        purpose: Purpose,
+        plaintext: &[u8],
+    ) -> Result<Vec<u8>, Malformed> {
+        Ok(self.pair_key(recipient)?.encrypt(&encode(&(purpose, self.me, recipient)), plaintext))
+    }
+
+    pub fn decrypt_from(
+        &self,
+        sender: MemberId,
+        purpose: Purpose,
+        ciphertext: &[u8],
+    ) -> Result<Vec<u8>, Malformed> {
+        Ok(self.pair_key(sender)?.decrypt(&encode(&(purpose, sender, self.me)), ciphertext)?)
+    }
+
+    fn pair_key(&self, member: MemberId) -> Result<&SymmetricKey, Malformed> {
+        let peer = self.peers.get(&member).ok_or(Malformed)?;
+        Ok(peer.pair_key.get_or_init(|| self.secret.pair_with(&peer.keys)))
+    }
+}

@@ -1,0 +1,78 @@
+//! The mediator's decision on a request. Once it is in the log, it is the trade's outcome.
+
+use bytes::Bytes;
+use envelope::{Purpose, SecretKeys, Signature, SymmetricKey};
+use serde::{Deserialize, Serialize};
+use stream::{Class, MemberId, OnceTag, Submission, Timestamp};
+
+use crate::codec::{Malformed, decode, encode, encode_padded, require};
+use crate::{Keyring, Message, Reason, Root, TradeSecret};
+
+const SIGNATURE: Purpose = "harbourline verdict";
+const KEY: Purpose = "harbourline verdict key";
+const PADDED_BYTES: usize = 34;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    Commit,
+    Abort(Reason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    pub requested_at: Timestamp,
+    pub root: Root,
+    pub decision: Decision,
+}
+
+/// The same bytes for all recipients, and from either replica of the mediator.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SealedVerdict {
+    pub requested_at: Timestamp,
+    ciphertext: Bytes,
+    signature: Signature,
+}
+
+impl Verdict {
+    /// Without the trade's secret, the verdict is one that no recipient can read: an abort.
+    pub fn seal(&self, secret: Option<&TradeSecret>, mediator: &SecretKeys) -> SealedVerdict {
+        let key = secret.map_or_else(|| mediator.own_key(KEY), verdict_key);
+        let plaintext = encode_padded(&(self.root, self.decision), PADDED_BYTES);
+        let ciphertext = Bytes::from(key.encrypt(&encode(&self.requested_at), &plaintext));
+        let signature = mediator.sign(SIGNATURE, &encode(&(self.requested_at, &ciphertext)));
+        SealedVerdict { requested_at: self.requested_at, ciphertext, signature }
+    }
+}
+
+impl SealedVerdict {
+    /// It expires at the deadline, so no verdict can exist for a request that has timed out.
+    pub fn submission(self, recipients: &[MemberId], deadline: Timestamp) -> Submission {
+        Submission {
+            class: Class::Finishes,
+            expires_at: deadline,
+            once: Some(OnceTag(u128::from(self.requested_at.0).to_le_bytes())),
+            common: encode(&Message::Verdict(self)).into(),
+            parts: recipients.iter().map(|member| (*member, Bytes::new())).collect(),
+        }
+    }
+
+    pub fn authenticate(&self, sender: MemberId, reader: &Keyring) -> Result<(), Malformed> {
+        require(sender == MemberId::MEDIATOR)?;
+        let signed = encode(&(self.requested_at, &self.ciphertext));
+        reader.verify(MemberId::MEDIATOR, SIGNATURE, &signed, &self.signature)
+    }
+
+    /// What an authentic verdict means to someone who was shown `root`. A verdict for any other
+    /// root is an abort: the mediator was shown another tree.
+    pub fn decision_on(&self, root: Root, secret: &TradeSecret) -> Decision {
+        let plaintext = verdict_key(secret).decrypt(&encode(&self.requested_at), &self.ciphertext);
+        match plaintext.ok().and_then(|plaintext| decode::<(Root, Decision)>(&plaintext).ok()) {
+            Some((named, decision)) if named == root => decision,
+            _ => Decision::Abort(Reason::Malformed),
+        }
+    }
+}
+
+fn verdict_key(secret: &TradeSecret) -> SymmetricKey {
+    SymmetricKey::derive(KEY, &secret.0)
+}

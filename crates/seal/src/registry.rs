@@ -1,0 +1,99 @@
+//! Who is who. Only the governance key changes it, and only through the log.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use commit::codec::{Malformed, decode, encode, require};
+use commit::{Confirmers, Message, Roster};
+use envelope::{CryptoError, PublicKeys, Purpose, SecretKeys, Seed, Signature};
+use ledger::{Code, Instrument, InstrumentKind, Leg, Party, Problem};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use stream::{Class, Delivery, MemberId, Submission, Timestamp};
+
+const SIGNATURE: Purpose = "harbourline directory";
+const KEY: Purpose = "harbourline directory key";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Registry {
+    pub roster: Roster,
+    pub directory: Directory,
+}
+
+/// The half of the registry that only participants see.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    /// Each party's host.
+    pub parties: BTreeMap<Party, MemberId>,
+    pub instruments: BTreeMap<Instrument, Listing>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub kind: InstrumentKind,
+    pub issuer: Party,
+}
+
+impl Registry {
+    /// The submissions that make this the registry. The first in a log are these.
+    pub fn publish(
+        &self,
+        governance: &SecretKeys,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Vec<Submission>, CryptoError> {
+        let seed = Seed::random(rng);
+        let ciphertext = Bytes::from(seed.key(KEY).encrypt(&[], &encode(&self.directory)));
+        let signature = governance.sign(SIGNATURE, &ciphertext);
+        let participants = self.roster.members.range(MemberId::FIRST_PARTICIPANT..);
+        let parts = participants
+            .map(|(id, member)| Ok((*id, member.keys.seal(KEY, &encode(&seed), rng)?.into())))
+            .collect::<Result<_, _>>()?;
+        let directory = Submission {
+            class: Class::Registry,
+            expires_at: Timestamp::MAX,
+            once: None,
+            common: encode(&Message::Directory { ciphertext, signature }).into(),
+            parts,
+        };
+        Ok(vec![self.roster.publish(governance), directory])
+    }
+}
+
+impl Directory {
+    pub fn open(
+        delivery: &Delivery,
+        ciphertext: &[u8],
+        signature: &Signature,
+        governance: &PublicKeys,
+        reader: &SecretKeys,
+    ) -> Result<Self, Malformed> {
+        require(delivery.sender == MemberId::GOVERNANCE)?;
+        governance.verifier().verify(SIGNATURE, ciphertext, signature)?;
+        let seed: Seed = decode(&reader.open(KEY, &delivery.part)?)?;
+        decode(&seed.key(KEY).decrypt(&[], ciphertext)?)
+    }
+
+    pub fn host(&self, party: &Party) -> Result<MemberId, Problem> {
+        let unknown = || Problem::new(Code::UnknownParty, format!("There is no party {party}"));
+        self.parties.get(party).copied().ok_or_else(unknown)
+    }
+
+    pub fn is_hosted_by(&self, party: &Party, member: MemberId) -> bool {
+        self.parties.get(party) == Some(&member)
+    }
+
+    pub fn issuer(&self, instrument: &Instrument) -> Result<&Party, Problem> {
+        let unknown = || {
+            Problem::new(Code::UnknownInstrument, format!("There is no instrument {instrument}"))
+        };
+        self.instruments.get(instrument).map(|listing| &listing.issuer).ok_or_else(unknown)
+    }
+
+    /// The hosts of a leg's stakeholders. Only a valid leg has any.
+    pub fn confirmers(&self, leg: &Leg) -> Result<Confirmers, Problem> {
+        let issuer = self.issuer(&leg.instrument)?;
+        let hosts = [self.host(&leg.sender)?, self.host(&leg.receiver)?, self.host(issuer)?];
+        leg.check(issuer)?;
+        Ok(hosts.into())
+    }
+}

@@ -1,0 +1,140 @@
+//! Step 1 of the commit: from a trade to one ciphertext for each recipient.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use commit::codec::{decode, encode};
+use commit::{BlindLeaf, BlindTree, LeafSet, Roster, TradeSecret};
+use envelope::Seed;
+use ledger::{Code, Offset, Problem, Trade};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use stream::MemberId;
+use tree::Blinding;
+
+use crate::view::{self, Authority, Contents, Header, Salted, Terms, View};
+use crate::{Directory, Registry};
+
+/// A client's own secret, which its node never has. With it, the node can tell a retry that was
+/// sealed afresh from other terms under the same id, yet cannot test a guess at the legs that it
+/// does not see.
+pub type SealingKey = Seed;
+
+/// Seals a trade that its submitter hands in whole, under mandates.
+pub fn seal(
+    trade: &Trade,
+    expires_at: Offset,
+    registry: &Registry,
+    key: &SealingKey,
+    rng: &mut impl CryptoRng,
+) -> Result<Sealed, Problem> {
+    Draft::of_trade(trade, expires_at, &registry.directory, key, rng)?
+        .encrypt(&registry.roster, rng)
+}
+
+/// A request before encryption: what the mediator will see, and what each participant will.
+#[derive(Clone)]
+pub struct Draft {
+    pub tree: BlindTree,
+    pub views: BTreeMap<MemberId, View>,
+}
+
+impl Draft {
+    pub fn of_trade(
+        trade: &Trade,
+        expires_at: Offset,
+        directory: &Directory,
+        key: &SealingKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, Problem> {
+        trade.check()?;
+        let host = directory.host(&trade.key.submitter)?;
+        let legs: Vec<_> = trade.legs.iter().map(|leg| Salted::new(leg.clone(), rng)).collect();
+        let leaves = legs
+            .iter()
+            .map(|leg| Ok(leg.blind(directory.confirmers(&leg.value)?)))
+            .collect::<Result<Vec<_>, Problem>>()?;
+
+        // If the host sees every leg there is nothing to hide, and a plain retry must match too.
+        let encoded = encode(&(&trade.key, &trade.legs));
+        let terms = Terms(if leaves.iter().all(|leaf| leaf.confirmers.contains(&host)) {
+            blake3::derive_key("harbourline open terms", &encoded)
+        } else {
+            key.key("harbourline hidden terms").fingerprint(&encoded)
+        });
+
+        let header = Header { key: trade.key.clone(), expires_at, authority: Authority::Mandates };
+        Ok(Self::new(header, host, leaves, terms, rng, |_, shown| {
+            let placed = (1..).zip(&legs).filter(|(index, _)| shown.contains(usize::from(*index)));
+            Contents::Legs(placed.map(|(index, leg)| (index, leg.clone())).collect())
+        }))
+    }
+
+    /// Puts the header in front of the legs' leaves, and gives each confirmer its view.
+    pub(crate) fn new(
+        header: Header,
+        host: MemberId,
+        mut leaves: Vec<BlindLeaf>,
+        terms: Terms,
+        rng: &mut impl CryptoRng,
+        contents: impl Fn(MemberId, LeafSet) -> Contents,
+    ) -> Self {
+        let header = Salted::new(header, rng);
+        leaves.insert(0, header.blind([host].into()));
+        let tree = BlindTree { secret: TradeSecret::random(rng), leaves };
+        let hashes = tree.hashes();
+        let view = |member| {
+            let shown = tree.leaves_of(member);
+            View {
+                secret: tree.secret,
+                header: header.clone(),
+                contents: contents(member, shown),
+                blinding: Blinding::new(&hashes, |index| shown.contains(index)),
+                terms: (member == host).then_some(terms),
+            }
+        };
+        let views = tree.confirmers().into_iter().map(|member| (member, view(member))).collect();
+        Self { tree, views }
+    }
+
+    /// Wraps a fresh key for each recipient.
+    pub fn encrypt(&self, roster: &Roster, rng: &mut impl CryptoRng) -> Result<Sealed, Problem> {
+        let no_key = |member| {
+            Problem::new(
+                Code::InvalidRequest,
+                format!("The registry has no usable key for {member}"),
+            )
+        };
+        let mediator = roster.keys(MemberId::MEDIATOR);
+        let tree = mediator.and_then(|keys| self.tree.seal(keys, rng).ok());
+        let tree = tree.ok_or_else(|| no_key(MemberId::MEDIATOR))?;
+        let mut parts = BTreeMap::from([(MemberId::MEDIATOR, tree.into())]);
+        for (member, view) in &self.views {
+            let keys = roster.keys(*member);
+            let part = keys.and_then(|keys| keys.seal(view::PURPOSE, &encode(view), rng).ok());
+            parts.insert(*member, part.ok_or_else(|| no_key(*member))?.into());
+        }
+        Ok(Sealed { parts })
+    }
+}
+
+/// A request that lacks only the signature of the submitter's host.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sealed {
+    pub parts: BTreeMap<MemberId, Bytes>,
+}
+
+impl Sealed {
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Problem> {
+        decode(bytes).map_err(|_| {
+            Problem::new(
+                Code::InvalidRequest,
+                "These bytes are not a trade that the library sealed",
+            )
+        })
+    }
+}

@@ -1,0 +1,133 @@
+//! What one participant receives of a trade, and how it ties that to the root.
+
+use bytes::Bytes;
+use commit::codec::{Malformed, decode, encode, require};
+use commit::{BlindLeaf, Confirmers, Keyring, LeafSet, MAX_LEAVES, Root, TradeSecret};
+use envelope::Purpose;
+use ledger::{Leg, Offset, TradeKey};
+use rand::{CryptoRng, RngExt};
+use serde::{Deserialize, Serialize};
+use stream::MemberId;
+use tree::{Blinding, Hash, Salt};
+
+use crate::Directory;
+use crate::instructed::open_parcels;
+
+pub(crate) const PURPOSE: Purpose = "harbourline view";
+
+/// Leaf 0. The submitter's host confirms it, and every recipient sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub key: TradeKey,
+    pub expires_at: Offset,
+    pub authority: Authority,
+}
+
+/// How the senders and receivers have agreed to the trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Authority {
+    Mandates,
+    Instructions,
+}
+
+/// Equal for a trade and its retry, however each was sealed, and different for any other trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms(pub(crate) [u8; 32]);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Salted<T> {
+    pub salt: Salt,
+    pub value: T,
+}
+
+impl<T: Serialize> Salted<T> {
+    pub fn new(value: T, rng: &mut impl CryptoRng) -> Self {
+        Self { salt: rng.random(), value }
+    }
+
+    pub fn blind(&self, confirmers: Confirmers) -> BlindLeaf {
+        BlindLeaf { content: tree::content(&self.salt, &encode(&self.value)), confirmers }
+    }
+}
+
+/// The header, one participant's legs, and hashes in place of the rest.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct View {
+    pub secret: TradeSecret,
+    pub header: Salted<Header>,
+    pub contents: Contents,
+    pub blinding: Blinding,
+    /// For the submitter's host alone, which answers retries.
+    pub terms: Option<Terms>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Contents {
+    /// Each with its index in the tree.
+    Legs(Vec<(u8, Salted<Leg>)>),
+    /// Legs that their senders' nodes encrypted, and that the coordinator could not read.
+    Parcels(Vec<PlacedParcel>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PlacedParcel {
+    pub author: MemberId,
+    pub ciphertext: Bytes,
+    /// Where each of its legs is in the tree.
+    pub indexes: Vec<u8>,
+}
+
+/// A view that holds together. Whether its root is the one that was vouched for, and whether the
+/// parties agreed to it, is for the caller to judge.
+pub struct Opened {
+    pub root: Root,
+    pub secret: TradeSecret,
+    pub header: Header,
+    /// Each with its index in the tree, ascending. Every one concerns the reader.
+    pub legs: Vec<(u8, Leg)>,
+    pub terms: Option<Terms>,
+    /// The header's expiry, or that of a sender's instruction if it is earlier.
+    pub expires_at: Offset,
+}
+
+impl Opened {
+    pub fn leaves(&self) -> LeafSet {
+        self.legs.iter().map(|(index, _)| usize::from(*index)).chain([0]).collect()
+    }
+}
+
+/// Decrypts a participant's part of a request, and rebuilds the root from it.
+///
+/// A view does not say who confirms its leaves. The reader works that out from its own directory,
+/// so a tree in which a leaf names anyone but its stakeholders' hosts yields another root here.
+pub fn open(part: &[u8], reader: &Keyring, directory: &Directory) -> Result<Opened, Malformed> {
+    let view: View = decode(&reader.secret().open(PURPOSE, part)?)?;
+    let header = &view.header.value;
+    let (legs, expires_at) = match (header.authority, view.contents) {
+        (Authority::Mandates, Contents::Legs(legs)) => (legs, header.expires_at),
+        (Authority::Instructions, Contents::Parcels(parcels)) => {
+            open_parcels(&parcels, header, reader, directory)?
+        }
+        _ => return Err(Malformed),
+    };
+    require(view.blinding.leaf_count() <= MAX_LEAVES)?;
+    Leg::check_size(legs.iter().map(|(_, leg)| &leg.value)).map_err(|_| Malformed)?;
+
+    let submitter_host = directory.host(&header.key.submitter).map_err(|_| Malformed)?;
+    require(!legs.is_empty() || submitter_host == reader.me())?;
+    let mut shown: Vec<(usize, Hash)> =
+        vec![(0, view.header.blind([submitter_host].into()).hash())];
+    for (index, leg) in &legs {
+        let confirmers = directory.confirmers(&leg.value).map_err(|_| Malformed)?;
+        require(confirmers.contains(&reader.me()))?;
+        shown.push((usize::from(*index), leg.blind(confirmers).hash()));
+    }
+    Ok(Opened {
+        root: Root::new(view.blinding.top(&shown).ok_or(Malformed)?, &view.secret),
+        secret: view.secret,
+        header: view.header.value,
+        legs: legs.into_iter().map(|(index, leg)| (index, leg.value)).collect(),
+        terms: view.terms,
+        expires_at,
+    })
+}
