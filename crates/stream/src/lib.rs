@@ -2,7 +2,21 @@
 //!
 //! A member hands in [`Submission`]s and reads its own slice of the log back as [`Batch`]es.
 //! Nothing here can name a party or a contract: payloads are bytes.
+//!
+//! A member keeps two connections: one to the leader, driven by an [`Outbox`], and one to any
+//! replica, driven by a [`Subscription`]. Both are cores without I/O, which [`connect`] puts on
+//! sockets.
 
+mod link;
 mod log;
+mod outbox;
+mod route;
+mod subscription;
+pub mod wire;
 
+pub use link::{Receiver, Sender, connect};
 pub use log::*;
+pub use outbox::{Busy, Outbox};
+pub use route::{Route, TICK};
+pub use subscription::{Event, Subscription};
+pub use wire::StreamError;

@@ -6,8 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::wire::Refusal;
+
 /// The most bytes that one submission may carry, over its common part and all of its recipients'.
 pub const MAX_SUBMISSION_BYTES: usize = 4 << 20;
+
+/// The most recipients that one submission may have.
+pub const MAX_RECIPIENTS: usize = 4096;
 
 /// How long, in sequencer time, the sequencer remembers a [`OnceTag`].
 pub const ONCE_WINDOW: Duration = Duration::from_secs(10);
@@ -104,6 +109,24 @@ impl Submission {
         self.common.len() + self.parts.iter().map(|(_, part)| part.len()).sum::<usize>()
     }
 
+    /// What it costs to queue and to store, with bookkeeping, so that empty envelopes are not free.
+    pub fn weight(&self) -> usize {
+        weight(self.payload_bytes(), self.parts.len())
+    }
+
+    /// Whether the sequencer takes this from `sender` at all.
+    pub fn check(&self, sender: MemberId) -> Result<(), Refusal> {
+        if self.payload_bytes() > MAX_SUBMISSION_BYTES || self.parts.len() > MAX_RECIPIENTS {
+            Err(Refusal::TooLarge)
+        } else if self.parts.is_empty() || !self.parts.is_sorted_by(|a, b| a.0 < b.0) {
+            Err(Refusal::BadRecipients)
+        } else if self.class == Class::Registry && sender != MemberId::GOVERNANCE {
+            Err(Refusal::NotGovernance)
+        } else {
+            Ok(())
+        }
+    }
+
     /// What `reader` receives if this is sequenced at `timestamp`.
     pub fn delivery_to(
         &self,
@@ -121,6 +144,19 @@ impl Submission {
     }
 }
 
+/// See [`Submission::weight`].
+pub fn weight(payload_bytes: usize, recipients: usize) -> usize {
+    payload_bytes + 64 + 24 * recipients
+}
+
+/// Payloads stay out of logs, even though they are ciphertext.
+impl fmt::Debug for Submission {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (bytes, recipients) = (self.payload_bytes(), self.parts.len());
+        write!(f, "{:?} of {bytes} bytes for {recipients}, until {}", self.class, self.expires_at)
+    }
+}
+
 /// One reader's share of one sequenced submission.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
@@ -130,6 +166,20 @@ pub struct Delivery {
     pub part: Bytes,
     /// Attested to the mediator alone. A participant never learns who else received a trade.
     pub recipients: Vec<MemberId>,
+}
+
+impl Delivery {
+    /// See [`Submission::weight`].
+    pub fn weight(&self) -> usize {
+        weight(self.common.len() + self.part.len(), self.recipients.len())
+    }
+}
+
+impl fmt::Debug for Delivery {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (common, part) = (self.common.len(), self.part.len());
+        write!(f, "{common}+{part} bytes from {} at {}", self.sender, self.timestamp)
+    }
 }
 
 /// A place in the log, and proof of which log that is.
@@ -143,7 +193,7 @@ pub struct Position {
 }
 
 /// The next stretch of one reader's stream. Without deliveries, it is a heartbeat.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// In timestamp order.
     pub deliveries: Vec<Delivery>,

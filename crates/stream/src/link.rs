@@ -1,0 +1,255 @@
+//! The shell that puts an [`Outbox`] and a [`Subscription`] on sockets.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use shell::tls::{Connection, Tls};
+use shell::{Identity, NodeError, TlsFiles, frame};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Interval, MissedTickBehavior};
+
+use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
+use crate::{
+    Busy, Event, MemberId, Outbox, Route, Start, Submission, Subscription, TICK, Timestamp,
+};
+
+/// A batch is about a megabyte at most, and only while catching up.
+const EVENT_CAPACITY: usize = 64;
+
+/// Dropping it ends the reading connection. Not reading it holds up nobody else.
+pub type Receiver = mpsc::Receiver<Event>;
+
+/// Hands submissions to the sequencer, from any thread.
+#[derive(Clone)]
+pub struct Sender {
+    link: Arc<Link>,
+    /// Lets the sending task see that the last sender has gone.
+    _alive: Arc<()>,
+}
+
+struct Link {
+    member: MemberId,
+    sequencers: Vec<String>,
+    tls: Tls,
+    started: Instant,
+    outbox: Mutex<Outbox>,
+    has_requests: Notify,
+    broken: AtomicBool,
+}
+
+/// Connects to the replicas at `sequencers`, given in replica order, as the member that `tls`
+/// names. It returns at once, and works on the current tokio runtime.
+pub fn connect(
+    sequencers: Vec<String>,
+    tls: &TlsFiles,
+    start: Start,
+) -> Result<(Sender, Receiver), NodeError> {
+    let tls = Tls::load(tls)?;
+    let Identity::Member(member) = tls.identity() else {
+        let message = format!("{} is not a member; give a member's certificate", tls.identity());
+        return Err(NodeError::permanent("BAD_TLS_FILES", message));
+    };
+    let Ok(replica_count @ 1..) = u8::try_from(sequencers.len()) else {
+        let message = "list the address of every sequencer replica, in replica order";
+        return Err(NodeError::permanent("BAD_CONFIG", message));
+    };
+    let first = RandomState::new().hash_one(member) % u64::from(replica_count);
+    let route = Route::new(replica_count, first as u8);
+    let link = Arc::new(Link {
+        member: MemberId(member),
+        sequencers,
+        tls,
+        started: Instant::now(),
+        outbox: Mutex::new(Outbox::new(route.clone())),
+        has_requests: Notify::new(),
+        broken: AtomicBool::new(false),
+    });
+    let (events, receiver) = mpsc::channel(EVENT_CAPACITY);
+    let alive = Arc::new(());
+    let (senders, reader) = (Arc::downgrade(&alive), events.downgrade());
+    let abandoned = move |outbox: &Outbox| {
+        senders.strong_count() == 0 && (outbox.is_empty() || reader.strong_count() == 0)
+    };
+    tokio::spawn(link.clone().keep_sending(abandoned));
+    tokio::spawn(link.clone().keep_reading(Subscription::new(route, start), events));
+    Ok((Sender { link, _alive: alive }, receiver))
+}
+
+impl Sender {
+    /// Sends at least once until it expires, across leaders and reconnections. The caller learns
+    /// what became of it only from its own stream.
+    ///
+    /// A submission that fails [`Submission::check`] is logged and never sequenced.
+    pub fn send(&self, submission: Submission) -> Result<(), Busy> {
+        if let Err(refusal) = submission.check(self.link.member) {
+            tracing::error!(%refusal, ?submission, "dropping a submission");
+            return Ok(());
+        }
+        if self.link.broken.load(Ordering::Relaxed) {
+            return Err(Busy::UNREACHABLE);
+        }
+        self.link.outbox().send(submission)?;
+        self.link.has_requests.notify_one();
+        Ok(())
+    }
+
+    /// Promises that this member can be restored up to `through` from a fully stored backup, which
+    /// lets the sequencer delete its envelopes up to there. It speaks for all of the member's
+    /// replicas. A new leader knows only what it is told, so say it again after every start.
+    pub fn backed_up(&self, through: Timestamp) {
+        self.link.outbox().backed_up(through);
+        self.link.has_requests.notify_one();
+    }
+}
+
+impl Link {
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn outbox(&self) -> MutexGuard<'_, Outbox> {
+        self.outbox.lock().expect("the outbox does not panic")
+    }
+
+    async fn dial(&self, replica: u8) -> io::Result<Connection> {
+        self.tls.connect(&self.sequencers[usize::from(replica)], Identity::Sequencer(replica)).await
+    }
+
+    async fn keep_sending(self: Arc<Self>, abandoned: impl Fn(&Outbox) -> bool) {
+        let stopped = || self.broken.load(Ordering::Relaxed) || abandoned(&self.outbox());
+        let mut ticks = ticks();
+        while !stopped() {
+            let Some(replica) = self.outbox().dial(self.now()) else {
+                ticks.tick().await;
+                self.outbox().tick(self.now());
+                continue;
+            };
+            let watch = async {
+                while !stopped() && self.outbox().route().is_open() {
+                    ticks.tick().await;
+                    self.outbox().tick(self.now());
+                }
+                Ok(())
+            };
+            let ended = tokio::select! {
+                biased;
+                ended = self.send_to(replica) => ended,
+                ended = watch => ended,
+            };
+            tracing::debug!(replica, ?ended, "stopped sending");
+            self.outbox().route().close(self.now());
+        }
+    }
+
+    async fn send_to(&self, replica: u8) -> io::Result<()> {
+        let (reader, mut writer) = tokio::io::split(self.dial(replica).await?);
+        let read = async {
+            let mut replies = frame::Reader::new(reader, MAX_REPLY_BYTES);
+            while self.outbox().route().is_open() {
+                let reply = replies.next().await?;
+                if let Reply::Refused(refusal) = reply {
+                    tracing::error!(%refusal, "the sequencer hung up");
+                }
+                self.outbox().receive(self.now(), reply);
+                self.has_requests.notify_one();
+            }
+            Ok(())
+        };
+        let write = async {
+            let mut buffer = Vec::new();
+            loop {
+                while let Some(request) = self.next_request() {
+                    frame::put(&mut buffer, &request);
+                }
+                if buffer.is_empty() {
+                    self.has_requests.notified().await;
+                } else {
+                    frame::flush(&mut writer, &mut buffer).await?;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = write => ended,
+            ended = read => ended,
+        }
+    }
+
+    /// The lock is not held while the request is encoded.
+    fn next_request(&self) -> Option<Request> {
+        self.outbox().next_request()
+    }
+
+    async fn keep_reading(self: Arc<Self>, mut core: Subscription, events: mpsc::Sender<Event>) {
+        let mut ticks = ticks();
+        while !events.is_closed() && !core.is_broken() {
+            if let Some((replica, request)) = core.dial(self.now()) {
+                let ended = self.read_from(replica, request, &mut core, &mut ticks, &events).await;
+                tracing::debug!(replica, ?ended, "stopped reading");
+                core.route().close(self.now());
+            } else {
+                ticks.tick().await;
+            }
+            self.hand_on(core.tick(self.now()), &events).await;
+        }
+    }
+
+    async fn read_from(
+        &self,
+        replica: u8,
+        request: Request,
+        core: &mut Subscription,
+        ticks: &mut Interval,
+        events: &mpsc::Sender<Event>,
+    ) -> io::Result<()> {
+        let mut subscribe = std::pin::pin!(async {
+            let (mut connection, mut buffer) = (self.dial(replica).await?, Vec::new());
+            frame::put(&mut buffer, &request);
+            frame::flush(&mut connection, &mut buffer).await?;
+            io::Result::Ok(frame::Reader::new(connection, MAX_REPLY_BYTES))
+        });
+        let mut replies = loop {
+            tokio::select! {
+                biased;
+                replies = &mut subscribe => break replies?,
+                _ = ticks.tick() => self.hand_on(core.tick(self.now()), events).await,
+            }
+            if !core.route().is_open() {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        };
+        while core.route().is_open() && !events.is_closed() {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.hand_on(core.tick(self.now()), events).await,
+                filled = replies.fill() => {
+                    filled?;
+                    core.route().heard();
+                }
+            }
+            while let Some(reply) = replies.buffered()? {
+                self.hand_on(core.receive(self.now(), reply), events).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// While the receiver is full nothing is read, which is how the replica learns to wait.
+    async fn hand_on(&self, event: Option<Event>, events: &mpsc::Sender<Event>) {
+        let Some(event) = event else { return };
+        if matches!(event, Event::Broken(_)) {
+            self.broken.store(true, Ordering::Relaxed);
+        }
+        // The callers' loops notice a dropped receiver.
+        let _ = events.send(event).await;
+    }
+}
+
+fn ticks() -> Interval {
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
+}

@@ -1,0 +1,243 @@
+//! What a member has sent and cannot yet forget.
+//!
+//! **Invariant.** A submission that was taken is sequenced at least once, or expires, or loses to
+//! another with its tag. It holds because a submission leaves only when a leader reports it
+//! settled, or reports a committed time past its expiry; and whatever a lost connection leaves
+//! unsettled is sent again, in its old order, on the next.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::wire::{Lane, Reply, Request, Status, WINDOW_WEIGHT};
+use crate::{Route, Submission, Timestamp};
+
+/// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
+const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
+/// Well over an election, which new work should wait out rather than notice.
+const LEADERLESS_LIMIT: Duration = Duration::from_secs(2);
+
+/// This send was not taken. It says nothing about earlier sends of the same thing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the sequencer cannot take more now; try again in {retry_after:?}")]
+pub struct Busy {
+    pub retry_after: Duration,
+}
+
+impl Busy {
+    pub(crate) const OVERLOADED: Self = Self { retry_after: Duration::from_millis(100) };
+    pub(crate) const UNREACHABLE: Self = Self { retry_after: Duration::from_millis(500) };
+}
+
+#[derive(Default)]
+struct Queue {
+    unsent: VecDeque<Submission>,
+    unsent_weight: usize,
+    sent: VecDeque<Submission>,
+    sent_weight: usize,
+    /// On this connection.
+    settled: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Dialled,
+    Opened,
+    Welcomed,
+}
+
+/// The core of a member's connection to the leader.
+pub struct Outbox {
+    route: Route,
+    stage: Stage,
+    queues: [Queue; 2],
+    shedding: bool,
+    leaderless_for: Duration,
+    backed_up: Timestamp,
+    backup_reported: Timestamp,
+}
+
+impl Outbox {
+    pub fn new(route: Route) -> Self {
+        Self {
+            route,
+            stage: Stage::Dialled,
+            queues: Default::default(),
+            shedding: false,
+            leaderless_for: Duration::ZERO,
+            backed_up: Timestamp::ZERO,
+            backup_reported: Timestamp::ZERO,
+        }
+    }
+
+    /// `submission` must pass [`Submission::check`], or every leader will hang up on it.
+    pub fn send(&mut self, submission: Submission) -> Result<(), Busy> {
+        let lane = Lane::from(submission.class);
+        let queue = &mut self.queues[lane as usize];
+        if lane == Lane::Starts && self.leaderless_for >= LEADERLESS_LIMIT {
+            return Err(Busy::UNREACHABLE);
+        }
+        let full = queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize];
+        if full || (lane == Lane::Starts && self.shedding) {
+            return Err(Busy::OVERLOADED);
+        }
+        queue.unsent_weight += submission.weight();
+        queue.unsent.push_back(submission);
+        Ok(())
+    }
+
+    pub fn backed_up(&mut self, through: Timestamp) {
+        self.backed_up = self.backed_up.max(through);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.unsent.is_empty() && queue.sent.is_empty())
+    }
+
+    pub fn route(&mut self) -> &mut Route {
+        &mut self.route
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.leaderless_for += self.route.tick(now);
+    }
+
+    /// The replica to connect to, if it is time for a new connection.
+    pub fn dial(&mut self, now: Duration) -> Option<u8> {
+        let replica = self.route.dial(now)?;
+        self.stage = Stage::Dialled;
+        self.backup_reported = Timestamp::ZERO;
+        for queue in &mut self.queues {
+            queue.sent.append(&mut queue.unsent);
+            std::mem::swap(&mut queue.sent, &mut queue.unsent);
+            queue.unsent_weight += std::mem::take(&mut queue.sent_weight);
+            queue.settled = 0;
+        }
+        Some(replica)
+    }
+
+    /// What to write next on the open connection.
+    pub fn next_request(&mut self) -> Option<Request> {
+        match self.stage {
+            _ if !self.route.is_open() => None,
+            Stage::Dialled => {
+                self.stage = Stage::Opened;
+                Some(Request::OpenOutbox)
+            }
+            Stage::Opened => None,
+            Stage::Welcomed if self.backup_reported < self.backed_up => {
+                self.backup_reported = self.backed_up;
+                Some(Request::BackedUp(self.backed_up))
+            }
+            Stage::Welcomed => self.queues.iter_mut().find_map(Queue::next).map(Request::Submit),
+        }
+    }
+
+    pub fn receive(&mut self, now: Duration, reply: Reply) {
+        if !self.route.is_open() {
+            return;
+        }
+        self.route.heard();
+        match reply {
+            Reply::Status(status) => self.settle(status),
+            Reply::Redirect(leader) => self.route.redirect(now, leader),
+            _ => self.route.close(now),
+        }
+    }
+
+    fn settle(&mut self, status: Status) {
+        self.stage = Stage::Welcomed;
+        self.shedding = status.shedding;
+        self.leaderless_for = Duration::ZERO;
+        for (queue, settled) in self.queues.iter_mut().zip(status.settled) {
+            while queue.settled < settled
+                && let Some(submission) = queue.sent.pop_front()
+            {
+                queue.settled += 1;
+                queue.sent_weight -= submission.weight();
+            }
+            queue.unsent.retain(|submission| {
+                let expired = submission.expires_at <= status.time;
+                queue.unsent_weight -= if expired { submission.weight() } else { 0 };
+                !expired
+            });
+        }
+    }
+}
+
+impl Queue {
+    fn next(&mut self) -> Option<Submission> {
+        if self.sent_weight >= WINDOW_WEIGHT {
+            return None;
+        }
+        let submission = self.unsent.pop_front()?;
+        self.unsent_weight -= submission.weight();
+        self.sent_weight += submission.weight();
+        self.sent.push_back(submission.clone());
+        Some(submission)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Class, MemberId, TICK};
+
+    const NOW: Duration = Duration::ZERO;
+
+    fn submission(class: Class, expires_at: u64, bytes: usize) -> Submission {
+        let parts = vec![(MemberId::MEDIATOR, vec![0; bytes].into())];
+        Submission {
+            class,
+            expires_at: Timestamp(expires_at),
+            once: None,
+            common: "".into(),
+            parts,
+        }
+    }
+
+    /// Connects to a leader whose time is `time`, and returns the expiries of what is then sent.
+    fn reconnect(outbox: &mut Outbox, time: u64) -> Vec<u64> {
+        outbox.route().close(NOW);
+        outbox.dial(NOW).unwrap();
+        assert_eq!(outbox.next_request(), Some(Request::OpenOutbox));
+        assert_eq!(outbox.next_request(), None);
+        outbox.receive(NOW, Reply::Status(Status { time: Timestamp(time), ..Status::default() }));
+        let expiry = |request| match request {
+            Request::Submit(submission) => submission.expires_at.0,
+            other => panic!("unexpected {other:?}"),
+        };
+        std::iter::from_fn(|| outbox.next_request()).map(expiry).collect()
+    }
+
+    #[test]
+    fn what_is_neither_settled_nor_expired_is_sent_again_with_finishes_first() {
+        let mut outbox = Outbox::new(Route::new(3, 0));
+        for expiry in [40, 10, 30] {
+            outbox.send(submission(Class::Starts, expiry, 1)).unwrap();
+        }
+        outbox.send(submission(Class::Finishes, 50, 1)).unwrap();
+        assert_eq!(reconnect(&mut outbox, 0), [50, 40, 10, 30]);
+        outbox.receive(NOW, Reply::Status(Status { settled: [0, 1], ..Status::default() }));
+        assert_eq!(reconnect(&mut outbox, 20), [50, 30]);
+    }
+
+    #[test]
+    fn an_outbox_full_of_starts_still_takes_and_sends_finishes() {
+        let mut outbox = Outbox::new(Route::new(3, 0));
+        while outbox.send(submission(Class::Starts, 1, WINDOW_WEIGHT)).is_ok() {}
+        outbox.send(submission(Class::Finishes, 2, 1)).unwrap();
+        assert_eq!(reconnect(&mut outbox, 0), [2, 1]);
+    }
+
+    #[test]
+    fn new_work_is_turned_away_while_there_is_no_leader_or_it_sheds() {
+        let mut outbox = Outbox::new(Route::new(3, 0));
+        (1..=40).for_each(|ticks| outbox.tick(TICK * ticks));
+        assert_eq!(outbox.send(submission(Class::Starts, 1, 1)), Err(Busy::UNREACHABLE));
+        reconnect(&mut outbox, 0);
+        assert_eq!(outbox.send(submission(Class::Starts, 1, 1)), Ok(()));
+        outbox.receive(NOW, Reply::Status(Status { shedding: true, ..Status::default() }));
+        assert_eq!(outbox.send(submission(Class::Starts, 1, 1)), Err(Busy::OVERLOADED));
+        assert_eq!(outbox.send(submission(Class::Finishes, 1, 1)), Ok(()));
+    }
+}

@@ -1,0 +1,136 @@
+//! Which replica to talk to, and when to give up on it.
+//!
+//! A frozen replica must be left quickly, yet on a machine so loaded that everything is slow,
+//! leaving quickly would leave for ever. So patience starts short, doubles whenever every replica
+//! in turn has been too slow, and comes back down once one has served for a while.
+
+use std::time::Duration;
+
+/// How often the cores that follow a [`Route`] should be ticked.
+pub const TICK: Duration = Duration::from_millis(50);
+
+/// Five missed heartbeats.
+const PATIENCE: Duration = Duration::from_millis(400);
+const MAX_DOUBLINGS: u32 = 3;
+/// A longer gap between ticks means that we were the slow one, which is not the replica's fault.
+const MAX_TICK: Duration = Duration::from_millis(100);
+const FORGIVE_AFTER: Duration = Duration::from_secs(2);
+const PAUSE_PER_ROUND: Duration = Duration::from_millis(25);
+const MAX_PAUSE: Duration = Duration::from_millis(200);
+
+/// Its driver tries to dial while it is closed, and hangs up as soon as [`Self::is_open`] is false.
+/// All times are on one monotonic clock.
+#[derive(Clone, Debug)]
+pub struct Route {
+    replica_count: u8,
+    replica: u8,
+    open: bool,
+    dial_at: Duration,
+    ticked_at: Duration,
+    open_for: Duration,
+    silent_for: Duration,
+    /// Connections that ended, and those of them that fell silent, since one last served well.
+    failures: u32,
+    silences: u32,
+}
+
+impl Route {
+    /// Members choose `first` at random, which spreads readers over the replicas.
+    pub fn new(replica_count: u8, first: u8) -> Self {
+        assert!(replica_count > 0, "a route needs a replica");
+        Self {
+            replica_count,
+            replica: first % replica_count,
+            open: false,
+            dial_at: Duration::ZERO,
+            ticked_at: Duration::ZERO,
+            open_for: Duration::ZERO,
+            silent_for: Duration::ZERO,
+            failures: 0,
+            silences: 0,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open
+    }
+
+    /// Bytes arrived, even if not yet a whole message.
+    pub fn heard(&mut self) {
+        self.silent_for = Duration::ZERO;
+    }
+
+    /// The connection failed or ended.
+    pub fn close(&mut self, now: Duration) {
+        if !std::mem::take(&mut self.open) {
+            return;
+        }
+        self.failures = self.failures.saturating_add(1);
+        self.replica = (self.replica + 1) % self.replica_count;
+        let rounds = self.failures / u32::from(self.replica_count);
+        self.dial_at = now + PAUSE_PER_ROUND.saturating_mul(rounds).min(MAX_PAUSE);
+    }
+
+    pub(crate) fn dial(&mut self, now: Duration) -> Option<u8> {
+        if self.open || now < self.dial_at {
+            return None;
+        }
+        self.open = true;
+        (self.open_for, self.silent_for, self.ticked_at) = (Duration::ZERO, Duration::ZERO, now);
+        Some(self.replica)
+    }
+
+    pub(crate) fn redirect(&mut self, now: Duration, replica: u8) {
+        self.close(now);
+        self.replica = replica % self.replica_count;
+    }
+
+    /// Returns the time that passed while this process was running.
+    pub(crate) fn tick(&mut self, now: Duration) -> Duration {
+        let elapsed = now.saturating_sub(self.ticked_at).min(MAX_TICK);
+        self.ticked_at = now;
+        if self.open {
+            self.open_for += elapsed;
+            self.silent_for += elapsed;
+            let doublings = (self.silences / u32::from(self.replica_count)).min(MAX_DOUBLINGS);
+            if self.silent_for >= PATIENCE * (1 << doublings) {
+                self.silences = self.silences.saturating_add(1);
+                self.close(now);
+            } else if self.open_for - self.silent_for >= FORGIVE_AFTER {
+                (self.failures, self.silences) = (0, 0);
+            }
+        }
+        elapsed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Dials, hears nothing, and returns whom it dialled and how long it waited.
+    fn suffer_silence(route: &mut Route, now: &mut Duration) -> (u8, u128) {
+        *now += MAX_PAUSE;
+        let (replica, dialled_at) = (route.dial(*now).unwrap(), *now);
+        while route.is_open() {
+            *now += TICK;
+            route.tick(*now);
+        }
+        (replica, (*now - dialled_at).as_millis())
+    }
+
+    #[test]
+    fn patience_grows_only_when_every_replica_is_slow() {
+        let (mut route, mut now) = (Route::new(3, 1), Duration::ZERO);
+        let waits: Vec<_> = (0..4).map(|_| suffer_silence(&mut route, &mut now)).collect();
+        assert_eq!(waits, [(1, 400), (2, 400), (0, 400), (1, 800)]);
+    }
+
+    #[test]
+    fn our_own_pause_is_not_held_against_the_replica() {
+        let mut route = Route::new(3, 0);
+        route.dial(Duration::ZERO);
+        route.tick(Duration::from_secs(10));
+        assert!(route.is_open());
+    }
+}

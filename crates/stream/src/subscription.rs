@@ -1,0 +1,163 @@
+//! A member's reading of its own stream.
+//!
+//! **Invariant.** The batches handed on have no gap and no repeat, and all come from one log. It
+//! holds because each must begin at the very position where the last one ended, chain hash
+//! included, and a replica checks that position against its own log before it resumes there.
+
+use std::time::Duration;
+
+use crate::wire::{Reply, Request};
+use crate::{Batch, Position, Route, Start, StreamError, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The head of the log as a quorum confirmed it, once after each connection and before that
+    /// connection's batches.
+    Head(Timestamp),
+    /// An empty one comes at least every 100 ms while the log is alive.
+    Batch(Batch),
+    /// The connection that gave the last head is lost. The link reconnects by itself.
+    Disconnected,
+    /// The link has stopped for good.
+    Broken(StreamError),
+}
+
+/// The core of a member's reading connection.
+pub struct Subscription {
+    route: Route,
+    position: Position,
+    /// The span of a [`Start::Recent`], until the reader has reached it.
+    recent: Option<Duration>,
+    /// As given on the current connection.
+    head: Option<Timestamp>,
+    broken: bool,
+}
+
+impl Subscription {
+    pub fn new(route: Route, start: Start) -> Self {
+        let (position, recent) = match start {
+            Start::After(position) => (position, None),
+            Start::Recent(span) => (Position::default(), Some(span)),
+        };
+        Self { route, position, recent, head: None, broken: false }
+    }
+
+    pub fn route(&mut self) -> &mut Route {
+        &mut self.route
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.broken
+    }
+
+    /// Call it every [`crate::TICK`], and whenever the route has closed.
+    pub fn tick(&mut self, now: Duration) -> Option<Event> {
+        self.route.tick(now);
+        let lost = !self.route.is_open() && self.head.take().is_some();
+        lost.then_some(Event::Disconnected)
+    }
+
+    /// The replica to connect to and the one request to write, if it is time for a new connection.
+    pub fn dial(&mut self, now: Duration) -> Option<(u8, Request)> {
+        // A head that is still set belongs to a loss that `tick` has yet to report.
+        if self.broken || self.head.is_some() {
+            return None;
+        }
+        let request = Request::Subscribe { after: self.position, recent: self.recent };
+        Some((self.route.dial(now)?, request))
+    }
+
+    pub fn receive(&mut self, now: Duration, reply: Reply) -> Option<Event> {
+        if !self.route.is_open() {
+            return None;
+        }
+        self.route.heard();
+        let fork = StreamError::Fork { at: self.position.offset };
+        match (reply, self.head) {
+            (Reply::Alive, _) => None,
+            (Reply::Broken(error), _) => Some(self.stop(now, error)),
+            (Reply::Head(head), None) if head < self.position.offset => Some(self.stop(now, fork)),
+            (Reply::Head(head), None) => {
+                self.head = Some(head);
+                Some(Event::Head(head))
+            }
+            (Reply::Batch { after, batch }, Some(head)) if self.is_next(after, &batch) => {
+                self.position = batch.through;
+                self.recent.take_if(|span| batch.through.offset >= head.minus(*span));
+                Some(Event::Batch(batch))
+            }
+            // Nothing of it was handed on, so another replica may still fill the gap.
+            _ => {
+                self.route.close(now);
+                None
+            }
+        }
+    }
+
+    fn is_next(&self, after: Position, batch: &Batch) -> bool {
+        let times = batch.deliveries.iter().map(|delivery| delivery.timestamp);
+        after == self.position
+            && after.offset < batch.through.offset
+            && std::iter::once(after.offset).chain(times.clone()).is_sorted_by(|a, b| a < b)
+            && times.clone().all(|time| time <= batch.through.offset)
+    }
+
+    fn stop(&mut self, now: Duration, error: StreamError) -> Event {
+        (self.broken, self.head) = (true, None);
+        self.route.close(now);
+        Event::Broken(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Duration = Duration::ZERO;
+
+    fn at(offset: u8) -> Position {
+        Position { offset: Timestamp(offset.into()), chain: [offset; 16] }
+    }
+
+    fn batch(after: Position, through: Position) -> Reply {
+        Reply::Batch { after, batch: Batch { deliveries: Vec::new(), through } }
+    }
+
+    fn subscribed(start: Start, head: u64) -> Subscription {
+        let mut subscription = Subscription::new(Route::new(5, 0), start);
+        subscription.dial(NOW).unwrap();
+        subscription.receive(NOW, Reply::Head(Timestamp(head)));
+        subscription
+    }
+
+    #[test]
+    fn a_batch_after_a_gap_or_on_another_chain_is_never_handed_on() {
+        for wrong in [at(6), at(4), Position { chain: [9; 16], ..at(5) }] {
+            let mut subscription = subscribed(Start::After(at(5)), 9);
+            assert_eq!(subscription.receive(NOW, batch(wrong, at(8))), None);
+            assert_eq!(subscription.tick(NOW), Some(Event::Disconnected));
+            let again = Request::Subscribe { after: at(5), recent: None };
+            assert_eq!(subscription.dial(NOW), Some((1, again)));
+        }
+    }
+
+    #[test]
+    fn a_confirmed_head_behind_the_reader_is_a_fork() {
+        let mut subscription = subscribed(Start::After(at(5)), 4);
+        assert!(subscription.is_broken());
+        assert_eq!(subscription.dial(NOW), None);
+    }
+
+    #[test]
+    fn a_recent_reader_skips_the_past_only_until_it_has_reached_the_recent() {
+        let span = Duration::from_micros(10);
+        for (reached, recent) in [(at(5), Some(span)), (at(95), None)] {
+            let mut subscription = subscribed(Start::Recent(span), 100);
+            subscription.receive(NOW, batch(at(0), reached)).unwrap();
+            subscription.route().close(NOW);
+            subscription.tick(NOW);
+            let (_, request) = subscription.dial(NOW).unwrap();
+            assert_eq!(request, Request::Subscribe { after: reached, recent });
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What a member and a replica say to each other. A connection's first request decides whether it
+//! reads or submits. No message names the member: its certificate does.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, Class, MAX_SUBMISSION_BYTES, Position, Submission, Timestamp};
+
+/// Room for the largest submission and its recipients.
+pub const MAX_REQUEST_BYTES: usize = MAX_SUBMISSION_BYTES + (64 << 10);
+
+/// Room for a full batch that ends in the largest entry.
+pub const MAX_REPLY_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
+
+/// A connection may submit in a [`Lane`] while less than this weight of it is unsettled.
+pub const WINDOW_WEIGHT: usize = 1 << 20;
+
+/// Submissions keep their order within a lane, and neither lane waits for the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Finishes = 0,
+    Starts = 1,
+}
+
+impl From<Class> for Lane {
+    fn from(class: Class) -> Self {
+        match class {
+            Class::Starts => Self::Starts,
+            Class::Finishes | Class::Registry => Self::Finishes,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Read from `after`. With `recent`, skip all but the registry until that long before the head.
+    Subscribe {
+        after: Position,
+        recent: Option<Duration>,
+    },
+    /// Answered by the leader with a [`Status`], after which the member may submit.
+    OpenOutbox,
+    Submit(Submission),
+    /// The member can restore itself up to here without the log.
+    BackedUp(Timestamp),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// Everything that was committed before the subscription arrived is at or before this.
+    Head(Timestamp),
+    /// `after` repeats where the previous batch ended, so that the reader can see a gap.
+    Batch {
+        after: Position,
+        batch: Batch,
+    },
+    /// Nothing yet, but this replica is still worth waiting for.
+    Alive,
+    Status(Status),
+    /// The last word: this other replica leads.
+    Redirect(u8),
+    /// The last word: the member broke the protocol.
+    Refused(Refusal),
+    /// The last word: no replica can serve this subscription.
+    Broken(StreamError),
+}
+
+/// The leader's report on one connection's submissions. It stops coming when commits stop.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// By [`Lane`], how many need never be sent again: committed, expired, or beaten by a committed
+    /// submission with the same tag.
+    pub settled: [u64; 2],
+    /// A committed timestamp.
+    pub time: Timestamp,
+    /// New work from this member would only wait.
+    pub shedding: bool,
+}
+
+/// A mistake of the member's, which no retry can mend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("SUBMISSION_TOO_LARGE: send fewer bytes, or to fewer recipients")]
+    TooLarge,
+    #[error("BAD_RECIPIENTS: name at least one recipient, each once, in ascending order")]
+    BadRecipients,
+    #[error("NOT_GOVERNANCE: only governance may change the registry")]
+    NotGovernance,
+    #[error("WINDOW_EXCEEDED: wait for earlier submissions to settle before sending more")]
+    WindowExceeded,
+    #[error("OUT_OF_TURN: subscribe once, or open an outbox and wait for its first status")]
+    OutOfTurn,
+}
+
+/// Why a stream cannot go on from where the reader stands. Reconnecting does not help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum StreamError {
+    #[error(
+        "LOG_FORKED: the sequencer's log does not contain this node's position {at}; \
+         check that this data directory and these sequencers belong to the same ledger"
+    )]
+    Fork { at: Timestamp },
+    #[error(
+        "LOG_PRUNED: this member's envelopes up to {through} have been deleted; \
+         restore from a backup that covers them"
+    )]
+    Pruned { through: Timestamp },
+}
+
+impl StreamError {
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Fork { .. } => "LOG_FORKED",
+            Self::Pruned { .. } => "LOG_PRUNED",
+        }
+    }
+}
