@@ -1,0 +1,170 @@
+//! The sequencer's restart rule, on top of Raft.
+//!
+//! Raft assumes that a disk never forgets. Ours may be wiped or rolled back, and its replica cannot
+//! tell, so after *every* start:
+//!
+//! 1. It ignores Raft until every other replica has answered a fresh nonce, and then a second one,
+//!    with its term and last synced entry. Replicas answer even while they are recovering.
+//! 2. Whoever answers draws a line: no Raft message from before it passes between the two, in either
+//!    direction, and a leader forgets how far the asker had got.
+//! 3. From the second round, the asker adopts the highest term, counts itself as having voted in it,
+//!    and takes the greatest entry as its *floor*.
+//! 4. While below the floor it does not campaign, and votes for no log that is below it too. It may
+//!    ask everybody again, and replace the floor.
+//!
+//! One disk at a time is *damaged*: from when it loses anything that it had synced, until its
+//! replica has been answered and has synced a log that reaches the floor. Crashes and damage are
+//! otherwise unlimited. Pre-voting is left out, as it only holds back elections that are tried here.
+
+mod liveness;
+mod state;
+mod step;
+
+use stateright::{Model, Property};
+
+use self::state::{MAX_DELAYED, MAX_ENTRIES, MAX_REPLICAS, Message, Role, State};
+use self::step::{Action, Reply};
+
+pub const ONE_LEADER: &str = "a term has at most one leader";
+pub const NOTHING_LOST: &str = "no committed entry is lost or changed";
+pub const NO_FALSE_COMMIT: &str = "a replica takes only committed entries for committed";
+pub const ELECTS_AGAIN: &str = "once faults stop, a new leader can commit on every replica";
+pub const CATCHES_UP: &str =
+    "once faults stop, a sitting leader can bring every replica up to date";
+
+/// How much may happen.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Bounds {
+    #[arg(long, default_value_t = 3)]
+    pub replicas: u8,
+    #[arg(long, default_value_t = 2)]
+    pub terms: u8,
+    #[arg(long, default_value_t = 1)]
+    pub entries: u8,
+    /// How many messages may be delayed at once. All others arrive promptly, or are lost.
+    #[arg(long, default_value_t = 1)]
+    pub delayed: u8,
+    /// How many replicas may be part of the way through collecting their answers at once. Any
+    /// number may be waiting for their first.
+    #[arg(long, default_value_t = 1)]
+    pub asking: u8,
+}
+
+/// One part of the rule, taken away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Weakening {
+    /// One answer of two will do, or three of four.
+    OneAnswerFewer,
+    /// It votes and campaigns by its own log alone.
+    NoFloor,
+    /// It does not count itself as having voted in the term that it adopts.
+    VoteInAdoptedTerm,
+    /// An answer to an earlier question counts.
+    NoNonce,
+    /// A leader that is asked does not forget how far the asker had got.
+    KeepProgress,
+    /// A floor stands until it is reached.
+    NeverAskAgain,
+    /// The floor comes from the same round that draws the lines.
+    OneRound,
+    /// What the asker sent before its restart may still arrive after it has been answered.
+    HearEarlierRun,
+    /// What was sent to the asker before the answer may still arrive after it.
+    ReachLaterRun,
+    /// The next disk may be damaged as soon as the last one's replica has been answered.
+    SoundOnceAnswered,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Restart {
+    bounds: Bounds,
+    weakening: Option<Weakening>,
+}
+
+impl Restart {
+    /// # Panics
+    /// If the bounds are more than a state has room for.
+    pub fn new(bounds: Bounds, weakening: Option<Weakening>) -> Self {
+        assert!((3..=MAX_REPLICAS).contains(&bounds.replicas.into()), "3 to 5 replicas");
+        assert!(usize::from(bounds.entries) < MAX_ENTRIES, "at most 3 entries");
+        assert!(usize::from(bounds.delayed) <= MAX_DELAYED, "at most 3 delayed messages");
+        assert!(bounds.terms <= 6, "at most 6 terms");
+        Self { bounds, weakening }
+    }
+
+    fn after(&self, state: &State, action: Action) -> State {
+        let mut next = *state;
+        self.apply(&mut next, action);
+        if next == *state { next } else { next.sorted(self.bounds.replicas.into()) }
+    }
+}
+
+impl Model for Restart {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        self.ids().for_each(|id| self.initiatives(state, id, actions));
+        self.network(state, actions);
+        self.ids().for_each(|id| self.faults(state, id, actions));
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        Some(self.after(state, action)).filter(|next| next != state)
+    }
+
+    fn within_boundary(&self, state: &State) -> bool {
+        let asking = state.replicas.iter().filter(|it| it.round.is_some() && it.heard.contains(&1));
+        asking.count() <= self.bounds.asking.into()
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_LEADER, |_, state: &State| !state.two_leaders),
+            Property::always(NOTHING_LOST, |_, state: &State| {
+                let on_disk = state.replicas.iter().any(|it| it.log.starts_with(state.committed));
+                let mut leaders = state.replicas.iter().filter(|replica| {
+                    replica.role == Role::Leader && replica.term >= state.committed.last_term()
+                });
+                on_disk && leaders.all(|leader| leader.log.starts_with(state.committed))
+            }),
+            Property::always(NO_FALSE_COMMIT, |_, state: &State| !state.false_commit),
+            Property::always(ELECTS_AGAIN, Self::can_elect_and_commit),
+            Property::always(CATCHES_UP, Self::can_catch_up),
+            Property::sometimes(
+                "all restart, and one has lost a commit",
+                |model: &Self, state: &State| {
+                    let replicas = &state.replicas[..model.bounds.replicas.into()];
+                    replicas.iter().all(|it| it.role == Role::Recovering)
+                        && replicas
+                            .iter()
+                            .any(|it| it.damaged && !it.log.starts_with(state.committed))
+                },
+            ),
+        ]
+    }
+
+    fn format_step(&self, state: &State, action: Action) -> Option<String> {
+        let name = |id: u8| char::from(state.names.0[usize::from(id)]);
+        let message = |it: Message| format!("{} -> {} {:?}", name(it.from), name(it.to), it.body);
+        Some(match action {
+            Action::Campaign(id) => format!("{} campaigns", name(id)),
+            Action::Propose(id) => format!("{} appends an entry", name(id)),
+            Action::Sync(id) => format!("{} syncs", name(id)),
+            Action::AskAgain(id) => format!("{} asks again", name(id)),
+            Action::Deliver(it, Reply::Arrives) => message(it),
+            Action::Deliver(it, Reply::Delayed) => format!("{}; the reply is delayed", message(it)),
+            Action::Deliver(it, Reply::Lost) => format!("{}; the reply is lost", message(it)),
+            Action::Delay(it) => format!("delayed: {}", message(it)),
+            Action::Lose(it) => format!("lost: {}", message(it)),
+            Action::Crash(id) => format!("{} restarts", name(id)),
+            Action::Damage(id, term, log) => {
+                format!("{} restarts on a disk with term {term} and log {log:?}", name(id))
+            }
+        })
+    }
+}

@@ -1,0 +1,340 @@
+//! What may happen next, and what it does: Raft, the restart rule and the faults.
+
+use super::state::{Body, Last, Log, Message, Replica, Role, Round, State, Term};
+use super::{Restart, Weakening};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Campaign(u8),
+    Propose(u8),
+    Sync(u8),
+    AskAgain(u8),
+    /// A message arrives, either as it is sent or out of the delayed ones.
+    Deliver(Message, Reply),
+    Delay(Message),
+    Lose(Message),
+    /// A replica that stays down is one that takes no step, so it may as well start again at once.
+    Crash(u8),
+    /// It starts again on a disk with this term and log. An empty one has been wiped.
+    Damage(u8, Term, Log),
+}
+
+/// What becomes of the reply to a message.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reply {
+    Arrives,
+    Delayed,
+    Lost,
+}
+
+impl Restart {
+    pub(super) fn ids(&self) -> impl Iterator<Item = u8> + use<> {
+        0..self.bounds.replicas
+    }
+
+    pub(super) fn peers(&self, id: u8) -> impl Iterator<Item = u8> + use<> {
+        self.ids().filter(move |&peer| peer != id)
+    }
+
+    fn lacks(&self, rule: Weakening) -> bool {
+        self.weakening == Some(rule)
+    }
+
+    fn majority(&self) -> u8 {
+        self.bounds.replicas / 2 + 1
+    }
+
+    /// What a replica may do of its own accord, with the messages that it sends arriving at once.
+    pub(super) fn initiatives(&self, state: &State, id: u8, actions: &mut Vec<Action>) {
+        let me = state.replicas[usize::from(id)];
+        let at_floor = me.floor.is_none() || self.lacks(Weakening::NoFloor);
+        if me.role != Role::Recovering && at_floor && me.term < self.bounds.terms {
+            actions.push(Action::Campaign(id));
+        }
+        if me.role == Role::Leader && me.log.len() < self.bounds.entries {
+            actions.push(Action::Propose(id));
+        }
+        if me.unsynced > 0 {
+            actions.push(Action::Sync(id));
+        }
+        if !at_floor && !self.lacks(Weakening::NeverAskAgain) {
+            actions.push(Action::AskAgain(id));
+        }
+        for to in self.peers(id) {
+            let mut send = |body| {
+                actions.push(Action::Deliver(Message { body, from: id, to }, Reply::Arrives))
+            };
+            let (term, heard) = (me.term, me.heard[usize::from(to)]);
+            match me.role {
+                Role::Leader => {
+                    for length in heard + 1..=me.log.len() {
+                        send(Body::Append { term, after: heard, log: me.log.prefix(length) });
+                    }
+                    send(Body::Heartbeat { term, committed: me.log.prefix(me.commit.min(heard)) });
+                }
+                _ if heard > 0 => {}
+                _ if me.round.is_some() => send(Body::Ask),
+                Role::Candidate => send(Body::RequestVote { term, last: me.log.last() }),
+                Role::Follower | Role::Recovering => {}
+            }
+        }
+    }
+
+    /// Adds to the replicas' `actions` all that the network may do to them.
+    pub(super) fn network(&self, state: &State, actions: &mut Vec<Action>) {
+        let room = state.delayed().count() < usize::from(self.bounds.delayed);
+        let fresh = actions.len();
+        actions.extend(state.delayed().map(|message| Action::Deliver(message, Reply::Arrives)));
+        for index in 0..actions.len() {
+            let Action::Deliver(message, _) = actions[index] else { continue };
+            let is_delayed = index >= fresh;
+            if is_delayed {
+                actions.push(Action::Lose(message));
+            } else if room && message.body != Body::Ask {
+                // To delay a question is the same as to put it later.
+                actions.push(Action::Delay(message));
+            }
+            if let Body::RequestVote { .. } | Body::Append { .. } | Body::Ask = message.body {
+                actions.push(Action::Deliver(message, Reply::Lost));
+                if room || is_delayed {
+                    actions.push(Action::Deliver(message, Reply::Delayed));
+                }
+            }
+        }
+    }
+
+    pub(super) fn faults(&self, state: &State, id: u8, actions: &mut Vec<Action>) {
+        actions.push(Action::Crash(id));
+        if self.peers(id).any(|peer| state.replicas[usize::from(peer)].damaged) {
+            return;
+        }
+        let me = state.replicas[usize::from(id)];
+        let current = (0..=me.log.len()).map(|length| me.log.prefix(length));
+        let former = (1..=me.overwritten.len()).map(|length| me.overwritten.prefix(length));
+        for log in current.chain(former.filter(|&log| !me.log.starts_with(log))) {
+            actions.extend((log.last_term()..=me.term).map(|term| Action::Damage(id, term, log)));
+        }
+    }
+
+    pub(super) fn apply(&self, state: &mut State, action: Action) {
+        match action {
+            Action::Campaign(id) => {
+                let me = state.replica(id);
+                me.follow(me.term + 1);
+                (me.role, me.voted) = (Role::Candidate, true);
+            }
+            Action::Propose(id) => {
+                let me = state.replica(id);
+                me.log.push(me.term);
+                me.unsynced += 1;
+                me.check_floor();
+            }
+            Action::Sync(id) => {
+                state.replica(id).unsynced = 0;
+                self.advance_commit(state, id);
+            }
+            Action::AskAgain(id) => self.begin_round(state, id, false),
+            Action::Deliver(message, fate) => match (self.receive(state, message), fate) {
+                (Some(reply), Reply::Arrives) => drop(self.receive(state, reply)),
+                // A late refusal tells no more than a late request from the same term.
+                (Some(Message { body: Body::Refuse { .. }, .. }), _) => {}
+                (Some(reply), Reply::Delayed) => {
+                    if state.delayed().count() == usize::from(self.bounds.delayed) {
+                        state.discard(|it| *it == message);
+                    }
+                    state.delay(reply);
+                }
+                (None, _) | (_, Reply::Lost) => {}
+            },
+            Action::Delay(message) => state.delay(message),
+            Action::Lose(message) => state.discard(|it| *it == message),
+            Action::Crash(id) => {
+                let me = state.replica(id);
+                me.log = me.log.prefix(me.log.len() - me.unsynced);
+                self.start(state, id);
+            }
+            Action::Damage(id, term, log) => {
+                let me = state.replica(id);
+                (me.term, me.voted, me.log, me.damaged) = (term, false, log, true);
+                self.start(state, id);
+            }
+        }
+    }
+
+    fn start(&self, state: &mut State, id: u8) {
+        let me = state.replica(id);
+        me.follow(me.term);
+        (me.role, me.floor) = (Role::Recovering, None);
+        me.voted |= !self.lacks(Weakening::VoteInAdoptedTerm);
+        self.begin_round(state, id, !self.lacks(Weakening::OneRound));
+    }
+
+    fn begin_round(&self, state: &mut State, id: u8, first: bool) {
+        let me = state.replica(id);
+        let term = if me.role == Role::Recovering { me.term } else { 0 };
+        (me.round, me.heard) =
+            (Some(Round { first, term, last: me.log.last() }), Default::default());
+        // A fresh nonce is as good as losing every answer to an earlier one.
+        if !self.lacks(Weakening::NoNonce) {
+            state.discard(|it| it.to == id && matches!(it.body, Body::Answer { .. }));
+        }
+    }
+
+    /// Returns the reply, if there is one.
+    fn receive(&self, state: &mut State, Message { body, from, to }: Message) -> Option<Message> {
+        let reply = match body {
+            Body::Ask => Some(self.answer(state, from, to)),
+            Body::Answer { term, last } => {
+                self.count_answer(state, to, from, term, last);
+                None
+            }
+            _ if state.replica(to).role == Role::Recovering => None,
+            _ => self.raft(state, Message { body, from, to }),
+        };
+        reply.map(|body| Message { body, from: to, to: from })
+    }
+
+    fn answer(&self, state: &mut State, asker: u8, id: u8) -> Body {
+        if self.draws_line(state.replica(asker)) {
+            let (hears_old, sends_old) =
+                (self.lacks(Weakening::HearEarlierRun), self.lacks(Weakening::ReachLaterRun));
+            state.discard(|it| match it.body {
+                Body::Answer { .. } => false,
+                _ if (it.from, it.to) == (asker, id) => !hears_old,
+                _ => (it.from, it.to) == (id, asker) && !sends_old,
+            });
+        }
+        let me = state.replica(id);
+        if me.role == Role::Leader && !self.lacks(Weakening::KeepProgress) {
+            me.heard[usize::from(asker)] = 0;
+        }
+        Body::Answer { term: me.term, last: me.log.prefix(me.log.len() - me.unsynced).last() }
+    }
+
+    fn draws_line(&self, asker: &Replica) -> bool {
+        let first = asker.round.is_some_and(|round| round.first);
+        first || (asker.role == Role::Recovering && self.lacks(Weakening::OneRound))
+    }
+
+    fn count_answer(&self, state: &mut State, id: u8, from: u8, term: Term, last: Last) {
+        let me = state.replica(id);
+        let Some(round) = &mut me.round else { return };
+        let recovering = me.role == Role::Recovering;
+        if !round.first {
+            round.last = round.last.max(last);
+            if recovering {
+                round.term = round.term.max(term);
+            }
+        }
+        me.heard[usize::from(from)] = 1;
+        let needed = self.bounds.replicas - 1 - u8::from(self.lacks(Weakening::OneAnswerFewer));
+        if me.heard.iter().sum::<u8>() < needed {
+            return;
+        }
+        let Round { first, term, last } = *round;
+        if first {
+            return self.begin_round(state, id, false);
+        }
+        (me.round, me.heard, me.floor) = (None, Default::default(), Some(last));
+        if recovering {
+            me.follow(term);
+            me.voted |= !self.lacks(Weakening::VoteInAdoptedTerm);
+            me.damaged &= !self.lacks(Weakening::SoundOnceAnswered);
+        }
+        me.check_floor();
+    }
+
+    fn raft(&self, state: &mut State, Message { body, from, to }: Message) -> Option<Body> {
+        let (Body::RequestVote { term, .. }
+        | Body::Vote { term }
+        | Body::Append { term, .. }
+        | Body::Acknowledge { term, .. }
+        | Body::Heartbeat { term, .. }
+        | Body::Refuse { term }
+        | Body::Answer { term, .. }) = body
+        else {
+            return None;
+        };
+        let me = state.replica(to);
+        if term < me.term {
+            return Some(Body::Refuse { term: me.term });
+        }
+        if term > me.term || matches!(body, Body::Append { .. } | Body::Heartbeat { .. }) {
+            me.follow(term);
+        }
+        match body {
+            Body::RequestVote { last, .. } => {
+                let floor = me.floor.filter(|_| !self.lacks(Weakening::NoFloor));
+                if !me.voted && last >= me.log.last() && Some(last) >= floor {
+                    me.voted = true;
+                    return Some(Body::Vote { term });
+                }
+            }
+            Body::Vote { .. } if me.role == Role::Candidate => {
+                me.heard[usize::from(from)] = 1;
+                if me.heard.iter().sum::<u8>() + 1 >= self.majority() {
+                    (me.role, me.heard) = (Role::Leader, Default::default());
+                    state.two_leaders |= state.led_terms & (1 << term) != 0;
+                    state.led_terms |= 1 << term;
+                }
+            }
+            Body::Append { after, log, .. } if me.log.starts_with(log.prefix(after)) => {
+                if !me.log.starts_with(log) {
+                    if !log.starts_with(me.log) {
+                        me.overwritten = me.log;
+                    }
+                    me.log = log;
+                    me.check_floor();
+                }
+                return Some(Body::Acknowledge { term, through: log.len() });
+            }
+            Body::Acknowledge { through, .. } if me.role == Role::Leader => {
+                let heard = &mut me.heard[usize::from(from)];
+                *heard = through.max(*heard);
+                self.advance_commit(state, to);
+            }
+            Body::Heartbeat { committed, .. } => {
+                state.false_commit |= !state.replica(to).log.starts_with(committed);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Two followers are a majority of three even while the leader's own copy is not yet synced.
+    fn advance_commit(&self, state: &mut State, id: u8) {
+        let me = state.replica(id);
+        let mut held = me.heard;
+        held[usize::from(id)] = me.log.len() - me.unsynced;
+        held.sort_unstable_by(|a, b| b.cmp(a));
+        let log = me.log.prefix(held[usize::from(self.majority()) - 1]);
+        if log.last_term() != me.term || log.len() <= me.commit {
+            return;
+        }
+        me.commit = log.len();
+        if log.starts_with(state.committed) {
+            state.committed = log;
+        }
+        state.false_commit |= !state.committed.starts_with(log);
+    }
+}
+
+impl Replica {
+    /// Raft syncs the log along with a new term, before it says anything in that term.
+    fn follow(&mut self, term: Term) {
+        self.voted &= term == self.term;
+        (self.role, self.term, self.unsynced, self.commit) = (Role::Follower, term, 0, 0);
+        if self.round.is_none() {
+            self.heard = Default::default();
+        }
+    }
+
+    /// A disk stops counting as damaged here: its replica has been answered, and has synced a log
+    /// that reaches the floor.
+    fn check_floor(&mut self) {
+        if self.floor.is_some_and(|floor| self.log.last() >= floor) {
+            (self.floor, self.round, self.heard) = (None, None, Default::default());
+            self.damaged = false;
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The restart rule keeps its promises, and no part of it can be left out.
+
+use models::restart::{
+    Bounds, CATCHES_UP, ELECTS_AGAIN, NO_FALSE_COMMIT, NOTHING_LOST, ONE_LEADER, Restart, Weakening,
+};
+use models::{check, refute};
+
+const THREE: Bounds = Bounds { replicas: 3, terms: 1, entries: 1, delayed: 0, asking: 1 };
+const TWO_TERMS: Bounds = Bounds { terms: 2, ..THREE };
+const TWO_ENTRIES: Bounds = Bounds { entries: 2, ..TWO_TERMS };
+const LATE_MESSAGES: Bounds = Bounds { delayed: 1, asking: 3, ..THREE };
+const FIVE: Bounds = Bounds { replicas: 5, ..THREE };
+
+#[track_caller]
+fn holds(bounds: Bounds) {
+    let report = check(Restart::new(bounds, None));
+    println!("{report}");
+    assert!(report.holds());
+}
+
+/// Each is called with bounds within which the whole rule is shown to hold.
+#[track_caller]
+fn breaks(promise: &'static str, weakening: Weakening, bounds: Bounds) {
+    let report = refute(Restart::new(bounds, Some(weakening)), promise);
+    println!("{report}");
+    assert!(report.counter_example.is_some());
+}
+
+#[test]
+fn three_replicas_are_safe_and_live_across_elections() {
+    holds(TWO_ENTRIES);
+}
+
+#[test]
+fn three_replicas_are_safe_and_live_with_messages_from_before_a_restart() {
+    holds(LATE_MESSAGES);
+}
+
+#[test]
+fn five_replicas_are_safe_and_live() {
+    holds(FIVE);
+}
+
+#[test]
+fn one_answer_of_two_loses_a_committed_entry() {
+    breaks(NOTHING_LOST, Weakening::OneAnswerFewer, TWO_TERMS);
+}
+
+#[test]
+fn three_answers_of_four_elect_two_leaders() {
+    breaks(ONE_LEADER, Weakening::OneAnswerFewer, FIVE);
+}
+
+#[test]
+fn one_round_loses_a_committed_entry() {
+    breaks(NOTHING_LOST, Weakening::OneRound, THREE);
+}
+
+#[test]
+fn without_the_floor_a_committed_entry_is_lost() {
+    breaks(NOTHING_LOST, Weakening::NoFloor, TWO_TERMS);
+}
+
+#[test]
+fn voting_in_the_adopted_term_elects_two_leaders() {
+    breaks(ONE_LEADER, Weakening::VoteInAdoptedTerm, THREE);
+}
+
+#[test]
+fn without_the_nonce_a_committed_entry_is_lost() {
+    breaks(NOTHING_LOST, Weakening::NoNonce, LATE_MESSAGES);
+}
+
+#[test]
+fn a_leader_that_keeps_the_askers_progress_loses_an_entry_or_strands_the_asker() {
+    breaks(NOTHING_LOST, Weakening::KeepProgress, THREE);
+    breaks(CATCHES_UP, Weakening::KeepProgress, THREE);
+}
+
+#[test]
+fn without_asking_again_no_election_may_ever_succeed() {
+    breaks(ELECTS_AGAIN, Weakening::NeverAskAgain, THREE);
+}
+
+#[test]
+fn hearing_a_replicas_earlier_run_loses_a_committed_entry() {
+    breaks(NOTHING_LOST, Weakening::HearEarlierRun, LATE_MESSAGES);
+}
+
+#[test]
+fn a_heartbeat_from_before_the_answer_commits_what_the_replica_lacks() {
+    breaks(NO_FALSE_COMMIT, Weakening::ReachLaterRun, LATE_MESSAGES);
+}
+
+#[test]
+fn a_disk_is_damaged_until_it_reaches_the_floor() {
+    breaks(NOTHING_LOST, Weakening::SoundOnceAnswered, THREE);
+}
