@@ -44,6 +44,8 @@ enum Command {
     // Using the ledger.
 
     // Measuring it.
+    /// Generate a workload, and write it as a trace to standard output
+    Trace(commands::trace::Arguments),
 }
 
 impl Command {
@@ -57,6 +59,7 @@ impl Command {
             // Using the ledger.
 
             // Measuring it.
+            Self::Trace(arguments) => commands::trace::run(arguments, output),
         }
     }
 }

@@ -6,14 +6,21 @@
 
 mod error;
 mod fault;
+mod funding;
 mod line;
+mod peak;
 mod read;
+#[cfg(test)]
+mod tests;
 mod world;
+mod write;
 
 use std::{fmt, sync::Arc};
 
 pub use error::{TraceCode, TraceError};
 pub use fault::{Action, Fault, Target};
+pub use funding::Funding;
+pub use peak::Peak;
 use smol_str::SmolStr;
 pub use world::{
     Holding, Instrument, InstrumentId, InstrumentKind, Lot, Participant, ParticipantId, Party,

@@ -4,6 +4,7 @@
 pub mod down;
 pub mod init;
 pub mod status;
+pub mod trace;
 pub mod up;
 
 use std::path::PathBuf;

@@ -1,0 +1,206 @@
+//! The workload `peak`: the consortium's busiest hour. docs/measuring.md says what it promises.
+//!
+//! The trades are drawn first, and the opening holdings are then sized to pay for them. The other
+//! way round, a long run would drain its busiest parties, and stop being the load that it claims.
+
+mod arrivals;
+mod faults;
+mod holdings;
+mod market;
+#[cfg(test)]
+mod tests;
+mod trades;
+
+use indicatif::ProgressBar;
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use self::{holdings::Positions, market::Market, trades::Dealer};
+use super::{Due, Trace, TraceCode, TraceError, TradeIndex};
+
+const PARTICIPANTS: f64 = 150.0;
+const CONTRACTS: f64 = 50_000_000.0;
+const TRADES_PER_SECOND: f64 = 4_000.0;
+const BLIND_SHARE: f64 = 0.25;
+const UNPAYABLE_SHARE: f64 = 0.02;
+const RETRIED_SHARE: f64 = 0.01;
+/// Some retries meet their trade in flight, and some long after its outcome.
+const RETRY_DELAY_MS: (f64, f64) = (1.0, 2_000.0);
+/// A trace is held in memory, at about 450 bytes a trade.
+const MAX_TRADES: f64 = 200_000_000.0;
+
+/// The options of the workload `peak`.
+#[derive(Clone, Debug, PartialEq, clap::Args)]
+#[command(next_help_heading = "Workload")]
+pub struct Peak {
+    /// Shrinks participants, parties, contracts and rate together
+    #[arg(long, default_value_t = Self::default().scale)]
+    pub scale: f64,
+    /// Participant nodes, with four parties each [default: 150 times the scale, at least 3]
+    #[arg(long)]
+    pub participants: Option<u16>,
+    /// Live contracts when the clock starts [default: 50 million times the scale]
+    #[arg(long)]
+    pub contracts: Option<u64>,
+    /// Trades a second, on average [default: 4,000 times the scale]
+    #[arg(long)]
+    pub rate: Option<f64>,
+    /// The share of trades that debit the main cash issuer's one holding
+    #[arg(long, default_value_t = Self::default().hot, value_name = "SHARE")]
+    pub hot: f64,
+    /// How long trades keep falling due
+    #[arg(long, default_value_t = Self::default().seconds)]
+    pub seconds: f64,
+    /// The same seed and options give the same trace [default: a new one]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Replicas of the main cash issuer's participant, p001
+    #[arg(long, default_value_t = Self::default().replicas)]
+    pub replicas: u8,
+    /// Adds a fault, such as 20000:pause:p017:10000. May be repeated
+    #[arg(long = "fault", value_name = "AT_MS:DO:NODE:FOR_MS")]
+    pub faults: Vec<String>,
+    /// Adds a fault every few seconds, of every kind and on every role
+    #[arg(long)]
+    pub random_faults: bool,
+}
+
+impl Default for Peak {
+    fn default() -> Self {
+        Self {
+            scale: 1.0,
+            participants: None,
+            contracts: None,
+            rate: None,
+            hot: 0.3,
+            seconds: 60.0,
+            seed: None,
+            replicas: 1,
+            faults: Vec::new(),
+            random_faults: false,
+        }
+    }
+}
+
+/// Each part draws from a stream of its own, so that adding faults leaves the trades as they were.
+#[derive(Clone, Copy)]
+enum Part {
+    Arrivals,
+    Trades,
+    Retries,
+    Holdings,
+    Faults,
+}
+
+impl Peak {
+    /// The seed that was given, or else a new one, which is then kept.
+    pub fn seed(&mut self) -> u64 {
+        // Short enough to type, and exact in any JSON reader.
+        *self.seed.get_or_insert_with(|| rand::random::<u32>().into())
+    }
+
+    /// `progress` counts trades.
+    pub fn generate(&mut self, progress: &ProgressBar) -> Result<Trace, TraceError> {
+        let scaled_participants = (PARTICIPANTS * self.scale).round().max(3.0) as u16;
+        let participants = self.participants.unwrap_or(scaled_participants);
+        let contracts = self.contracts.unwrap_or((CONTRACTS * self.scale).round() as u64);
+        let rate = self.rate.unwrap_or(TRADES_PER_SECOND * self.scale);
+        self.validate(participants, rate)?;
+        let seed = self.seed();
+        let rng = |part: Part| {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            rng.set_stream(part as u64);
+            rng
+        };
+        let length_ms = self.seconds * 1000.0;
+
+        let market = Market::new(participants, self.replicas);
+        let faults = faults::schedule(self, &market.world, length_ms, rng(Part::Faults))?;
+        let mut positions = Positions::new(&market, contracts)?;
+        let times_ms = arrivals::draw(rate, length_ms, rng(Part::Arrivals));
+        progress.set_length(times_ms.len() as u64);
+        let mut dealer = Dealer::new(&market, &mut positions, self.hot, rng(Part::Trades));
+        let dealt = progress.wrap_iter(times_ms.iter()).map(|&at_ms| dealer.deal(at_ms));
+        let mut trades: Vec<_> = dealt.collect();
+        let doomed = dealer.into_doomed_legs();
+
+        let holdings = positions.into_holdings(&market, rng(Part::Holdings))?;
+        let mut supply = vec![0; market.world.instruments().len()];
+        for holding in &holdings {
+            supply[holding.instrument.index()] += holding.amount;
+        }
+        // More than exists, so that no ordering and no proceeds can ever pay for it.
+        for (trade, leg) in doomed {
+            let leg = &mut trades[trade.index()].legs[leg];
+            leg.amount += supply[leg.instrument.index()];
+        }
+
+        let mut world = market.world;
+        world.holdings = holdings;
+        Ok(Trace { world, trades, sends: sends(&times_ms, length_ms, rng(Part::Retries)), faults })
+    }
+
+    fn validate(&self, participants: u16, rate: f64) -> Result<(), TraceError> {
+        let rules = [
+            (self.scale > 0.0 && self.scale.is_finite(), "give a --scale above 0."),
+            ((1..=9_999).contains(&participants), "give from 1 to 9,999 --participants."),
+            (rate > 0.0, "give a --rate above 0."),
+            ((0.0..=1.0).contains(&self.hot), "give --hot as a share, from 0 to 1."),
+            (
+                self.seconds > 0.0 && self.seconds <= 86_400.0,
+                "give --seconds above 0, up to a day.",
+            ),
+            (self.replicas > 0, "give at least 1 for --replicas."),
+            (rate * self.seconds <= MAX_TRADES, "keep --rate times --seconds within 200 million."),
+        ];
+        rules.into_iter().find(|rule| !rule.0).map_or(Ok(()), |rule| Err(bad_options(rule.1)))
+    }
+}
+
+fn bad_options(message: impl Into<String>) -> TraceError {
+    TraceError::new(TraceCode::BadOptions, message)
+}
+
+fn sends(times_ms: &[f64], length_ms: f64, mut rng: ChaCha8Rng) -> Vec<Due> {
+    let mut retried = Share::new(RETRIED_SHARE);
+    let mut sends = Vec::with_capacity(times_ms.len());
+    for (index, &at_ms) in times_ms.iter().enumerate() {
+        let trade = TradeIndex(index as u32);
+        sends.push(Due { at_ms, trade });
+        if retried.next(&mut rng) {
+            let again_ms = (at_ms + log_uniform(RETRY_DELAY_MS, &mut rng)).min(length_ms);
+            sends.push(Due { at_ms: arrivals::to_microsecond(again_ms), trade });
+        }
+    }
+    sends.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
+    sends
+}
+
+fn log_uniform((low, high): (f64, f64), rng: &mut ChaCha8Rng) -> f64 {
+    rng.random_range(low.ln()..high.ln()).exp()
+}
+
+/// Says yes to a share of each hundred calls, in a shuffled order. Unlike tossing a coin, this
+/// gives a short run the same mix as a long one.
+struct Share {
+    share: f64,
+    hundreds: f64,
+    deck: Vec<bool>,
+}
+
+impl Share {
+    fn new(share: f64) -> Self {
+        Self { share, hundreds: 0.0, deck: Vec::new() }
+    }
+
+    fn next(&mut self, rng: &mut ChaCha8Rng) -> bool {
+        if self.deck.is_empty() {
+            let owed = |hundreds: f64| (hundreds * 100.0 * self.share).round() as u64;
+            let yeses = owed(self.hundreds + 1.0) - owed(self.hundreds);
+            self.hundreds += 1.0;
+            self.deck.extend((0..100).map(|card| card < yeses));
+            self.deck.shuffle(rng);
+        }
+        self.deck.pop() == Some(true)
+    }
+}

@@ -1,0 +1,97 @@
+//! The faults of a generated trace: those that were asked for, and a random schedule.
+
+use rand::{RngExt, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Peak, bad_options, log_uniform, market::zipf};
+use crate::trace::{Action, Fault, ParticipantId, Target, TraceError, World};
+
+/// From the start of one fault to the start of the next, so the longer ones overlap.
+const GAP_MS: std::ops::Range<f64> = 2_000.0..6_000.0;
+/// From a hiccup to several decision timeouts.
+const LENGTH_MS: (f64, f64) = (200.0, 10_000.0);
+/// The log survives one damaged sequencer disk at a time, and a disk stays damaged until it has
+/// caught up. It needs both other replicas for that, so they are left alone for a while too.
+const NO_SECOND_DAMAGE_MS: f64 = 30_000.0;
+const NO_SEQUENCER_FAULT_MS: f64 = 10_000.0;
+
+const CASH_ISSUER: ParticipantId = ParticipantId(0);
+
+pub(super) fn schedule(
+    options: &Peak,
+    world: &World,
+    length_ms: f64,
+    rng: ChaCha8Rng,
+) -> Result<Vec<Fault>, TraceError> {
+    let asked = options.faults.iter().map(|text| parse(text, world));
+    let mut faults = asked.collect::<Result<Vec<_>, _>>()?;
+    if options.random_faults {
+        add_random(&mut faults, world, length_ms, rng);
+    }
+    faults.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
+    Ok(faults)
+}
+
+fn parse(text: &str, world: &World) -> Result<Fault, TraceError> {
+    let parts: Vec<_> = text.split(':').collect();
+    if let [at_ms, action, node, for_ms] = parts[..]
+        && let (Ok(at_ms), Ok(for_ms)) = (at_ms.parse(), for_ms.parse())
+    {
+        return Fault::parse(at_ms, action, node, for_ms, world);
+    }
+    Err(bad_options(format!(
+        "`{text}` is no fault. Write AT_MS:DO:NODE:FOR_MS, such as 20000:pause:p001:10000."
+    )))
+}
+
+/// Deals from a shuffled deck, so each kind of fault meets each role before any pair comes again.
+fn add_random(faults: &mut Vec<Fault>, world: &World, length_ms: f64, mut rng: ChaCha8Rng) {
+    let mut deck = Vec::new();
+    let mut at_ms = rng.random_range(GAP_MS).round();
+    while at_ms < length_ms {
+        if deck.is_empty() {
+            deck = shuffled_deck(world, &mut rng);
+        }
+        let for_ms = log_uniform(LENGTH_MS, &mut rng).round();
+        let timed = |(action, target)| Fault { at_ms, action, target, for_ms };
+        let allowed = deck.iter().position(|&card| {
+            let new = timed(card);
+            !faults.iter().any(|other| hinders_repair(&new, other) || hinders_repair(other, &new))
+        });
+        faults.extend(allowed.map(|place| timed(deck.remove(place))));
+        at_ms += rng.random_range(GAP_MS).round();
+    }
+}
+
+fn shuffled_deck(world: &World, rng: &mut ChaCha8Rng) -> Vec<(Action, Target)> {
+    // The first participants host the cash issuers and the busiest banks.
+    let participant_rank = zipf(world.participants().len() as u32);
+    let replicas = world[CASH_ISSUER].replicas;
+    let mut deck = Vec::new();
+    for action in Action::ALL {
+        let participant = ParticipantId(rng.sample(participant_rank) as u32 - 1);
+        deck.push((action, Target::Participant(participant)));
+        if replicas > 1 {
+            deck.push((action, Target::Replica(CASH_ISSUER, rng.random_range(0..replicas))));
+        }
+        deck.extend(Target::ROLES.map(|role| (action, role)));
+    }
+    deck.retain(|(action, target)| !(target.is_group() && action.damages_disk()));
+    deck.shuffle(rng);
+    deck
+}
+
+/// Whether `damage` harms a sequencer's disk, and `other` would get in the way of its repair.
+fn hinders_repair(damage: &Fault, other: &Fault) -> bool {
+    let hits_sequencer = |fault: &Fault| {
+        use Target::{All, SequencerFollower, SequencerLeader, Sequencers};
+        matches!(fault.target, SequencerLeader | SequencerFollower | Sequencers | All)
+    };
+    let calm_ms =
+        if other.action.damages_disk() { NO_SECOND_DAMAGE_MS } else { NO_SEQUENCER_FAULT_MS };
+    hits_sequencer(damage)
+        && damage.action.damages_disk()
+        && hits_sequencer(other)
+        && other.at_ms < damage.at_ms + damage.for_ms + calm_ms
+        && damage.at_ms < other.at_ms + other.for_ms
+}

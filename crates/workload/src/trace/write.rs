@@ -1,0 +1,157 @@
+//! Writes a trace as JSON Lines, such that reading it back gives the same trace.
+
+use std::io::{self, Write};
+
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::{
+    Due, Fault, InstrumentKind, Leg, Trace,
+    line::{LegLine, Text},
+};
+
+/// This many trades are encoded on all cores, then written.
+const BLOCK_TRADES: usize = 16_384;
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+enum Line<'a> {
+    Participant {
+        name: &'a str,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        replicas: Option<u8>,
+    },
+    Party {
+        name: &'a str,
+        participant: &'a str,
+    },
+    Instrument {
+        name: &'a str,
+        kind: InstrumentKind,
+        issuer: &'a str,
+    },
+    Holding {
+        owner: &'a str,
+        instrument: &'a str,
+        amount: u64,
+        contracts: u32,
+    },
+    Lot {
+        label: &'a str,
+        owner: &'a str,
+        instrument: &'a str,
+        amount: u64,
+    },
+    Trade {
+        at_ms: f64,
+        id: &'a str,
+        submitter: &'a str,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        blind: bool,
+        legs: Vec<LegLine<'a>>,
+    },
+    Fault {
+        at_ms: f64,
+        r#do: &'a str,
+        node: String,
+        for_ms: f64,
+    },
+}
+
+impl Line<'_> {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = serde_json::to_vec(self).expect("strings and numbers always encode");
+        bytes.push(b'\n');
+        bytes
+    }
+}
+
+impl Trace {
+    /// `progress` counts trade lines.
+    pub fn write(&self, out: impl Write, progress: &ProgressBar) -> io::Result<()> {
+        let mut out = io::BufWriter::with_capacity(1 << 20, out);
+        progress.set_length(self.sends.len() as u64);
+        progress.set_position(0);
+        for line in self.world_lines() {
+            out.write_all(&line.encode())?;
+        }
+        let mut faults = self.faults.iter().peekable();
+        for block in self.sends.chunks(BLOCK_TRADES) {
+            let lines: Vec<_> = block.par_iter().map(|due| self.trade_line(due).encode()).collect();
+            for (due, line) in block.iter().zip(lines) {
+                while let Some(fault) = faults.next_if(|fault| fault.at_ms <= due.at_ms) {
+                    out.write_all(&self.fault_line(fault).encode())?;
+                }
+                out.write_all(&line)?;
+            }
+            progress.inc(block.len() as u64);
+        }
+        for fault in faults {
+            out.write_all(&self.fault_line(fault).encode())?;
+        }
+        out.flush()
+    }
+
+    fn world_lines(&self) -> impl Iterator<Item = Line<'_>> {
+        let world = &self.world;
+        let participants = world.participants().iter().map(|participant| Line::Participant {
+            name: &participant.name,
+            replicas: Some(participant.replicas).filter(|&replicas| replicas > 1),
+        });
+        let parties = world.parties().iter().map(|party| Line::Party {
+            name: &party.name,
+            participant: &world[party.participant].name,
+        });
+        let instruments = world.instruments().iter().map(|instrument| Line::Instrument {
+            name: &instrument.name,
+            kind: instrument.kind,
+            issuer: &world[instrument.issuer].name,
+        });
+        let holdings = world.holdings.iter().map(|holding| Line::Holding {
+            owner: &world[holding.owner].name,
+            instrument: &world[holding.instrument].name,
+            amount: holding.amount,
+            contracts: holding.contracts,
+        });
+        let lots = world.lots.iter().map(|lot| Line::Lot {
+            label: lot.label.as_str(),
+            owner: &world[lot.owner].name,
+            instrument: &world[lot.instrument].name,
+            amount: lot.amount,
+        });
+        participants.chain(parties).chain(instruments).chain(holdings).chain(lots)
+    }
+
+    fn trade_line(&self, due: &Due) -> Line<'_> {
+        let trade = &self.trades[due.trade.index()];
+        Line::Trade {
+            at_ms: due.at_ms,
+            id: &trade.id,
+            submitter: &self.world[trade.submitter].name,
+            blind: trade.blind,
+            legs: trade.legs.iter().map(|leg| self.leg_line(leg)).collect(),
+        }
+    }
+
+    fn leg_line<'a>(&'a self, leg: &'a Leg) -> LegLine<'a> {
+        let text = |text: &'a str| Text(text.into());
+        LegLine {
+            from: text(&self.world[leg.from].name),
+            to: text(&self.world[leg.to].name),
+            instrument: leg.lot.is_none().then(|| text(&self.world[leg.instrument].name)),
+            amount: leg.lot.is_none().then_some(leg.amount),
+            lot: leg.lot.as_ref().map(|lot| text(lot.as_str())),
+            memo: (!leg.memo.is_empty()).then(|| text(&leg.memo)),
+        }
+    }
+
+    fn fault_line(&self, fault: &Fault) -> Line<'_> {
+        Line::Fault {
+            at_ms: fault.at_ms,
+            r#do: fault.action.as_str(),
+            node: fault.target.name(&self.world),
+            for_ms: fault.for_ms,
+        }
+    }
+}
