@@ -1,6 +1,15 @@
 //! The public gRPC API that every participant serves: generated code, conversions and tokens.
+//!
+//! Each message converts `From` its `ledger` type, and back with `TryFrom`, which is where input
+//! is parsed, once. A conversion's error never echoes what it was given, which could be a memo.
 
+mod convert;
+mod status;
+pub mod token;
 pub mod v1;
+
+pub use convert::{ReadAt, convert_all, optional, try_convert_all};
+pub use status::{PROBLEM_TRAILER, to_problem, to_status};
 
 /// The largest request that a node accepts.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
@@ -8,3 +17,9 @@ pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The largest response that a client accepts. One debit can consume very many contracts, and its
 /// update names them all.
 pub const MAX_RESPONSE_BYTES: usize = 256 << 20;
+
+/// The longest token, which is enough for several thousand parties.
+pub const MAX_TOKEN_BYTES: usize = 256 << 10;
+
+/// The limit that a server sets on a call's headers. HTTP/2's usual 16 KiB is too small for a token.
+pub const MAX_HEADER_BYTES: u32 = MAX_TOKEN_BYTES as u32 + (16 << 10);

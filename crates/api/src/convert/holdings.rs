@@ -1,0 +1,126 @@
+//! Contracts, balances, and the moment that a read of them reflects.
+
+use ledger::{Amount, Balance, Contract, ContractId, ContractRun, Offset, Problem};
+
+use super::{garbled, optional, or_empty};
+use crate::v1;
+use crate::v1::read_at::Moment;
+
+/// Which moment a read reflects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReadAt {
+    /// The latest that the node has read.
+    #[default]
+    Latest,
+    /// This offset or a later one. The call waits for the node to get there.
+    AtLeast(Offset),
+    /// Exactly this offset, past or (after waiting) future.
+    Exactly(Offset),
+}
+
+impl From<ReadAt> for Option<v1::ReadAt> {
+    fn from(at: ReadAt) -> Self {
+        let moment = match at {
+            ReadAt::Latest => return None,
+            ReadAt::AtLeast(offset) => Moment::AtLeast(offset.0),
+            ReadAt::Exactly(offset) => Moment::Exactly(offset.0),
+        };
+        Some(v1::ReadAt { moment: Some(moment) })
+    }
+}
+
+impl From<Option<v1::ReadAt>> for ReadAt {
+    fn from(at: Option<v1::ReadAt>) -> Self {
+        match at.and_then(|at| at.moment) {
+            None => Self::Latest,
+            Some(Moment::AtLeast(offset)) => Self::AtLeast(Offset(offset)),
+            Some(Moment::Exactly(offset)) => Self::Exactly(Offset(offset)),
+        }
+    }
+}
+
+impl From<ContractId> for v1::ContractId {
+    fn from(id: ContractId) -> Self {
+        Self { offset: id.offset.0, leg: id.leg.into(), serial: id.serial }
+    }
+}
+
+fn contract_id(id: Option<v1::ContractId>) -> Result<ContractId, Problem> {
+    let convert = |id: v1::ContractId| {
+        let leg = id.leg.try_into().ok()?;
+        Some(ContractId { offset: Offset(id.offset), leg, serial: id.serial })
+    };
+    id.and_then(convert).ok_or_else(|| garbled("contract id"))
+}
+
+impl From<Contract> for v1::Contract {
+    fn from(contract: Contract) -> Self {
+        Self {
+            id: Some(contract.id.into()),
+            owner: contract.owner.to_string(),
+            instrument: contract.instrument.to_string(),
+            amount: contract.amount.get(),
+            lot: or_empty(contract.lot),
+        }
+    }
+}
+
+impl TryFrom<v1::Contract> for Contract {
+    type Error = Problem;
+
+    fn try_from(contract: v1::Contract) -> Result<Self, Problem> {
+        Ok(Self {
+            id: contract_id(contract.id)?,
+            owner: contract.owner.parse()?,
+            instrument: contract.instrument.parse()?,
+            amount: Amount::new(contract.amount)?,
+            lot: optional(&contract.lot)?,
+        })
+    }
+}
+
+impl From<ContractRun> for v1::ContractRun {
+    fn from(run: ContractRun) -> Self {
+        Self {
+            owner: run.owner.to_string(),
+            instrument: run.instrument.to_string(),
+            first: Some(run.first.into()),
+            count: run.count,
+            amount: run.amount,
+            lot: or_empty(run.lot),
+        }
+    }
+}
+
+impl TryFrom<v1::ContractRun> for ContractRun {
+    type Error = Problem;
+
+    fn try_from(run: v1::ContractRun) -> Result<Self, Problem> {
+        Ok(Self {
+            owner: run.owner.parse()?,
+            instrument: run.instrument.parse()?,
+            first: contract_id(run.first)?,
+            count: run.count,
+            amount: run.amount,
+            lot: optional(&run.lot)?,
+        })
+    }
+}
+
+impl From<Balance> for v1::Balance {
+    fn from(balance: Balance) -> Self {
+        let Balance { owner, instrument, amount, contracts, amount_in_lots, lots } = balance;
+        let (owner, instrument) = (owner.to_string(), instrument.to_string());
+        Self { owner, instrument, amount, contracts, amount_in_lots, lots }
+    }
+}
+
+impl TryFrom<v1::Balance> for Balance {
+    type Error = Problem;
+
+    fn try_from(balance: v1::Balance) -> Result<Self, Problem> {
+        let v1::Balance { owner, instrument, amount, contracts, amount_in_lots, lots } = balance;
+        let (owner, instrument) = (owner.parse()?, instrument.parse()?);
+        Ok(Self { owner, instrument, amount, contracts, amount_in_lots, lots })
+    }
+}

@@ -1,0 +1,103 @@
+//! The members, parties and instruments of the consortium.
+
+use std::time::Duration;
+
+use commit::{Member, Roster};
+use envelope::PublicKeys;
+use ledger::{InstrumentKind, Offset, Problem};
+use seal::{Directory, Listing, Registry};
+use stream::MemberId;
+
+use super::garbled;
+use crate::v1;
+use crate::v1::instrument::Kind;
+
+impl v1::GetRegistryResponse {
+    pub fn new(registry: &Registry, offset: Offset, this_member: MemberId) -> Self {
+        let Registry { roster, directory } = registry;
+        let members = roster.members.iter().map(|(id, Member { name, keys })| v1::Member {
+            id: id.0.into(),
+            name: name.clone(),
+            signing_key: keys.signing.to_vec().into(),
+            sealing_key: keys.sealing.to_vec().into(),
+            pairing_key: keys.pairing.to_vec().into(),
+        });
+        let parties = (directory.parties.iter())
+            .map(|(name, host)| v1::Party { name: name.to_string(), host: host.0.into() });
+        let instruments = directory.instruments.iter().map(|(name, listing)| {
+            let kind = match listing.kind {
+                InstrumentKind::Cash => Kind::Cash,
+                InstrumentKind::Bond => Kind::Bond,
+                InstrumentKind::Fund => Kind::Fund,
+            };
+            let (name, issuer) = (name.to_string(), listing.issuer.to_string());
+            v1::Instrument { name, kind: kind.into(), issuer }
+        });
+        Self {
+            offset: offset.0,
+            decision_timeout_ms: roster.decision_timeout.as_millis().try_into().unwrap_or(u32::MAX),
+            members: members.collect(),
+            parties: parties.collect(),
+            instruments: instruments.collect(),
+            this_member: this_member.0.into(),
+        }
+    }
+}
+
+impl TryFrom<v1::GetRegistryResponse> for Registry {
+    type Error = Problem;
+
+    fn try_from(answer: v1::GetRegistryResponse) -> Result<Self, Problem> {
+        let decision_timeout = Duration::from_millis(answer.decision_timeout_ms.into());
+        let mut roster = Roster { decision_timeout, ..Roster::default() };
+        for member in answer.members {
+            let keys = PublicKeys {
+                signing: key(&member.signing_key)?,
+                sealing: key(&member.sealing_key)?,
+                pairing: key(&member.pairing_key)?,
+            };
+            roster.members.insert(member_id(member.id)?, Member { name: member.name, keys });
+        }
+        let mut directory = Directory::default();
+        for party in answer.parties {
+            directory.parties.insert(party.name.parse()?, member_id(party.host)?);
+        }
+        for instrument in answer.instruments {
+            let kind = match Kind::try_from(instrument.kind).map_err(|_| garbled("kind"))? {
+                Kind::Cash => InstrumentKind::Cash,
+                Kind::Bond => InstrumentKind::Bond,
+                Kind::Fund => InstrumentKind::Fund,
+            };
+            let listing = Listing { kind, issuer: instrument.issuer.parse()? };
+            directory.instruments.insert(instrument.name.parse()?, listing);
+        }
+        Ok(Self { roster, directory })
+    }
+}
+
+fn member_id(id: u32) -> Result<MemberId, Problem> {
+    id.try_into().map(MemberId).map_err(|_| garbled("member id"))
+}
+
+fn key(bytes: &[u8]) -> Result<[u8; 32], Problem> {
+    bytes.try_into().map_err(|_| garbled("key"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_registry_survives_the_trip() {
+        let mut registry = Registry::default();
+        let keys = PublicKeys { signing: [1; 32], sealing: [2; 32], pairing: [3; 32] };
+        registry.roster.members.insert(MemberId(2), Member { name: "p001".into(), keys });
+        registry.directory.parties.insert("bank-a".parse().unwrap(), MemberId(2));
+        for kind in [InstrumentKind::Cash, InstrumentKind::Bond, InstrumentKind::Fund] {
+            let listing = Listing { kind, issuer: "bank-a".parse().unwrap() };
+            registry.directory.instruments.insert(format!("{kind:?}").parse().unwrap(), listing);
+        }
+        let answer = v1::GetRegistryResponse::new(&registry, Offset(7), MemberId(2));
+        assert_eq!(answer.try_into(), Ok(registry));
+    }
+}

@@ -1,0 +1,244 @@
+//! Legs, what clients make of them, and their outcomes.
+
+use ledger::{
+    Amount, Code, Coordination, Instruction, Leg, LegKind, Offset, Outcome, Problem, Trade,
+    TradeKey, TradeState, TradeStatus, Update,
+};
+
+use super::{convert_all, garbled, invalid, optional, or_empty, try_convert_all};
+use crate::v1;
+
+impl From<Leg> for v1::Leg {
+    fn from(leg: Leg) -> Self {
+        let (kind, contracts) = match leg.kind {
+            LegKind::Transfer => (v1::leg::Kind::Transfer, 0),
+            LegKind::Issue { contracts } => (v1::leg::Kind::Issue, contracts),
+            LegKind::Redeem => (v1::leg::Kind::Redeem, 0),
+        };
+        Self {
+            kind: kind.into(),
+            sender: leg.sender.to_string(),
+            receiver: leg.receiver.to_string(),
+            instrument: leg.instrument.to_string(),
+            amount: leg.amount.get(),
+            lot: or_empty(leg.lot),
+            contracts,
+            memo: leg.memo.into(),
+        }
+    }
+}
+
+impl TryFrom<v1::Leg> for Leg {
+    type Error = Problem;
+
+    fn try_from(leg: v1::Leg) -> Result<Self, Problem> {
+        // The generated `kind()` would read a kind that it does not know as a transfer.
+        let kind = match v1::leg::Kind::try_from(leg.kind) {
+            Err(_) => return Err(invalid("A leg is a transfer, an issue or a redemption")),
+            Ok(v1::leg::Kind::Issue) => LegKind::Issue { contracts: leg.contracts.max(1) },
+            Ok(_) if leg.contracts > 1 => return Err(invalid("Only an issue sets `contracts`")),
+            Ok(v1::leg::Kind::Transfer) => LegKind::Transfer,
+            Ok(v1::leg::Kind::Redeem) => LegKind::Redeem,
+        };
+        Ok(Self {
+            kind,
+            sender: leg.sender.parse()?,
+            receiver: leg.receiver.parse()?,
+            instrument: leg.instrument.parse()?,
+            amount: Amount::new(leg.amount)?,
+            lot: optional(&leg.lot)?,
+            memo: leg.memo.try_into()?,
+        })
+    }
+}
+
+fn key(submitter: &str, id: &str) -> Result<TradeKey, Problem> {
+    Ok(TradeKey { submitter: submitter.parse()?, id: id.parse()? })
+}
+
+impl TryFrom<v1::SubmitRequest> for Trade {
+    type Error = Problem;
+
+    fn try_from(request: v1::SubmitRequest) -> Result<Self, Problem> {
+        let key = key(&request.submitter, &request.trade_id)?;
+        let trade = Self { key, legs: try_convert_all(request.legs)? };
+        trade.check().map(|()| trade)
+    }
+}
+
+impl TryFrom<v1::InstructRequest> for Instruction {
+    type Error = Problem;
+
+    fn try_from(request: v1::InstructRequest) -> Result<Self, Problem> {
+        let instruction = Self {
+            party: request.party.parse()?,
+            key: key(&request.coordinator, &request.trade_id)?,
+            legs: try_convert_all(request.legs)?,
+        };
+        instruction.check().map(|()| instruction)
+    }
+}
+
+impl TryFrom<v1::CoordinateRequest> for Coordination {
+    type Error = Problem;
+
+    fn try_from(request: v1::CoordinateRequest) -> Result<Self, Problem> {
+        let coordination = Self {
+            key: key(&request.coordinator, &request.trade_id)?,
+            sides: request.sides.iter().map(|side| side.parse()).collect::<Result<_, _>>()?,
+        };
+        coordination.check().map(|()| coordination)
+    }
+}
+
+impl From<Update> for v1::Update {
+    fn from(update: Update) -> Self {
+        let (status, problem) = match update.outcome {
+            Outcome::Committed => (v1::Status::Committed, None),
+            Outcome::Aborted(code) => (v1::Status::Aborted, Some(Problem::from(code).into())),
+        };
+        Self {
+            offset: update.offset.0,
+            requested_at: update.requested_at.0,
+            submitter: update.submitter.to_string(),
+            trade_id: update.trade_id.to_string(),
+            status: status.into(),
+            problem,
+            legs: convert_all(update.legs),
+            consumed: convert_all(update.consumed),
+            created: convert_all(update.created),
+        }
+    }
+}
+
+impl TryFrom<v1::Update> for Update {
+    type Error = Problem;
+
+    fn try_from(update: v1::Update) -> Result<Self, Problem> {
+        let outcome = match (update.status(), &update.problem) {
+            (v1::Status::Committed, None) => Outcome::Committed,
+            // A reason that only a newer node knows must not stop a reader: the trade has aborted.
+            (v1::Status::Aborted, Some(problem)) => {
+                Outcome::Aborted(problem.code.parse().unwrap_or(Code::Malformed))
+            }
+            _ => return Err(garbled("outcome")),
+        };
+        Ok(Self {
+            offset: Offset(update.offset),
+            requested_at: Offset(update.requested_at),
+            submitter: update.submitter.parse()?,
+            trade_id: update.trade_id.parse()?,
+            outcome,
+            legs: try_convert_all(update.legs)?,
+            consumed: try_convert_all(update.consumed)?,
+            created: try_convert_all(update.created)?,
+        })
+    }
+}
+
+impl From<TradeStatus> for v1::TradeStatus {
+    fn from(TradeStatus { offset, state }: TradeStatus) -> Self {
+        let problem = state.problem().map(Into::into);
+        let (status, update) = match state {
+            TradeState::Unknown => (v1::Status::Unknown, None),
+            TradeState::Pending => (v1::Status::Pending, None),
+            TradeState::Refused => (v1::Status::Refused, None),
+            TradeState::Decided(update) => {
+                let update = v1::Update::from(update);
+                (update.status(), Some(update))
+            }
+        };
+        Self { status: status.into(), offset: offset.0, update, problem }
+    }
+}
+
+impl TryFrom<v1::TradeStatus> for TradeStatus {
+    type Error = Problem;
+
+    fn try_from(answer: v1::TradeStatus) -> Result<Self, Problem> {
+        let state = match (v1::Status::try_from(answer.status), answer.update) {
+            (Ok(v1::Status::Unknown), None) => TradeState::Unknown,
+            (Ok(v1::Status::Pending), None) => TradeState::Pending,
+            (Ok(v1::Status::Refused), None) => TradeState::Refused,
+            (Ok(status), Some(update)) if status == update.status() => {
+                TradeState::Decided(update.try_into()?)
+            }
+            _ => return Err(garbled("status")),
+        };
+        Ok(Self { offset: Offset(answer.offset), state })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{ContractId, ContractRun};
+
+    use super::*;
+
+    fn leg() -> v1::Leg {
+        v1::Leg {
+            sender: "bank-a".into(),
+            receiver: "bank-b".into(),
+            instrument: "EUR".into(),
+            amount: 5,
+            lot: "L17@2".into(),
+            memo: "a canary".into(),
+            ..v1::Leg::default()
+        }
+    }
+
+    #[test]
+    fn every_state_of_a_trade_survives_the_trip() {
+        let leg = Leg::try_from(leg()).unwrap();
+        let run = ContractRun {
+            owner: leg.sender.clone(),
+            instrument: leg.instrument.clone(),
+            first: ContractId { offset: Offset(3), leg: 64, serial: 1 },
+            count: 1,
+            amount: 5,
+            lot: leg.lot.clone(),
+        };
+        let decided = |outcome, kind| {
+            TradeState::Decided(Update {
+                offset: Offset(8),
+                requested_at: Offset(7),
+                submitter: leg.sender.clone(),
+                trade_id: "t1".parse().unwrap(),
+                outcome,
+                legs: vec![Leg { kind, ..leg.clone() }],
+                consumed: vec![run.clone()],
+                created: vec![ContractRun { lot: None, ..run.clone() }],
+            })
+        };
+        for state in [
+            TradeState::Unknown,
+            TradeState::Pending,
+            TradeState::Refused,
+            decided(Outcome::Committed, LegKind::Issue { contracts: 4 }),
+            decided(Outcome::Committed, LegKind::Redeem),
+            decided(Outcome::Aborted(Code::NoMandate), LegKind::Transfer),
+        ] {
+            let status = TradeStatus { offset: Offset(9), state };
+            assert_eq!(v1::TradeStatus::from(status.clone()).try_into(), Ok(status));
+        }
+    }
+
+    #[test]
+    fn a_bad_leg_gets_its_code_and_is_never_echoed() {
+        let canary = || "a canary".to_owned();
+        for (bad, code) in [
+            (v1::Leg { kind: 9, ..leg() }, Code::InvalidRequest),
+            (v1::Leg { contracts: 2, ..leg() }, Code::InvalidRequest),
+            (v1::Leg { amount: 0, ..leg() }, Code::InvalidAmount),
+            (v1::Leg { amount: 1 << 63, ..leg() }, Code::InvalidAmount),
+            (v1::Leg { sender: canary(), ..leg() }, Code::InvalidName),
+            (v1::Leg { instrument: canary(), ..leg() }, Code::InvalidName),
+            (v1::Leg { lot: canary(), ..leg() }, Code::InvalidName),
+            (v1::Leg { memo: canary().repeat(1000), ..leg() }, Code::TooLarge),
+        ] {
+            let problem = Leg::try_from(bad).unwrap_err();
+            assert_eq!(problem.code, code);
+            assert!(!problem.message.contains("canary"));
+        }
+    }
+}

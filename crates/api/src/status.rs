@@ -1,0 +1,94 @@
+//! A [`Problem`] as a gRPC status, and back.
+
+use std::time::Duration;
+
+use ledger::{Code, Problem};
+use prost::Message;
+use tonic::Status;
+use tonic::metadata::MetadataValue;
+
+use crate::v1;
+
+/// Holds an encoded [`v1::Problem`].
+pub const PROBLEM_TRAILER: &str = "harbourline-problem-bin";
+
+/// The status's message starts with the stable code, for callers that cannot read the trailer.
+pub fn to_status(problem: Problem) -> Status {
+    let mut status = Status::new(grpc_code(problem.code), problem.to_string());
+    let encoded = v1::Problem::from(problem).encode_to_vec();
+    status.metadata_mut().insert_bin(PROBLEM_TRAILER, MetadataValue::from_bytes(&encoded));
+    status
+}
+
+/// `None` if the status is no node's answer, but comes from the connection.
+pub fn to_problem(status: &Status) -> Option<Problem> {
+    let encoded = status.metadata().get_bin(PROBLEM_TRAILER)?.to_bytes().ok()?;
+    Some(v1::Problem::decode(encoded).ok()?.into())
+}
+
+/// Generic gRPC clients retry on the last three kinds, and exactly those are retryable.
+fn grpc_code(code: Code) -> tonic::Code {
+    use tonic::Code as Grpc;
+    match code {
+        Code::InvalidName | Code::InvalidAmount | Code::InvalidRequest => Grpc::InvalidArgument,
+        Code::TooLarge => Grpc::OutOfRange,
+        Code::UnknownParty | Code::UnknownInstrument => Grpc::NotFound,
+        Code::Unauthenticated => Grpc::Unauthenticated,
+        Code::PermissionDenied => Grpc::PermissionDenied,
+        Code::IdConflict => Grpc::AlreadyExists,
+        _ if !code.retryable() => Grpc::FailedPrecondition,
+        Code::Overloaded => Grpc::ResourceExhausted,
+        Code::Internal => Grpc::Internal,
+        _ => Grpc::Unavailable,
+    }
+}
+
+impl From<Problem> for v1::Problem {
+    fn from(problem: Problem) -> Self {
+        let delay_ms = problem.retry_after.map_or(0, |delay| delay.as_micros().div_ceil(1000));
+        Self {
+            code: problem.code.as_str().into(),
+            retryable: problem.retryable(),
+            message: problem.message,
+            retry_after_ms: delay_ms.try_into().unwrap_or(u32::MAX),
+        }
+    }
+}
+
+impl From<v1::Problem> for Problem {
+    /// A code from a newer node keeps its name in the message, and whether a retry can help.
+    fn from(problem: v1::Problem) -> Self {
+        let v1::Problem { code, message, retryable, retry_after_ms } = problem;
+        let retry_after =
+            (retry_after_ms > 0).then(|| Duration::from_millis(retry_after_ms.into()));
+        let (code, message) = match code.parse() {
+            Ok(code) => (code, message),
+            Err(_) if retryable => (Code::Internal, format!("{code}: {message}")),
+            Err(_) => (Code::InvalidRequest, format!("{code}: {message}")),
+        };
+        Self { code, message, retry_after }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_problem_survives_the_trip_through_a_status() {
+        for code in Code::ALL {
+            let problem = Problem::new(*code, "It failed").retry_after(Duration::from_millis(20));
+            assert_eq!(to_problem(&to_status(problem.clone())), Some(problem));
+        }
+    }
+
+    #[test]
+    fn a_newer_nodes_code_keeps_whether_a_retry_can_help() {
+        for retryable in [true, false] {
+            let newer = v1::Problem { code: "NEWER".into(), retryable, ..v1::Problem::default() };
+            let problem = Problem::from(newer);
+            assert_eq!(problem.retryable(), retryable);
+            assert!(problem.message.contains("NEWER"));
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! Bearer tokens, which name the parties that a caller may read and act for.
+//!
+//! A token is a JWT under HS256. Each participant has a key of its own, so a token for one node
+//! means nothing at another, and a bank's identity service can issue tokens without this crate.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use ledger::{Code, Party, Problem};
+use parking_lot::RwLock;
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use tonic::metadata::MetadataMap;
+
+const ISSUER: &str = "harbourline";
+const AUDIENCE: &str = "harbourline.v1.Ledger";
+
+/// How many bytes of verified tokens a key remembers.
+const REMEMBERED_BYTES: usize = 4 << 20;
+
+/// Written `"all"`, or as a list of names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Parties {
+    /// Every party that the node hosts, now or later.
+    All,
+    #[serde(untagged)]
+    Only(BTreeSet<Party>),
+}
+
+impl Parties {
+    pub const NONE: Self = Self::Only(BTreeSet::new());
+
+    pub fn contains(&self, party: &Party) -> bool {
+        match self {
+            Self::All => true,
+            Self::Only(parties) => parties.contains(party),
+        }
+    }
+}
+
+impl FromIterator<Party> for Parties {
+    fn from_iter<I: IntoIterator<Item = Party>>(parties: I) -> Self {
+        Self::Only(parties.into_iter().collect())
+    }
+}
+
+/// What a token allows. Whether the node hosts a party is for the node to check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    pub read: Parties,
+    pub act: Parties,
+    /// Since the Unix epoch, by the node's own clock: no decision of the ledger depends on it.
+    #[serde(rename = "exp")]
+    pub expires_at_s: u64,
+}
+
+impl Claims {
+    pub fn new(read: Parties, act: Parties, valid_for: Duration) -> Self {
+        let expires_at_s =
+            jsonwebtoken::get_current_timestamp().saturating_add(valid_for.as_secs());
+        Self { read, act, expires_at_s }
+    }
+
+    /// Also fails once the token has expired, so that a stream can ask again before each batch.
+    pub fn may_read(&self, party: &Party) -> Result<(), Problem> {
+        self.allow(&self.read, "read", party)
+    }
+
+    pub fn may_act(&self, party: &Party) -> Result<(), Problem> {
+        self.allow(&self.act, "act for", party)
+    }
+
+    fn allow(&self, parties: &Parties, verb: &str, party: &Party) -> Result<(), Problem> {
+        self.check_live()?;
+        if parties.contains(party) {
+            return Ok(());
+        }
+        Err(Problem::new(Code::PermissionDenied, format!("This token may not {verb} {party}")))
+    }
+
+    fn check_live(&self) -> Result<(), Problem> {
+        if jsonwebtoken::get_current_timestamp() < self.expires_at_s {
+            return Ok(());
+        }
+        Err(rejected("The token has expired"))
+    }
+}
+
+#[derive(Serialize)]
+struct Payload<'a> {
+    iss: &'static str,
+    aud: &'static str,
+    #[serde(flatten)]
+    claims: &'a Claims,
+}
+
+/// One participant's secret for issuing and verifying tokens. Clones share what they remember.
+#[derive(Clone)]
+pub struct TokenKey {
+    secret: [u8; 32],
+    remembered: Arc<RwLock<Remembered>>,
+}
+
+/// Only tokens with a good signature get in, so a stranger cannot push the others out.
+#[derive(Default)]
+struct Remembered {
+    claims: HashMap<Box<str>, Arc<Claims>>,
+    bytes: usize,
+}
+
+impl TokenKey {
+    pub fn random(rng: &mut impl CryptoRng) -> Self {
+        let mut secret = [0; 32];
+        rng.fill_bytes(&mut secret);
+        Self { secret, remembered: Arc::default() }
+    }
+
+    pub fn to_hex(&self) -> String {
+        hex::encode(self.secret)
+    }
+
+    pub fn issue(&self, claims: &Claims) -> String {
+        let payload = Payload { iss: ISSUER, aud: AUDIENCE, claims };
+        EncodingKey::from_secret(&self.secret)
+            .and_then(|key| jsonwebtoken::encode(&Header::new(Algorithm::HS256), &payload, &key))
+            .expect("claims are plain JSON, and the key suits the algorithm")
+    }
+
+    /// Verifies the token in a call's `authorization` header.
+    pub fn authenticate(&self, headers: &MetadataMap) -> Result<Arc<Claims>, Problem> {
+        let header = headers.get("authorization").and_then(|value| value.to_str().ok());
+        match header.and_then(|header| header.split_once(' ')) {
+            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => self.verify(token),
+            _ => Err(rejected("The call has no bearer token")),
+        }
+    }
+
+    /// A token that has been verified before costs one look-up, however many parties it names.
+    pub fn verify(&self, token: &str) -> Result<Arc<Claims>, Problem> {
+        let known = self.remembered.read().claims.get(token).cloned();
+        let claims = match known {
+            Some(claims) => claims,
+            None => self.remember(token, self.decode(token)?),
+        };
+        claims.check_live()?;
+        Ok(claims)
+    }
+
+    fn decode(&self, token: &str) -> Result<Claims, Problem> {
+        let mut validation = Validation::new(Algorithm::HS256);
+        validation.set_issuer(&[ISSUER]);
+        validation.set_audience(&[AUDIENCE]);
+        validation.set_required_spec_claims(&["exp", "iss", "aud"]);
+        validation.validate_nbf = true;
+        validation.leeway = 0;
+        let key = DecodingKey::from_secret(&self.secret);
+        match key.and_then(|key| jsonwebtoken::decode(token, &key, &validation)) {
+            Ok(decoded) => Ok(decoded.claims),
+            Err(error) => Err(rejected(match error.kind() {
+                ErrorKind::ExpiredSignature => "The token has expired",
+                ErrorKind::InvalidSignature => "The token was not signed with this node's key",
+                _ => "The token is not one for this API",
+            })),
+        }
+    }
+
+    fn remember(&self, token: &str, claims: Claims) -> Arc<Claims> {
+        let claims = Arc::new(claims);
+        let mut remembered = self.remembered.write();
+        if remembered.bytes + token.len() > REMEMBERED_BYTES {
+            *remembered = Remembered::default();
+        }
+        remembered.bytes += token.len();
+        remembered.claims.insert(token.into(), claims.clone());
+        claims
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a token key is 64 hexadecimal digits")]
+pub struct BadTokenKey;
+
+impl FromStr for TokenKey {
+    type Err = BadTokenKey;
+
+    fn from_str(text: &str) -> Result<Self, BadTokenKey> {
+        let mut secret = [0; 32];
+        hex::decode_to_slice(text.trim(), &mut secret).map_err(|_| BadTokenKey)?;
+        Ok(Self { secret, remembered: Arc::default() })
+    }
+}
+
+impl fmt::Debug for TokenKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("TokenKey").finish_non_exhaustive()
+    }
+}
+
+fn rejected(why: &str) -> Problem {
+    Problem::new(Code::Unauthenticated, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    fn key() -> TokenKey {
+        TokenKey::random(&mut rand::rng())
+    }
+
+    fn party(name: &str) -> Party {
+        name.parse().unwrap()
+    }
+
+    fn signed(key: &TokenKey, algorithm: Algorithm, payload: &Value) -> String {
+        let key = EncodingKey::from_secret(&key.secret).unwrap();
+        jsonwebtoken::encode(&Header::new(algorithm), payload, &key).unwrap()
+    }
+
+    fn payload() -> Value {
+        let exp = jsonwebtoken::get_current_timestamp() + 3600;
+        json!({ "iss": ISSUER, "aud": AUDIENCE, "exp": exp, "read": "all", "act": ["bank-a"] })
+    }
+
+    #[test]
+    fn a_token_allows_only_what_it_names() {
+        let key = key();
+        let claims = key.verify(&signed(&key, Algorithm::HS256, &payload())).unwrap();
+        claims.may_read(&party("bank-b")).unwrap();
+        claims.may_act(&party("bank-a")).unwrap();
+        assert_eq!(claims.may_act(&party("bank-b")).unwrap_err().code, Code::PermissionDenied);
+    }
+
+    #[test]
+    fn a_party_that_is_named_all_is_only_that_party() {
+        let key = key();
+        let claims = Claims::new(Parties::from_iter([party("all")]), Parties::NONE, HOUR);
+        key.verify(&key.issue(&claims)).unwrap().may_read(&party("bank-a")).unwrap_err();
+    }
+
+    #[test]
+    fn a_token_holds_under_the_key_that_issued_it_and_no_other() {
+        let key = key();
+        let parties = (0..5000).map(|number| party(&format!("party-{number}"))).collect();
+        let claims = Claims::new(parties, Parties::All, HOUR);
+        let token = key.issue(&claims);
+        assert!(token.len() < crate::MAX_TOKEN_BYTES);
+        let reloaded: TokenKey = key.to_hex().parse().unwrap();
+        assert_eq!(*reloaded.verify(&token).unwrap(), claims);
+        assert_eq!(self::key().verify(&token).unwrap_err().code, Code::Unauthenticated);
+    }
+
+    #[test]
+    fn algorithm_issuer_audience_and_expiry_are_pinned() {
+        let key = key();
+        let good = signed(&key, Algorithm::HS256, &payload());
+        // The header is {"alg":"none"}.
+        let unsigned = format!("eyJhbGciOiJub25lIn0.{}.", good.split('.').nth(1).unwrap());
+        let mut tokens = vec![unsigned, signed(&key, Algorithm::HS512, &payload())];
+        for (claim, wrong) in [("iss", json!("other")), ("aud", json!("other")), ("exp", json!(1))]
+        {
+            let mut payload = payload();
+            payload[claim] = wrong;
+            tokens.push(signed(&key, Algorithm::HS256, &payload));
+            payload.as_object_mut().unwrap().remove(claim);
+            tokens.push(signed(&key, Algorithm::HS256, &payload));
+        }
+        for token in tokens {
+            assert_eq!(key.verify(&token).unwrap_err().code, Code::Unauthenticated, "{token}");
+        }
+    }
+
+    #[test]
+    fn a_remembered_token_still_expires() {
+        let key = key();
+        let claims = Claims { read: Parties::All, act: Parties::All, expires_at_s: 1 };
+        let token = key.issue(&claims);
+        key.remember(&token, claims);
+        assert_eq!(key.verify(&token).unwrap_err().code, Code::Unauthenticated);
+    }
+}
