@@ -1,1 +1,53 @@
 //! What an application links to seal, submit and follow trades.
+//!
+//! ```no_run
+//! use futures::TryStreamExt;
+//! use harbourline_client::ledger::{Amount, Leg, Offset, Party, Problem, Trade, TradeKey};
+//! use harbourline_client::{Client, Profile};
+//!
+//! # async fn example() -> Result<(), Problem> {
+//! let client = Client::connect(&Profile::load("clients/buyer.toml")?).await?;
+//! let (buyer, seller): (Party, Party) = ("buyer".parse()?, "seller".parse()?);
+//! let trade = Trade {
+//!     key: TradeKey { submitter: buyer.clone(), id: "trade-1".parse()? },
+//!     legs: vec![
+//!         Leg::transfer(buyer.clone(), seller.clone(), "EUR".parse()?, Amount::new(9_950)?),
+//!         Leg::transfer(seller, buyer.clone(), "BOND-1".parse()?, Amount::new(100)?),
+//!     ],
+//! };
+//! if let Some(problem) = client.settle(trade).await?.state.problem() {
+//!     println!("Nothing moved: {problem}");
+//! }
+//!
+//! let mut updates = client.follow(&buyer, Offset::ZERO);
+//! while let Some(batch) = updates.try_next().await? {
+//!     println!("{} trades up to {}", batch.updates.len(), batch.offset);
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Every failure is a [`Problem`](ledger::Problem), an unreachable node included. A trade that
+//! aborts is no failure of the call, but an outcome.
+
+mod cached;
+mod client;
+mod clock;
+mod follow;
+mod mandates;
+mod problems;
+mod profile;
+mod reads;
+mod replica;
+mod retry;
+mod trades;
+
+pub use api::ReadAt;
+pub use client::Client;
+pub use clock::DEFAULT_LIFETIME;
+pub use follow::UpdateBatch;
+pub use ledger;
+pub use profile::Profile;
+pub use reads::{AsOf, ContractPage, Holdings, PageToken};
+pub use seal::{Registry, SealingKey};
+pub use trades::{Order, TradeQuery, Wait};

@@ -47,6 +47,7 @@ codes! {
     WrongNode "WRONG_NODE" false "Call the node that hosts this party.",
     ForeignLeg "FOREIGN_LEG" false "Seal the trade with the client library, or have each side instruct its own node.",
     IdConflict "ID_CONFLICT" false "To retry, send the same terms with the same sealing key. For another trade, take a new id.",
+    InvalidProfile "INVALID_PROFILE" false "Correct the client's profile, or ask the node's operator for a new one.",
     // This send did not go out, or its fate is not known.
     NotReady "NOT_READY" true "Try again after the delay given.",
     Overloaded "OVERLOADED" true "Send it again under the same id, after the delay given.",

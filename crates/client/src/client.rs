@@ -1,0 +1,215 @@
+//! One call: to the current replica, and to the next if that one cannot answer.
+//!
+//! Sending a request twice is always safe, because each one that changes anything either names a
+//! trade id and a fixed expiry, or sets a value.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use api::v1::ledger_client::LedgerClient;
+use ledger::{Code, Offset, Problem};
+use prost::Message;
+use seal::{Registry, SealingKey};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::Channel;
+use tonic::{Request, Response, Status};
+
+use crate::cached::Cached;
+use crate::clock::Reading;
+use crate::replica::Replica;
+use crate::{Profile, problems};
+
+/// Longer than a trade with the default expiry can stay undecided.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a node may stay silent, if there is another to turn to.
+const PATIENCE_WITH_A_STANDBY: Duration = Duration::from_secs(1);
+/// And if there is none, in which case giving up early would gain nothing.
+const PATIENCE_ALONE: Duration = Duration::from_secs(5);
+
+/// Names a method of the generated client, for [`Client::call`].
+macro_rules! rpc {
+    ($method:ident) => {
+        |mut stub, request| async move { stub.$method(request).await }
+    };
+}
+pub(crate) use rpc;
+
+/// A handle on one participant. Clones are cheap, and any number of calls may run at once.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    timeout: Duration,
+}
+
+pub(crate) struct Shared {
+    replicas: Vec<Replica>,
+    /// Counts the moves from one replica to the next, and so says which is current.
+    turn: AtomicUsize,
+    authorization: AsciiMetadataValue,
+    highest_offset: AtomicU64,
+    pub patience: Duration,
+    pub sealing_key: SealingKey,
+    pub clock: Cached<Reading>,
+    pub registry: Cached<(Arc<Registry>, Instant)>,
+}
+
+/// How one replica failed to answer.
+enum Miss {
+    /// The connection broke. It may have been dead since before the call.
+    Broken(Problem),
+    /// Another replica might do better.
+    CannotServe(Problem),
+    /// This is the call's result.
+    Final(Problem),
+}
+
+impl Client {
+    /// Checks the profile. It dials at the first call, and again whenever a connection breaks, so
+    /// the node need not be up yet.
+    pub async fn connect(profile: &Profile) -> Result<Self, Problem> {
+        let authority = tokio::fs::read(&profile.authority).await.map_err(|error| {
+            problems::bad_profile(format!("{}: {error}", profile.authority.display()))
+        })?;
+        let patience = match profile.endpoints.len() {
+            0 => return Err(problems::bad_profile("it names no endpoint")),
+            1 => PATIENCE_ALONE,
+            _ => PATIENCE_WITH_A_STANDBY,
+        };
+        let replicas = profile.endpoints.iter().map(|at| Replica::new(at, &authority, patience));
+        let shared = Shared {
+            replicas: replicas.collect::<Result<_, _>>()?,
+            turn: AtomicUsize::new(0),
+            authorization: authorization(&profile.token)?,
+            highest_offset: AtomicU64::new(0),
+            patience,
+            sealing_key: profile.sealing_key.clone(),
+            clock: Cached::default(),
+            registry: Cached::default(),
+        };
+        Ok(Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// A handle on the same connections, whose calls give up after `timeout` rather than 60 s.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { shared: self.shared.clone(), timeout }
+    }
+
+    pub(crate) async fn call<Q: Message + Clone, A, F>(
+        &self,
+        message: Q,
+        method: impl Fn(LedgerClient<Channel>, Request<Q>) -> F,
+    ) -> Result<A, Problem>
+    where
+        F: Future<Output = Result<Response<A>, Status>>,
+    {
+        if message.encoded_len() > api::MAX_REQUEST_BYTES {
+            return Err(Problem::new(Code::TooLarge, "A request has at most 4 MiB"));
+        }
+        let turn = self.turn();
+        // Boxed, so that callers' futures stay small.
+        let answer = Box::pin(self.try_each_replica(turn, message, method));
+        tokio::time::timeout(self.timeout, answer).await.unwrap_or_else(|_| {
+            self.move_over(turn);
+            Err(problems::unreachable(format!("{:?} have passed", self.timeout)))
+        })
+    }
+
+    async fn try_each_replica<Q: Clone, A, F>(
+        &self,
+        mut turn: usize,
+        message: Q,
+        method: impl Fn(LedgerClient<Channel>, Request<Q>) -> F,
+    ) -> Result<A, Problem>
+    where
+        F: Future<Output = Result<Response<A>, Status>>,
+    {
+        let mut tries_left = self.shared.replicas.len();
+        let mut lost_send = None;
+        loop {
+            let mut request = Request::new(message.clone());
+            request.metadata_mut().insert("authorization", self.shared.authorization.clone());
+            let replica = &self.shared.replicas[turn % self.shared.replicas.len()];
+            let miss = match replica.connection().await {
+                Err(problem) => Miss::CannotServe(problem),
+                Ok(connection) => match method(connection.stub(), request).await {
+                    Ok(answer) => return Ok(answer.into_inner()),
+                    Err(status) => {
+                        let miss = Miss::from(status);
+                        if matches!(miss, Miss::Broken(_)) {
+                            replica.discard(&connection);
+                        }
+                        miss
+                    }
+                },
+            };
+            let problem = match miss {
+                Miss::Final(problem) => return Err(problem),
+                // The first break is free, so that a node which has restarted is dialled afresh.
+                Miss::Broken(problem) if lost_send.is_none() => {
+                    lost_send = Some(problem.clone());
+                    problem
+                }
+                Miss::Broken(problem) | Miss::CannotServe(problem) => {
+                    tries_left -= 1;
+                    problem
+                }
+            };
+            self.move_over(turn);
+            turn += 1;
+            if tries_left == 0 {
+                // "This send did not go out" would hide that the earlier one may have.
+                return Err(lost_send
+                    .filter(|_| problem.code != Code::Unavailable)
+                    .unwrap_or(problem));
+            }
+        }
+    }
+
+    pub(crate) fn turn(&self) -> usize {
+        self.shared.turn.load(Relaxed)
+    }
+
+    /// Of all the calls that fail in one turn, only the first moves the client on.
+    pub(crate) fn move_over(&self, failed_turn: usize) {
+        self.shared.turn.fetch_max(failed_turn + 1, Relaxed);
+    }
+
+    /// Notes an offset that a node has reported.
+    pub(crate) fn observe(&self, offset: u64) -> Offset {
+        self.shared.highest_offset.fetch_max(offset, Relaxed);
+        Offset(offset)
+    }
+
+    pub(crate) fn highest_offset(&self) -> Offset {
+        Offset(self.shared.highest_offset.load(Relaxed))
+    }
+
+    /// The offset below which no answer may be. One node never goes back by itself, but after a
+    /// move, its twin may be behind what this client has seen.
+    pub(crate) fn floor(&self) -> Option<Offset> {
+        (self.shared.replicas.len() > 1).then(|| self.highest_offset())
+    }
+}
+
+impl From<Status> for Miss {
+    fn from(status: Status) -> Self {
+        match api::to_problem(&status) {
+            Some(problem) if problem.retryable() => Self::CannotServe(problem),
+            Some(problem) => Self::Final(problem),
+            None => match problems::of_transport(&status) {
+                problem if problem.retryable() => Self::Broken(problem),
+                problem => Self::Final(problem),
+            },
+        }
+    }
+}
+
+fn authorization(token: &str) -> Result<AsciiMetadataValue, Problem> {
+    let header = AsciiMetadataValue::try_from(format!("Bearer {}", token.trim())).ok();
+    let mut header = header
+        .filter(|_| token.len() <= api::MAX_TOKEN_BYTES)
+        .ok_or_else(|| problems::bad_profile("a token is one line of at most 256 KiB"))?;
+    header.set_sensitive(true);
+    Ok(header)
+}

@@ -1,0 +1,35 @@
+//! The failures that arise in the client itself.
+
+use std::error::Error;
+use std::fmt::Display;
+use std::io;
+
+use ledger::{Code, Problem};
+use tonic::Status;
+
+pub(crate) fn unreachable(why: impl Display) -> Problem {
+    Problem::new(Code::Unavailable, format!("The node did not answer: {why}"))
+}
+
+pub(crate) fn cannot_dial(address: &str, error: &io::Error) -> Problem {
+    Problem::new(Code::Unavailable, format!("Cannot reach {address}: {}", root_cause(error)))
+}
+
+pub(crate) fn bad_profile(why: impl Display) -> Problem {
+    Problem::new(Code::InvalidProfile, format!("The profile is not usable: {why}"))
+}
+
+/// The outer layers say little more than "transport error".
+pub(crate) fn root_cause(error: &(dyn Error + 'static)) -> String {
+    let causes = std::iter::successors(Some(error), |&error| error.source());
+    causes.last().unwrap_or(error).to_string()
+}
+
+/// For a status without a problem, which comes from gRPC itself and not from the ledger.
+pub(crate) fn of_transport(status: &Status) -> Problem {
+    match status.code() {
+        tonic::Code::OutOfRange => Problem::new(Code::TooLarge, "A message is over gRPC's limit"),
+        tonic::Code::Unimplemented => bad_profile("its endpoint does not serve this API"),
+        _ => unreachable(status.source().map_or_else(|| status.message().into(), root_cause)),
+    }
+}

@@ -1,0 +1,152 @@
+//! Balances, contracts and the registry.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use api::{ReadAt, try_convert_all, v1};
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use ledger::{Balance, Contract, Instrument, Offset, Party, Problem};
+use seal::Registry;
+
+use crate::Client;
+use crate::client::rpc;
+
+/// A registry of this age is still used, while the next is fetched behind the caller's back.
+const RENEW_REGISTRY_AFTER: Duration = Duration::from_secs(60);
+/// One of this age is not, because a trade that is sealed with a retired key aborts.
+const REGISTRY_STALE_AFTER: Duration = Duration::from_secs(600);
+
+/// An answer, and the offset that it reflects: every commit up to there, and none after.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AsOf<T> {
+    pub offset: Offset,
+    pub value: T,
+}
+
+/// Which holdings to read, and as of when.
+#[derive(Clone, Debug)]
+pub struct Holdings {
+    pub party: Party,
+    /// `None` means all.
+    pub instrument: Option<Instrument>,
+    /// Everybody's holdings of what `party` issues, rather than its own.
+    pub as_issuer: bool,
+    pub at: ReadAt,
+}
+
+impl Holdings {
+    pub fn of(party: &Party) -> Self {
+        Self { party: party.clone(), instrument: None, as_issuer: false, at: ReadAt::Latest }
+    }
+
+    pub fn issued_by(issuer: &Party) -> Self {
+        Self { as_issuer: true, ..Self::of(issuer) }
+    }
+
+    pub fn only(self, instrument: &Instrument) -> Self {
+        Self { instrument: Some(instrument.clone()), ..self }
+    }
+
+    pub fn at(self, at: ReadAt) -> Self {
+        Self { at, ..self }
+    }
+
+    fn instrument_name(&self) -> String {
+        self.instrument.as_ref().map(Instrument::to_string).unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ContractPage {
+    /// The same for every page of one listing.
+    pub offset: Offset,
+    pub contracts: Vec<Contract>,
+    /// `None` on the last page.
+    pub next: Option<PageToken>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PageToken(Bytes);
+
+impl Client {
+    pub async fn balances(&self, holdings: &Holdings) -> Result<AsOf<Vec<Balance>>, Problem> {
+        let request = v1::GetBalancesRequest {
+            party: holdings.party.to_string(),
+            instrument: holdings.instrument_name(),
+            as_issuer: holdings.as_issuer,
+            at: self.never_backwards(holdings.at).into(),
+        };
+        let answer = self.call(request, rpc!(get_balances)).await?;
+        Ok(AsOf { offset: self.observe(answer.offset), value: try_convert_all(answer.balances)? })
+    }
+
+    /// Every page of a listing, each fetched when it is wanted. `page_size` is at most 10,000.
+    pub fn contracts(
+        &self,
+        holdings: &Holdings,
+        page_size: u32,
+    ) -> BoxStream<'static, Result<ContractPage, Problem>> {
+        let first = Some((self.clone(), holdings.clone(), None));
+        let pages = stream::try_unfold(first, move |next| async move {
+            let Some((client, holdings, token)) = next else { return Ok(None) };
+            let page = client.contract_page(&holdings, page_size, token).await?;
+            let next = page.next.clone().map(|token| (client, holdings, Some(token)));
+            Ok(Some((page, next)))
+        });
+        pages.boxed()
+    }
+
+    /// The first page of a listing, or the one that `token` names.
+    pub async fn contract_page(
+        &self,
+        holdings: &Holdings,
+        page_size: u32,
+        token: Option<PageToken>,
+    ) -> Result<ContractPage, Problem> {
+        let request = v1::ListContractsRequest {
+            party: holdings.party.to_string(),
+            instrument: holdings.instrument_name(),
+            as_issuer: holdings.as_issuer,
+            at: self.never_backwards(holdings.at).into(),
+            page_size,
+            page_token: token.map(|token| token.0).unwrap_or_default(),
+        };
+        let answer = self.call(request, rpc!(list_contracts)).await?;
+        Ok(ContractPage {
+            offset: self.observe(answer.offset),
+            contracts: try_convert_all(answer.contracts)?,
+            next: Some(PageToken(answer.next_page_token)).filter(|token| !token.0.is_empty()),
+        })
+    }
+
+    /// The members, parties and instruments of the consortium, from a cache that renews itself.
+    pub async fn registry(&self) -> Result<Arc<Registry>, Problem> {
+        match self.shared.registry.get().map(|(it, fetched_at)| (it, fetched_at.elapsed())) {
+            Some((registry, age)) if age < RENEW_REGISTRY_AFTER => Ok(registry),
+            Some((registry, age)) if age < REGISTRY_STALE_AFTER => {
+                drop(self.shared.registry.refresh(self.clone().fetch_registry()));
+                Ok(registry)
+            }
+            _ => self.refresh_registry().await,
+        }
+    }
+
+    /// Asks the node for the registry, and caches it.
+    pub async fn refresh_registry(&self) -> Result<Arc<Registry>, Problem> {
+        Ok(self.shared.registry.refresh(self.clone().fetch_registry()).await?.0)
+    }
+
+    async fn fetch_registry(self) -> Result<(Arc<Registry>, Instant), Problem> {
+        let answer = self.call(v1::GetRegistryRequest {}, rpc!(get_registry)).await?;
+        Ok((Arc::new(answer.try_into()?), Instant::now()))
+    }
+
+    fn never_backwards(&self, at: ReadAt) -> ReadAt {
+        match (at, self.floor()) {
+            (ReadAt::Latest, Some(floor)) => ReadAt::AtLeast(floor),
+            (ReadAt::AtLeast(offset), Some(floor)) => ReadAt::AtLeast(offset.max(floor)),
+            _ => at,
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The connection to one replica of a participant.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::v1::ledger_client::LedgerClient;
+use hyper_util::rt::TokioIo;
+use ledger::Problem;
+use tokio::net::TcpStream;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+
+use crate::cached::Cached;
+use crate::problems;
+
+/// Several large updates may be on their way to one reader.
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+/// So large that streams whose readers have fallen behind cannot starve the other calls.
+const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+
+pub(crate) struct Replica {
+    address: Arc<str>,
+    endpoint: Arc<Endpoint>,
+    patience: Duration,
+    connection: Cached<Arc<Connection>>,
+}
+
+pub(crate) struct Connection(LedgerClient<Channel>);
+
+impl Connection {
+    pub fn stub(&self) -> LedgerClient<Channel> {
+        self.0.clone()
+    }
+}
+
+impl Replica {
+    /// A node that leaves a handshake or a ping unanswered for `patience` counts as unreachable.
+    pub fn new(address: &str, authority: &[u8], patience: Duration) -> Result<Self, Problem> {
+        let address = address.strip_prefix("https://").unwrap_or(address);
+        let has_port =
+            address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        let endpoint =
+            Endpoint::from_shared(format!("https://{address}")).ok().filter(|_| has_port);
+        let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(authority));
+        let endpoint = endpoint
+            .ok_or_else(|| problems::bad_profile(format!("`{address}` is not HOST:PORT")))?
+            .tls_config(tls)
+            .map_err(|error| problems::bad_profile(problems::root_cause(&error)))?
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .http2_keep_alive_interval(patience / 2)
+            .keep_alive_timeout(patience);
+        let connection = Cached::default();
+        Ok(Self { address: address.into(), endpoint: Arc::new(endpoint), patience, connection })
+    }
+
+    pub async fn connection(&self) -> Result<Arc<Connection>, Problem> {
+        if let Some(connection) = self.connection.get() {
+            return Ok(connection);
+        }
+        let (address, endpoint) = (self.address.clone(), self.endpoint.clone());
+        let patience = self.patience;
+        let dialling = async move {
+            let dialled = tokio::time::timeout(patience, dial(&address, &endpoint)).await;
+            let dialled = dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
+            dialled.map_err(|error| problems::cannot_dial(&address, &error))
+        };
+        self.connection.refresh(dialling).await
+    }
+
+    /// Makes the next call dial again, unless another call has done so already.
+    pub fn discard(&self, broken: &Arc<Connection>) {
+        self.connection.forget_if(|current| Arc::ptr_eq(current, broken));
+    }
+}
+
+async fn dial(address: &str, endpoint: &Endpoint) -> io::Result<Arc<Connection>> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    // Left to itself, a channel dials again for each queued call in turn. This one has a single
+    // socket, so that when it breaks, all of its calls hear of it at once.
+    let mut socket = Some(TokioIo::new(socket));
+    let connector = tower::service_fn(move |_| {
+        std::future::ready(socket.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
+    });
+    let channel = endpoint.connect_with_connector(connector).await.map_err(io::Error::other)?;
+    let stub = LedgerClient::new(channel).max_decoding_message_size(api::MAX_RESPONSE_BYTES);
+    Ok(Arc::new(Connection(stub)))
+}
