@@ -215,3 +215,18 @@ pub struct Contract {
     pub amount: u64,
     pub lot: Option<LotName>,
 }
+
+/// Names for messages.
+impl Record<'_> {
+    pub(super) fn id(&self, trade: TradeIndex) -> &str {
+        &self.trades[trade.index()].id
+    }
+
+    pub(super) fn name(&self, party: PartyId) -> &str {
+        &self.world[party].name
+    }
+
+    pub(super) fn position(&self, (owner, instrument): (PartyId, InstrumentId)) -> String {
+        format!("{}'s {}", self.name(owner), self.world[instrument].name)
+    }
+}
