@@ -11,10 +11,13 @@
 // Each test program compiles its own copy, and uses only part of it.
 #![allow(dead_code)]
 
+pub mod trading;
+
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use client::{Client, Profile};
 use cluster::{Cluster, Consortium, InstrumentKind, InstrumentPlan, LocalParticipant, Supervisor};
 use tempfile::TempDir;
 
@@ -94,6 +97,11 @@ impl TestCluster {
     pub fn dir(&self) -> &Path {
         self.dir.path()
     }
+
+    /// A client that reads and acts for this party alone.
+    pub async fn client(&self, party: &str) -> Client {
+        connect(self.cluster(), party).await
+    }
 }
 
 impl Drop for TestCluster {
@@ -109,6 +117,29 @@ impl Drop for TestCluster {
             eprintln!("---- {}\n{tail}", node.name);
         }
     }
+}
+
+pub async fn connect(cluster: &Cluster, party: &str) -> Client {
+    let profile = Profile::load(cluster.party_profile(party)).expect("init wrote a profile");
+    Client::connect(&profile).await.expect("the profile is usable")
+}
+
+/// What a command that failed says under `--json`: its code and its message.
+pub fn failure(command: &mut Command) -> (String, String) {
+    let output = command.arg("--json").output().expect("the binary runs");
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{stderr}");
+    let report: serde_json::Value =
+        serde_json::from_str(stderr.lines().last().unwrap_or_default()).expect("a JSON error");
+    let field = |name: &str| report["error"][name].as_str().expect("a string").to_owned();
+    (field("code"), field("message"))
+}
+
+/// What a command that succeeded prints under `--json`.
+pub fn success(command: &mut Command) -> serde_json::Value {
+    let output = command.arg("--json").output().expect("the binary runs");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).expect("one line of JSON")
 }
 
 /// Polls until `attempt` gives a value, and fails the test after [`PATIENCE`].
