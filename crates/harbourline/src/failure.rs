@@ -1,8 +1,11 @@
 //! The one way in which a command says that it failed.
 
+use std::error::Error;
 use std::io;
 use std::process::ExitCode;
 
+use clap::error::ContextKind;
+use ledger::Problem;
 use serde_json::json;
 
 use crate::output::Output;
@@ -36,6 +39,21 @@ impl Failure {
         Self::new("OUT_OF_RESOURCES", message).retryable(true)
     }
 
+    /// A value that the ledger would refuse gets the ledger's code. For help, and for a person's
+    /// other mistakes, clap's own words are best, and it exits here.
+    pub fn of_usage(error: &clap::Error, output: Output) -> Self {
+        if let Some(problem) = error.source().and_then(|cause| cause.downcast_ref::<Problem>()) {
+            let argument = error.get(ContextKind::InvalidArg).map(|name| format!("{name}: "));
+            let message = argument.unwrap_or_default() + &problem.message;
+            return Self::new(problem.code.as_str(), message);
+        }
+        if output == Output::Text || !error.use_stderr() {
+            error.exit();
+        }
+        Self::new("INVALID_ARGUMENTS", error.to_string().trim_start_matches("error: ").trim_end())
+            .exit_code(2)
+    }
+
     /// Prints to standard error, so that standard output holds only results.
     pub fn report(self, output: Output) -> ExitCode {
         let Self { code, message, retryable, exit_code } = self;
@@ -56,5 +74,11 @@ impl Failure {
 impl From<cluster::ClusterError> for Failure {
     fn from(error: cluster::ClusterError) -> Self {
         Self::new(error.code, error.message).retryable(error.retryable)
+    }
+}
+
+impl From<Problem> for Failure {
+    fn from(problem: Problem) -> Self {
+        Self::new(problem.code.as_str(), problem.message).retryable(problem.code.retryable())
     }
 }

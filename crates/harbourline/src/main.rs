@@ -1,8 +1,6 @@
 //! The one binary: nodes, a local cluster, the client's commands and the benchmark.
 
-// Until the first commands arrive, nothing calls the shared helpers.
-#![allow(dead_code)]
-
+mod calls;
 mod commands;
 mod failure;
 mod output;
@@ -41,7 +39,30 @@ enum Command {
     Down(commands::down::Arguments),
     /// Show whether each node is ready, and if not, what it is waiting for
     Status(commands::status::Arguments),
+
     // Using the ledger.
+    /// Hand in a whole trade
+    Submit(commands::submit::Arguments),
+    /// Create cash, bonds or fund units
+    Issue(commands::issue::Arguments),
+    /// Hand holdings back to their issuer
+    Redeem(commands::redeem::Arguments),
+    /// Tell your node your own side of a trade that nobody sees whole
+    Instruct(commands::instruct::Arguments),
+    /// Submit a trade once all of its sides have instructed
+    Coordinate(commands::coordinate::Arguments),
+    /// Grant, revoke or list another party's right to submit your trades
+    Mandate(commands::mandate::Arguments),
+    /// Show what became of a trade
+    Trade(commands::trade::Arguments),
+    /// Show the outcomes of a party's trades, in order
+    Updates(commands::updates::Arguments),
+    /// Show what a party holds
+    Balances(commands::balances::Arguments),
+    /// List the live contracts behind the balances
+    Contracts(commands::contracts::Arguments),
+    /// Show the consortium's parties and instruments
+    Registry(commands::registry::Arguments),
 
     // Measuring it.
     /// Generate a workload, and write it as a trace to standard output
@@ -56,7 +77,19 @@ impl Command {
             Self::Up(arguments) => commands::up::run(arguments, output),
             Self::Down(arguments) => commands::down::run(arguments, output),
             Self::Status(arguments) => commands::status::run(arguments, output),
+
             // Using the ledger.
+            Self::Submit(arguments) => commands::submit::run(arguments, output),
+            Self::Issue(arguments) => commands::issue::run(arguments, output),
+            Self::Redeem(arguments) => commands::redeem::run(arguments, output),
+            Self::Instruct(arguments) => commands::instruct::run(arguments, output),
+            Self::Coordinate(arguments) => commands::coordinate::run(arguments, output),
+            Self::Mandate(arguments) => commands::mandate::run(arguments, output),
+            Self::Trade(arguments) => commands::trade::run(arguments, output),
+            Self::Updates(arguments) => commands::updates::run(arguments, output),
+            Self::Balances(arguments) => commands::balances::run(arguments, output),
+            Self::Contracts(arguments) => commands::contracts::run(arguments, output),
+            Self::Registry(arguments) => commands::registry::run(arguments, output),
 
             // Measuring it.
             Self::Trace(arguments) => commands::trace::run(arguments, output),
@@ -64,9 +97,24 @@ impl Command {
     }
 }
 
-#[allow(unreachable_code)]
 fn main() -> ExitCode {
-    let Arguments { json, command } = Arguments::parse();
-    let output = if json { Output::Json } else { Output::Text };
-    command.run(output).unwrap_or_else(|failure| failure.report(output))
+    let output = |json| if json { Output::Json } else { Output::Text };
+    let (result, output) = match Arguments::try_parse() {
+        Ok(Arguments { json, command }) => (command.run(output(json)), output(json)),
+        Err(error) => {
+            let output = output(std::env::args_os().any(|argument| argument == "--json"));
+            (Err(Failure::of_usage(&error, output)), output)
+        }
+    };
+    result.unwrap_or_else(|failure| failure.report(output))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn no_two_arguments_of_a_command_clash() {
+        super::Arguments::command().debug_assert();
+    }
 }

@@ -1,11 +1,22 @@
 //! One module for each subcommand, with its `Arguments` and
 //! `fn run(Arguments, Output) -> Result<ExitCode, Failure>`.
 
+pub mod balances;
+pub mod contracts;
+pub mod coordinate;
 pub mod down;
 pub mod init;
+pub mod instruct;
+pub mod issue;
+pub mod mandate;
+pub mod redeem;
+pub mod registry;
 pub mod status;
+pub mod submit;
 pub mod trace;
+pub mod trade;
 pub mod up;
+pub mod updates;
 
 use std::path::PathBuf;
 

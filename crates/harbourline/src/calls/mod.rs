@@ -1,0 +1,118 @@
+//! What the commands that call a participant's API have in common.
+
+pub mod legs;
+pub mod order;
+pub mod render;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use client::{Client, Holdings, Profile, ReadAt};
+use ledger::{Amount, Code, Instrument, Offset, Party, Problem};
+
+use crate::commands::block_on;
+use crate::failure::Failure;
+
+/// Who is calling, and which node.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Who is calling")]
+pub struct Caller {
+    /// The party to speak for. Without --profile, its profile is DIR/clients/PARTY.toml
+    #[arg(long = "as", env = "HARBOURLINE_AS", value_name = "PARTY")]
+    party: Option<Party>,
+    /// The cluster's folder
+    #[arg(long, env = "HARBOURLINE_DIR", default_value = "harbourline-data")]
+    dir: PathBuf,
+    /// A client profile: the node's addresses, a token and a sealing key
+    #[arg(long, env = "HARBOURLINE_PROFILE", value_name = "FILE")]
+    profile: Option<PathBuf>,
+    /// How long to wait for an answer, such as 500ms or 2m
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration, value_name = "SPAN")]
+    timeout: Duration,
+}
+
+pub struct Connection {
+    pub client: Client,
+    pub timeout: Duration,
+    party: Option<Party>,
+}
+
+impl Connection {
+    pub fn party(&self) -> Result<&Party, Problem> {
+        let missing = "The profile names no party, so the command needs --as PARTY";
+        self.party.as_ref().ok_or_else(|| Problem::new(Code::InvalidRequest, missing))
+    }
+}
+
+impl Caller {
+    pub fn call(
+        self,
+        command: impl AsyncFnOnce(Connection) -> Result<(), Failure>,
+    ) -> Result<ExitCode, Failure> {
+        let profile = self.load_profile()?;
+        block_on(async {
+            let client = Client::connect(&profile).await?.with_timeout(self.timeout);
+            let party = self.party.or(profile.party);
+            command(Connection { client, timeout: self.timeout, party }).await?;
+            Ok(ExitCode::SUCCESS)
+        })
+    }
+
+    fn load_profile(&self) -> Result<Profile, Failure> {
+        let party = match (&self.profile, &self.party) {
+            (Some(file), _) => return Ok(Profile::load(file)?),
+            (None, Some(party)) => party,
+            (None, None) => {
+                let missing = "Say who is calling, with --as PARTY or --profile FILE";
+                return Err(Problem::new(Code::InvalidRequest, missing).into());
+            }
+        };
+        let file = self.dir.join("clients").join(format!("{party}.toml"));
+        if !file.exists() && cluster::Cluster::load(&self.dir)?.host_of(party.as_str()).is_none() {
+            let unknown = format!("The cluster in {} has no party {party}", self.dir.display());
+            return Err(Problem::new(Code::UnknownParty, unknown).into());
+        }
+        Ok(Profile::load(file)?)
+    }
+}
+
+/// Which holdings to read, and as of when.
+#[derive(clap::Args)]
+pub struct Selection {
+    /// Only this instrument
+    instrument: Option<Instrument>,
+    /// Everybody's holdings of what the party issues, rather than its own
+    #[arg(long)]
+    as_issuer: bool,
+    /// As of exactly this offset, past or future
+    #[arg(long, value_name = "OFFSET", conflicts_with = "min_offset")]
+    at: Option<u64>,
+    /// Wait until the node has read at least this far
+    #[arg(long, value_name = "OFFSET")]
+    min_offset: Option<u64>,
+}
+
+impl Selection {
+    pub fn of(self, party: &Party) -> Holdings {
+        let at = match (self.at, self.min_offset) {
+            (Some(offset), _) => ReadAt::Exactly(Offset(offset)),
+            (None, Some(offset)) => ReadAt::AtLeast(Offset(offset)),
+            (None, None) => ReadAt::Latest,
+        };
+        let Self { instrument, as_issuer, .. } = self;
+        Holdings { party: party.clone(), instrument, as_issuer, at }
+    }
+}
+
+/// A whole number, in which `_` may group the digits.
+pub fn amount(text: &str) -> Result<Amount, Problem> {
+    let units = text.replace('_', "").parse().map_err(|_| {
+        Problem::new(Code::InvalidAmount, "The amount is not a whole number, or is too large")
+    });
+    Amount::new(units?)
+}
+
+pub fn memo(text: &str) -> Result<ledger::Memo, Problem> {
+    text.to_owned().try_into()
+}

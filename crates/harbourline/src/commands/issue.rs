@@ -1,0 +1,61 @@
+//! `harbourline issue`: creates cash, bonds or fund units.
+
+use std::process::ExitCode;
+
+use ledger::{Amount, Instrument, Leg, LegKind, LotLabel, LotName, Memo, Party};
+
+use crate::calls::order::WholeTrade;
+use crate::calls::{self, Caller};
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Issuing is a trade like any other, so the receiver must have given the issuer a mandate.
+
+Examples:
+  harbourline mandate grant central-bank EUR --limit 1_000_000 --as bank-a
+  harbourline issue 1_000_000 EUR --to bank-a --as central-bank
+  harbourline issue 1_000_000 EUR --to bank-a --contracts 5000 --as central-bank
+  harbourline issue 500 XS0001 --to bank-b --lot L17 --lot L18 --as registrar")]
+pub struct Arguments {
+    /// In the instrument's smallest unit. With --lot, the size of each lot
+    #[arg(value_parser = calls::amount)]
+    amount: Amount,
+    /// One that the caller issues
+    instrument: Instrument,
+    /// Who receives it [default: the issuer]
+    #[arg(long, value_name = "PARTY")]
+    to: Option<Party>,
+    /// Split the amount into this many contracts of near-equal size
+    #[arg(long, default_value_t = 1, value_name = "COUNT", conflicts_with = "lot")]
+    contracts: u32,
+    /// Issue a named lot, which moves only as a whole. Repeat it for several
+    #[arg(long, value_name = "LABEL")]
+    lot: Vec<LotLabel>,
+    /// Text for the issuer and the receiver alone
+    #[arg(long, value_parser = calls::memo, value_name = "TEXT")]
+    memo: Option<Memo>,
+    #[command(flatten)]
+    trade: WholeTrade,
+    #[command(flatten)]
+    caller: Caller,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    let Arguments { amount, instrument, to, contracts, lot: labels, memo, trade, caller } =
+        arguments;
+    caller.call(async |connection| {
+        let issuer = connection.party()?;
+        let receiver = to.unwrap_or_else(|| issuer.clone());
+        let leg = Leg {
+            kind: LegKind::Issue { contracts },
+            memo: memo.unwrap_or_default(),
+            ..Leg::transfer(issuer.clone(), receiver, instrument, amount)
+        };
+        let lot = |label| Leg { lot: Some(LotName { label, transfers: 0 }), ..leg.clone() };
+        let legs =
+            if labels.is_empty() { vec![leg] } else { labels.into_iter().map(lot).collect() };
+        trade.send(legs, &connection, output).await
+    })
+}

@@ -1,0 +1,49 @@
+//! `harbourline redeem`: hands holdings back to their issuer, which destroys them.
+
+use std::process::ExitCode;
+
+use ledger::{Amount, Instrument, Leg, LegKind, LotName, Memo, Party};
+
+use crate::calls::order::WholeTrade;
+use crate::calls::{self, Caller};
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Holder or issuer may submit a redemption, under a mandate from the other.
+
+Examples:
+  harbourline redeem 100 EUR --from bank-a --as central-bank
+  harbourline redeem 500 XS0001 --lot L17@1 --as bank-b")]
+pub struct Arguments {
+    /// In the instrument's smallest unit. With --lot, the lot's size
+    #[arg(value_parser = calls::amount)]
+    amount: Amount,
+    /// What to redeem
+    instrument: Instrument,
+    /// Who holds it [default: the caller]
+    #[arg(long, value_name = "PARTY")]
+    from: Option<Party>,
+    /// Redeem this one lot
+    #[arg(long, value_name = "NAME")]
+    lot: Option<LotName>,
+    /// Text for the holder and the issuer alone
+    #[arg(long, value_parser = calls::memo, value_name = "TEXT")]
+    memo: Option<Memo>,
+    #[command(flatten)]
+    trade: WholeTrade,
+    #[command(flatten)]
+    caller: Caller,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    let Arguments { amount, instrument, from, lot, memo, trade, caller } = arguments;
+    caller.call(async |connection| {
+        let sender = from.unwrap_or(connection.party()?.clone());
+        let receiver = connection.client.registry().await?.directory.issuer(&instrument)?.clone();
+        let (kind, memo) = (LegKind::Redeem, memo.unwrap_or_default());
+        let leg = Leg { kind, sender, receiver, instrument, amount, lot, memo };
+        trade.send(vec![leg], &connection, output).await
+    })
+}

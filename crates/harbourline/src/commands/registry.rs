@@ -1,0 +1,52 @@
+//! `harbourline registry`: the consortium's parties and instruments.
+
+use std::process::ExitCode;
+
+use client::Registry;
+use ledger::InstrumentKind;
+use serde_json::json;
+
+use crate::calls::Caller;
+use crate::failure::Failure;
+use crate::output::{Output, table};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+With --json, it also shows each member's public keys.
+
+Example:
+  harbourline registry --as bank-a")]
+pub struct Arguments {
+    #[command(flatten)]
+    caller: Caller,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    arguments.caller.call(async |connection| {
+        let Registry { roster, directory } = &*connection.client.registry().await?;
+        let (mut party_rows, mut parties) = (table(["party", "hosted by"]), Vec::new());
+        for (party, host) in &directory.parties {
+            let host = roster.members.get(host).map_or(host.to_string(), |host| host.name.clone());
+            party_rows.add_row([party.as_str(), &host]);
+            parties.push(json!({ "name": party, "host": host }));
+        }
+        let (mut rows, mut instruments) = (table(["instrument", "kind", "issuer"]), Vec::new());
+        for (instrument, listing) in &directory.instruments {
+            let kind = match listing.kind {
+                InstrumentKind::Cash => "cash",
+                InstrumentKind::Bond => "bond",
+                InstrumentKind::Fund => "fund",
+            };
+            rows.add_row([instrument.as_str(), kind, listing.issuer.as_str()]);
+            instruments.push(json!({ "name": instrument, "kind": kind, "issuer": listing.issuer }));
+        }
+        let timeout = roster.decision_timeout;
+        let json = json!({
+            "decision_timeout_ms": timeout.as_millis(),
+            "members": Vec::from_iter(roster.members.values()),
+            "parties": parties,
+            "instruments": instruments,
+        });
+        output.print(format!("{party_rows}\n{rows}\nThe decision timeout is {timeout:?}."), json)
+    })
+}

@@ -1,0 +1,64 @@
+//! `harbourline updates`: the outcomes of a party's trades, in offset order.
+
+use std::process::ExitCode;
+
+use client::UpdateBatch;
+use futures::TryStreamExt;
+use ledger::{Code, Offset, Problem};
+use serde_json::{Value, json};
+
+use crate::calls::{Caller, render};
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+With --json, each line holds some updates and the offset to resume from.
+
+Examples:
+  harbourline updates --as bank-a
+  harbourline updates --as bank-a --after 1798880000000000 --follow --json")]
+pub struct Arguments {
+    /// Start after this offset
+    #[arg(long, default_value_t = 0, value_name = "OFFSET")]
+    after: u64,
+    /// Keep going, through restarts of the node, rather than stop at the present
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    caller: Caller,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    let Arguments { after, follow, caller } = arguments;
+    caller.call(async |connection| {
+        let present = connection.client.offset().await?;
+        let mut batches = connection.client.follow(connection.party()?, Offset(after));
+        if follow {
+            while let Some(batch) = batches.try_next().await? {
+                if !batch.updates.is_empty() {
+                    print(&batch, "", output)?;
+                }
+            }
+            return Ok(());
+        }
+        let mut all = UpdateBatch { updates: Vec::new(), offset: Offset(after) };
+        while all.offset < present {
+            let Ok(batch) = tokio::time::timeout(connection.timeout, batches.try_next()).await
+            else {
+                return Err(Problem::new(Code::Unavailable, "The updates stopped coming").into());
+            };
+            let Some(batch) = batch? else { break };
+            all.updates.extend(batch.updates);
+            all.offset = batch.offset;
+        }
+        let count = all.updates.len();
+        print(&all, &format!("Updates: {count}, up to offset {}.", all.offset), output)
+    })
+}
+
+fn print(batch: &UpdateBatch, footer: &str, output: Output) -> Result<(), Failure> {
+    let text: String = batch.updates.iter().map(|it| render::update_text(it) + "\n").collect();
+    let updates = Value::from_iter(batch.updates.iter().map(render::update_json));
+    output.print(text + footer, json!({ "offset": batch.offset, "updates": updates }))
+}
