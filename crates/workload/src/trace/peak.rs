@@ -26,7 +26,7 @@ const UNPAYABLE_SHARE: f64 = 0.02;
 const RETRIED_SHARE: f64 = 0.01;
 /// Some retries meet their trade in flight, and some long after its outcome.
 const RETRY_DELAY_MS: (f64, f64) = (1.0, 2_000.0);
-/// A trace is held in memory, at about 450 bytes a trade.
+/// A trace is held in memory, at about 400 bytes a trade.
 const MAX_TRADES: f64 = 200_000_000.0;
 
 /// The options of the workload `peak`.

@@ -76,6 +76,14 @@ fn every_kind_of_line_is_understood_and_written_back() {
 }
 
 #[test]
+fn the_examples_in_the_documentation_make_a_trace() {
+    let page = include_str!("../../../../docs/traces.md");
+    let lines: Vec<_> = page.lines().filter(|line| line.starts_with('{')).collect();
+    let trace = Trace::read(lines.join("\n").as_bytes()).unwrap();
+    assert_eq!((trace.funding(), trace.faults.len()), (vec![Fundable], 1));
+}
+
+#[test]
 fn a_gzipped_trace_reads_the_same_and_a_truncated_one_is_refused() {
     let trace = trace_of(&["a b 1", "a c 2"]);
     let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());

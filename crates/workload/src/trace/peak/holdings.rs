@@ -16,8 +16,8 @@ const MAX_CONTRACTS_PER_POSITION: u64 = 100_000;
 const MAX_MEAN_CONTRACTS: u64 = 500;
 /// Wide enough that the smallest positions have one contract, and the largest tens of thousands.
 const CONTRACT_COUNT_SIGMA: f64 = 2.0;
-/// A contract is a few typical legs in size, so a leg consumes about as many contracts as it
-/// creates, and the number of live contracts holds over a long run.
+/// A contract is a few typical legs in size, so a leg consumes nearly as many contracts as it
+/// creates, and the number of live contracts changes only slowly.
 const MEDIAN_LEGS_PER_CONTRACT: f64 = 4.0;
 const CONTRACT_SIZE_SIGMA: f64 = 1.0;
 
