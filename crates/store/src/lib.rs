@@ -1,1 +1,45 @@
 //! An ordered key-value store: RocksDB in production, memory in tests.
+//!
+//! A write is atomic but not durable. The log is everyone's write-ahead log, so all that a node
+//! needs of its disk is that after a crash it holds some prefix of the writes.
+
+mod memory;
+mod rocks;
+mod transaction;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+pub use memory::MemoryStore;
+pub use rocks::RocksStore;
+pub use transaction::Transaction;
+
+/// New values by key. `None` deletes.
+pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+pub type Row = (Vec<u8>, Vec<u8>);
+pub type Rows<'a> = Box<dyn Iterator<Item = Result<Row, StoreError>> + 'a>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// A checksum failed, or a record makes no sense. Nothing in this store can be trusted.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    /// Such as a full disk. What was written before is intact.
+    #[error("the store cannot be used: {0}")]
+    Unavailable(String),
+}
+
+pub trait Read {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// The rows in a range, in ascending order of key.
+    fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_>;
+}
+
+pub trait Store: Send + Sync {
+    /// The store as it is now, unmoved by later writes.
+    fn snapshot(&self) -> Box<dyn Read + '_>;
+
+    fn write(&self, changes: &Changes) -> Result<(), StoreError>;
+}

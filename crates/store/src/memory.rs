@@ -1,0 +1,54 @@
+//! A store without a disk, for tests and the simulator.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use crate::{Changes, Read, Rows, Store, StoreError};
+
+type Contents = Arc<BTreeMap<Vec<u8>, Vec<u8>>>;
+
+/// A clone is an independent copy, like a copy of a disk.
+#[derive(Default)]
+pub struct MemoryStore(Mutex<Contents>);
+
+impl MemoryStore {
+    fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.0.lock().expect("no holder of this lock panics")
+    }
+}
+
+impl Clone for MemoryStore {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.contents().clone()))
+    }
+}
+
+impl Store for MemoryStore {
+    fn snapshot(&self) -> Box<dyn Read + '_> {
+        Box::new(self.contents().clone())
+    }
+
+    fn write(&self, changes: &Changes) -> Result<(), StoreError> {
+        let mut contents = self.contents();
+        let rows = Arc::make_mut(&mut contents);
+        for (key, value) in changes {
+            match value {
+                Some(value) => rows.insert(key.clone(), value.clone()),
+                None => rows.remove(key),
+            };
+        }
+        Ok(())
+    }
+}
+
+impl Read for Contents {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(BTreeMap::get(self, key).cloned())
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
+        let rows = self.range(keys.start..).take_while(move |(key, _)| **key < keys.end);
+        Box::new(rows.map(|(key, value)| Ok((key.clone(), value.clone()))))
+    }
+}

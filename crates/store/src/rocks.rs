@@ -1,0 +1,100 @@
+//! RocksDB, bounded so that 150 nodes can share a machine.
+
+use std::ops::Range;
+use std::path::Path;
+
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRecoveryMode,
+    ErrorKind, IteratorMode, LogLevel, Options, ReadOptions, Snapshot, WriteBatch,
+};
+
+use crate::{Changes, Read, Rows, Store, StoreError};
+
+/// Indexes and filters count against it too, so memory does not grow with the data.
+const CACHE_BYTES: usize = 64 << 20;
+const WRITE_BUFFER_BYTES: usize = 32 << 20;
+
+pub struct RocksStore(DB);
+
+impl RocksStore {
+    /// Creates the store if there is none.
+    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        Ok(Self(DB::open(&options(), directory)?))
+    }
+
+    /// Looks at a store that another process may have open, as it is at this moment.
+    pub fn open_read_only(directory: &Path) -> Result<Self, StoreError> {
+        let mut options = options();
+        // Opening every file now keeps them readable if their owner compacts them away.
+        options.set_max_open_files(-1);
+        Ok(Self(DB::open_for_read_only(&options, directory, false)?))
+    }
+}
+
+fn options() -> Options {
+    let mut tables = BlockBasedOptions::default();
+    tables.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
+    tables.set_bloom_filter(10.0, false);
+    tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    tables.set_partition_filters(true);
+    tables.set_cache_index_and_filter_blocks(true);
+    tables.set_pin_top_level_index_and_filter(true);
+
+    let mut options = Options::default();
+    options.create_if_missing(true);
+    options.set_block_based_table_factory(&tables);
+    options.set_compression_type(DBCompressionType::Lz4);
+    options.set_write_buffer_size(WRITE_BUFFER_BYTES);
+    options.set_max_write_buffer_number(3);
+    options.set_max_background_jobs(2);
+    options.set_max_open_files(512);
+    options.set_max_file_opening_threads(1);
+    // After a power loss, keep the writes up to the first torn one. The log supplies the rest.
+    options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    // Or each of 150 nearly empty stores would reserve a whole write buffer's worth of disk.
+    options.get_options_from_string("allow_fallocate=false").expect("RocksDB has this option")
+}
+
+impl Store for RocksStore {
+    fn snapshot(&self) -> Box<dyn Read + '_> {
+        Box::new(self.0.snapshot())
+    }
+
+    fn write(&self, changes: &Changes) -> Result<(), StoreError> {
+        let mut batch = WriteBatch::default();
+        for (key, value) in changes {
+            match value {
+                Some(value) => batch.put(key, value),
+                None => batch.delete(key),
+            }
+        }
+        Ok(self.0.write(batch)?)
+    }
+}
+
+impl Read for Snapshot<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(Snapshot::get(self, key)?)
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
+        if keys.is_empty() {
+            return Box::new(std::iter::empty());
+        }
+        let mut options = ReadOptions::default();
+        options.set_iterate_range(keys);
+        let rows = self.iterator_opt(IteratorMode::Start, options);
+        Box::new(rows.map(|row| Ok(row.map(|(key, value)| (key.into_vec(), value.into_vec()))?)))
+    }
+}
+
+impl From<rocksdb::Error> for StoreError {
+    fn from(error: rocksdb::Error) -> Self {
+        match error.kind() {
+            ErrorKind::Corruption => Self::Damaged(error.into_string()),
+            _ => Self::Unavailable(error.into_string()),
+        }
+    }
+}
