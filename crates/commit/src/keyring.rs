@@ -1,9 +1,11 @@
 //! One member's secret keys, together with everybody's public ones as of some moment in the log.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use envelope::{PublicKeys, Purpose, SecretKeys, Signature, SymmetricKey, Verifier};
+use shell::NodeError;
 use stream::MemberId;
 
 use crate::Roster;
@@ -13,6 +15,22 @@ use crate::codec::{Malformed, encode};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the registry announces keys for {0} that this node does not have; restore its seed file")]
 pub struct MissingKey(pub MemberId);
+
+impl From<MissingKey> for NodeError {
+    fn from(error: MissingKey) -> Self {
+        Self::permanent("MISSING_KEY", error.to_string())
+    }
+}
+
+/// For a node's shell: the keys that its seed file stands for.
+pub fn read_keys(seed_file: &Path) -> Result<SecretKeys, NodeError> {
+    let unusable = |error: &dyn std::error::Error| {
+        let message = format!("cannot use {} ({error}); restore it", seed_file.display());
+        NodeError::permanent("BAD_KEY_FILE", message)
+    };
+    let text = std::fs::read_to_string(seed_file).map_err(|error| unusable(&error))?;
+    Ok(SecretKeys::derive(&text.parse().map_err(|error| unusable(&error))?))
+}
 
 pub struct Keyring {
     me: MemberId,

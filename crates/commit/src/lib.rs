@@ -17,7 +17,7 @@ mod vote;
 
 use bytes::Bytes;
 use envelope::Signature;
-pub use keyring::{Keyring, MissingKey};
+pub use keyring::{Keyring, MissingKey, read_keys};
 pub use request::{BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, Root, TradeSecret};
 pub use roster::{Member, Roster};
 use serde::{Deserialize, Serialize};

@@ -1,1 +1,11 @@
 //! Counts votes on a blinded tree and issues the verdict.
+//!
+//! [`Mediator`] is the core, and [`run`] its shell. Replicas run side by side without knowing of
+//! each other: they read the same stream, reach the same verdicts, and the log keeps one copy.
+
+mod decide;
+mod node;
+mod tally;
+
+pub use decide::Mediator;
+pub use node::{Config, run};

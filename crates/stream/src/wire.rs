@@ -108,6 +108,13 @@ pub enum StreamError {
     Pruned { through: Timestamp },
 }
 
+impl From<StreamError> for shell::NodeError {
+    fn from(error: StreamError) -> Self {
+        let text = error.to_string();
+        Self::permanent(error.code(), text.split_once(": ").map_or(&*text, |(_code, rest)| rest))
+    }
+}
+
 impl StreamError {
     pub fn code(&self) -> &'static str {
         match self {

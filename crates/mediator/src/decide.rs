@@ -1,0 +1,145 @@
+//! Step 4 of the commit.
+//!
+//! **Invariant:** the verdict on a request is a function of the roster, that request and the votes
+//! that follow it in the log. So any replica, however late it started, reaches the same verdict or
+//! none, and the mediator needs no disk. It never says that time is up: each participant sees that
+//! for itself, in the same log.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use commit::codec::decode;
+use commit::{
+    BlindTree, Decision, Keyring, Message, MissingKey, Reason, Root, Roster, TradeSecret, Verdict,
+    Vote,
+};
+use envelope::{PublicKeys, SecretKeys, Signature};
+use stream::{Batch, Delivery, MemberId, Start, Submission, Timestamp};
+
+use crate::tally::Tally;
+
+/// How far back a starting replica looks. A request that it misses can only time out.
+const LOOKBACK: Duration = Duration::from_secs(5);
+
+pub struct Mediator {
+    keyring: Keyring,
+    governance: PublicKeys,
+    undecided: BTreeMap<Timestamp, (Request, Tally)>,
+    /// Verdicts that wait for the replica to catch up.
+    outbox: Vec<Submission>,
+    offset: Timestamp,
+    /// The head of the log when the link last connected.
+    head: Option<Timestamp>,
+}
+
+/// What it takes to address a verdict.
+struct Request {
+    requested_at: Timestamp,
+    deadline: Timestamp,
+    recipients: Vec<MemberId>,
+    /// `None` if the blind tree could not be read.
+    tree: Option<(Root, TradeSecret)>,
+}
+
+impl Mediator {
+    pub const START: Start = Start::Recent(LOOKBACK);
+
+    pub fn new(keys: SecretKeys, governance: PublicKeys) -> Self {
+        Self {
+            keyring: Keyring::new(MemberId::MEDIATOR, keys),
+            governance,
+            undecided: BTreeMap::new(),
+            outbox: Vec::new(),
+            offset: Timestamp::ZERO,
+            head: None,
+        }
+    }
+
+    pub fn offset(&self) -> Timestamp {
+        self.offset
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.head.is_some_and(|head| self.offset >= head)
+    }
+
+    pub fn on_head(&mut self, head: Timestamp) {
+        self.head = Some(head);
+    }
+
+    /// Returns the verdicts to send.
+    pub fn on_batch(&mut self, batch: &Batch) -> Result<Vec<Submission>, MissingKey> {
+        for delivery in &batch.deliveries {
+            self.read(delivery)?;
+        }
+        let offset = batch.through.offset;
+        self.offset = offset;
+        while let Some(oldest) = self.undecided.first_entry()
+            && oldest.get().0.deadline <= offset
+        {
+            oldest.remove();
+        }
+        self.outbox.retain(|verdict| verdict.expires_at > offset);
+        Ok(if self.is_caught_up() { std::mem::take(&mut self.outbox) } else { Vec::new() })
+    }
+
+    /// Any member can address anything to the mediator. What makes no sense is passed over.
+    fn read(&mut self, delivery: &Delivery) -> Result<(), MissingKey> {
+        match decode(&delivery.common) {
+            Ok(Message::Request { signature }) => self.on_request(delivery, &signature),
+            Ok(Message::Vote) => self.on_vote(delivery),
+            Ok(Message::Roster { roster, signature }) => {
+                let roster = Roster::open(delivery.sender, &roster, &signature, &self.governance);
+                if let Ok(roster) = roster {
+                    self.keyring = self.keyring.with_roster(roster)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn on_request(&mut self, delivery: &Delivery, signature: &Signature) {
+        let requested_at = delivery.timestamp;
+        let deadline = self.keyring.roster().deadline(requested_at);
+        let mut recipients = delivery.recipients.clone();
+        recipients.retain(|member| *member != MemberId::MEDIATOR);
+        // A verdict that is already too late is not worth the cryptography.
+        if recipients.is_empty() || self.head.is_some_and(|head| deadline <= head) {
+            return;
+        }
+        let mut request = Request { requested_at, deadline, recipients, tree: None };
+        let Ok(tree) = BlindTree::open(&delivery.part, self.keyring.secret()) else {
+            return self.decide(&request, Decision::Abort(Reason::Malformed));
+        };
+        let root = tree.root();
+        request.tree = Some((root, tree.secret));
+
+        let is_sound = tree.confirmers().iter().eq(&request.recipients)
+            && tree.leaves[0].confirmers.iter().eq([&delivery.sender])
+            && root.check_vouched(delivery.sender, signature, &self.keyring).is_ok();
+        if is_sound {
+            self.undecided.insert(requested_at, (request, Tally::new(&tree, root)));
+        } else {
+            self.decide(&request, Decision::Abort(Reason::Malformed));
+        }
+    }
+
+    fn on_vote(&mut self, delivery: &Delivery) {
+        if let Ok(vote) = Vote::open(delivery, &self.keyring)
+            && let Some((_, tally)) = self.undecided.get_mut(&vote.requested_at)
+            && let Some(decision) = tally.count(delivery.sender, vote.ballot)
+            && let Some((request, _)) = self.undecided.remove(&vote.requested_at)
+        {
+            self.decide(&request, decision);
+        }
+    }
+
+    fn decide(&mut self, request: &Request, decision: Decision) {
+        let (root, secret) = request.tree.unzip();
+        let root = root.unwrap_or_default();
+        let verdict = Verdict { requested_at: request.requested_at, root, decision };
+        let sealed = verdict.seal(secret.as_ref(), self.keyring.secret());
+        self.outbox.push(sealed.submission(&request.recipients, request.deadline));
+    }
+}

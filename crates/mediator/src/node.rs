@@ -1,0 +1,56 @@
+//! The mediator's shell: a link to the sequencer, and nothing else.
+
+use std::path::PathBuf;
+
+use envelope::PublicKeys;
+use serde::{Deserialize, Serialize};
+use shell::{Health, NodeError, TlsFiles};
+use stream::Event;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::Mediator;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub sequencers: Vec<String>,
+    pub seed: PathBuf,
+    pub tls: TlsFiles,
+    pub governance: PublicKeys,
+}
+
+pub async fn run(
+    config: Config,
+    health: watch::Sender<Health>,
+    shutdown: CancellationToken,
+) -> Result<(), NodeError> {
+    let mut mediator = Mediator::new(commit::read_keys(&config.seed)?, config.governance);
+    let (sender, mut events) = stream::connect(config.sequencers, &config.tls, Mediator::START)?;
+    let mut is_connected = false;
+    loop {
+        let offset = mediator.offset().0;
+        health.send_replace(match (is_connected, mediator.is_caught_up()) {
+            (false, _) => Health { offset, ..Health::waiting("a sequencer") },
+            (true, false) => Health { offset, ..Health::waiting("the head of the log") },
+            (true, true) => Health { offset, ready: true, ..Health::default() },
+        });
+        let Some(Some(event)) = shutdown.run_until_cancelled(events.recv()).await else {
+            return Ok(());
+        };
+        match event {
+            Event::Head(head) => {
+                is_connected = true;
+                mediator.on_head(head);
+            }
+            Event::Batch(batch) => {
+                for verdict in mediator.on_batch(&batch)? {
+                    // A verdict that cannot be sent costs its trade a timeout, and nothing more.
+                    let _ = sender.send(verdict);
+                }
+            }
+            Event::Disconnected => is_connected = false,
+            Event::Broken(error) => return Err(error.into()),
+        }
+    }
+}
