@@ -1,1 +1,26 @@
 //! The node that hosts parties, confirms their trades and keeps their contracts.
+//!
+//! | part | what it does | I/O |
+//! | --- | --- | --- |
+//! | [`Participant`] | reads the node's stream: confirms, votes, applies. The only writer | none but its store |
+//! | [`Desk`] | answers clients, and turns their calls into submissions. Changes nothing | none but a snapshot |
+//! | [`run`] | the shell: sockets, threads, tokens, waiting | all of it |
+//!
+//! A client's call never touches the state. It goes out to the log, and counts when it comes back.
+
+mod context;
+mod core;
+mod desk;
+mod inspect;
+mod node;
+mod notice;
+mod schema;
+mod table;
+
+pub use context::Context;
+pub use desk::{Cursor, Desk, DeskError, Errand, Holdings, MandateChange, Page, Progress};
+pub use inspect::{Inspection, inspect};
+pub use node::{ApiConfig, Config, run};
+pub use notice::Notice;
+
+pub use crate::core::{Effects, Fault, Participant, Topic};

@@ -1,0 +1,37 @@
+//! The registry as this node has read it so far.
+
+use std::sync::Arc;
+
+use commit::Keyring;
+use ledger::{Instrument, Leg, Party};
+use seal::Directory;
+use stream::MemberId;
+
+#[derive(Clone)]
+pub struct Context {
+    pub keyring: Arc<Keyring>,
+    pub directory: Arc<Directory>,
+}
+
+impl Context {
+    pub fn me(&self) -> MemberId {
+        self.keyring.me()
+    }
+
+    pub fn hosts(&self, party: &Party) -> bool {
+        self.directory.is_hosted_by(party, self.me())
+    }
+
+    pub fn is_issuer(&self, party: &Party, instrument: &Instrument) -> bool {
+        self.directory.issuer(instrument).is_ok_and(|issuer| issuer == party)
+    }
+
+    /// Contracts are stored by their owner's node and their issuer's node, and nowhere else.
+    pub fn stores(&self, owner: &Party, instrument: &Instrument) -> bool {
+        self.hosts(owner) || self.directory.issuer(instrument).is_ok_and(|it| self.hosts(it))
+    }
+
+    pub fn stakeholders<'a>(&'a self, leg: &'a Leg) -> impl Iterator<Item = &'a Party> {
+        [&leg.sender, &leg.receiver].into_iter().chain(self.directory.issuer(&leg.instrument).ok())
+    }
+}

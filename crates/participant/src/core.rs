@@ -1,0 +1,280 @@
+//! A participant as a deterministic state machine over its own slice of the log.
+//!
+//! **Time** is the sequencer's, and nothing else. A request is *in flight* from its timestamp until
+//! the first authentic verdict on it, or until its deadline if none has come by then. A contract is
+//! *live* from the commit that creates it until the commit that consumes it, and *locked* while a
+//! request that this node approved, and that would consume it, is in flight.
+//!
+//! **Invariant:** the stored state and every vote are a function of the stream up to the stored
+//! position, and of this node's keys. It holds because nothing here reads a clock, a configuration
+//! or a random number, and because state and position are one atomic write. So the store need not
+//! be synced: a node that lost writes reads them again, and repeats its old votes.
+//!
+//! **Why no contract is consumed twice:** a commit needs the approval of the nodes that store its
+//! inputs, and a node approves only inputs that are live and not locked.
+//!
+//! **Why a trade is final everywhere or nowhere:** all of its recipients read the same verdict at
+//! the same timestamp, or all read past the same deadline without one.
+
+mod apply;
+mod authority;
+mod confirm;
+mod flights;
+mod funds;
+mod notices;
+
+use std::sync::Arc;
+
+use commit::codec::decode;
+use commit::{Decision, Keyring, Message, MissingKey, Reason, Roster, SealedVerdict, Vote};
+use envelope::{PublicKeys, SecretKeys};
+use ledger::{Code, Offset, Party, TradeKey};
+use seal::Directory;
+use store::{Changes, Store, StoreError, Transaction};
+use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission};
+
+pub use self::flights::Flight;
+use self::flights::Flights;
+use crate::Context;
+use crate::schema::{DIRECTORY, FLIGHTS, POSITION, ROSTER, TRADES};
+
+/// After any of these, the [`Participant`] must be dropped. Its store is as of the last whole batch.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    MissingKey(#[from] MissingKey),
+    #[error("this data directory belongs to {0}; give this node its own")]
+    AnotherMembersStore(MemberId),
+    #[error(
+        "the log holds a commit for the request at {0}, which this node did not approve, so its \
+         state cannot be right; restore it from a backup"
+    )]
+    UnapprovedCommit(Offset),
+}
+
+/// Something that a client may be waiting to hear about.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Topic {
+    Trade(TradeKey),
+    Updates(Party),
+    Mandates(OnceTag),
+}
+
+#[derive(Default)]
+pub struct Effects {
+    pub votes: Vec<Submission>,
+    pub touched: Vec<Topic>,
+}
+
+pub struct Participant {
+    store: Arc<dyn Store>,
+    governance: PublicKeys,
+    context: Context,
+    position: Position,
+    flights: Flights,
+    /// The head of the log when the link last connected.
+    head: Option<Offset>,
+    has_caught_up: bool,
+    /// Votes on requests up to here have been handed to the link since it last connected.
+    voted_through: Offset,
+}
+
+/// The work of one batch, which is written as a whole or not at all.
+struct Step<'a> {
+    db: Transaction<'a>,
+    context: &'a mut Context,
+    flights: &'a mut Flights,
+    touched: Vec<Topic>,
+}
+
+impl Participant {
+    /// Carries on from whatever the store holds, which may be nothing.
+    pub fn open(
+        me: MemberId,
+        keys: SecretKeys,
+        governance: PublicKeys,
+        store: Arc<dyn Store>,
+    ) -> Result<Self, Fault> {
+        let db = store.snapshot();
+        let (owner, position) = POSITION.get(&*db, &())?.unwrap_or((me, Position::default()));
+        if owner != me {
+            return Err(Fault::AnotherMembersStore(owner));
+        }
+        let mut keyring = Keyring::new(me, keys);
+        if let Some(roster) = ROSTER.get(&*db, &())? {
+            keyring = keyring.with_roster(roster)?;
+        }
+        let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();
+        let mut flights = Flights::default();
+        for row in FLIGHTS.with_prefix(&*db, &()) {
+            flights.insert(row?.1);
+        }
+        drop(db);
+        Ok(Self {
+            store,
+            governance,
+            context: Context { keyring: keyring.into(), directory: directory.into() },
+            position,
+            flights,
+            head: None,
+            has_caught_up: false,
+            voted_through: Offset::ZERO,
+        })
+    }
+
+    /// Where the stream must resume.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn context(&self) -> &Context {
+        &self.context
+    }
+
+    /// Until this is true the node must answer no client, for its disk may be old, and it may once
+    /// have reported a later offset.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+
+    /// The link has connected, and a quorum has confirmed that the log reaches this far.
+    pub fn on_head(&mut self, head: Offset) {
+        self.head = Some(head);
+        self.voted_through = Offset::ZERO;
+    }
+
+    pub fn on_batch(&mut self, batch: &Batch) -> Result<Effects, Fault> {
+        let mut step = Step {
+            db: Transaction::new(self.store.snapshot()),
+            context: &mut self.context,
+            flights: &mut self.flights,
+            touched: Vec::new(),
+        };
+        for delivery in &batch.deliveries {
+            // A verdict at the very deadline is in time.
+            step.time_out(|deadline| deadline < delivery.timestamp);
+            step.read(delivery, &self.governance)?;
+        }
+        step.time_out(|deadline| deadline <= batch.through.offset);
+        let (changes, touched) = step.finish(batch.through);
+        self.store.write(&changes)?;
+        self.position = batch.through;
+        Ok(Effects { votes: self.votes_due(), touched })
+    }
+
+    /// A node that is behind holds its votes back: most of what it reads was decided long ago.
+    fn votes_due(&mut self) -> Vec<Submission> {
+        if self.head.is_none_or(|head| self.position.offset < head) {
+            return Vec::new();
+        }
+        self.has_caught_up = true;
+        let unsent = self.flights.after(self.voted_through).filter_map(|flight| {
+            let vote = Vote { requested_at: flight.requested_at, ballot: flight.ballot };
+            vote.seal(flight.deadline, &self.context.keyring).ok()
+        });
+        let votes = unsent.collect();
+        self.voted_through = self.position.offset;
+        votes
+    }
+}
+
+impl Step<'_> {
+    /// Any member can address anything to this node. What makes no sense is passed over, by every
+    /// replica and every replay alike.
+    fn read(&mut self, delivery: &Delivery, governance: &PublicKeys) -> Result<(), Fault> {
+        match decode(&delivery.common) {
+            Ok(Message::Request { signature }) => {
+                let flight = self.confirm(delivery, &signature)?;
+                FLIGHTS.put(&mut self.db, &flight.requested_at, &flight);
+                self.flights.insert(flight);
+            }
+            Ok(Message::Verdict(verdict)) => self.on_verdict(delivery, &verdict)?,
+            Ok(Message::Notice) => self.on_notices(delivery)?,
+            Ok(Message::Roster { roster, signature }) => {
+                if let Ok(roster) = Roster::open(delivery.sender, &roster, &signature, governance) {
+                    ROSTER.put(&mut self.db, &(), &roster);
+                    self.context.keyring = self.context.keyring.with_roster(roster)?.into();
+                }
+            }
+            Ok(Message::Directory { ciphertext, signature }) => {
+                let keys = self.context.keyring.secret();
+                let opened = Directory::open(delivery, &ciphertext, &signature, governance, keys);
+                if let Ok(directory) = opened {
+                    DIRECTORY.put(&mut self.db, &(), &directory);
+                    self.context.directory = directory.into();
+                }
+            }
+            Ok(Message::Vote) | Err(_) => {}
+        }
+        Ok(())
+    }
+
+    fn on_verdict(&mut self, delivery: &Delivery, verdict: &SealedVerdict) -> Result<(), Fault> {
+        if !self.flights.contains(verdict.requested_at)
+            || verdict.authenticate(delivery.sender, &self.context.keyring).is_err()
+        {
+            return Ok(());
+        }
+        let flight = self.land(verdict.requested_at);
+        let decision = match &flight.tree {
+            Some((root, secret)) => verdict.decision_on(*root, secret),
+            None => Decision::Abort(Reason::Malformed),
+        };
+        let (requested_at, at) = (flight.requested_at, delivery.timestamp);
+        match (decision, flight.trade, flight.plan) {
+            (Decision::Commit, Some(trade), Some(plan)) => {
+                self.commit(&trade, plan, requested_at, at)?;
+            }
+            (Decision::Commit, ..) => return Err(Fault::UnapprovedCommit(requested_at)),
+            // Another node has met this id before, so this request must not pass for its outcome.
+            // The submitter's own node knows better, and has its client to answer.
+            (Decision::Abort(Reason::Duplicate), Some(trade), _)
+                if !self.context.hosts(&trade.key.submitter) =>
+            {
+                TRADES.delete(&mut self.db, &trade.key);
+            }
+            (Decision::Abort(reason), Some(trade), _) => {
+                self.abort(&trade, code(reason), requested_at, at);
+            }
+            (Decision::Abort(_), None, _) => {}
+        }
+        Ok(())
+    }
+
+    fn time_out(&mut self, has_passed: impl Fn(Offset) -> bool) {
+        while let Some((deadline, requested_at)) = self.flights.next_deadline()
+            && has_passed(deadline)
+        {
+            if let Some(trade) = self.land(requested_at).trade {
+                self.abort(&trade, Code::TimedOut, requested_at, deadline);
+            }
+        }
+    }
+
+    fn finish(mut self, through: Position) -> (Changes, Vec<Topic>) {
+        POSITION.put(&mut self.db, &(), &(self.context.me(), through));
+        (self.db.into_changes(), self.touched)
+    }
+
+    /// Ends a flight, and so releases its locks.
+    fn land(&mut self, requested_at: Offset) -> Flight {
+        FLIGHTS.delete(&mut self.db, &requested_at);
+        self.flights.remove(requested_at)
+    }
+}
+
+fn code(reason: Reason) -> Code {
+    match reason {
+        Reason::Malformed | Reason::Duplicate => Code::Malformed,
+        Reason::Expired => Code::Expired,
+        Reason::NoMandate => Code::NoMandate,
+        Reason::InstructionMismatch => Code::InstructionMismatch,
+        Reason::InsufficientFunds => Code::InsufficientFunds,
+        Reason::UnknownLot => Code::UnknownLot,
+        Reason::LotLabelTaken => Code::LotLabelTaken,
+        Reason::BalanceOverflow => Code::BalanceOverflow,
+        Reason::Contended => Code::Contended,
+    }
+}

@@ -1,0 +1,71 @@
+//! Whether the parties agreed to a trade, judged as of the request's timestamp.
+//!
+//! A node answers for the senders and receivers that it hosts. The issuer's node also makes sure of
+//! each sender, or any member could have it lock a party's contracts, and learn the balance by
+//! trying amounts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use commit::Reason;
+use ledger::{Instrument, Offset, Party};
+use seal::Authority;
+use store::Read;
+
+use super::confirm::Objection;
+use super::flights::Part;
+use crate::Context;
+use crate::schema::{INSTRUCTIONS, MANDATES};
+
+pub fn check(trade: &Part, at: Offset, context: &Context, db: &dyn Read) -> Result<(), Objection> {
+    match trade.authority {
+        Authority::Mandates => check_mandates(trade, at, context, db),
+        Authority::Instructions => check_instructions(trade, at, context, db),
+    }
+}
+
+fn check_mandates(
+    trade: &Part,
+    at: Offset,
+    context: &Context,
+    db: &dyn Read,
+) -> Result<(), Objection> {
+    // Sent and received. The limit is per trade, so splitting a leg gains nothing.
+    let mut moved = BTreeMap::<(&Party, &Instrument), (u128, u128)>::new();
+    for leg in trade.legs() {
+        if context.stores(&leg.sender, &leg.instrument) {
+            moved.entry((&leg.sender, &leg.instrument)).or_default().0 += u128::from(leg.amount);
+        }
+        if context.hosts(&leg.receiver) {
+            moved.entry((&leg.receiver, &leg.instrument)).or_default().1 += u128::from(leg.amount);
+        }
+    }
+    let submitter = &trade.key.submitter;
+    for ((party, instrument), (sent, received)) in moved {
+        if party == submitter {
+            continue;
+        }
+        let terms = MANDATES.get(db, &(party.clone(), submitter.clone(), instrument.clone()))?;
+        if !terms.is_some_and(|terms| terms.cover(sent.max(received), at)) {
+            return Err(Reason::NoMandate.into());
+        }
+    }
+    Ok(())
+}
+
+/// That each leg comes from its sender's host was proven when the view's parcels were opened.
+fn check_instructions(
+    trade: &Part,
+    at: Offset,
+    context: &Context,
+    db: &dyn Read,
+) -> Result<(), Objection> {
+    let sides = trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]);
+    for party in sides.filter(|party| context.hosts(party)).collect::<BTreeSet<_>>() {
+        let own_legs = trade.legs().filter(|leg| leg.has_side(party));
+        let stored = INSTRUCTIONS.get(db, &(trade.key.clone(), party.clone()))?;
+        if !stored.is_some_and(|it| at <= it.expires_at && it.instruction.matches(own_legs)) {
+            return Err(Reason::InstructionMismatch.into());
+        }
+    }
+    Ok(())
+}

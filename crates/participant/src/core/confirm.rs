@@ -1,0 +1,119 @@
+//! Step 3 of the commit: check a view, and approve or reject it.
+//!
+//! The order of the checks is a rule. A request that its submitter's host did not send leaves no
+//! trace, and nothing is locked or said about funds until the parties are known to have agreed.
+
+use commit::{Ballot, Reason};
+use envelope::Signature;
+use seal::Opened;
+use store::StoreError;
+use stream::Delivery;
+
+use super::flights::Part;
+use super::{Flight, Step, Topic, authority, funds};
+use crate::schema::{CONTRIBUTIONS, TRADES, TradeRecord};
+
+/// Why a check did not pass.
+pub enum Objection {
+    Reject(Reason),
+    /// The check could not be made, so there must be no vote at all.
+    Store(StoreError),
+}
+
+impl From<Reason> for Objection {
+    fn from(reason: Reason) -> Self {
+        Self::Reject(reason)
+    }
+}
+
+impl From<StoreError> for Objection {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl Step<'_> {
+    pub(super) fn confirm(
+        &mut self,
+        request: &Delivery,
+        signature: &Signature,
+    ) -> Result<Flight, StoreError> {
+        let mut flight = Flight {
+            requested_at: request.timestamp,
+            deadline: self.context.keyring.roster().deadline(request.timestamp),
+            ballot: Ballot::Reject(Reason::Malformed),
+            tree: None,
+            trade: None,
+            plan: None,
+        };
+        flight.ballot = match self.check(request, signature, &mut flight) {
+            Ok(approval) => approval,
+            Err(Objection::Reject(reason)) => Ballot::Reject(reason),
+            Err(Objection::Store(error)) => return Err(error),
+        };
+        Ok(flight)
+    }
+
+    /// Fills in `flight` as far as the checks pass.
+    fn check(
+        &mut self,
+        request: &Delivery,
+        signature: &Signature,
+        flight: &mut Flight,
+    ) -> Result<Ballot, Objection> {
+        let opened = seal::open(&request.part, &self.context.keyring, &self.context.directory);
+        let view = opened.map_err(Reason::from)?;
+        flight.tree = Some((view.root, view.secret));
+        self.check_is_new_trade(&view, request, signature)?;
+
+        let approval = Ballot::Approve { root: view.root, leaves: view.leaves() };
+        let Opened { header, terms, legs, .. } = view;
+        let trade = Part { key: header.key, authority: header.authority, terms, legs };
+        let trade = flight.trade.insert(trade);
+        self.take_id(trade, request)?;
+
+        authority::check(trade, request.timestamp, self.context, &self.db)?;
+        let plan = funds::plan(trade, request.timestamp, self.context, self.flights, &self.db)?;
+        if self.flights.block(&plan) {
+            return Err(Reason::Contended.into());
+        }
+        flight.plan = Some(plan);
+        Ok(approval)
+    }
+
+    fn check_is_new_trade(
+        &self,
+        view: &Opened,
+        request: &Delivery,
+        signature: &Signature,
+    ) -> Result<(), Objection> {
+        if !self.context.directory.is_hosted_by(&view.header.key.submitter, request.sender)
+            || view.root.check_vouched(request.sender, signature, &self.context.keyring).is_err()
+        {
+            return Err(Reason::Malformed.into());
+        }
+        if request.timestamp > view.expires_at {
+            return Err(Reason::Expired.into());
+        }
+        if TRADES.get(&self.db, &view.header.key)?.is_some() {
+            return Err(Reason::Duplicate.into());
+        }
+        Ok(())
+    }
+
+    /// From here on the id belongs to this request. That also locks any instruction that names it.
+    fn take_id(&mut self, trade: &Part, request: &Delivery) -> Result<(), StoreError> {
+        let record = TradeRecord {
+            requested_at: request.timestamp,
+            decided_at: None,
+            parties: self.hosted_parties(trade),
+            terms: trade.terms,
+        };
+        TRADES.put(&mut self.db, &trade.key, &record);
+        if trade.authority == seal::Authority::Instructions && request.sender == self.context.me() {
+            CONTRIBUTIONS.clear(&mut self.db, &trade.key)?;
+        }
+        self.touched.push(Topic::Trade(trade.key.clone()));
+        Ok(())
+    }
+}

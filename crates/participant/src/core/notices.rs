@@ -1,0 +1,99 @@
+//! Files the mandates and instructions that come through the log. A member speaks only for the
+//! parties that it hosts.
+
+use ledger::{Instruction, MAX_LEGS, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation};
+use seal::Contribution;
+use store::StoreError;
+use stream::Delivery;
+
+use super::{Step, Topic};
+use crate::Notice;
+use crate::schema::{CONTRIBUTIONS, INSTRUCTIONS, Instructed, MANDATES, TRADES};
+
+/// An instruction and its contribution, when one node hosts both the side and the coordinator.
+const MAX_NOTICES: usize = 2;
+
+impl Step<'_> {
+    pub(super) fn on_notices(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
+        let notices = Notice::open(delivery, &self.context.keyring).unwrap_or_default();
+        for notice in notices.into_iter().take(MAX_NOTICES) {
+            let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
+            match &notice {
+                Notice::Mandates { grantor, revoke, grant, receipt } if speaks_for(grantor) => {
+                    self.file_mandates(grantor, revoke, grant)?;
+                    self.touched.push(Topic::Mandates(*receipt));
+                }
+                Notice::Instruction { instruction, expires_at }
+                    if speaks_for(&instruction.party) && self.context.hosts(&instruction.party) =>
+                {
+                    self.file_instruction(instruction, *expires_at, delivery.timestamp)?;
+                }
+                Notice::Contribution(side)
+                    if speaks_for(&side.party) && self.context.hosts(&side.key.submitter) =>
+                {
+                    self.file_contribution(side, delivery.timestamp)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn file_mandates(
+        &mut self,
+        grantor: &Party,
+        revoke: &[Revocation],
+        grant: &[Mandate],
+    ) -> Result<(), StoreError> {
+        if crate::notice::count_changes(revoke, grant) > MAX_MANDATE_CHANGES {
+            return Ok(());
+        }
+        for Revocation { grantee, instruments } in revoke {
+            if instruments.is_empty() {
+                MANDATES.clear(&mut self.db, &(grantor.clone(), grantee.clone()))?;
+            }
+            for instrument in instruments {
+                let key = (grantor.clone(), grantee.clone(), instrument.clone());
+                MANDATES.delete(&mut self.db, &key);
+            }
+        }
+        for Mandate { grantee, instruments, terms } in grant {
+            if self.context.directory.host(grantee).is_err() {
+                continue;
+            }
+            for instrument in instruments.iter().filter(|it| self.context.stores(grantor, it)) {
+                let key = (grantor.clone(), grantee.clone(), instrument.clone());
+                MANDATES.put(&mut self.db, &key, terms);
+            }
+        }
+        Ok(())
+    }
+
+    /// The first instruction stands until it expires, here and at the coordinator's node alike.
+    fn file_instruction(
+        &mut self,
+        instruction: &Instruction,
+        expires_at: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        let key = (instruction.key.clone(), instruction.party.clone());
+        if INSTRUCTIONS.get(&self.db, &key)?.is_none_or(|earlier| earlier.expires_at < now) {
+            let instruction = instruction.clone();
+            INSTRUCTIONS.put(&mut self.db, &key, &Instructed { instruction, expires_at });
+        }
+        self.touched.push(Topic::Trade(key.0));
+        Ok(())
+    }
+
+    fn file_contribution(&mut self, side: &Contribution, now: Offset) -> Result<(), StoreError> {
+        let key = (side.key.clone(), side.party.clone());
+        if side.leaves.len() <= MAX_LEGS
+            && TRADES.get(&self.db, &side.key)?.is_none()
+            && CONTRIBUTIONS.get(&self.db, &key)?.is_none_or(|earlier| earlier.expires_at < now)
+        {
+            CONTRIBUTIONS.put(&mut self.db, &key, side);
+            self.touched.push(Topic::Trade(key.0));
+        }
+        Ok(())
+    }
+}

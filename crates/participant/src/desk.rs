@@ -1,0 +1,85 @@
+//! The front desk: all that a client can ask of a node, answered from one snapshot of its store.
+//!
+//! The desk changes nothing and waits for nothing. Where a call needs something to be sequenced, it
+//! returns the submission, and the caller comes back with a later snapshot.
+
+mod errand;
+mod history;
+mod holdings;
+mod mandates;
+
+use std::time::Duration;
+
+use ledger::{Code, Offset, Party, Problem};
+use store::{Read, StoreError};
+use stream::{MAX_SUBMISSION_BYTES, ONCE_WINDOW, Submission};
+
+pub use self::errand::{Errand, Progress};
+pub use self::holdings::{Cursor, Holdings, Page};
+pub use self::mandates::MandateChange;
+use crate::Context;
+use crate::schema::POSITION;
+
+pub struct Desk<'a> {
+    db: &'a dyn Read,
+    context: &'a Context,
+    offset: Offset,
+}
+
+/// Why the desk has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum DeskError {
+    #[error(transparent)]
+    Problem(#[from] Problem),
+    /// The node, and not the call, is at fault.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+type Answer<T> = Result<T, DeskError>;
+
+impl<'a> Desk<'a> {
+    pub fn new(snapshot: &'a dyn Read, context: &'a Context) -> Answer<Self> {
+        let (_, position) = POSITION.get(snapshot, &())?.ok_or(Problem::from(Code::NotReady))?;
+        Ok(Self { db: snapshot, context, offset: position.offset })
+    }
+
+    /// The moment that every answer of this desk reflects.
+    pub fn offset(&self) -> Offset {
+        self.offset
+    }
+
+    pub fn context(&self) -> &Context {
+        self.context
+    }
+
+    /// For a client that names no expiry.
+    pub fn default_expiry(&self) -> Offset {
+        self.offset.plus(Duration::from_secs(30))
+    }
+
+    pub fn check_hosts(&self, party: &Party) -> Result<(), Problem> {
+        if self.context.directory.host(party)? == self.context.me() {
+            return Ok(());
+        }
+        Err(Problem::new(Code::WrongNode, format!("This node does not host {party}")))
+    }
+
+    /// The expiry for something that must be sequenced at most once. A rival with the same tag is
+    /// either in this snapshot, where the desk has looked for it, or later than the snapshot and so
+    /// within the sequencer's window of whatever is sent now.
+    fn send_by(&self, expires_at: Offset) -> Offset {
+        expires_at.min(self.offset.plus(ONCE_WINDOW))
+    }
+}
+
+fn check_size(submission: Submission) -> Result<Submission, Problem> {
+    if submission.payload_bytes() > MAX_SUBMISSION_BYTES {
+        return Err(Problem::new(Code::TooLarge, "Encrypted, the request exceeds 4 MiB"));
+    }
+    Ok(submission)
+}
+
+fn missing_key(_: commit::codec::Malformed) -> Problem {
+    Problem::new(Code::Internal, "The registry names a host for which it has no key")
+}

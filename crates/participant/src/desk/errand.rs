@@ -1,0 +1,259 @@
+//! The three ways in, and the rule that they share: one trade id has one outcome, for ever.
+//!
+//! An errand is safe to repeat, on any replica and after any crash. It sends only while the node has
+//! not met the id, and under a tag that lets the sequencer drop a rival which is still on its way.
+
+use commit::Message;
+use commit::codec::encode;
+use envelope::Seed;
+use ledger::{
+    Code, Coordination, Instruction, Offset, Outcome, Party, Problem, Trade, TradeKey, TradeState,
+    TradeStatus,
+};
+use rand::CryptoRng;
+use seal::{Authority, Contribution, Draft, Opened, Sealed, Terms};
+use serde::Serialize;
+use stream::{Class, MemberId, OnceTag, Submission};
+
+use super::{Answer, Desk, check_size, missing_key};
+use crate::Notice;
+use crate::schema::{CONTRIBUTIONS, INSTRUCTIONS, TRADES};
+
+/// A client's call that is not over until something has come back from the log.
+pub struct Errand {
+    key: TradeKey,
+    expires_at: Offset,
+    task: Task,
+    /// Until the node has read past this, what the errand last sent may yet be sequenced.
+    sent_until: Option<Offset>,
+}
+
+enum Task {
+    Submit { request: Submission, terms: Terms },
+    Instruct(Instruction),
+    Coordinate(Coordination),
+}
+
+pub struct Progress {
+    pub status: TradeStatus,
+    /// To be handed to the sequencer. If that fails, tell [`Errand::was_not_sent`].
+    pub send: Option<Submission>,
+    /// Whether the errand's own message is in the log, so that it needs nobody to see it through.
+    pub is_sequenced: bool,
+}
+
+/// Where an errand stands before anything is sent.
+enum Standing {
+    Sequenced(TradeState),
+    Absent,
+}
+
+impl Errand {
+    pub fn key(&self) -> &TradeKey {
+        &self.key
+    }
+
+    pub fn was_not_sent(&mut self) {
+        self.sent_until = None;
+    }
+
+    fn new(key: &TradeKey, expires_at: Offset, task: Task) -> Self {
+        Self { key: key.clone(), expires_at, task, sent_until: None }
+    }
+}
+
+impl Desk<'_> {
+    /// The node seals, and so takes only a trade of which it may see every leg.
+    pub fn submit(
+        &self,
+        trade: &Trade,
+        expires_at: Offset,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Errand> {
+        self.check_hosts(&trade.key.submitter)?;
+        trade.check()?;
+        let directory = &self.context.directory;
+        for (number, leg) in (1..).zip(&trade.legs) {
+            if !directory.confirmers(leg)?.contains(&self.context.me()) {
+                let what = format!("Leg {number} concerns no party that this node hosts");
+                return Err(Problem::new(Code::ForeignLeg, what).into());
+            }
+        }
+        // No leg is hidden from this node, so the sealing key goes unused.
+        let draft = Draft::of_trade(trade, expires_at, directory, &Seed::random(rng), rng)?;
+        self.submit_sealed(&trade.key.submitter, draft.encrypt(self.context.keyring.roster(), rng)?)
+    }
+
+    /// The node opens only its own view, and vouches for the root if the header names `submitter`.
+    pub fn submit_sealed(&self, submitter: &Party, sealed: Sealed) -> Answer<Errand> {
+        self.check_hosts(submitter)?;
+        let (request, Opened { header, terms, .. }) = self.vouch(sealed)?;
+        if header.key.submitter != *submitter {
+            let what = "The sealed trade names another submitter";
+            return Err(Problem::new(Code::PermissionDenied, what).into());
+        }
+        let terms =
+            terms.filter(|_| header.authority == Authority::Mandates).ok_or_else(unsound)?;
+        Ok(Errand::new(&header.key, header.expires_at, Task::Submit { request, terms }))
+    }
+
+    pub fn instruct(&self, instruction: Instruction, expires_at: Offset) -> Answer<Errand> {
+        self.check_hosts(&instruction.party)?;
+        instruction.check()?;
+        self.context.directory.host(&instruction.key.submitter)?;
+        for leg in &instruction.legs {
+            self.context.directory.confirmers(leg)?;
+        }
+        Ok(Errand::new(&instruction.key.clone(), expires_at, Task::Instruct(instruction)))
+    }
+
+    pub fn coordinate(&self, coordination: Coordination, expires_at: Offset) -> Answer<Errand> {
+        self.check_hosts(&coordination.key.submitter)?;
+        coordination.check()?;
+        for side in &coordination.sides {
+            self.context.directory.host(side)?;
+        }
+        Ok(Errand::new(&coordination.key.clone(), expires_at, Task::Coordinate(coordination)))
+    }
+
+    /// Call this at first, whenever the errand's trade has been touched, and now and then as time
+    /// passes, until the status is final.
+    pub fn advance(&self, errand: &mut Errand, rng: &mut impl CryptoRng) -> Answer<Progress> {
+        let standing = match &errand.task {
+            Task::Submit { terms, .. } => self.request_standing(&errand.key, *terms)?,
+            Task::Coordinate(it) => self.request_standing(&it.key, seal::coordination_terms(it))?,
+            Task::Instruct(instruction) => self.instruction_standing(instruction, errand)?,
+        };
+        let progress = |state, send, is_sequenced| {
+            Ok(Progress { status: TradeStatus { offset: self.offset, state }, send, is_sequenced })
+        };
+        if let Standing::Sequenced(state) = standing {
+            return progress(state, None, true);
+        }
+        if self.offset >= errand.expires_at {
+            return progress(TradeState::Refused, None, false);
+        }
+        if errand.sent_until.is_some_and(|until| self.offset < until) {
+            return progress(TradeState::Pending, None, false);
+        }
+        let mut send = match &errand.task {
+            Task::Submit { request, .. } => Some(request.clone()),
+            Task::Instruct(it) => Some(self.instruction_notice(it, errand.expires_at, rng)?),
+            Task::Coordinate(it) => self.assemble(it, errand.expires_at, rng)?,
+        };
+        if let Some(submission) = &mut send {
+            submission.expires_at = self.send_by(submission.expires_at);
+            errand.sent_until = Some(submission.expires_at);
+        }
+        progress(TradeState::Pending, send, false)
+    }
+
+    fn request_standing(&self, key: &TradeKey, terms: Terms) -> Answer<Standing> {
+        match TRADES.get(self.db, key)? {
+            None => Ok(Standing::Absent),
+            Some(record) if record.terms != Some(terms) => Err(conflict(key).into()),
+            Some(record) => Ok(Standing::Sequenced(self.state(&key.submitter, &record)?)),
+        }
+    }
+
+    fn instruction_standing(&self, instruction: &Instruction, errand: &Errand) -> Answer<Standing> {
+        let Instruction { party, key, .. } = instruction;
+        let record = TRADES.get(self.db, key)?.filter(|record| record.parties.contains(party));
+        let filed = INSTRUCTIONS.get(self.db, &(key.clone(), party.clone()))?;
+        // One that lapsed unused makes way for one with a later expiry.
+        let filed = filed.filter(|filed| {
+            record.is_some()
+                || filed.expires_at > self.offset
+                || filed.expires_at >= errand.expires_at
+        });
+        if filed.as_ref().is_some_and(|it| !instruction.matches(it.instruction.legs.iter())) {
+            return Err(conflict(key).into());
+        }
+        Ok(Standing::Sequenced(match (record, filed) {
+            (Some(record), _) => match self.state(party, &record)? {
+                TradeState::Decided(update)
+                    if update.outcome == Outcome::Committed
+                        && !instruction
+                            .matches(update.legs.iter().filter(|it| it.has_side(party))) =>
+                {
+                    return Err(conflict(key).into());
+                }
+                state => state,
+            },
+            (None, Some(filed)) if filed.expires_at > self.offset => TradeState::Pending,
+            (None, Some(_)) => TradeState::Refused,
+            (None, None) => return Ok(Standing::Absent),
+        }))
+    }
+
+    fn instruction_notice(
+        &self,
+        instruction: &Instruction,
+        expires_at: Offset,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Submission, Problem> {
+        let (keyring, directory) = (&self.context.keyring, &self.context.directory);
+        let contribution = Contribution::new(instruction, expires_at, keyring, directory, rng)?;
+        let notices = [
+            (keyring.me(), Notice::Instruction { instruction: instruction.clone(), expires_at }),
+            (directory.host(&instruction.key.submitter)?, Notice::Contribution(contribution)),
+        ];
+        let once = self.once_tag(&(&instruction.key, Some(&instruction.party)));
+        check_size(Notice::submission(notices, once, expires_at, keyring).map_err(missing_key)?)
+    }
+
+    /// `None` until every side's instruction has been sequenced.
+    fn assemble(
+        &self,
+        coordination: &Coordination,
+        mut expires_at: Offset,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Option<Submission>> {
+        let mut sides = Vec::new();
+        for party in &coordination.sides {
+            let side = CONTRIBUTIONS.get(self.db, &(coordination.key.clone(), party.clone()))?;
+            let Some(side) = side.filter(|side| side.expires_at > self.offset) else {
+                return Ok(None);
+            };
+            expires_at = expires_at.min(side.expires_at);
+            sides.push(side);
+        }
+        let draft = seal::assemble(coordination, &sides, expires_at, &self.context.directory, rng)?;
+        let (request, _) = self.vouch(draft.encrypt(self.context.keyring.roster(), rng)?)?;
+        Ok(Some(request))
+    }
+
+    /// A node sends only what it will itself recognise when it comes back.
+    fn vouch(&self, sealed: Sealed) -> Result<(Submission, Opened), Problem> {
+        let keyring = &self.context.keyring;
+        let is_addressed_to_members = sealed.parts.contains_key(&MemberId::MEDIATOR)
+            && sealed.parts.keys().all(|member| keyring.roster().keys(*member).is_some());
+        let own_part = sealed.parts.get(&keyring.me()).filter(|_| is_addressed_to_members);
+        let view =
+            own_part.and_then(|part| seal::open(part, keyring, &self.context.directory).ok());
+        let view = view.ok_or_else(unsound)?;
+        let request = check_size(Submission {
+            class: Class::Starts,
+            expires_at: view.expires_at,
+            once: Some(self.once_tag(&(&view.header.key, None::<&Party>))),
+            common: encode(&Message::Request { signature: view.root.vouch(keyring.secret()) })
+                .into(),
+            parts: sealed.parts.into_iter().collect(),
+        })?;
+        Ok((request, view))
+    }
+
+    fn once_tag(&self, subject: &impl Serialize) -> OnceTag {
+        let key = self.context.keyring.secret().own_key("harbourline once tag");
+        OnceTag(*key.fingerprint(&encode(subject)).first_chunk().expect("it has 32 bytes"))
+    }
+}
+
+fn conflict(key: &TradeKey) -> Problem {
+    let what = format!("The id {} of {} is taken by other terms", key.id, key.submitter);
+    Problem::new(Code::IdConflict, what)
+}
+
+fn unsound() -> Problem {
+    Problem::new(Code::InvalidRequest, "This node cannot verify its own view of the sealed trade")
+}

@@ -1,0 +1,65 @@
+//! What became of a party's trades.
+
+use ledger::{Offset, Party, TradeKey, TradeState, TradeStatus, Update};
+use store::StoreError;
+
+use super::{Answer, Desk};
+use crate::schema::{TRADES, TradeRecord, UPDATES};
+
+/// A batch of updates ends once it has about this many bytes.
+const BATCH_BYTES: usize = 256 << 10;
+
+impl Desk<'_> {
+    /// Only the submitter's node can call a trade refused: it alone has met every request that
+    /// could be that trade.
+    pub fn status(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+        expires_at: Option<Offset>,
+    ) -> Answer<TradeStatus> {
+        self.check_hosts(party)?;
+        self.context.directory.host(&key.submitter)?;
+        let has_expired = expires_at.is_some_and(|expires_at| self.offset >= expires_at);
+        let state = match TRADES.get(self.db, key)? {
+            Some(record) if record.parties.contains(party) => self.state(party, &record)?,
+            None if has_expired && *party == key.submitter => TradeState::Refused,
+            _ => TradeState::Unknown,
+        };
+        Ok(TradeStatus { offset: self.offset, state })
+    }
+
+    pub(super) fn state(&self, party: &Party, record: &TradeRecord) -> Answer<TradeState> {
+        let Some(decided_at) = record.decided_at else {
+            return Ok(TradeState::Pending);
+        };
+        let update = UPDATES.get(self.db, &(party.clone(), decided_at, record.requested_at))?;
+        let lost = || StoreError::Damaged("a decided trade has no update".into());
+        Ok(TradeState::Decided(update.ok_or_else(lost)?))
+    }
+
+    /// The next of a party's updates, and the offset through which they are complete. Updates that
+    /// share an offset, as a timeout and a verdict can, are never parted.
+    pub fn updates(&self, party: &Party, after: Offset) -> Answer<(Vec<Update>, Offset)> {
+        self.check_hosts(party)?;
+        let (mut updates, mut bytes) = (Vec::<Update>::new(), 0);
+        let first = (party.clone(), Offset(after.0.saturating_add(1)));
+        for row in UPDATES.between(self.db, &first, party) {
+            let (_, update) = row?;
+            if let Some(through) = updates.last().map(|last| last.offset)
+                && bytes >= BATCH_BYTES
+                && update.offset > through
+            {
+                return Ok((updates, through));
+            }
+            bytes += rough_bytes(&update);
+            updates.push(update);
+        }
+        Ok((updates, self.offset))
+    }
+}
+
+fn rough_bytes(update: &Update) -> usize {
+    let lines = 1 + update.legs.len() + update.consumed.len() + update.created.len();
+    64 * lines + update.legs.iter().map(|leg| leg.memo.as_str().len()).sum::<usize>()
+}

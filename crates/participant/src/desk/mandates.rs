@@ -1,0 +1,112 @@
+//! Granting, revoking and listing mandates.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::{
+    Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Offset, Party, Problem,
+    Revocation,
+};
+use rand::{CryptoRng, RngExt};
+use stream::{MemberId, OnceTag, Submission};
+
+use super::{Answer, Desk, check_size, missing_key};
+use crate::notice::{Notice, count_changes};
+use crate::schema::MANDATES;
+
+pub struct MandateChange {
+    pub submission: Submission,
+    /// The change is in force once the core has touched the topic with this tag.
+    pub receipt: OnceTag,
+}
+
+impl Desk<'_> {
+    /// Each issuer's node is told of the changes to its own instruments, and of no others.
+    pub fn change_mandates(
+        &self,
+        grantor: &Party,
+        revoke: &[Revocation],
+        grant: &[Mandate],
+        rng: &mut impl CryptoRng,
+    ) -> Answer<MandateChange> {
+        self.check_hosts(grantor)?;
+        if count_changes(revoke, grant) > MAX_MANDATE_CHANGES {
+            let what = "One call changes at most 10,000 pairs of grantee and instrument";
+            return Err(Problem::new(Code::TooLarge, what).into());
+        }
+        let mut shares = BTreeMap::<MemberId, (Vec<Revocation>, Vec<Mandate>)>::new();
+        shares.entry(self.context.me()).or_default();
+        for Revocation { grantee, instruments } in revoke {
+            if instruments.is_empty() {
+                let on_file = self.mandates(grantor, Some(grantee))?;
+                let on_file: Vec<_> = on_file.into_iter().flat_map(|it| it.instruments).collect();
+                let hosts = self.split_by_host(grantee, &on_file)?.into_keys();
+                for host in hosts.chain([self.context.me()]).collect::<BTreeSet<_>>() {
+                    let all = Revocation { grantee: grantee.clone(), instruments: Vec::new() };
+                    shares.entry(host).or_default().0.push(all);
+                }
+            }
+            for (host, instruments) in self.split_by_host(grantee, instruments)? {
+                let share = Revocation { grantee: grantee.clone(), instruments };
+                shares.entry(host).or_default().0.push(share);
+            }
+        }
+        for Mandate { grantee, instruments, terms } in grant {
+            if instruments.is_empty() || terms.expires_at <= self.offset {
+                let what = "A mandate needs at least one instrument, and an expiry in the future";
+                return Err(Problem::new(Code::InvalidRequest, what).into());
+            }
+            for (host, instruments) in self.split_by_host(grantee, instruments)? {
+                let share = Mandate { grantee: grantee.clone(), instruments, terms: *terms };
+                shares.entry(host).or_default().1.push(share);
+            }
+        }
+
+        // Sequenced at most once, so that a stray copy of a grant cannot undo a later revocation.
+        let receipt = OnceTag(rng.random());
+        let notices = shares.into_iter().map(|(host, (revoke, grant))| {
+            (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, receipt })
+        });
+        let expires_at = self.send_by(Offset::MAX);
+        let submission = Notice::submission(notices, receipt, expires_at, &self.context.keyring);
+        Ok(MandateChange { submission: check_size(submission.map_err(missing_key)?)?, receipt })
+    }
+
+    /// Those that have not been revoked or expired.
+    pub fn mandates(&self, grantor: &Party, grantee: Option<&Party>) -> Answer<Vec<Mandate>> {
+        self.check_hosts(grantor)?;
+        let rows: Vec<_> = match grantee {
+            Some(grantee) => {
+                self.context.directory.host(grantee)?;
+                MANDATES.with_prefix(self.db, &(grantor.clone(), grantee.clone())).collect()
+            }
+            None => MANDATES.with_prefix(self.db, grantor).collect(),
+        };
+        let mut grouped = BTreeMap::<(Party, MandateTerms), Vec<Instrument>>::new();
+        for row in rows {
+            let ((_, grantee, instrument), terms) = row?;
+            if terms.expires_at > self.offset {
+                grouped.entry((grantee, terms)).or_default().push(instrument);
+            }
+        }
+        let mandate = |((grantee, terms), instruments)| Mandate { grantee, instruments, terms };
+        Ok(grouped.into_iter().map(mandate).collect())
+    }
+
+    /// The nodes that must know of a mandate for these instruments, and of which of them.
+    fn split_by_host(
+        &self,
+        grantee: &Party,
+        instruments: &[Instrument],
+    ) -> Result<BTreeMap<MemberId, Vec<Instrument>>, Problem> {
+        let directory = &self.context.directory;
+        directory.host(grantee)?;
+        let mut shares = BTreeMap::<MemberId, Vec<Instrument>>::new();
+        for instrument in instruments {
+            let issuers_host = directory.host(directory.issuer(instrument)?)?;
+            for host in BTreeSet::from([self.context.me(), issuers_host]) {
+                shares.entry(host).or_default().push(instrument.clone());
+            }
+        }
+        Ok(shares)
+    }
+}

@@ -1,0 +1,35 @@
+//! A read-only look at what a node's disk really holds, whoever may or may not ask for it.
+
+use std::path::Path;
+
+use ledger::{Contract, Party, Update};
+use store::{RocksStore, Row, Store, StoreError};
+
+use crate::schema::{CONTRACTS, UPDATES};
+
+/// The store as it was when [`inspect`] opened it. Its node may be running.
+pub struct Inspection(RocksStore);
+
+pub fn inspect(data_dir: &Path) -> Result<Inspection, StoreError> {
+    RocksStore::open_read_only(&data_dir.join(crate::node::STORE_DIRECTORY)).map(Inspection)
+}
+
+impl Inspection {
+    /// The history of every party on the node.
+    pub fn updates(&self) -> Result<Vec<(Party, Update)>, StoreError> {
+        let db = self.0.snapshot();
+        let rows = UPDATES.with_prefix(&*db, &());
+        rows.map(|row| row.map(|((party, ..), update)| (party, update))).collect()
+    }
+
+    pub fn contracts(&self) -> Result<Vec<Contract>, StoreError> {
+        let db = self.0.snapshot();
+        let rows = CONTRACTS.with_prefix(&*db, &());
+        rows.map(|row| row.map(|((account, slot), it)| it.contract(&account, &slot))).collect()
+    }
+
+    /// Every row of every table, decompressed, so that a search for a memo cannot miss it.
+    pub fn for_each_row(&self, mut visit: impl FnMut(Row)) -> Result<(), StoreError> {
+        self.0.snapshot().scan(vec![]..vec![u8::MAX]).try_for_each(|row| row.map(&mut visit))
+    }
+}

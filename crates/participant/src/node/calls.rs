@@ -1,0 +1,126 @@
+//! The calls that wait for the log. Each asks the desk, and asks again when its topic is touched.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::token::Claims;
+use api::{ReadAt, convert_all, v1};
+use ledger::{Code, Mandate, Offset, Party, Problem, Revocation};
+use tokio::sync::mpsc;
+
+use super::shared::Shared;
+use crate::{Desk, DeskError, Errand, Progress, Topic};
+
+/// An expiry passes without touching any topic, so a waiting call also looks this often.
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
+/// How often a party without updates is told how far its node has read.
+const QUIET_STREAM_PERIOD: Duration = Duration::from_millis(500);
+
+/// How far to see an errand before answering.
+#[derive(Clone, Copy)]
+pub enum Until {
+    /// The node has done what it can for now.
+    Taken,
+    Sequenced,
+    Final,
+}
+
+impl Shared {
+    pub async fn run_errand(&self, errand: &mut Errand, until: Until) -> Result<Progress, Problem> {
+        let mut listener = self.signals.listen(Topic::Trade(errand.key().clone()));
+        loop {
+            let mut progress = self.ask(|desk| desk.advance(errand, &mut rand::rng()))?;
+            if let Some(submission) = progress.send.take() {
+                self.send(submission).inspect_err(|_| errand.was_not_sent())?;
+            }
+            let is_far_enough = match until {
+                Until::Taken => true,
+                Until::Sequenced => progress.is_sequenced,
+                Until::Final => false,
+            };
+            if is_far_enough || progress.status.state.is_final() {
+                return Ok(progress);
+            }
+            listener.wait(LOOK_AGAIN).await;
+        }
+    }
+
+    /// For a client that has already been answered, and so cannot be asked to retry.
+    pub async fn see_through(&self, mut errand: Errand) {
+        while let Err(problem) = self.run_errand(&mut errand, Until::Sequenced).await
+            && problem.retryable()
+        {
+            tokio::time::sleep(problem.retry_after.unwrap_or(LOOK_AGAIN)).await;
+        }
+    }
+
+    /// Returns an offset by which the change is in force.
+    pub async fn change_mandates(
+        &self,
+        grantor: &Party,
+        revoke: &[Revocation],
+        grant: &[Mandate],
+    ) -> Result<Offset, Problem> {
+        let change =
+            self.ask(|desk| desk.change_mandates(grantor, revoke, grant, &mut rand::rng()))?;
+        let expires_at = change.submission.expires_at;
+        let mut listener = self.signals.listen(Topic::Mandates(change.receipt));
+        self.send(change.submission)?;
+        while !listener.wait(LOOK_AGAIN).await {
+            if self.ask(|desk| Ok(desk.offset()))? > expires_at {
+                return Err(Problem::new(
+                    Code::Unavailable,
+                    "The change did not come back in time",
+                ));
+            }
+        }
+        self.ask(|desk| Ok(desk.offset()))
+    }
+
+    /// Waits for the moment that a read names, and does the read where it may take its time.
+    pub async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        at: ReadAt,
+        read: impl FnOnce(&Desk, Offset) -> Result<T, DeskError> + Send + 'static,
+    ) -> Result<(Offset, T), Problem> {
+        let earliest = match at {
+            ReadAt::Latest => Offset::ZERO,
+            ReadAt::AtLeast(offset) | ReadAt::Exactly(offset) => offset,
+        };
+        self.reach(earliest).await?;
+        let shared = self.clone();
+        let reading = tokio::task::spawn_blocking(move || {
+            shared.ask(|desk| {
+                let at = if at == ReadAt::Exactly(earliest) { earliest } else { desk.offset() };
+                Ok((at, read(desk, at)?))
+            })
+        });
+        reading.await.map_err(|_| Problem::new(Code::Unavailable, "The node is stopping"))?
+    }
+
+    /// Sends a party's updates until the receiver goes away. The store is the only queue, so a slow
+    /// client costs no memory.
+    pub async fn follow(
+        &self,
+        claims: &Claims,
+        party: &Party,
+        mut after: Offset,
+        batches: &mpsc::Sender<Result<v1::UpdateBatch, tonic::Status>>,
+    ) -> Result<(), Problem> {
+        let mut listener = self.signals.listen(Topic::Updates(party.clone()));
+        self.reach(after).await?;
+        loop {
+            claims.may_read(party)?;
+            let ((updates, through), offset) =
+                self.ask(|desk| Ok((desk.updates(party, after)?, desk.offset())))?;
+            let batch = v1::UpdateBatch { updates: convert_all(updates), offset: through.0 };
+            if batches.send(Ok(batch)).await.is_err() {
+                return Ok(());
+            }
+            after = through;
+            if through == offset {
+                listener.wait(QUIET_STREAM_PERIOD).await;
+            }
+        }
+    }
+}

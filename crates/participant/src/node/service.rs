@@ -1,0 +1,269 @@
+//! The gRPC methods. Each checks the token, parses its request, and passes it on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::token::{Claims, TokenKey};
+use api::v1::ledger_server::Ledger;
+use api::{ReadAt, convert_all, optional, to_status, try_convert_all, v1};
+use commit::codec::{decode, encode};
+use ledger::{Code, Coordination, Instruction, Offset, Party, Problem, Trade, TradeKey};
+use seal::{Registry, Sealed};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Request, Response, Status};
+
+use super::calls::Until;
+use super::shared::Shared;
+use crate::{Cursor, Desk, Errand, Holdings};
+
+/// Calls in progress, streams and unattended coordinations together.
+pub const MAX_WAITING_CALLS: usize = 32_768;
+const DEFAULT_PAGE_SIZE: u32 = 1000;
+const MAX_PAGE_SIZE: u32 = 10_000;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+pub struct Service {
+    shared: Arc<Shared>,
+    tokens: TokenKey,
+    places: Arc<Semaphore>,
+}
+
+struct Caller {
+    claims: Arc<Claims>,
+    /// Whatever outlives the call keeps the caller, and with it the call's place.
+    _place: Arc<OwnedSemaphorePermit>,
+}
+
+impl Caller {
+    fn reading(&self, name: &str) -> Result<Party, Problem> {
+        let party = name.parse()?;
+        self.claims.may_read(&party).map(|()| party)
+    }
+
+    fn acting_for(&self, name: &str) -> Result<Party, Problem> {
+        let party = name.parse()?;
+        self.claims.may_act(&party).map(|()| party)
+    }
+}
+
+impl Service {
+    pub fn new(shared: Arc<Shared>, tokens: TokenKey) -> Self {
+        Self { shared, tokens, places: Arc::new(Semaphore::new(MAX_WAITING_CALLS)) }
+    }
+
+    async fn answer<T, R, F: Future<Output = Result<R, Problem>>>(
+        &self,
+        request: Request<T>,
+        handle: impl FnOnce(Caller, T) -> F,
+    ) -> Reply<R> {
+        let claims = self.tokens.authenticate(request.metadata()).map_err(to_status)?;
+        let place = Arc::new(self.places.clone().try_acquire_owned().map_err(|_| {
+            let busy = Problem::new(Code::Overloaded, "The node has too many calls in progress");
+            to_status(busy.retry_after(Duration::from_millis(100)))
+        })?);
+        let caller = Caller { claims, _place: place.clone() };
+        handle(caller, request.into_inner()).await.map(Response::new).map_err(to_status)
+    }
+
+    async fn run(&self, mut errand: Errand, until: Until) -> Result<v1::TradeStatus, Problem> {
+        Ok(self.shared.run_errand(&mut errand, until).await?.status.into())
+    }
+}
+
+fn expiry(given: u64, desk: &Desk) -> Offset {
+    if given == 0 { desk.default_expiry() } else { Offset(given) }
+}
+
+fn until(wait: bool, otherwise: Until) -> Until {
+    if wait { Until::Final } else { otherwise }
+}
+
+#[tonic::async_trait]
+impl Ledger for Service {
+    async fn submit(&self, request: Request<v1::SubmitRequest>) -> Reply<v1::TradeStatus> {
+        self.answer(request, async |caller, body| {
+            caller.acting_for(&body.submitter)?;
+            let (until, given) = (until(body.wait, Until::Taken), body.expires_at);
+            let trade = Trade::try_from(body)?;
+            let errand = self
+                .shared
+                .ask(|desk| desk.submit(&trade, expiry(given, desk), &mut rand::rng()))?;
+            self.run(errand, until).await
+        })
+        .await
+    }
+
+    async fn submit_sealed(
+        &self,
+        request: Request<v1::SubmitSealedRequest>,
+    ) -> Reply<v1::TradeStatus> {
+        self.answer(request, async |caller, body| {
+            let submitter = caller.acting_for(&body.submitter)?;
+            let sealed = Sealed::decode(&body.sealed)?;
+            let errand = self.shared.ask(|desk| desk.submit_sealed(&submitter, sealed))?;
+            self.run(errand, until(body.wait, Until::Taken)).await
+        })
+        .await
+    }
+
+    async fn instruct(&self, request: Request<v1::InstructRequest>) -> Reply<v1::TradeStatus> {
+        self.answer(request, async |caller, body| {
+            caller.acting_for(&body.party)?;
+            let (until, given) = (until(body.wait, Until::Sequenced), body.expires_at);
+            let instruction = Instruction::try_from(body)?;
+            let errand = self.shared.ask(|desk| desk.instruct(instruction, expiry(given, desk)))?;
+            self.run(errand, until).await
+        })
+        .await
+    }
+
+    async fn coordinate(&self, request: Request<v1::CoordinateRequest>) -> Reply<v1::TradeStatus> {
+        self.answer(request, async |caller, body| {
+            caller.acting_for(&body.coordinator)?;
+            let (until, given) = (until(body.wait, Until::Taken), body.expires_at);
+            let coordination = Coordination::try_from(body)?;
+            let mut errand =
+                self.shared.ask(|desk| desk.coordinate(coordination, expiry(given, desk)))?;
+            let progress = self.shared.run_errand(&mut errand, until).await?;
+            if !progress.is_sequenced && !progress.status.state.is_final() {
+                let shared = self.shared.clone();
+                tokio::spawn(async move {
+                    shared.see_through(errand).await;
+                    drop(caller);
+                });
+            }
+            Ok(progress.status.into())
+        })
+        .await
+    }
+
+    async fn get_trade(&self, request: Request<v1::GetTradeRequest>) -> Reply<v1::TradeStatus> {
+        self.answer(request, async |caller, body| {
+            let party = caller.reading(&body.party)?;
+            let submitter = optional(&body.submitter)?.unwrap_or_else(|| party.clone());
+            let key = TradeKey { submitter, id: body.trade_id.parse()? };
+            let expires_at = (body.expires_at > 0).then_some(Offset(body.expires_at));
+            let at = ReadAt::AtLeast(Offset(body.min_offset));
+            let read = self.shared.read(at, move |desk, _| desk.status(&party, &key, expires_at));
+            Ok(read.await?.1.into())
+        })
+        .await
+    }
+
+    async fn set_mandates(
+        &self,
+        request: Request<v1::SetMandatesRequest>,
+    ) -> Reply<v1::SetMandatesResponse> {
+        self.answer(request, async |caller, body| {
+            let grantor = caller.acting_for(&body.grantor)?;
+            let (revoke, grant) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
+            let offset = self.shared.change_mandates(&grantor, &revoke, &grant).await?;
+            Ok(v1::SetMandatesResponse { offset: offset.0 })
+        })
+        .await
+    }
+
+    async fn list_mandates(
+        &self,
+        request: Request<v1::ListMandatesRequest>,
+    ) -> Reply<v1::ListMandatesResponse> {
+        self.answer(request, async |caller, body| {
+            let (grantor, grantee) = (caller.reading(&body.grantor)?, optional(&body.grantee)?);
+            let list = move |desk: &Desk, _| desk.mandates(&grantor, grantee.as_ref());
+            let (offset, mandates) = self.shared.read(ReadAt::Latest, list).await?;
+            Ok(v1::ListMandatesResponse { offset: offset.0, mandates: convert_all(mandates) })
+        })
+        .await
+    }
+
+    type FollowUpdatesStream = ReceiverStream<Result<v1::UpdateBatch, Status>>;
+
+    async fn follow_updates(
+        &self,
+        request: Request<v1::FollowUpdatesRequest>,
+    ) -> Reply<Self::FollowUpdatesStream> {
+        self.answer(request, async |caller, body| {
+            let (party, after) = (caller.reading(&body.party)?, Offset(body.after));
+            self.shared.ask(|desk| Ok(desk.check_hosts(&party)?))?;
+            let (batches, receiver) = mpsc::channel(1);
+            let shared = self.shared.clone();
+            tokio::spawn(async move {
+                tokio::select! {
+                    Err(problem) = shared.follow(&caller.claims, &party, after, &batches) => {
+                        let _ = batches.send(Err(to_status(problem))).await;
+                    }
+                    () = batches.closed() => {}
+                }
+                drop(caller);
+            });
+            Ok(ReceiverStream::new(receiver))
+        })
+        .await
+    }
+
+    async fn get_balances(
+        &self,
+        request: Request<v1::GetBalancesRequest>,
+    ) -> Reply<v1::GetBalancesResponse> {
+        self.answer(request, async |caller, body| {
+            let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
+            let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
+            let read = move |desk: &Desk, at| desk.balances(&holdings, at);
+            let (offset, balances) = self.shared.read(body.at.into(), read).await?;
+            Ok(v1::GetBalancesResponse { offset: offset.0, balances: convert_all(balances) })
+        })
+        .await
+    }
+
+    async fn list_contracts(
+        &self,
+        request: Request<v1::ListContractsRequest>,
+    ) -> Reply<v1::ListContractsResponse> {
+        self.answer(request, async |caller, body| {
+            let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
+            let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
+            let page_size = match body.page_size {
+                0 => DEFAULT_PAGE_SIZE,
+                size => size.min(MAX_PAGE_SIZE),
+            };
+            let token = (!body.page_token.is_empty()).then(|| decode::<Cursor>(&body.page_token));
+            let cursor = token.transpose().map_err(|_| {
+                Problem::new(Code::InvalidRequest, "The page token is not from an earlier page")
+            })?;
+            let at = cursor.as_ref().map_or(body.at.into(), |it| ReadAt::Exactly(it.offset));
+            let read = move |desk: &Desk, at| {
+                desk.contracts(&holdings, at, cursor.as_ref(), page_size as usize)
+            };
+            let (offset, page) = self.shared.read(at, read).await?;
+            Ok(v1::ListContractsResponse {
+                offset: offset.0,
+                contracts: convert_all(page.contracts),
+                next_page_token: page.next.map(|next| encode(&next)).unwrap_or_default().into(),
+            })
+        })
+        .await
+    }
+
+    async fn get_registry(
+        &self,
+        request: Request<v1::GetRegistryRequest>,
+    ) -> Reply<v1::GetRegistryResponse> {
+        let registry = |desk: &Desk| {
+            let context = desk.context();
+            let (roster, directory) = (context.keyring.roster(), &*context.directory);
+            let registry = Registry { roster: roster.clone(), directory: directory.clone() };
+            Ok(v1::GetRegistryResponse::new(&registry, desk.offset(), context.me()))
+        };
+        self.answer(request, async |_, _| self.shared.ask(registry)).await
+    }
+
+    async fn get_offset(
+        &self,
+        request: Request<v1::GetOffsetRequest>,
+    ) -> Reply<v1::GetOffsetResponse> {
+        let offset = |desk: &Desk| Ok(v1::GetOffsetResponse { offset: desk.offset().0 });
+        self.answer(request, async |_, _| self.shared.ask(offset)).await
+    }
+}

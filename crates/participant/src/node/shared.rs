@@ -1,0 +1,109 @@
+//! Where the reader's thread and the API's tasks meet.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use ledger::{Code, Offset, Problem};
+use parking_lot::RwLock;
+use shell::Health;
+use store::{Store, StoreError};
+use stream::Submission;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::signals::Signals;
+use crate::{Context, Desk, DeskError};
+
+const NOT_READY_DELAY: Duration = Duration::from_millis(200);
+
+pub struct Shared {
+    /// `None` unless the node has caught up and its store is sound.
+    serving: RwLock<Option<Arc<Serving>>>,
+    health: watch::Sender<Health>,
+    offset: watch::Sender<Offset>,
+    pub signals: Signals,
+}
+
+/// One opening of the store, with its link to the sequencer.
+pub struct Serving {
+    pub store: Arc<dyn Store>,
+    pub link: stream::Sender,
+    pub context: RwLock<Context>,
+    /// What a client's read ran into. The reader deals with it as if it had met it itself.
+    pub failure: OnceLock<StoreError>,
+    pub stop: CancellationToken,
+}
+
+impl Shared {
+    pub fn new(health: watch::Sender<Health>) -> Self {
+        let (offset, signals) = (watch::Sender::default(), Signals::default());
+        Self { serving: RwLock::default(), health, offset, signals }
+    }
+
+    pub fn health(&self) -> watch::Receiver<Health> {
+        self.health.subscribe()
+    }
+
+    pub fn report(&self, offset: Offset, waiting_for: Option<&str>) {
+        self.offset.send_replace(offset);
+        self.health.send_if_modified(|health| {
+            health.offset = offset.0;
+            health.ready = waiting_for.is_none();
+            let has_changed = health.waiting_for.as_deref() != waiting_for;
+            if has_changed {
+                tracing::info!(%offset, ready = health.ready, waiting_for);
+                health.waiting_for = waiting_for.map(str::to_owned);
+            }
+            has_changed
+        });
+    }
+
+    pub fn set_serving(&self, serving: Option<Arc<Serving>>) {
+        *self.serving.write() = serving;
+    }
+
+    /// Asks a desk that reflects everything the node has read so far.
+    pub fn ask<T>(
+        &self,
+        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+    ) -> Result<T, Problem> {
+        let serving = self.serving()?;
+        let (snapshot, context) = (serving.store.snapshot(), serving.context.read().clone());
+        match Desk::new(&*snapshot, &context).and_then(|desk| question(&desk)) {
+            Ok(answer) => Ok(answer),
+            Err(DeskError::Problem(problem)) => Err(problem),
+            Err(DeskError::Store(error)) => {
+                serving.failure.get_or_init(|| error);
+                serving.stop.cancel();
+                Err(not_ready("its store"))
+            }
+        }
+    }
+
+    pub fn send(&self, submission: Submission) -> Result<(), Problem> {
+        self.serving()?.link.send(submission).map_err(|busy| {
+            let what = "The sequencer cannot take more now, so this send did not go out";
+            Problem::new(Code::Overloaded, what).retry_after(busy.retry_after)
+        })
+    }
+
+    /// Returns once the node has read this far, however long that takes.
+    pub async fn reach(&self, offset: Offset) -> Result<(), Problem> {
+        self.serving()?;
+        let mut offsets = self.offset.subscribe();
+        offsets.wait_for(|reached| *reached >= offset).await.expect("`self` holds the sender");
+        Ok(())
+    }
+
+    fn serving(&self) -> Result<Arc<Serving>, Problem> {
+        let serving = self.serving.read().clone();
+        serving.ok_or_else(|| {
+            not_ready(self.health.borrow().waiting_for.as_deref().unwrap_or("the head of the log"))
+        })
+    }
+}
+
+fn not_ready(waiting_for: &str) -> Problem {
+    let what = format!("The node is waiting for {waiting_for}");
+    Problem::new(Code::NotReady, what).retry_after(NOT_READY_DELAY)
+}

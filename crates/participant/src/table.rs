@@ -1,0 +1,183 @@
+//! Typed tables over the key-value store. Keys are encoded so that bytes sort as values do.
+
+use std::marker::PhantomData;
+use std::ops::Range;
+
+use commit::codec::{decode, encode};
+use ledger::{ContractId, Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use store::{Read, StoreError, Transaction};
+
+pub struct Table<K, V> {
+    tag: u8,
+    rows: PhantomData<fn() -> (K, V)>,
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
+    pub const fn new(tag: u8) -> Self {
+        Self { tag, rows: PhantomData }
+    }
+
+    pub fn get(&self, db: &dyn Read, key: &K) -> Result<Option<V>, StoreError> {
+        let value = db.get(&self.encode(key))?;
+        value.map(|value| decode(&value).map_err(|_| self.damaged())).transpose()
+    }
+
+    pub fn put(&self, transaction: &mut Transaction, key: &K, value: &V) {
+        transaction.put(self.encode(key), encode(value));
+    }
+
+    pub fn delete(&self, transaction: &mut Transaction, key: &K) {
+        transaction.delete(self.encode(key));
+    }
+
+    /// The rows whose keys begin with `prefix`, which is some of the key's leading fields.
+    pub fn with_prefix<'a, P: Key>(
+        &self,
+        db: &'a dyn Read,
+        prefix: &P,
+    ) -> impl Iterator<Item = Result<(K, V), StoreError>> + use<'a, K, V, P> {
+        self.between(db, prefix, prefix)
+    }
+
+    /// The rows from the first that begins with `first` to the last that begins with `last`.
+    pub fn between<'a, F: Key, L: Key>(
+        &self,
+        db: &'a dyn Read,
+        first: &F,
+        last: &L,
+    ) -> impl Iterator<Item = Result<(K, V), StoreError>> + use<'a, K, V, F, L> {
+        let table = Self::new(self.tag);
+        db.scan(Range { start: self.encode(first), end: just_after(self.encode(last)) }).map(
+            move |row| {
+                let (key, value) = row?;
+                let key = key.get(1..).and_then(|mut bytes| K::read(&mut bytes));
+                key.zip(decode(&value).ok()).ok_or_else(|| table.damaged())
+            },
+        )
+    }
+
+    /// Deletes the rows whose keys begin with `prefix`.
+    pub fn clear(
+        &self,
+        transaction: &mut Transaction,
+        prefix: &impl Key,
+    ) -> Result<(), StoreError> {
+        for (key, _) in self.with_prefix(transaction, prefix).collect::<Result<Vec<_>, _>>()? {
+            self.delete(transaction, &key);
+        }
+        Ok(())
+    }
+
+    fn encode(&self, key: &impl Key) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(64);
+        bytes.push(self.tag);
+        key.write(&mut bytes);
+        bytes
+    }
+
+    fn damaged(&self) -> StoreError {
+        StoreError::Damaged(format!("a row of table '{}' cannot be decoded", char::from(self.tag)))
+    }
+}
+
+/// The least key that is greater than every key that begins with `prefix`.
+fn just_after(mut prefix: Vec<u8>) -> Vec<u8> {
+    while prefix.pop_if(|byte| *byte == u8::MAX).is_some() {}
+    *prefix.last_mut().expect("a table's tag is a letter") += 1;
+    prefix
+}
+
+pub trait Key: Sized {
+    fn write(&self, bytes: &mut Vec<u8>);
+    fn read(bytes: &mut &[u8]) -> Option<Self>;
+}
+
+macro_rules! integer_keys {
+    ($($type:ty),*) => {$(
+        impl Key for $type {
+            fn write(&self, bytes: &mut Vec<u8>) {
+                bytes.extend_from_slice(&self.to_be_bytes());
+            }
+
+            fn read(bytes: &mut &[u8]) -> Option<Self> {
+                let (number, rest) = bytes.split_first_chunk()?;
+                *bytes = rest;
+                Some(Self::from_be_bytes(*number))
+            }
+        }
+    )*};
+}
+integer_keys!(u8, u32, u64);
+
+/// A name ends in a zero byte, which it cannot contain, so none is a prefix of another.
+macro_rules! name_keys {
+    ($($type:ty),*) => {$(
+        impl Key for $type {
+            fn write(&self, bytes: &mut Vec<u8>) {
+                bytes.extend_from_slice(self.as_str().as_bytes());
+                bytes.push(0);
+            }
+
+            fn read(bytes: &mut &[u8]) -> Option<Self> {
+                let (name, rest) = bytes.split_at(bytes.iter().position(|byte| *byte == 0)?);
+                *bytes = &rest[1..];
+                str::from_utf8(name).ok()?.parse().ok()
+            }
+        }
+    )*};
+}
+name_keys!(Party, Instrument, TradeId, LotLabel);
+
+/// Field after field, in the order given.
+macro_rules! struct_keys {
+    ($($type:ty { $($field:tt),* })*) => {$(
+        impl Key for $type {
+            fn write(&self, bytes: &mut Vec<u8>) {
+                $(self.$field.write(bytes);)*
+            }
+
+            fn read(bytes: &mut &[u8]) -> Option<Self> {
+                Some(Self { $($field: Key::read(bytes)?),* })
+            }
+        }
+    )*};
+}
+struct_keys! {
+    Offset { 0 }
+    TradeKey { submitter, id }
+    ContractId { offset, leg, serial }
+    LotName { label, transfers }
+}
+
+impl Key for () {
+    fn write(&self, _: &mut Vec<u8>) {}
+
+    fn read(_: &mut &[u8]) -> Option<Self> {
+        Some(())
+    }
+}
+
+impl<A: Key, B: Key> Key for (A, B) {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        self.0.write(bytes);
+        self.1.write(bytes);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Some((A::read(bytes)?, B::read(bytes)?))
+    }
+}
+
+impl<A: Key, B: Key, C: Key> Key for (A, B, C) {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        self.0.write(bytes);
+        self.1.write(bytes);
+        self.2.write(bytes);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Some((A::read(bytes)?, B::read(bytes)?, C::read(bytes)?))
+    }
+}
