@@ -67,6 +67,12 @@ enum Command {
     // Measuring it.
     /// Generate a workload, and write it as a trace to standard output
     Trace(commands::trace::Arguments),
+    /// Replay a trace on real nodes, and check every guarantee
+    Replay(commands::replay::Arguments),
+    /// Generate the workload `peak`, and replay it
+    Bench(commands::bench::Arguments),
+    /// Print a consortium file for `init` that has all that a trace needs
+    Consortium(commands::consortium::Arguments),
 }
 
 impl Command {
@@ -93,6 +99,9 @@ impl Command {
 
             // Measuring it.
             Self::Trace(arguments) => commands::trace::run(arguments, output),
+            Self::Replay(arguments) => commands::replay::run(arguments, output),
+            Self::Bench(arguments) => commands::bench::run(arguments, output),
+            Self::Consortium(arguments) => commands::consortium::run(arguments, output),
         }
     }
 }

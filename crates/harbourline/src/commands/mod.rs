@@ -2,6 +2,8 @@
 //! `fn run(Arguments, Output) -> Result<ExitCode, Failure>`.
 
 pub mod balances;
+pub mod bench;
+pub mod consortium;
 pub mod contracts;
 pub mod coordinate;
 pub mod down;
@@ -11,6 +13,7 @@ pub mod issue;
 pub mod mandate;
 pub mod redeem;
 pub mod registry;
+pub mod replay;
 pub mod status;
 pub mod submit;
 pub mod trace;

@@ -1,0 +1,39 @@
+//! `harbourline bench`: generates the workload `peak`, and replays it.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use tempfile::TempDir;
+use workload::trace::Peak;
+
+use super::replay::{COULD_NOT_RUN, replay};
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where to leave the nodes and the results [default: a temporary folder, which is removed]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Use the running cluster that this cluster.toml describes, rather than a new one
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    #[command(flatten)]
+    peak: Peak,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    let Arguments { dir, cluster, mut peak } = arguments;
+    let trace = super::trace::generate(&mut peak)?;
+    let replay = |dir| replay(trace, peak.seed, dir, cluster, output);
+    match dir {
+        Some(dir) => replay(dir),
+        None => {
+            let temporary = TempDir::with_prefix("harbourline-bench-").map_err(|error| {
+                let message = format!("Cannot make a temporary folder: {error}. Give --dir.");
+                Failure::new("IO_FAILED", message).exit_code(COULD_NOT_RUN)
+            })?;
+            replay(temporary.path().to_owned())
+        }
+    }
+}

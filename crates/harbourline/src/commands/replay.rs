@@ -1,0 +1,88 @@
+//! `harbourline replay`: runs a trace against real nodes, and judges what their clients saw.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use tokio::signal::unix::{SignalKind, signal};
+use workload::driver::{self, ReplayError, Venue};
+use workload::trace::Trace;
+
+use crate::failure::Failure;
+use crate::output::Output;
+
+/// As against 1, which says that a guarantee broke.
+pub const COULD_NOT_RUN: u8 = 2;
+/// The driver shares its machine with the nodes, and idle threads cost them time too.
+const MAX_THREADS: usize = 12;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// JSON Lines, which may be gzipped
+    trace: PathBuf,
+    /// Where to leave the nodes, outcomes.jsonl, balances.jsonl and report.json
+    #[arg(long)]
+    dir: PathBuf,
+    /// Use the running cluster that this cluster.toml describes, rather than a new one
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    let Arguments { trace, dir, cluster } = arguments;
+    replay(Trace::load(&trace)?, None, dir, cluster, output)
+}
+
+/// `seed` is only noted in the report.
+pub fn replay(
+    trace: Trace,
+    seed: Option<u64>,
+    dir: PathBuf,
+    cluster: Option<PathBuf>,
+    output: Output,
+) -> Result<ExitCode, Failure> {
+    let replay = || {
+        let venue = match cluster {
+            Some(file) => Venue::Running { file },
+            None => Venue::Own { binary: super::this_binary()? },
+        };
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(threads).enable_all().build();
+        let runtime = runtime.map_err(Failure::no_runtime)?;
+        let report = runtime.block_on(unless_interrupted(async {
+            let replayed = driver::replay(trace, dir, venue).await?;
+            let judging = tokio::task::spawn_blocking(move || replayed.judge(seed));
+            Ok(judging.await.expect("the checker does not panic")?)
+        }));
+        // After Ctrl-C, the checker is not waited for.
+        runtime.shutdown_background();
+        let report = report?;
+
+        let json = serde_json::to_value(&report).expect("a report is plain data");
+        output.print(&report, json)?;
+        Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    };
+    replay().map_err(|failure: Failure| failure.exit_code(COULD_NOT_RUN))
+}
+
+/// Drops `work` at a signal, rather than dying of it, so that it can put things back as they were.
+async fn unless_interrupted<T>(
+    work: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    let listen = |kind| signal(kind).map_err(Failure::no_runtime);
+    let mut interrupt = listen(SignalKind::interrupt())?;
+    let mut terminate = listen(SignalKind::terminate())?;
+    tokio::select! {
+        result = work => return result,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    Err(Failure::new("INTERRUPTED", "The replay was stopped before its end. Run it again.")
+        .retryable(true))
+}
+
+impl From<ReplayError> for Failure {
+    fn from(ReplayError { code, message, retryable }: ReplayError) -> Self {
+        Self::new(code, message).retryable(retryable).exit_code(COULD_NOT_RUN)
+    }
+}

@@ -1,0 +1,232 @@
+//! The driver: replays a trace against real nodes, as an ordinary client of their public API.
+//!
+//! It sets up the trace's world, sends each trade when it is due, does the faults, closes the books,
+//! and hands all that it sent and saw to the checker. It judges nothing itself.
+//!
+//! Its own delays count against the ledger and never for it: a wait runs from when the trade was
+//! due, not sent, to when the driver had read the last party's update.
+
+mod close;
+mod desk;
+mod earlier;
+mod error;
+mod follow;
+mod names;
+mod opening;
+mod pile;
+mod play;
+mod progress;
+mod reads;
+mod send;
+mod setup;
+pub(crate) mod site;
+mod usage;
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use ledger::Offset;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use smol_str::SmolStr;
+
+use self::desk::{Desk, Host, persist};
+use self::earlier::Earlier;
+pub use self::error::ReplayError;
+use self::follow::Followers;
+use self::play::Start;
+use self::site::Site;
+pub use self::site::consortium;
+use self::usage::Usage;
+use crate::check::{self, Answer, Call, Canaries, Read, Record, Request, Said, Stream};
+use crate::faults::Faults;
+use crate::report::{Costs, Report, Run, Timed};
+use crate::trace::{Trace, Trade, TradeIndex};
+
+/// Where a trace is replayed.
+#[derive(Clone, Debug)]
+pub enum Venue {
+    /// A new cluster in the replay's own folder, whose nodes are this program.
+    Own { binary: PathBuf },
+    /// The running cluster that this file describes. Nobody else may use it meanwhile.
+    Running { file: PathBuf },
+}
+
+/// A replay that has ended, and has yet to be judged. Its own nodes have stopped.
+pub struct Replayed {
+    desk: Arc<Desk>,
+    dir: PathBuf,
+    nodes_dir: PathBuf,
+    /// The trace's ids, if the ledger knows its trades by others.
+    own_ids: Option<Vec<SmolStr>>,
+    /// The record's trades beyond the trace's own.
+    others: Vec<Trade>,
+    streams: Vec<Stream>,
+    closing: Vec<Read>,
+    failures: Vec<String>,
+    timed: Timed,
+}
+
+/// Dropping the future kills the nodes that it started, and wakes those that it paused.
+pub async fn replay(mut trace: Trace, dir: PathBuf, venue: Venue) -> Result<Replayed, ReplayError> {
+    let began = Instant::now();
+    fs::create_dir_all(&dir).map_err(ReplayError::io("create", &dir))?;
+    allow_many_sockets();
+    let starting = progress::spinner("starting");
+    let site = match &venue {
+        Venue::Own { binary } => Site::found(&trace.world, &dir, binary)?,
+        Venue::Running { file } => Site::borrow(&trace.world, file).await?,
+    };
+    earlier::widen(&mut trace.world, &site.cluster);
+    let mut faults = Faults::prepare(&site, &trace).await?;
+    if let Some(supervisor) = site.supervisor() {
+        supervisor.start_all().await?;
+    }
+    let hosts = Host::connect_all(&site.cluster, &trace.world).await?;
+    let earlier = match venue {
+        Venue::Own { .. } => Earlier::default(),
+        Venue::Running { .. } => Earlier::read(&trace.world, &hosts).await?,
+    };
+    drop(starting);
+
+    // No trace can have guessed it, so no id that starts with it is taken.
+    let tag = format!("{:016x}", rand::random::<u64>());
+    let own_ids = earlier.was_used.then(|| earlier::rename(&mut trace, &tag));
+    let desk = Arc::new(Desk::new(trace, hosts));
+    let mut others = earlier.commits;
+    note_as_sent(&desk, &others);
+    let set_up = setup::run(&desk, &tag, &mut others).await;
+    // A node's last words say more than a call that it did not answer.
+    set_up.map_err(|error| site.crash().map_or(error, ReplayError::from))?;
+
+    let settling = progress::spinner("settling");
+    faults.arm().await?;
+    let followers = Followers::start(&desk, &others, earlier.until);
+    let not_ready = |message| ReplayError::new("NOT_READY", message);
+    site.all_catch_up(desk.head().0).await.map_err(not_ready)?;
+    followers.reach(desk.head()).await.map_err(not_ready)?;
+    let (before, offset) = (Meters::read(&site).await, now(&desk).await?);
+    drop(settling);
+
+    let start = Start { moment: Instant::now(), offset };
+    let play = async { Ok((play::run(&desk, start).await, Meters::read(&site).await)) };
+    let ((played, after), struck) = tokio::try_join!(play, faults.run(start.moment))?;
+
+    let closing = close::run(&desk, &site, &followers, start, &played.unknown).await;
+    let streams = followers.finish().await;
+    let mut failures = closing.failures;
+    failures.extend(site.crash().map(|crash| crash.message));
+    failures.dedup();
+    let timed = Timed {
+        setup_s: (start.moment - began).as_secs_f64(),
+        start_us: desk.time_us(start.moment),
+        late_ms: played.late_ms,
+        costs: after.since(&before, &site).await,
+        faults: struck,
+    };
+    if let Some(supervisor) = site.supervisor() {
+        supervisor.stop_all().await;
+    }
+    let (nodes_dir, closing) = (site.cluster.dir().join("nodes"), closing.balances);
+    Ok(Replayed { desk, dir, nodes_dir, own_ids, others, streams, closing, failures, timed })
+}
+
+/// The usual soft limit of 1,024 is too few for a hundred nodes. If it stays, a later error says so.
+fn allow_many_sockets() {
+    if let Ok((_, hard_limit)) = getrlimit(Resource::RLIMIT_NOFILE) {
+        let _ = setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit);
+    }
+}
+
+/// Somebody sent the earlier trades, and what they were told is not known.
+fn note_as_sent(desk: &Desk, earlier: &[Trade]) {
+    let mut answers = desk.answers.lock();
+    for (index, trade) in (desk.trace.trades.len() as u32..).zip(earlier) {
+        answers.push(Answer {
+            trade: TradeIndex(index),
+            party: trade.submitter,
+            request: Request::Submit,
+            call: Call { node: None, began_us: 0, ended_us: 0, offset: None },
+            said: Said::Lost,
+        });
+    }
+}
+
+/// Asks every node, which also leaves each with an open connection.
+async fn now(desk: &Desk) -> Result<Offset, ReplayError> {
+    let offsets = desk.hosts.iter().map(|host| persist(|| host.any.client.offset()));
+    let offsets = futures::future::try_join_all(offsets).await;
+    let offsets = offsets.map_err(|problem| ReplayError::call("ask the time", &problem))?;
+    Ok(offsets.into_iter().max().unwrap_or_default())
+}
+
+/// What has been spent up to one moment.
+struct Meters {
+    nodes_cpu_ms: Option<u64>,
+    driver_cpu_ms: Option<u64>,
+    sequenced_bytes: Option<u64>,
+}
+
+impl Meters {
+    async fn read(site: &Site) -> Self {
+        let mut driver = Usage::default();
+        driver.sample(std::process::id());
+        let nodes = 0..site.cluster.nodes.len();
+        Self {
+            nodes_cpu_ms: nodes.map(|node| site.sample_usage(node).cpu_ms()).sum(),
+            driver_cpu_ms: driver.cpu_ms(),
+            sequenced_bytes: site.sequenced_bytes().await,
+        }
+    }
+
+    async fn since(self, before: &Self, site: &Site) -> Costs {
+        let spent = |after: Option<u64>, before: Option<u64>| after?.checked_sub(before?);
+        // If every sequencer was down at the end, what has been sequenced since is little.
+        let sequenced_bytes = match spent(self.sequenced_bytes, before.sequenced_bytes) {
+            None => spent(site.sequenced_bytes().await, before.sequenced_bytes),
+            known => known,
+        };
+        let rss_kib = |node| (site.name(node).to_owned(), site.sample_usage(node).rss_kib_max);
+        Costs {
+            nodes_cpu_ms: spent(self.nodes_cpu_ms, before.nodes_cpu_ms),
+            driver_cpu_ms: spent(self.driver_cpu_ms, before.driver_cpu_ms),
+            sequenced_bytes,
+            rss_kib_max: (0..site.cluster.nodes.len()).map(rss_kib).collect(),
+        }
+    }
+}
+
+impl Replayed {
+    /// Runs the checker and the canary search, and writes the replay's three files.
+    /// `seed` is only noted in the report.
+    pub fn judge(self, seed: Option<u64>) -> Result<Report, ReplayError> {
+        let _spinner = progress::spinner("checking");
+        let (desk, trace) = (&self.desk, &self.desk.trace);
+        let record = Record {
+            answers: desk.answers.lock().take(),
+            streams: self.streams,
+            reads: desk.reads.lock().take(),
+            closing: self.closing,
+            strangers: std::mem::take(&mut desk.strangers.lock()),
+            ..Record::new(&trace.world, trace.trades.iter().chain(&self.others).collect())
+        };
+        let mut findings = check::check(&record);
+        let canaries = Canaries::new(&trace.world, &record.trades);
+        let leaks = canaries.search_nodes(&self.nodes_dir);
+        findings.merge(leaks.map_err(ReplayError::io("search", &self.nodes_dir))?);
+
+        let run = Run {
+            seed,
+            trace,
+            own_ids: self.own_ids.as_deref(),
+            record: &record,
+            reasons: &desk.reasons,
+            timed: self.timed,
+            findings,
+            failures: self.failures,
+            canaries_searched: canaries.searched(),
+        };
+        run.write(&self.dir)
+    }
+}

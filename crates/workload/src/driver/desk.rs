@@ -1,0 +1,170 @@
+//! What all of the driver's tasks share: the clients, one clock, and the notes for the checker.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use client::{Client, Profile};
+use cluster::Cluster;
+use ledger::{Code, Offset, Problem};
+use parking_lot::Mutex;
+
+use super::ReplayError;
+use super::names::{Ids, Names, Stranger};
+use super::pile::Pile;
+use crate::check::{Answer, Call, Node, Read};
+use crate::trace::{PartyId, Trace, TradeIndex, World};
+
+/// Enough to show what is wrong.
+const MAX_STRANGERS: usize = 100;
+const FIRST_DELAY: Duration = Duration::from_millis(20);
+const LONGEST_DELAY: Duration = Duration::from_millis(500);
+/// For a call before or after the timed part, when no fault is to be waited out.
+const CALL_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A client, and the process that answers it, if there is only one.
+#[derive(Clone)]
+pub struct Line {
+    pub client: Client,
+    pub node: Option<Node>,
+}
+
+/// The lines to one participant.
+pub struct Host {
+    /// Moves between the replicas as they fail, as an application's would.
+    pub any: Line,
+    pub replicas: Vec<Line>,
+}
+
+impl Host {
+    /// One for each participant. Each has connected, and has the registry that it will seal with.
+    pub async fn connect_all(cluster: &Cluster, world: &World) -> Result<Vec<Self>, ReplayError> {
+        let hosts = world.participant_ids().map(async |participant| {
+            let name = &world[participant].name;
+            let failed = |problem| ReplayError::call(&format!("connect to {name}"), &problem);
+            let profile = Profile::load(cluster.participant_profile(name)).map_err(failed)?;
+            let mut replicas = Vec::new();
+            for (replica, endpoint) in (0..).zip(&profile.endpoints) {
+                let alone = Profile { endpoints: vec![endpoint.clone()], ..profile.clone() };
+                let client = Client::connect(&alone).await.map_err(failed)?;
+                replicas.push(Line { client, node: Some(Node { participant, replica }) });
+            }
+            let any = match &replicas[..] {
+                [only] => only.clone(),
+                _ => Line { client: Client::connect(&profile).await.map_err(failed)?, node: None },
+            };
+            persist(|| any.client.registry()).await.map_err(failed)?;
+            Ok(Self { any, replicas })
+        });
+        futures::future::try_join_all(hosts).await
+    }
+}
+
+pub struct Desk {
+    pub trace: Trace,
+    pub names: Names,
+    pub hosts: Vec<Host>,
+    pub answers: Mutex<Pile<Answer>>,
+    pub reads: Mutex<Pile<Read>>,
+    pub strangers: Mutex<Vec<Stranger>>,
+    /// For each of the trace's trades, the first word on why it will never commit.
+    pub reasons: Box<[OnceLock<Code>]>,
+    epoch: Instant,
+    head: AtomicU64,
+}
+
+impl Desk {
+    pub fn new(trace: Trace, hosts: Vec<Host>) -> Self {
+        Self {
+            names: Names::of(&trace.world),
+            hosts,
+            answers: Mutex::default(),
+            reads: Mutex::default(),
+            strangers: Mutex::default(),
+            reasons: trace.trades.iter().map(|_| OnceLock::new()).collect(),
+            epoch: Instant::now(),
+            head: AtomicU64::new(0),
+            trace,
+        }
+    }
+
+    pub fn ids(&self) -> Ids<'_> {
+        Ids(&self.trace.world)
+    }
+
+    pub fn host(&self, party: PartyId) -> &Host {
+        &self.hosts[self.trace.world[party].participant.index()]
+    }
+
+    /// A moment on the clock of the checker's record.
+    pub fn time_us(&self, moment: Instant) -> u64 {
+        (moment - self.epoch).as_micros() as u64
+    }
+
+    /// Describes a call that has just ended.
+    pub fn call(&self, line: &Line, began: Instant, offset: Option<Offset>) -> Call {
+        let (began_us, ended_us) = (self.time_us(began), self.time_us(Instant::now()) + 1);
+        offset.into_iter().for_each(|offset| self.observe(offset));
+        Call { node: line.node, began_us, ended_us, offset: offset.map(|offset| offset.0) }
+    }
+
+    pub fn observe(&self, offset: Offset) {
+        self.head.fetch_max(offset.0, Relaxed);
+    }
+
+    /// The highest offset that any node has reported.
+    pub fn head(&self) -> Offset {
+        Offset(self.head.load(Relaxed))
+    }
+
+    /// Only the trace's own trades have a reason in the report.
+    pub fn note_reason(&self, trade: TradeIndex, code: Code) {
+        if let Some(reason) = self.reasons.get(trade.index()) {
+            reason.get_or_init(|| code);
+        }
+    }
+
+    pub fn note_stranger(&self, party: PartyId, stranger: &str) {
+        let mut strangers = self.strangers.lock();
+        if strangers.len() < MAX_STRANGERS {
+            strangers.push(format!("{} was shown {stranger}", self.trace.world[party].name));
+        }
+    }
+}
+
+/// The delays between the sends of one call.
+pub struct Delays(Duration);
+
+impl Default for Delays {
+    fn default() -> Self {
+        Self(FIRST_DELAY)
+    }
+}
+
+impl Delays {
+    /// What the node `asked` for. If it named no delay, a growing one, spread out so that the calls
+    /// that one fault has failed do not all come back together.
+    pub fn next(&mut self, asked: Option<Duration>) -> Duration {
+        asked.unwrap_or_else(|| {
+            let delay = self.0.mul_f64(rand::random_range(0.5..1.0));
+            self.0 = (self.0 * 2).min(LONGEST_DELAY);
+            delay
+        })
+    }
+}
+
+/// Repeats a call while a retry can help, for up to a minute.
+pub async fn persist<T, F>(call: impl Fn() -> F) -> Result<T, Problem>
+where
+    F: Future<Output = Result<T, Problem>>,
+{
+    let (began, mut delays) = (Instant::now(), Delays::default());
+    loop {
+        match call().await {
+            Err(problem) if problem.retryable() && began.elapsed() < CALL_PATIENCE => {
+                tokio::time::sleep(delays.next(problem.retry_after)).await;
+            }
+            result => return result,
+        }
+    }
+}

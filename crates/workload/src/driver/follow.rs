@@ -1,0 +1,129 @@
+//! Follows every party's updates at its own node, and notes the moment at which each was shown.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use ledger::{Offset, Outcome};
+use rustc_hash::FxHashMap;
+use smol_str::SmolStr;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use super::desk::Desk;
+use super::names::{self, Stranger};
+use super::pile::Pile;
+use super::site::STALL_PATIENCE;
+use crate::check::{Batch, Fingerprint, Stream, Update};
+use crate::trace::{PartyId, Trade, TradeIndex};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub struct Followers {
+    shared: Arc<Shared>,
+    tasks: JoinSet<Stream>,
+    stop: CancellationToken,
+}
+
+struct Shared {
+    desk: Arc<Desk>,
+    trades: FxHashMap<(PartyId, SmolStr), TradeIndex>,
+    /// Aborts up to here are somebody else's, and have left nothing to explain.
+    earlier: Offset,
+    /// How far each party's stream has got.
+    reached: Vec<AtomicU64>,
+}
+
+impl Followers {
+    /// From the beginning of the ledger. `others` follow the trace's trades in the record.
+    pub fn start(desk: &Arc<Desk>, others: &[Trade], earlier: Offset) -> Self {
+        let parties = desk.trace.world.party_ids();
+        let keys = desk.trace.trades.iter().chain(others).map(|it| (it.submitter, it.id.clone()));
+        let shared = Arc::new(Shared {
+            desk: desk.clone(),
+            trades: keys.zip((0..u32::MAX).map(TradeIndex)).collect(),
+            earlier,
+            reached: parties.clone().map(|_| AtomicU64::new(0)).collect(),
+        });
+        let stop = CancellationToken::new();
+        let tasks = parties.map(|party| follow(shared.clone(), party, stop.clone())).collect();
+        Self { shared, tasks, stop }
+    }
+
+    /// Waits until every stream has got to `offset`, or says which one has stopped.
+    pub async fn reach(&self, offset: Offset) -> Result<(), String> {
+        let parties = self.shared.desk.trace.world.parties();
+        for (party, reached) in parties.iter().zip(&self.shared.reached) {
+            let (mut last, mut moved_at) = (reached.load(Relaxed), Instant::now());
+            while last < offset.0 {
+                if moved_at.elapsed() > STALL_PATIENCE {
+                    return Err(format!("{}'s updates have stopped at {last}.", party.name));
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+                if reached.load(Relaxed) > last {
+                    (last, moved_at) = (reached.load(Relaxed), Instant::now());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn finish(self) -> Vec<Stream> {
+        self.stop.cancel();
+        let mut streams = self.tasks.join_all().await;
+        streams.sort_by_key(|stream| stream.party);
+        streams
+    }
+}
+
+async fn follow(shared: Arc<Shared>, party: PartyId, stop: CancellationToken) -> Stream {
+    let (desk, mut batches) = (&shared.desk, Pile::default());
+    let line = &desk.host(party).any;
+    let mut stream = line.client.follow(&desk.names.party(party), Offset::ZERO);
+    let receive = async {
+        while let Some(received) = stream.next().await {
+            let received_us = desk.time_us(Instant::now());
+            let Ok(batch) = received.inspect_err(|problem| {
+                desk.note_stranger(party, &format!("the end of its updates: {problem}"));
+            }) else {
+                break;
+            };
+            let mut updates = Vec::with_capacity(batch.updates.len());
+            for update in batch.updates {
+                if update.offset > shared.earlier || update.outcome == Outcome::Committed {
+                    match shared.condense(update) {
+                        Ok(update) => updates.push(update),
+                        Err(stranger) => desk.note_stranger(party, &stranger),
+                    }
+                }
+            }
+            let (offset, updates) = (batch.offset.0, updates.into());
+            batches.push(Batch { node: line.node, received_us, offset, updates });
+            desk.observe(batch.offset);
+            shared.reached[party.index()].store(offset, Relaxed);
+        }
+    };
+    stop.run_until_cancelled(receive).await;
+    Stream { party, batches: batches.take() }
+}
+
+impl Shared {
+    fn condense(&self, update: ledger::Update) -> Result<Update, Stranger> {
+        let ids = self.desk.ids();
+        let key = (ids.party(&update.submitter)?, SmolStr::from(update.trade_id.as_str()));
+        let &trade = (self.trades.get(&key))
+            .ok_or_else(|| format!("{}'s trade {}", update.submitter, update.trade_id))?;
+        if let Outcome::Aborted(code) = update.outcome {
+            self.desk.note_reason(trade, code);
+        }
+        Ok(Update {
+            trade,
+            outcome: names::outcome(update.outcome),
+            offset: update.offset.0,
+            legs: names::each(update.legs, |leg| Ok(Fingerprint::of(&ids.leg(leg)?)))?,
+            consumed: names::each(update.consumed, |run| ids.run(run))?,
+            created: names::each(update.created, |run| ids.run(run))?,
+        })
+    }
+}

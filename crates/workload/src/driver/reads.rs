@@ -1,0 +1,136 @@
+//! Reads of balances and contracts, each noted with the offset that it claims to reflect.
+
+use std::time::{Duration, Instant};
+
+use client::{Holdings, PageToken, ReadAt};
+use futures::{StreamExt, stream};
+use ledger::{Offset, Problem};
+use rand::{RngExt, seq::IndexedRandom};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use super::desk::{Desk, Line};
+use super::names::{self, Stranger};
+use crate::check::{Found, Read};
+use crate::trace::{InstrumentId, PartyId};
+
+const READ_INTERVAL: Duration = Duration::from_millis(25);
+const READS_AT_ONCE: usize = 128;
+/// A read of a node that is down is no news, and must not keep others from being read.
+const READ_PATIENCE: Duration = Duration::from_secs(3);
+/// Reads go for what the latest trades have touched, where a stale answer would show.
+const RECENT_SENDS: usize = 32;
+const FURTHEST_BACK_US: u64 = 2_000_000;
+const PAGE_CONTRACTS: u32 = 50;
+const MAX_PAGES: usize = 3;
+
+#[derive(Clone, Copy)]
+pub struct Query {
+    pub party: PartyId,
+    pub as_issuer: bool,
+    pub instrument: Option<InstrumentId>,
+    pub at: ReadAt,
+}
+
+/// Never returns. `start` is when the trace's clock started.
+pub async fn throughout(desk: &Desk, start: Instant) {
+    let mut ticks = interval(READ_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let ticks = stream::poll_fn(|context| ticks.poll_tick(context).map(Some));
+    let read = |_| async move {
+        let Some((query, line)) = draw(desk, start) else { return };
+        // Availability is not among the guarantees, so a read that fails is just left out.
+        let _ = timeout(READ_PATIENCE, async {
+            if query.instrument.is_some() && rand::random_bool(0.3) {
+                contracts(desk, line, query).await
+            } else {
+                balances(desk, line, query).await.map(|read| desk.reads.lock().push(read))
+            }
+        })
+        .await;
+    };
+    ticks.for_each_concurrent(READS_AT_ONCE, read).await;
+}
+
+fn draw(desk: &Desk, start: Instant) -> Option<(Query, &Line)> {
+    let (trace, rng) = (&desk.trace, &mut rand::rng());
+    let now_ms = start.elapsed().as_secs_f64() * 1e3;
+    let sent = trace.sends.partition_point(|due| due.at_ms <= now_ms);
+    let due = trace.sends[sent.saturating_sub(RECENT_SENDS)..sent].choose(rng)?;
+    let leg = trace.trades[due.trade.index()].legs.choose(rng)?;
+    let role = rng.random_range(0..3);
+    let (party, as_issuer) = (leg.stakeholders(&trace.world)[role], role == 2);
+    // The head is whatever some node last reported, and most often not this one.
+    let head = desk.head();
+    let at = match rng.random_range(0..4) {
+        0 => ReadAt::Latest,
+        1 => ReadAt::AtLeast(head),
+        2 => ReadAt::Exactly(head),
+        _ => ReadAt::Exactly(Offset(head.0.saturating_sub(rng.random_range(0..FURTHEST_BACK_US)))),
+    };
+    let instrument = (as_issuer || rng.random_bool(0.95)).then_some(leg.instrument);
+    Some((Query { party, as_issuer, instrument, at }, desk.host(party).replicas.choose(rng)?))
+}
+
+pub async fn balances(desk: &Desk, line: &Line, query: Query) -> Result<Read, Problem> {
+    let began = Instant::now();
+    let answer = line.client.balances(&query.holdings(desk)).await?;
+    let balances = names::each(answer.value, |balance| desk.ids().balance(balance));
+    Ok(query.read(desk, line, began, answer.offset, balances.map(Found::Balances)))
+}
+
+/// Notes a few pages as one read. A page that is not at the first one's offset is a read apart,
+/// of which the checker will see that it did not get the offset that it asked for.
+async fn contracts(desk: &Desk, line: &Line, query: Query) -> Result<(), Problem> {
+    let (began, holdings) = (Instant::now(), query.holdings(desk));
+    let fetch =
+        |token: Option<PageToken>| line.client.contract_page(&holdings, PAGE_CONTRACTS, token);
+    let note = |query: Query, page: client::ContractPage, whole| {
+        let contracts = names::each(page.contracts, |contract| desk.ids().contract(contract));
+        let found = contracts.map(|contracts| Found::Contracts { contracts, whole });
+        desk.reads.lock().push(query.read(desk, line, began, page.offset, found));
+    };
+    let mut listing = fetch(None).await?;
+    for _ in 1..MAX_PAGES {
+        let Some(token) = listing.next.clone() else { break };
+        let page = fetch(Some(token)).await?;
+        if page.offset != listing.offset {
+            note(Query { at: ReadAt::Exactly(listing.offset), ..query }, page, false);
+            break;
+        }
+        listing.contracts.extend(page.contracts);
+        listing.next = page.next;
+    }
+    let whole = listing.next.is_none();
+    note(query, listing, whole);
+    Ok(())
+}
+
+impl Query {
+    fn holdings(self, desk: &Desk) -> Holdings {
+        let Self { party, as_issuer, instrument, at } = self;
+        let instrument = instrument.map(|instrument| desk.names.instrument(instrument));
+        Holdings { party: desk.names.party(party), instrument, as_issuer, at }
+    }
+
+    fn read(
+        self,
+        desk: &Desk,
+        line: &Line,
+        began: Instant,
+        offset: Offset,
+        found: Result<Found, Stranger>,
+    ) -> Read {
+        let Self { party, as_issuer, instrument, at } = self;
+        let (at_least, exactly) = match at {
+            ReadAt::Latest => (0, false),
+            ReadAt::AtLeast(offset) => (offset.0, false),
+            ReadAt::Exactly(offset) => (offset.0, true),
+        };
+        let found = found.unwrap_or_else(|stranger| {
+            desk.note_stranger(party, &stranger);
+            Found::Offset
+        });
+        let call = desk.call(line, began, Some(offset));
+        Read { party, as_issuer, instrument, at_least, exactly, call, found }
+    }
+}

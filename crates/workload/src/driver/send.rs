@@ -1,0 +1,129 @@
+//! Handing in one trade, and again under the same id and expiry until it has an answer.
+
+use std::time::Instant;
+
+use client::{Order, Wait};
+use futures::future::{join, join_all};
+use ledger::{Code, Coordination, Instruction, Offset, Problem, TradeState, TradeStatus};
+use tokio::time::{sleep, timeout_at};
+
+use super::desk::{Delays, Desk};
+use super::names;
+use crate::check::{Answer, Request, Said};
+use crate::trace::{Leg, PartyId, TradeIndex};
+
+/// How the sending of a trade ended.
+#[derive(Debug)]
+pub enum Sent {
+    Committed,
+    /// Aborted, refused, or turned away each time.
+    Failed(Problem),
+    /// A send may have gone out, and nobody has said what became of it.
+    Unknown,
+}
+
+/// The sends of one trade, by all of its parties.
+#[derive(Clone, Copy)]
+pub struct Sending<'a> {
+    pub desk: &'a Desk,
+    pub trade: TradeIndex,
+    pub expires_at: Offset,
+    /// When to stop resending.
+    pub until: Instant,
+}
+
+impl Sending<'_> {
+    /// One of the trace's trades. No node is handed a leg that does not concern it.
+    pub async fn traded(self) -> Sent {
+        let (names, trade) = (&self.desk.names, &self.desk.trace.trades[self.trade.index()]);
+        let legs = |wanted: &dyn Fn(&Leg) -> bool| {
+            trade.legs.iter().filter(|leg| wanted(leg)).map(|leg| names.leg(leg, 1)).collect()
+        };
+        if !trade.blind {
+            let whole = ledger::Trade { key: names.key(trade), legs: legs(&|_| true) };
+            return self.sealed(trade.submitter, whole).await;
+        }
+
+        let sides = trade.sides();
+        let instruct = |&side: &PartyId| {
+            let legs = legs(&|leg| leg.from == side || leg.to == side);
+            let instruction = Instruction { party: names.party(side), key: names.key(trade), legs };
+            self.order(side, Request::Instruct, instruction.into(), Wait::No)
+        };
+        let instructions = join_all(sides.iter().map(instruct));
+        let sides = sides.iter().map(|&side| names.party(side)).collect();
+        let coordination = Coordination { key: names.key(trade), sides }.into();
+        let coordination =
+            self.order(trade.submitter, Request::Submit, coordination, Wait::ForOutcome);
+        join(instructions, coordination).await.1
+    }
+
+    /// Seals once, however often it has to send.
+    pub async fn sealed(self, submitter: PartyId, trade: ledger::Trade) -> Sent {
+        let client = &self.desk.host(submitter).any.client;
+        let once = tokio::sync::OnceCell::new();
+        let send = || async {
+            let sealed = once.get_or_try_init(|| client.seal(&trade, self.expires_at)).await?;
+            client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::ForOutcome).await
+        };
+        self.until_answered(submitter, Request::Submit, send).await
+    }
+
+    async fn order(self, party: PartyId, request: Request, order: Order, wait: Wait) -> Sent {
+        let client = &self.desk.host(party).any.client;
+        self.until_answered(party, request, || client.send(&order, self.expires_at, wait)).await
+    }
+
+    async fn until_answered<F>(self, party: PartyId, request: Request, send: impl Fn() -> F) -> Sent
+    where
+        F: Future<Output = Result<TradeStatus, Problem>>,
+    {
+        let (mut delays, mut may_be_out) = (Delays::default(), false);
+        loop {
+            let began = Instant::now();
+            let answer = timeout_at(self.until.into(), send()).await;
+            let answer = answer.unwrap_or_else(|_| Err(Code::Unavailable.into()));
+            may_be_out |=
+                note(self.desk, self.trade, party, request, began, &answer) != Said::TurnedAway;
+            let problem = match answer {
+                Ok(status) if status.state.is_final() => {
+                    return status.state.problem().map_or(Sent::Committed, Sent::Failed);
+                }
+                // An instruction is answered once it is in the log, and then its side is done.
+                Ok(_) if request == Request::Instruct => return Sent::Unknown,
+                Ok(_) => Code::Unavailable.into(),
+                Err(problem) => problem,
+            };
+            let delay = delays.next(problem.retry_after);
+            if !problem.retryable() || Instant::now() + delay >= self.until {
+                return if may_be_out { Sent::Unknown } else { Sent::Failed(problem) };
+            }
+            sleep(delay).await;
+        }
+    }
+}
+
+/// Tells the checker what a call that has just ended said about a trade.
+pub fn note(
+    desk: &Desk,
+    trade: TradeIndex,
+    party: PartyId,
+    request: Request,
+    began: Instant,
+    answer: &Result<TradeStatus, Problem>,
+) -> Said {
+    let offset = answer.as_ref().ok().map(|status| status.offset);
+    let call = desk.call(&desk.host(party).any, began, offset);
+    let said = match answer.as_ref().map(|status| &status.state) {
+        Ok(TradeState::Unknown) => Said::Unknown,
+        Ok(TradeState::Pending) => Said::Pending,
+        Ok(TradeState::Refused) => Said::Refused,
+        Ok(TradeState::Decided(update)) => {
+            Said::Decided(names::outcome(update.outcome), update.offset.0)
+        }
+        Err(Problem { code: Code::Unavailable | Code::Internal, .. }) => Said::Lost,
+        Err(_) => Said::TurnedAway,
+    };
+    desk.answers.lock().push(Answer { trade, party, request, call, said });
+    said
+}

@@ -1,0 +1,191 @@
+//! The cluster that a trace is replayed against, seen as processes rather than through its API.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use cluster::{
+    Cluster, ClusterError, Consortium, InstrumentPlan, LocalParticipant, Node, Role, Supervisor,
+};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use shell::{Health, health};
+
+use super::ReplayError;
+use super::usage::Usage;
+use crate::trace::{InstrumentKind, World};
+
+const SEQUENCERS: usize = 3;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A node may take as long as it needs to catch up, but not to stand still.
+pub const STALL_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A place in [`Cluster::nodes`].
+pub type NodeIndex = usize;
+
+/// A cluster on this machine with the members, parties and instruments of a trace.
+pub fn consortium(world: &World) -> Result<Consortium, ReplayError> {
+    let mut participants: Vec<_> = (world.participants().iter())
+        .map(|participant| LocalParticipant {
+            name: participant.name.clone(),
+            parties: Vec::new(),
+            replicas: participant.replicas.into(),
+        })
+        .collect();
+    for party in world.parties() {
+        participants[party.participant.index()].parties.push(party.name.clone());
+    }
+    let instruments = world.instruments().iter().map(|instrument| {
+        let kind = match instrument.kind {
+            InstrumentKind::Cash => cluster::InstrumentKind::Cash,
+            InstrumentKind::Bond => cluster::InstrumentKind::Bond,
+            InstrumentKind::Fund => cluster::InstrumentKind::Fund,
+        };
+        InstrumentPlan::new(&instrument.name, kind, &world[instrument.issuer].name)
+    });
+    Ok(Consortium::local(SEQUENCERS, participants, instruments)?)
+}
+
+pub struct Site {
+    pub cluster: Cluster,
+    keeper: Keeper,
+    usage: Mutex<Vec<Usage>>,
+}
+
+enum Keeper {
+    /// The nodes end when this is dropped.
+    Driver(Supervisor),
+    /// With the pid of each node that runs on this machine.
+    SomebodyElse(Vec<Option<u32>>),
+}
+
+impl Site {
+    /// Makes a cluster in `dir`, and does not start it yet.
+    pub fn found(world: &World, dir: &Path, binary: &Path) -> Result<Self, ReplayError> {
+        let cluster = cluster::init(&consortium(world)?, dir)?;
+        Ok(Self::new(cluster.clone(), Keeper::Driver(Supervisor::new(binary, cluster))))
+    }
+
+    /// Takes a cluster that is running already.
+    pub async fn borrow(world: &World, file: &Path) -> Result<Self, ReplayError> {
+        let cluster = Cluster::load(file)?;
+        if let Some(lack) = lack(&cluster, world) {
+            let message = format!(
+                "the cluster has no {lack}. Make one that fits with `harbourline consortium TRACE`."
+            );
+            return Err(ReplayError::new("CLUSTER_DOES_NOT_FIT", message));
+        }
+        let statuses = cluster::status(&cluster).await?;
+        if let Some(silent) = statuses.iter().find(|status| status.health.is_none()) {
+            let message = format!(
+                "{} does not answer at {}. Start the cluster with `harbourline up`.",
+                silent.node.name, silent.node.health
+            );
+            return Err(ReplayError { retryable: true, ..ReplayError::new("NOT_READY", message) });
+        }
+        let pids = statuses.iter().map(|status| status.pid).collect();
+        Ok(Self::new(cluster, Keeper::SomebodyElse(pids)))
+    }
+
+    fn new(cluster: Cluster, keeper: Keeper) -> Self {
+        let usage = Mutex::new(vec![Usage::default(); cluster.nodes.len()]);
+        Self { cluster, keeper, usage }
+    }
+
+    /// `None` if the cluster is somebody else's.
+    pub fn supervisor(&self) -> Option<&Supervisor> {
+        match &self.keeper {
+            Keeper::Driver(supervisor) => Some(supervisor),
+            Keeper::SomebodyElse(_) => None,
+        }
+    }
+
+    /// Why one of the driver's nodes has ended without being told to, if one has.
+    pub fn crash(&self) -> Option<ClusterError> {
+        self.supervisor()?.check().err()
+    }
+
+    pub fn name(&self, node: NodeIndex) -> &str {
+        &self.cluster.nodes[node].name
+    }
+
+    pub fn select(&self, wanted: impl Fn(&Node) -> bool) -> Vec<NodeIndex> {
+        (0..self.cluster.nodes.len()).filter(|&node| wanted(&self.cluster.nodes[node])).collect()
+    }
+
+    pub fn with_role(&self, role: Role) -> Vec<NodeIndex> {
+        self.select(|node| node.role == role)
+    }
+
+    pub fn pid(&self, node: NodeIndex) -> Option<u32> {
+        match &self.keeper {
+            Keeper::Driver(supervisor) => supervisor.pid(self.name(node)),
+            Keeper::SomebodyElse(pids) => pids[node],
+        }
+    }
+
+    pub fn sample_usage(&self, node: NodeIndex) -> Usage {
+        let usage = &mut self.usage.lock()[node];
+        if let Some(pid) = self.pid(node) {
+            usage.sample(pid);
+        }
+        *usage
+    }
+
+    pub async fn health(&self, node: NodeIndex) -> Option<Health> {
+        health::probe(&self.cluster.nodes[node].health).await.ok()
+    }
+
+    /// The size of the log, from the replica that knows of most.
+    pub async fn sequenced_bytes(&self) -> Option<u64> {
+        let probes = self.with_role(Role::Sequencer).into_iter().map(|node| self.health(node));
+        join_all(probes).await.into_iter().flatten().map(|health| health.sequenced_bytes).max()
+    }
+
+    /// Waits until the node is ready and has read past `offset`, or says why it never will.
+    pub async fn catch_up(&self, node: NodeIndex, offset: u64) -> Result<(), String> {
+        let (name, mut reached, mut moved_at) = (self.name(node), 0, Instant::now());
+        loop {
+            let health = self.health(node).await.unwrap_or(Health::waiting("its health check"));
+            if health.ready && health.offset > offset {
+                return Ok(());
+            }
+            if health.offset.min(offset) > reached {
+                (reached, moved_at) = (health.offset.min(offset), Instant::now());
+            }
+            if let Some(crash) = self.crash() {
+                return Err(crash.message);
+            }
+            if moved_at.elapsed() > STALL_PATIENCE {
+                let cause = health.waiting_for.as_deref().unwrap_or("the log");
+                return Err(format!("{name} has stood still at {reached}, waiting for {cause}."));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// As [`Self::catch_up`], for every node.
+    pub async fn all_catch_up(&self, offset: u64) -> Result<(), String> {
+        let nodes = (0..self.cluster.nodes.len()).map(|node| self.catch_up(node, offset));
+        join_all(nodes).await.into_iter().collect()
+    }
+}
+
+/// The first thing that a trace needs and a cluster does not have.
+fn lack(cluster: &Cluster, world: &World) -> Option<String> {
+    let participants = world.participants().iter().filter_map(|participant| {
+        let (name, replicas) = (&participant.name, usize::from(participant.replicas));
+        (cluster.replicas_of(name).count() < replicas)
+            .then(|| format!("participant `{name}` with {replicas} replica(s)"))
+    });
+    let parties = world.parties().iter().filter_map(|party| {
+        let (name, host) = (&party.name, &world[party.participant].name);
+        (cluster.host_of(name).is_none_or(|found| found.name != *host))
+            .then(|| format!("party `{name}` at `{host}`"))
+    });
+    let instruments = world.instruments().iter().filter_map(|instrument| {
+        let (name, issuer) = (&instrument.name, &world[instrument.issuer].name);
+        (!cluster.instruments.iter().any(|found| found.name == *name && found.issuer == *issuer))
+            .then(|| format!("instrument `{name}` issued by `{issuer}`"))
+    });
+    participants.chain(parties).chain(instruments).next()
+}

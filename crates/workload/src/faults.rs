@@ -1,0 +1,300 @@
+//! A trace's faults, done to real processes from outside. No node knows that it is being tested.
+//!
+//! Faults overlap, so each node has a count of those that hold it frozen, dead or cut off, and is
+//! released when the count is back at zero. A node that is started again while a pause lasts is
+//! frozen at once.
+
+mod disk;
+mod relay;
+mod roles;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use cluster::{Role, START_PATIENCE, Supervisor};
+use futures::future::{join_all, try_join_all};
+use nix::sys::signal::{self, Signal};
+use nix::unistd::Pid;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tempfile::TempDir;
+use tokio::time::sleep_until;
+
+use self::relay::{Cable, Relays};
+use self::roles::Roles;
+use crate::driver::ReplayError;
+use crate::driver::site::{NodeIndex, Site};
+use crate::trace::{Action, Fault, Trace};
+
+/// What a fault turned out to be, and how long its nodes took to get over it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Struck {
+    pub at_ms: f64,
+    #[serde(rename = "do")]
+    pub action: &'static str,
+    /// As the trace names it.
+    pub node: String,
+    /// The processes that this stood for.
+    pub nodes: Vec<String>,
+    pub for_ms: f64,
+    /// From the fault's end until all of them were ready, and had read what had been sequenced by
+    /// then. `None` if that never happened.
+    pub ready_after_ms: Option<f64>,
+}
+
+/// How many faults hold one node in each state.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Holds {
+    frozen: u32,
+    dead: u32,
+    cut_off: u32,
+}
+
+impl Holds {
+    fn by(&mut self, action: Action) -> &mut u32 {
+        match action {
+            Action::Pause => &mut self.frozen,
+            Action::Kill | Action::Wipe | Action::Rollback => &mut self.dead,
+            Action::Cut => &mut self.cut_off,
+        }
+    }
+}
+
+struct Plan {
+    fault: Fault,
+    target_name: String,
+    candidates: Vec<NodeIndex>,
+}
+
+pub(crate) struct Faults<'a> {
+    site: &'a Site,
+    plans: Vec<Plan>,
+    roles: Roles,
+    holds: Mutex<Vec<Holds>>,
+    cables: Vec<Cable>,
+    relays: Option<Relays>,
+    old_disks: Option<TempDir>,
+    /// Held while a disk is being replaced, as two faults may want the same one.
+    disks: tokio::sync::Mutex<()>,
+}
+
+impl<'a> Faults<'a> {
+    /// Call this before the cluster starts, as a cut changes where its nodes dial.
+    pub async fn prepare(site: &'a Site, trace: &Trace) -> Result<Self, ReplayError> {
+        let plan = |&fault: &Fault| Plan {
+            fault,
+            target_name: fault.target.name(&trace.world),
+            candidates: roles::candidates(site, &trace.world, fault.target),
+        };
+        let nodes = &site.cluster.nodes;
+        let mut faults = Self {
+            site,
+            plans: trace.faults.iter().map(plan).collect(),
+            roles: Roles::default(),
+            holds: Mutex::new(vec![Holds::default(); nodes.len()]),
+            cables: nodes.iter().map(|_| Cable::plugged_in()).collect(),
+            relays: None,
+            old_disks: None,
+            disks: tokio::sync::Mutex::default(),
+        };
+        if site.supervisor().is_none() {
+            faults.plans.iter().try_for_each(|plan| faults.allow_on_borrowed(plan))?;
+        }
+        if trace.faults.iter().any(|fault| fault.action == Action::Cut) {
+            faults.lay_relays().await?;
+        }
+        Ok(faults)
+    }
+
+    fn allow_on_borrowed(&self, plan: &Plan) -> Result<(), ReplayError> {
+        let is_local = |&node: &NodeIndex| self.site.pid(node).is_some();
+        if plan.fault.action == Action::Pause && plan.candidates.iter().all(is_local) {
+            return Ok(());
+        }
+        let message = format!(
+            "cannot {} {}: of a running cluster, only nodes on this machine can be paused. \
+             Leave out --cluster.",
+            plan.fault.action.as_str(),
+            plan.target_name
+        );
+        Err(ReplayError::new("FAULT_NEEDS_OWN_CLUSTER", message))
+    }
+
+    /// Every connection between nodes is one to a sequencer, so these are all that there are.
+    async fn lay_relays(&mut self) -> Result<(), ReplayError> {
+        let cluster = &self.site.cluster;
+        let sequencers = self.site.with_role(Role::Sequencer);
+        let relays = self.relays.insert(Relays::default());
+        for (caller, node) in cluster.nodes.iter().enumerate() {
+            let mut route = sequencer_addresses(self.site);
+            for (&callee, address) in sequencers.iter().zip(&mut route) {
+                let ends = [&self.cables[caller], &self.cables[callee]];
+                let relay = relays.add(address.clone(), ends).await.map_err(|error| {
+                    let message = format!("cannot relay: {error}. Raise the limit on open files.");
+                    ReplayError::new("OUT_OF_RESOURCES", message)
+                })?;
+                *address = relay.to_string();
+            }
+            cluster.route(&node.name, route)?;
+        }
+        Ok(())
+    }
+
+    /// Call this last thing before the clock starts, since a fault may be due at once.
+    pub async fn arm(&mut self) -> Result<(), ReplayError> {
+        self.copy_disks().await?;
+        for node in self.site.with_role(Role::Sequencer) {
+            self.roles.hear(node, self.site.health(node).await.unwrap_or_default());
+        }
+        Ok(())
+    }
+
+    /// Copies each disk that a rollback may need. Its node is stopped meanwhile, one at a time.
+    async fn copy_disks(&mut self) -> Result<(), ReplayError> {
+        let rollbacks = self.plans.iter().filter(|plan| plan.fault.action == Action::Rollback);
+        let nodes: BTreeSet<_> = rollbacks.flat_map(|plan| plan.candidates.clone()).collect();
+        let cluster = &self.site.cluster;
+        if !nodes.is_empty() {
+            let folder = TempDir::with_prefix_in("old-disks-", cluster.dir());
+            self.old_disks = Some(folder.map_err(ReplayError::io("write in", cluster.dir()))?);
+        }
+        for node in nodes {
+            let (name, supervisor) = (self.site.name(node), self.supervisor());
+            self.site.sample_usage(node);
+            supervisor.stop(name).await?;
+            disk::replace(self.old_disk(node), Some(cluster.data_dir(name))).await?;
+            supervisor.start_node(name)?;
+            supervisor.wait_ready(name, START_PATIENCE).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once every fault has ended, and its nodes are ready or have been given up.
+    pub async fn run(&self, start: Instant) -> Result<Vec<Struck>, ReplayError> {
+        let faults = try_join_all(self.plans.iter().map(|plan| self.one(plan, start)));
+        tokio::select! {
+            struck = faults => struck,
+            () = self.roles.watch(self.site) => unreachable!("the watch has no end"),
+        }
+    }
+
+    async fn one(&self, plan: &Plan, start: Instant) -> Result<Struck, ReplayError> {
+        let fault = plan.fault;
+        let moment = |at_ms: f64| (start + Duration::from_secs_f64(at_ms / 1e3)).into();
+        sleep_until(moment(fault.at_ms)).await;
+        let is_struck = |node| self.is_struck(node);
+        let nodes = self.roles.resolve(fault.target, plan.candidates.clone(), is_struck);
+        self.strike(fault.action, &nodes).await?;
+
+        sleep_until(moment(fault.at_ms + fault.for_ms)).await;
+        let (ended, head) = (Instant::now(), self.roles.head());
+        nodes.iter().try_for_each(|&node| self.release(fault.action, node))?;
+        let recovered = join_all(nodes.iter().map(|&node| self.recovery(node, head))).await;
+        let ready_after_ms = (ended.elapsed().as_secs_f64() * 1e4).round() / 10.0;
+        Ok(Struck {
+            at_ms: fault.at_ms,
+            action: fault.action.as_str(),
+            node: plan.target_name.clone(),
+            nodes: nodes.iter().map(|&node| self.site.name(node).to_owned()).collect(),
+            for_ms: fault.for_ms,
+            ready_after_ms: recovered.into_iter().all(|ready| ready).then_some(ready_after_ms),
+        })
+    }
+
+    async fn strike(&self, action: Action, nodes: &[NodeIndex]) -> Result<(), ReplayError> {
+        for &node in nodes {
+            *self.holds.lock()[node].by(action) += 1;
+            match action {
+                Action::Cut => self.cables[node].set_plugged_in(false),
+                // Dying takes a while, so a group is frozen first, and none sees another die.
+                _ => self.signal(node, Signal::SIGSTOP),
+            }
+        }
+        if matches!(action, Action::Pause | Action::Cut) {
+            return Ok(());
+        }
+        for &node in nodes {
+            self.site.sample_usage(node);
+            self.supervisor().kill(self.site.name(node))?;
+        }
+        for &node in nodes.iter().filter(|_| action.damages_disk()) {
+            let _alone = self.disks.lock().await;
+            let source = (action == Action::Rollback).then(|| self.old_disk(node));
+            disk::replace(self.site.cluster.data_dir(self.site.name(node)), source).await?;
+        }
+        Ok(())
+    }
+
+    fn release(&self, action: Action, node: NodeIndex) -> Result<(), ReplayError> {
+        let holds = &mut self.holds.lock()[node];
+        *holds.by(action) -= 1;
+        match action {
+            _ if *holds.by(action) > 0 => {}
+            Action::Pause => self.signal(node, Signal::SIGCONT),
+            Action::Cut => self.cables[node].set_plugged_in(true),
+            Action::Kill | Action::Wipe | Action::Rollback => {
+                self.supervisor().start_node(self.site.name(node))?;
+                if holds.frozen > 0 {
+                    self.signal(node, Signal::SIGSTOP);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the node came back. Standing still is excused while another fault may be the cause.
+    async fn recovery(&self, node: NodeIndex, head: u64) -> bool {
+        let any_struck = || (0..self.cables.len()).any(|node| self.is_struck(node));
+        loop {
+            let excused = any_struck();
+            if self.site.catch_up(node, head).await.is_ok() {
+                return true;
+            }
+            if self.site.crash().is_some() || !(excused || any_struck()) {
+                return false;
+            }
+        }
+    }
+
+    fn is_struck(&self, node: NodeIndex) -> bool {
+        self.holds.lock()[node] != Holds::default()
+    }
+
+    fn supervisor(&self) -> &'a Supervisor {
+        self.site.supervisor().expect("somebody else's cluster is only ever paused")
+    }
+
+    fn old_disk(&self, node: NodeIndex) -> PathBuf {
+        let folder = self.old_disks.as_ref().expect("disks are copied before the clock starts");
+        folder.path().join(self.site.name(node))
+    }
+
+    /// A node that is down needs no signal.
+    fn signal(&self, node: NodeIndex, signal: Signal) {
+        if let Some(pid) = self.site.pid(node).and_then(|pid| i32::try_from(pid).ok()) {
+            let _ = signal::kill(Pid::from_raw(pid), signal);
+        }
+    }
+}
+
+/// However the replay ends, no node stays frozen, or set to dial a relay that has gone.
+impl Drop for Faults<'_> {
+    fn drop(&mut self) {
+        for (node, holds) in self.holds.lock().iter().enumerate() {
+            if holds.frozen > 0 {
+                self.signal(node, Signal::SIGCONT);
+            }
+            if self.relays.is_some() {
+                let route = sequencer_addresses(self.site);
+                if let Err(error) = self.site.cluster.route(self.site.name(node), route) {
+                    eprintln!("warning: {error}");
+                }
+            }
+        }
+    }
+}
+
+fn sequencer_addresses(site: &Site) -> Vec<String> {
+    site.cluster.nodes_with(Role::Sequencer).filter_map(|node| node.address.clone()).collect()
+}

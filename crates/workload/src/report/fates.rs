@@ -1,0 +1,105 @@
+//! What became of each trade, gathered from every party's stream and from what its sender was told.
+
+use rayon::slice::ParallelSliceMut;
+use serde::Serialize;
+
+use crate::check::{Outcome, Record, Request, Said};
+use crate::trace::{PartyId, TradeIndex};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Status {
+    Committed,
+    Aborted,
+    Refused,
+    Unknown,
+}
+
+impl From<Outcome> for Status {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Committed => Self::Committed,
+            Outcome::Aborted => Self::Aborted,
+        }
+    }
+}
+
+/// One update in one party's stream.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub trade: TradeIndex,
+    pub party: PartyId,
+    pub outcome: Outcome,
+    pub offset: u64,
+    pub seen_us: u64,
+}
+
+/// Where the record contradicts itself this takes one side, and the checker reports it.
+pub struct Fates {
+    /// By trade, then party.
+    sightings: Vec<Sighting>,
+    /// Where each trade's sightings begin, and where the last one's end.
+    starts: Vec<usize>,
+    told: Vec<Status>,
+}
+
+impl Fates {
+    pub fn gather(record: &Record) -> Self {
+        let mut sightings = Vec::new();
+        for stream in &record.streams {
+            for batch in &stream.batches {
+                sightings.extend(batch.updates.iter().map(|update| Sighting {
+                    trade: update.trade,
+                    party: stream.party,
+                    outcome: update.outcome,
+                    offset: update.offset,
+                    seen_us: batch.received_us,
+                }));
+            }
+        }
+        sightings.par_sort_unstable_by_key(|seen| (seen.trade, seen.party, seen.seen_us));
+        sightings.dedup_by_key(|seen| (seen.trade, seen.party));
+        let mut starts = vec![0; record.trades.len() + 1];
+        for seen in &sightings {
+            starts[seen.trade.index() + 1] += 1;
+        }
+        for trade in 0..record.trades.len() {
+            starts[trade + 1] += starts[trade];
+        }
+        Self { sightings, starts, told: told(record) }
+    }
+
+    pub fn sightings(&self, trade: usize) -> &[Sighting] {
+        &self.sightings[self.starts[trade]..self.starts[trade + 1]]
+    }
+
+    pub fn status(&self, trade: usize) -> Status {
+        self.sightings(trade).first().map_or(self.told[trade], |seen| seen.outcome.into())
+    }
+
+    /// When the last of these parties showed the trade committed, if all did.
+    pub fn settled_us(&self, trade: usize, parties: &[PartyId]) -> Option<u64> {
+        parties.iter().try_fold(0, |latest, &party| {
+            let seen = self.sightings(trade).iter().find(|seen| seen.party == party)?;
+            (seen.outcome == Outcome::Committed).then_some(seen.seen_us.max(latest))
+        })
+    }
+}
+
+/// A trade is refused if a node said so, or if every send of it was turned away.
+fn told(record: &Record) -> Vec<Status> {
+    let mut told = vec![Status::Refused; record.trades.len()];
+    for answer in &record.answers {
+        if answer.request == Request::Submit && answer.said != Said::TurnedAway {
+            told[answer.trade.index()] = Status::Unknown;
+        }
+    }
+    for answer in record.answers.iter().filter(|answer| answer.request != Request::Instruct) {
+        match answer.said {
+            Said::Decided(outcome, _) => told[answer.trade.index()] = outcome.into(),
+            Said::Refused => told[answer.trade.index()] = Status::Refused,
+            Said::Pending | Said::Unknown | Said::TurnedAway | Said::Lost => {}
+        }
+    }
+    told
+}
