@@ -3,16 +3,24 @@
 //! ```sh
 //! cargo run -p harbourline-models --example explore -- restart --terms 3 --delayed 0
 //! cargo run -p harbourline-models --example explore -- restart --weakening one-round
+//! cargo run -p harbourline-models --example explore -- commit --scenario retries --requests 3
 //! ```
 
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use models::{check, restart};
+use models::{check, commit, restart};
 
 #[derive(Parser)]
 enum Command {
+    /// The commit of a trade.
+    Commit {
+        #[command(flatten)]
+        bounds: commit::Bounds,
+        #[arg(long)]
+        weakening: Vec<commit::Weakening>,
+    },
     /// The sequencer's restart rule, on top of Raft.
     Restart {
         #[command(flatten)]
@@ -25,6 +33,7 @@ enum Command {
 fn main() -> ExitCode {
     let started = Instant::now();
     let report = match Command::parse() {
+        Command::Commit { bounds, weakening } => check(commit::Commit::new(bounds, &weakening)),
         Command::Restart { bounds, weakening } => check(restart::Restart::new(bounds, weakening)),
     };
     println!("{report}\ntook {:.1?}", started.elapsed());

@@ -4,12 +4,15 @@ use std::collections::HashSet;
 use std::fmt::{self, Debug};
 use std::hash::Hash;
 use std::num::NonZero;
+use std::sync::{Mutex, PoisonError};
 use std::thread;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
-/// Leaves room for the tests that run alongside.
 const MAX_THREADS: usize = 8;
+
+/// Tests run side by side, and their searches together would take every core and much memory.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 /// What a search found.
 pub struct Report {
@@ -52,6 +55,7 @@ where
     M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
     M::Action: Clone + Debug + PartialEq,
 {
+    let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
     let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
     let checker = model.checker().threads(threads).finish_when(until).spawn_bfs().join();
     let model = checker.model();

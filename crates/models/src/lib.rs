@@ -2,10 +2,11 @@
 //!
 //! A simulator samples long histories of the real code. A model visits *every* short history of an
 //! abstraction, and so finds the interleaving that nobody would think to draw. Each model can be
-//! given one `Weakening`, which removes one rule. The tests demand a counter-example for each, which
+//! given a `Weakening`, which removes one rule. The tests demand a counter-example for each, which
 //! shows both that the rule is needed and that the model can see what it is for.
 
 mod check;
+pub mod commit;
 pub mod restart;
 
 pub use check::{CounterExample, Report, check, refute};

@@ -5,7 +5,8 @@ use models::restart::{
 };
 use models::{check, refute};
 
-const THREE: Bounds = Bounds { replicas: 3, terms: 1, entries: 1, delayed: 0, asking: 1 };
+const THREE: Bounds =
+    Bounds { replicas: 3, terms: 1, entries: 1, delayed: 0, recovering: 5, asking: 1 };
 const TWO_TERMS: Bounds = Bounds { terms: 2, ..THREE };
 const TWO_ENTRIES: Bounds = Bounds { entries: 2, ..TWO_TERMS };
 const LATE_MESSAGES: Bounds = Bounds { delayed: 1, asking: 3, ..THREE };

@@ -44,8 +44,10 @@ pub struct Bounds {
     /// How many messages may be delayed at once. All others arrive promptly, or are lost.
     #[arg(long, default_value_t = 1)]
     pub delayed: u8,
-    /// How many replicas may be part of the way through collecting their answers at once. Any
-    /// number may be waiting for their first.
+    /// How many replicas may be down or recovering at once.
+    #[arg(long, default_value_t = 5)]
+    pub recovering: u8,
+    /// How many may be part of the way through a round of answers at once.
     #[arg(long, default_value_t = 1)]
     pub asking: u8,
 }
@@ -119,7 +121,7 @@ impl Model for Restart {
 
     fn within_boundary(&self, state: &State) -> bool {
         let asking = state.replicas.iter().filter(|it| it.round.is_some() && it.heard.contains(&1));
-        asking.count() <= self.bounds.asking.into()
+        asking.count() <= self.bounds.asking.into() && state.recovering() <= self.bounds.recovering
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -136,11 +138,11 @@ impl Model for Restart {
             Property::always(ELECTS_AGAIN, Self::can_elect_and_commit),
             Property::always(CATCHES_UP, Self::can_catch_up),
             Property::sometimes(
-                "all restart, and one has lost a commit",
+                "all that may restart do, and one has lost a commit",
                 |model: &Self, state: &State| {
-                    let replicas = &state.replicas[..model.bounds.replicas.into()];
-                    replicas.iter().all(|it| it.role == Role::Recovering)
-                        && replicas
+                    state.recovering() == model.bounds.recovering.min(model.bounds.replicas)
+                        && state
+                            .replicas
                             .iter()
                             .any(|it| it.damaged && !it.log.starts_with(state.committed))
                 },

@@ -174,6 +174,10 @@ impl State {
         &mut self.replicas[usize::from(id)]
     }
 
+    pub(super) fn recovering(&self) -> u8 {
+        self.replicas.iter().map(|replica| u8::from(replica.role == Role::Recovering)).sum()
+    }
+
     pub(super) fn delayed(&self) -> impl Iterator<Item = Message> {
         self.delayed.into_iter().flatten()
     }
