@@ -1,0 +1,1 @@
+//! The production cores under a seeded clock, network and disk.
