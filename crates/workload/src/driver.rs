@@ -6,6 +6,7 @@
 //! Its own delays count against the ledger and never for it: a wait runs from when the trade was
 //! due, not sent, to when the driver had read the last party's update.
 
+mod audit;
 mod close;
 mod desk;
 mod earlier;
@@ -27,6 +28,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
+use cluster::Cluster;
 use ledger::Offset;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use smol_str::SmolStr;
@@ -41,7 +43,7 @@ pub use self::site::consortium;
 use self::usage::Usage;
 use crate::check::{self, Answer, Call, Canaries, Read, Record, Request, Said, Stream};
 use crate::faults::Faults;
-use crate::report::{Costs, Report, Run, Timed};
+use crate::report::{Costs, Fates, Report, Run, Status, Timed};
 use crate::trace::{Trace, Trade, TradeIndex};
 
 /// Where a trace is replayed.
@@ -57,7 +59,7 @@ pub enum Venue {
 pub struct Replayed {
     desk: Arc<Desk>,
     dir: PathBuf,
-    nodes_dir: PathBuf,
+    cluster: Cluster,
     /// The trace's ids, if the ledger knows its trades by others.
     own_ids: Option<Vec<SmolStr>>,
     /// The record's trades beyond the trace's own.
@@ -128,8 +130,8 @@ pub async fn replay(mut trace: Trace, dir: PathBuf, venue: Venue) -> Result<Repl
     if let Some(supervisor) = site.supervisor() {
         supervisor.stop_all().await;
     }
-    let (nodes_dir, closing) = (site.cluster.dir().join("nodes"), closing.balances);
-    Ok(Replayed { desk, dir, nodes_dir, own_ids, others, streams, closing, failures, timed })
+    let (cluster, closing) = (site.cluster.clone(), closing.balances);
+    Ok(Replayed { desk, dir, cluster, own_ids, others, streams, closing, failures, timed })
 }
 
 /// The usual soft limit of 1,024 is too few for a hundred nodes. If it stays, a later error says so.
@@ -213,8 +215,15 @@ impl Replayed {
         };
         let mut findings = check::check(&record);
         let canaries = Canaries::new(&trace.world, &record.trades);
-        let leaks = canaries.search_nodes(&self.nodes_dir);
-        findings.merge(leaks.map_err(ReplayError::io("search", &self.nodes_dir))?);
+        let fates = Fates::gather(&record);
+        let is_committed = |trade: TradeIndex| fates.status(trade.index()) == Status::Committed;
+        let mut failures = self.failures;
+        match audit::search(&self.cluster, &canaries, is_committed) {
+            Ok(leaks) => findings.merge(leaks),
+            Err(error) if failures.is_empty() => return Err(error),
+            // A node that never came back may have left no store, and that must still be reported.
+            Err(error) => failures.push(error.message),
+        }
 
         let run = Run {
             seed,
@@ -224,9 +233,9 @@ impl Replayed {
             reasons: &desk.reasons,
             timed: self.timed,
             findings,
-            failures: self.failures,
+            failures,
             canaries_searched: canaries.searched(),
         };
-        run.write(&self.dir)
+        run.write(&fates, &self.dir)
     }
 }

@@ -15,7 +15,7 @@ use ledger::Code;
 use serde::Serialize;
 use smol_str::SmolStr;
 
-use self::fates::{Fates, Status};
+pub(crate) use self::fates::{Fates, Status};
 pub use self::waits::{Percentiles, Window};
 use crate::check::{Breach, Findings, Record, Violation};
 use crate::driver::ReplayError;
@@ -135,10 +135,9 @@ pub(crate) struct Run<'a> {
 
 impl Run<'_> {
     /// The report comes last, so that a folder which has one is complete.
-    pub fn write(&self, dir: &Path) -> Result<Report, ReplayError> {
-        let fates = Fates::gather(self.record);
-        let report = figures::report(self, &fates);
-        files::write(&dir.join("outcomes.jsonl"), |out| files::outcomes(self, &fates, out))?;
+    pub fn write(&self, fates: &Fates, dir: &Path) -> Result<Report, ReplayError> {
+        let report = figures::report(self, fates);
+        files::write(&dir.join("outcomes.jsonl"), |out| files::outcomes(self, fates, out))?;
         files::write(&dir.join("balances.jsonl"), |out| files::balances(self, out))?;
         files::write(&dir.join("report.json"), |out| {
             serde_json::to_writer_pretty(&mut *out, &report)?;

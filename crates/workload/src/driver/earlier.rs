@@ -20,10 +20,11 @@ use crate::trace::{
 /// Adds all that the cluster has and the trace does not, since earlier trades may name it.
 pub fn widen(world: &mut World, cluster: &Cluster) {
     for host in &cluster.participants {
+        let replicas = cluster.replicas_of(&host.name).count() as u8;
         let participant = world.participant_id(&host.name).unwrap_or_else(|| {
-            let replicas = cluster.replicas_of(&host.name).count() as u8;
             world.add_participant(Participant { name: host.name.clone(), replicas })
         });
+        world.set_replicas(participant, replicas);
         for name in &host.parties {
             if world.party_id(name).is_none() {
                 world.add_party(Party { name: name.clone(), participant });

@@ -88,6 +88,12 @@ named!(
     instrument_ids
 );
 
+impl World {
+    pub fn set_replicas(&mut self, participant: ParticipantId, replicas: u8) {
+        self.participants[participant.index()].replicas = replicas;
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Participant {
     pub name: String,
