@@ -87,6 +87,15 @@ impl Leg {
         self.sender == *party || self.receiver == *party
     }
 
+    /// The name under which the receiver gets the lot, if the leg gives it one.
+    pub fn lot_received(&self) -> Option<LotName> {
+        match self.kind {
+            LegKind::Issue { .. } => self.lot.clone(),
+            LegKind::Transfer => self.lot.as_ref().map(LotName::successor),
+            LegKind::Redeem => None,
+        }
+    }
+
     /// The rules for a leg of an instrument that `issuer` issues.
     pub fn check(&self, issuer: &Party) -> Result<(), Problem> {
         let broken = match (self.kind, &self.lot) {

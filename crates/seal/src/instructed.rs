@@ -80,6 +80,13 @@ impl Contribution {
         let leaves = sent.into_iter().map(|(leg, confirmers)| leg.blind(confirmers)).collect();
         Ok(Self { party: party.clone(), key: key.clone(), expires_at, receives, leaves, parcels })
     }
+
+    /// All that a coordinator can check, and enough to bound the work of assembling it.
+    pub fn is_plausible(&self) -> bool {
+        self.leaves.len() <= MAX_LEGS
+            && self.leaves.iter().all(|leaf| (1..=3).contains(&leaf.confirmers.len()))
+            && self.parcels.len() <= 3 * self.leaves.len()
+    }
 }
 
 /// What a retry of a coordination must repeat.

@@ -141,10 +141,8 @@ impl Step<'_> {
 
 /// The contracts that a leg gives its receiver.
 fn outputs(index: u8, leg: &Leg, at: Offset) -> impl Iterator<Item = (Slot, Stored)> {
-    let (count, lot) = match leg.kind {
-        LegKind::Issue { contracts } => (contracts, leg.lot.clone()),
-        LegKind::Transfer | LegKind::Redeem => (1, leg.lot.as_ref().map(|lot| lot.successor())),
-    };
+    let count = if let LegKind::Issue { contracts } = leg.kind { contracts } else { 1 };
+    let lot = leg.lot_received();
     (0..).zip(leg.amount.split(count)).map(move |(serial, amount): (u32, Amount)| {
         let id = ContractId { offset: at, leg: index, serial };
         match &lot {

@@ -61,7 +61,7 @@ impl Flights {
             for (account, claim) in &plan.claims {
                 let held = self.accounts.entry(account.clone()).or_default();
                 held.incoming += claim.incoming;
-                held.locked.extend(claim.inputs.keys().cloned());
+                held.locked.extend(claim.locks().cloned());
             }
             self.labels.extend(plan.labels.iter().cloned());
         }
@@ -76,7 +76,7 @@ impl Flights {
             for (account, claim) in &plan.claims {
                 let mut held = self.accounts.remove(account).unwrap_or_default();
                 held.incoming -= claim.incoming;
-                for slot in claim.inputs.keys() {
+                for slot in claim.locks() {
                     held.locked.remove(slot);
                 }
                 if held.incoming > 0 || !held.locked.is_empty() {
@@ -107,7 +107,7 @@ impl Flights {
     pub fn block(&self, plan: &Plan) -> bool {
         let needs_locked_contract = plan.claims.iter().any(|(account, claim)| {
             let held = self.accounts.get(account);
-            held.is_some_and(|held| claim.inputs.keys().any(|slot| held.locked.contains(slot)))
+            held.is_some_and(|held| claim.locks().any(|slot| held.locked.contains(slot)))
         });
         needs_locked_contract || !self.labels.is_disjoint(&plan.labels)
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use commit::Reason;
-use ledger::{Amount, ContractId, Instrument, LegKind, LotLabel, Offset};
+use ledger::{Amount, ContractId, Instrument, LegKind, LotLabel, LotName, Offset};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
@@ -30,6 +30,8 @@ pub struct Plan {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Claim {
     pub inputs: BTreeMap<Slot, Stored>,
+    /// Lots that the owner will receive. Their names are locked too.
+    pub new_lots: BTreeSet<Slot>,
     /// What the inputs hold beyond the payment, and the first leg that pays.
     pub change: Option<(u8, Amount)>,
     /// The oldest pooled contract that was live, if any was looked at.
@@ -74,8 +76,11 @@ pub fn plan(
             }
         }
         if leg.kind != LegKind::Redeem && context.stores(&leg.receiver, &leg.instrument) {
-            let flow = flows.entry((leg.receiver.clone(), leg.instrument.clone())).or_default();
-            flow.received += if leg.lot.is_none() { leg.amount.into() } else { 0 };
+            let account = (leg.receiver.clone(), leg.instrument.clone());
+            match leg.lot_received() {
+                Some(lot) => plan.make_room_for_lot(account, lot, context, db)?,
+                None => flows.entry(account).or_default().received += u128::from(leg.amount),
+            }
         }
     }
 
@@ -131,9 +136,34 @@ impl Plan {
             Some(_named_twice) => Err(Reason::UnknownLot.into()),
         }
     }
+
+    /// An honest issuer never lets a name recur. The owner's node does not rely on that, or a
+    /// hostile one could overwrite a lot with another.
+    fn make_room_for_lot(
+        &mut self,
+        account: Account,
+        lot: LotName,
+        context: &Context,
+        db: &dyn Read,
+    ) -> Result<(), Objection> {
+        let claim = self.claims.entry(account.clone()).or_default();
+        if !context.hosts(&account.0) {
+            return Ok(());
+        }
+        let reason = if lot.transfers == 0 { Reason::LotLabelTaken } else { Reason::UnknownLot };
+        let key = (account, Slot::Lot(lot));
+        if CONTRACTS.get(db, &key)?.is_some() || !claim.new_lots.insert(key.1) {
+            return Err(reason.into());
+        }
+        Ok(())
+    }
 }
 
 impl Claim {
+    pub fn locks(&self) -> impl Iterator<Item = &Slot> {
+        self.inputs.keys().chain(&self.new_lots)
+    }
+
     /// Takes whole contracts until they cover `owed`, and returns the excess. It goes by age, from a
     /// start that the timestamp picks, and wraps around.
     fn cover(

@@ -1,7 +1,7 @@
 //! Files the mandates and instructions that come through the log. A member speaks only for the
 //! parties that it hosts.
 
-use ledger::{Instruction, MAX_LEGS, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation};
+use ledger::{Instruction, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation};
 use seal::Contribution;
 use store::StoreError;
 use stream::Delivery;
@@ -87,7 +87,7 @@ impl Step<'_> {
 
     fn file_contribution(&mut self, side: &Contribution, now: Offset) -> Result<(), StoreError> {
         let key = (side.key.clone(), side.party.clone());
-        if side.leaves.len() <= MAX_LEGS
+        if side.is_plausible()
             && TRADES.get(&self.db, &side.key)?.is_none()
             && CONTRIBUTIONS.get(&self.db, &key)?.is_none_or(|earlier| earlier.expires_at < now)
         {
