@@ -1,1 +1,23 @@
 //! The replicated ordering service, which sees only ciphertext.
+//!
+//! - [`Replica`] is the core: no sockets, files, threads or clock. It takes [`Input`]s and gives
+//!   [`Output`]s. Inside it, `consensus` is Raft and the restart rule.
+//! - [`Log`] keeps a replica's entries on a [`Disk`], and recovers them.
+//! - [`archive`] keeps old segments in an object store.
+//! - [`run`] is the shell that joins these to TLS, a directory and real time.
+
+pub mod archive;
+mod checked;
+mod config;
+mod consensus;
+mod entry;
+mod node;
+mod replica;
+mod segment;
+mod storage;
+
+pub use config::{Config, Retention, Seat};
+pub use consensus::PeerMessage;
+pub use node::run;
+pub use replica::{ConnectionId, Input, Now, Output, Replica, TICK};
+pub use storage::{Directory, Disk, Log, Recovered, Sequenced, Write, found, inspect};

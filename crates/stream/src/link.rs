@@ -1,6 +1,5 @@
 //! The shell that puts an [`Outbox`] and a [`Subscription`] on sockets.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -56,14 +55,13 @@ pub fn connect(
         let message = "list the address of every sequencer replica, in replica order";
         return Err(NodeError::permanent("BAD_CONFIG", message));
     };
-    let first = RandomState::new().hash_one(member) % u64::from(replica_count);
-    let route = Route::new(replica_count, first as u8);
+    let route = Route::new(replica_count, rand::random_range(..replica_count));
     let link = Arc::new(Link {
         member: MemberId(member),
         sequencers,
         tls,
         started: Instant::now(),
-        outbox: Mutex::new(Outbox::new(route.clone())),
+        outbox: Mutex::new(Outbox::new(route.clone(), rand::random())),
         has_requests: Notify::new(),
         broken: AtomicBool::new(false),
     });

@@ -3,7 +3,8 @@
 //! **Invariant.** A submission that was taken is sequenced at least once, or expires, or loses to
 //! another with its tag. It holds because a submission leaves only when a leader reports it
 //! settled, or reports a committed time past its expiry; and whatever a lost connection leaves
-//! unsettled is sent again, in its old order, on the next.
+//! unsettled is sent again, in its old order, on the next. The sequencer knows a resend by its number
+//! for [`crate::ONCE_WINDOW`], so only an outage longer than that can sequence one twice.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -30,9 +31,9 @@ impl Busy {
 
 #[derive(Default)]
 struct Queue {
-    unsent: VecDeque<Submission>,
+    unsent: VecDeque<(u64, Submission)>,
     unsent_weight: usize,
-    sent: VecDeque<Submission>,
+    sent: VecDeque<(u64, Submission)>,
     sent_weight: usize,
     /// On this connection.
     settled: u64,
@@ -47,6 +48,8 @@ enum Stage {
 
 /// The core of a member's connection to the leader.
 pub struct Outbox {
+    id: u64,
+    taken: u64,
     route: Route,
     stage: Stage,
     queues: [Queue; 2],
@@ -57,8 +60,11 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(route: Route) -> Self {
+    /// `id` must differ at every start, and between a member's replicas.
+    pub fn new(route: Route, id: u64) -> Self {
         Self {
+            id,
+            taken: 0,
             route,
             stage: Stage::Dialled,
             queues: Default::default(),
@@ -81,7 +87,8 @@ impl Outbox {
             return Err(Busy::OVERLOADED);
         }
         queue.unsent_weight += submission.weight();
-        queue.unsent.push_back(submission);
+        self.taken += 1;
+        queue.unsent.push_back((self.taken, submission));
         Ok(())
     }
 
@@ -121,14 +128,14 @@ impl Outbox {
             _ if !self.route.is_open() => None,
             Stage::Dialled => {
                 self.stage = Stage::Opened;
-                Some(Request::OpenOutbox)
+                Some(Request::OpenOutbox { outbox: self.id })
             }
             Stage::Opened => None,
             Stage::Welcomed if self.backup_reported < self.backed_up => {
                 self.backup_reported = self.backed_up;
                 Some(Request::BackedUp(self.backed_up))
             }
-            Stage::Welcomed => self.queues.iter_mut().find_map(Queue::next).map(Request::Submit),
+            Stage::Welcomed => self.queues.iter_mut().find_map(Queue::next),
         }
     }
 
@@ -150,12 +157,12 @@ impl Outbox {
         self.leaderless_for = Duration::ZERO;
         for (queue, settled) in self.queues.iter_mut().zip(status.settled) {
             while queue.settled < settled
-                && let Some(submission) = queue.sent.pop_front()
+                && let Some((_, submission)) = queue.sent.pop_front()
             {
                 queue.settled += 1;
                 queue.sent_weight -= submission.weight();
             }
-            queue.unsent.retain(|submission| {
+            queue.unsent.retain(|(_, submission)| {
                 let expired = submission.expires_at <= status.time;
                 queue.unsent_weight -= if expired { submission.weight() } else { 0 };
                 !expired
@@ -165,15 +172,15 @@ impl Outbox {
 }
 
 impl Queue {
-    fn next(&mut self) -> Option<Submission> {
+    fn next(&mut self) -> Option<Request> {
         if self.sent_weight >= WINDOW_WEIGHT {
             return None;
         }
-        let submission = self.unsent.pop_front()?;
+        let (number, submission) = self.unsent.pop_front()?;
         self.unsent_weight -= submission.weight();
         self.sent_weight += submission.weight();
-        self.sent.push_back(submission.clone());
-        Some(submission)
+        self.sent.push_back((number, submission.clone()));
+        Some(Request::Submit { number, submission })
     }
 }
 
@@ -199,11 +206,11 @@ mod tests {
     fn reconnect(outbox: &mut Outbox, time: u64) -> Vec<u64> {
         outbox.route().close(NOW);
         outbox.dial(NOW).unwrap();
-        assert_eq!(outbox.next_request(), Some(Request::OpenOutbox));
+        assert_eq!(outbox.next_request(), Some(Request::OpenOutbox { outbox: 7 }));
         assert_eq!(outbox.next_request(), None);
         outbox.receive(NOW, Reply::Status(Status { time: Timestamp(time), ..Status::default() }));
         let expiry = |request| match request {
-            Request::Submit(submission) => submission.expires_at.0,
+            Request::Submit { submission, .. } => submission.expires_at.0,
             other => panic!("unexpected {other:?}"),
         };
         std::iter::from_fn(|| outbox.next_request()).map(expiry).collect()
@@ -211,7 +218,7 @@ mod tests {
 
     #[test]
     fn what_is_neither_settled_nor_expired_is_sent_again_with_finishes_first() {
-        let mut outbox = Outbox::new(Route::new(3, 0));
+        let mut outbox = Outbox::new(Route::new(3, 0), 7);
         for expiry in [40, 10, 30] {
             outbox.send(submission(Class::Starts, expiry, 1)).unwrap();
         }
@@ -223,7 +230,7 @@ mod tests {
 
     #[test]
     fn an_outbox_full_of_starts_still_takes_and_sends_finishes() {
-        let mut outbox = Outbox::new(Route::new(3, 0));
+        let mut outbox = Outbox::new(Route::new(3, 0), 7);
         while outbox.send(submission(Class::Starts, 1, WINDOW_WEIGHT)).is_ok() {}
         outbox.send(submission(Class::Finishes, 2, 1)).unwrap();
         assert_eq!(reconnect(&mut outbox, 0), [2, 1]);
@@ -231,7 +238,7 @@ mod tests {
 
     #[test]
     fn new_work_is_turned_away_while_there_is_no_leader_or_it_sheds() {
-        let mut outbox = Outbox::new(Route::new(3, 0));
+        let mut outbox = Outbox::new(Route::new(3, 0), 7);
         (1..=40).for_each(|ticks| outbox.tick(TICK * ticks));
         assert_eq!(outbox.send(submission(Class::Starts, 1, 1)), Err(Busy::UNREACHABLE));
         reconnect(&mut outbox, 0);

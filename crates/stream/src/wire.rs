@@ -35,13 +35,14 @@ impl From<Class> for Lane {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Read from `after`. With `recent`, skip all but the registry until that long before the head.
-    Subscribe {
-        after: Position,
-        recent: Option<Duration>,
-    },
+    Subscribe { after: Position, recent: Option<Duration> },
     /// Answered by the leader with a [`Status`], after which the member may submit.
-    OpenOutbox,
-    Submit(Submission),
+    OpenOutbox {
+        /// The same on each of one outbox's connections, and on nobody else's.
+        outbox: u64,
+    },
+    /// Numbers ascend within a [`Lane`], and a resent submission keeps its own.
+    Submit { number: u64, submission: Submission },
     /// The member can restore itself up to here without the log.
     BackedUp(Timestamp),
 }

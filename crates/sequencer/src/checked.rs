@@ -1,0 +1,50 @@
+//! Checksummed records, for everything that is stored: a length, a CRC-32, then the bytes.
+
+use bytes::{Buf, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub const HEADER_BYTES: usize = 8;
+
+/// Appends one record that holds `pieces` end to end.
+pub fn put(buffer: &mut Vec<u8>, pieces: &[&[u8]]) {
+    let length = pieces.iter().map(|piece| piece.len()).sum::<usize>();
+    let length = u32::try_from(length).expect("records are bounded").to_le_bytes();
+    buffer.extend_from_slice(&length);
+    buffer.extend_from_slice(&checksum(length, pieces).to_le_bytes());
+    pieces.iter().for_each(|piece| buffer.extend_from_slice(piece));
+}
+
+pub fn put_value<T: Serialize>(buffer: &mut Vec<u8>, value: &T) {
+    put(buffer, &[&postcard::to_stdvec(value).expect("our records serialise")]);
+}
+
+/// The size, header included, of the record that `bytes` begin with.
+pub fn record_bytes(bytes: &[u8]) -> Option<usize> {
+    Some(HEADER_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize)
+}
+
+/// Takes one record off the front, unless it is torn or damaged.
+pub fn take(bytes: &mut Bytes) -> Option<Bytes> {
+    let end = record_bytes(bytes)?;
+    let payload = bytes.get(HEADER_BYTES..end)?;
+    let expected = u32::from_le_bytes(*bytes[4..].first_chunk()?);
+    if checksum(*bytes.first_chunk()?, &[payload]) != expected {
+        return None;
+    }
+    let payload = bytes.slice(HEADER_BYTES..end);
+    bytes.advance(end);
+    Some(payload)
+}
+
+pub fn take_value<T: DeserializeOwned>(bytes: &mut Bytes) -> Option<T> {
+    postcard::from_bytes(&take(bytes)?).ok()
+}
+
+/// It covers the length, so that a run of zeros is not a valid empty record.
+fn checksum(length: [u8; 4], pieces: &[&[u8]]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&length);
+    pieces.iter().for_each(|piece| hasher.update(piece));
+    hasher.finalize()
+}

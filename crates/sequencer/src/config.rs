@@ -1,0 +1,87 @@
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use shell::{NodeError, ObjectStoreConfig, TlsFiles};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// This node's place in `replicas`, counting from zero.
+    pub replica: u8,
+    /// For members and the other replicas alike.
+    pub listen: String,
+    /// Where this node dials each replica. There are three or five.
+    pub replicas: Vec<String>,
+    pub tls: TlsFiles,
+    pub data_dir: PathBuf,
+    /// Where old segments go: one place that all the replicas share, and nothing else uses.
+    pub archive: ObjectStoreConfig,
+    #[serde(default)]
+    pub retention: Retention,
+}
+
+/// How much of the log stays where. Bytes are counted as [`stream::Submission::weight`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Retention {
+    /// The log is archived and deleted in pieces of about this size.
+    pub segment_bytes: usize,
+    /// How much of the log a replica keeps in memory to serve readers and other replicas. Its disk
+    /// holds this or the last [`stream::ONCE_WINDOW`], whichever is more.
+    pub local_bytes: usize,
+    /// How much more may pile up, in memory and on disk, while the object store is away. Beyond it
+    /// new work is refused, and beyond one and a quarter times it, all work.
+    pub backlog_bytes: usize,
+    /// The archive keeps this much of the past whatever backups cover, for [`stream::Start::Recent`].
+    pub archive_ms: u64,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 8 << 20,
+            local_bytes: 64 << 20,
+            backlog_bytes: 1 << 30,
+            archive_ms: 60_000,
+        }
+    }
+}
+
+impl Retention {
+    pub(crate) fn check(&self) -> Result<(), NodeError> {
+        if self.segment_bytes > 256 << 20 || self.segment_bytes > self.backlog_bytes {
+            let message =
+                "set retention.segment_bytes to at most 256 MiB and at most backlog_bytes";
+            return Err(NodeError::permanent("BAD_CONFIG", message));
+        }
+        Ok(())
+    }
+}
+
+/// Which replica this is, of how many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub(crate) replica: u8,
+    pub(crate) replica_count: u8,
+}
+
+impl Seat {
+    pub fn new(replica: u8, replica_count: usize) -> Result<Self, NodeError> {
+        match replica_count {
+            3 | 5 if usize::from(replica) < replica_count => {
+                Ok(Self { replica, replica_count: replica_count as u8 })
+            }
+            _ => Err(NodeError::permanent(
+                "BAD_CONFIG",
+                format!(
+                    "there is no replica {replica} of {replica_count}; \
+                     list three or five replicas, and count them from zero"
+                ),
+            )),
+        }
+    }
+
+    pub(crate) fn others(self) -> impl Iterator<Item = u8> {
+        (0..self.replica_count).filter(move |replica| *replica != self.replica)
+    }
+}

@@ -1,0 +1,104 @@
+//! The log as Raft reads it: every entry since the base, in memory, so that it never waits.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{self, ConfState, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+
+use crate::entry::{Entry, LogId};
+
+pub fn to_raft(entry: &Entry) -> eraftpb::Entry {
+    let LogId { term, index } = entry.id;
+    eraftpb::Entry { term, index, data: entry.data.clone(), ..Default::default() }
+}
+
+pub fn from_raft(entry: eraftpb::Entry) -> Entry {
+    Entry { id: LogId { term: entry.term, index: entry.index }, data: entry.data }
+}
+
+pub struct Entries {
+    pub voters: ConfState,
+    pub term_at_start: u64,
+    pub base: LogId,
+    pub entries: VecDeque<Entry>,
+}
+
+impl Entries {
+    pub fn last(&self) -> LogId {
+        self.entries.back().map_or(self.base, |entry| entry.id)
+    }
+
+    pub fn append(&mut self, entries: &[Entry]) {
+        if let Some(first) = entries.first() {
+            self.entries.truncate(self.slot(first.id.index));
+            self.entries.extend(entries.iter().cloned());
+        }
+    }
+
+    pub fn forget_through(&mut self, base: LogId) {
+        self.entries.drain(..=self.slot(base.index));
+        self.base = base;
+    }
+
+    pub fn restart_at(&mut self, base: LogId) {
+        self.entries.clear();
+        self.base = base;
+    }
+
+    fn slot(&self, index: u64) -> usize {
+        (index - self.base.index - 1) as usize
+    }
+}
+
+impl Storage for Entries {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let (term, commit) = (self.term_at_start, self.base.index);
+        Ok(RaftState::new(HardState { term, commit, ..Default::default() }, self.voters.clone()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let (max_bytes, mut bytes) = (max_bytes.into().unwrap_or(u64::MAX), 0);
+        let fits = |entry: &&Entry| {
+            let is_first = bytes == 0;
+            bytes += entry.data.len() as u64 + 1;
+            is_first || bytes <= max_bytes
+        };
+        let entries = self.entries.range(self.slot(low)..self.slot(high));
+        Ok(entries.take_while(fits).map(to_raft).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index < self.base.index {
+            Err(StorageError::Compacted.into())
+        } else if index == self.base.index {
+            Ok(self.base.term)
+        } else {
+            Ok(self.entries.get(self.slot(index)).ok_or(StorageError::Unavailable)?.id.term)
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index)
+    }
+
+    /// Only its name. The contents are added as the message leaves.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        let mut snapshot = Snapshot::default();
+        let metadata = snapshot.mut_metadata();
+        LogId { term: metadata.term, index: metadata.index } = self.base;
+        Ok(snapshot)
+    }
+}

@@ -1,0 +1,164 @@
+//! What replicas say to each other. Raft's messages are spelt out here and built field by field on
+//! arrival, so that its protobuf code never parses a byte and its local commands cannot be sent.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+use stream::Timestamp;
+
+use super::entries::{from_raft, to_raft};
+use crate::entry::{Base, Entry, LogId};
+
+/// It may be lost, delayed, repeated or overtaken.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerMessage {
+    /// The last pass that the sender had from the receiver.
+    pub(super) shown: u64,
+    /// The pass that the receiver must show from now on.
+    pub(super) issued: u64,
+    pub(crate) wall_clock: Timestamp,
+    pub(super) body: Body,
+}
+
+impl PeerMessage {
+    /// Bulk has a connection of its own, so that no heartbeat queues behind it.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.body, Body::Raft { call: Call::Append { .. } | Call::Snapshot(_), .. })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Body {
+    /// Carries nothing but a pass.
+    Greeting,
+    Question {
+        nonce: u64,
+    },
+    Answer {
+        nonce: u64,
+        term: u64,
+        synced: LogId,
+    },
+    Raft {
+        term: u64,
+        call: Call,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Call {
+    Append { after: LogId, commit: u64, entries: Vec<Entry> },
+    Appended { index: u64 },
+    Rejected { index: u64, hint: LogId },
+    Snapshot(Box<Base>),
+    Heartbeat { commit: u64, context: Bytes },
+    HeartbeatHeard { context: Bytes },
+    Canvass { pre_vote: bool, last: LogId },
+    Vote { pre_vote: bool, granted: bool },
+    AskHead { context: Bytes },
+    Head { index: u64, context: Bytes },
+}
+
+impl Call {
+    /// Whether it promises something that the disk must know first.
+    pub fn waits_for_disk(&self) -> bool {
+        matches!(
+            self,
+            Self::Appended { .. }
+                | Self::Rejected { .. }
+                | Self::Canvass { pre_vote: false, .. }
+                | Self::Vote { pre_vote: false, .. }
+        )
+    }
+
+    pub fn from_raft(mut message: eraftpb::Message, base: impl FnOnce() -> Base) -> Self {
+        use MessageType::*;
+        let (index, commit, kind) = (message.index, message.commit, message.msg_type);
+        let id = LogId { term: message.log_term, index };
+        let mut entries = message.take_entries().into_iter().map(from_raft);
+        let mut head_context = || entries.next().map(|entry| entry.data).unwrap_or_default();
+        match kind {
+            MsgAppend => Self::Append { after: id, commit, entries: entries.collect() },
+            MsgAppendResponse if message.reject => {
+                Self::Rejected { index, hint: LogId { index: message.reject_hint, ..id } }
+            }
+            MsgAppendResponse => Self::Appended { index },
+            MsgSnapshot => Self::Snapshot(Box::new(base())),
+            MsgHeartbeat => Self::Heartbeat { commit, context: message.context },
+            MsgHeartbeatResponse => Self::HeartbeatHeard { context: message.context },
+            MsgRequestVote | MsgRequestPreVote => {
+                Self::Canvass { pre_vote: kind == MsgRequestPreVote, last: id }
+            }
+            MsgRequestVoteResponse | MsgRequestPreVoteResponse => {
+                Self::Vote { pre_vote: kind == MsgRequestPreVoteResponse, granted: !message.reject }
+            }
+            MsgReadIndex => Self::AskHead { context: head_context() },
+            MsgReadIndexResp => Self::Head { index, context: head_context() },
+            _ => unreachable!("we neither forward proposals nor transfer leadership: {kind:?}"),
+        }
+    }
+
+    /// `None` if it is malformed. The caller fills in the sender and receiver.
+    pub fn to_raft(&self, term: u64, voters: &eraftpb::ConfState) -> Option<eraftpb::Message> {
+        use MessageType::*;
+        let mut message = eraftpb::Message { term, ..Default::default() };
+        let carrying = |data: &Bytes| eraftpb::Entry { data: data.clone(), ..Default::default() };
+        message.msg_type = match self {
+            Self::AskHead { context } => {
+                (message.term, message.entries) = (0, vec![carrying(context)].into());
+                MsgReadIndex
+            }
+            // To Raft, a message without a term is a command from the node itself.
+            _ if term == 0 => return None,
+            Self::Append { after, commit, entries } => {
+                let mut ids = std::iter::once(after).chain(entries.iter().map(|entry| &entry.id));
+                let in_order = |a: &&LogId, b: &&LogId| {
+                    a.index.checked_add(1) == Some(b.index) && a.term <= b.term
+                };
+                if !ids.clone().is_sorted_by(in_order) || ids.any(|id| id.term > term) {
+                    return None;
+                }
+                (message.log_term, message.index) = (after.term, after.index);
+                (message.commit, message.entries) =
+                    (*commit, entries.iter().map(to_raft).collect());
+                MsgAppend
+            }
+            Self::Appended { index } => {
+                message.index = *index;
+                MsgAppendResponse
+            }
+            Self::Rejected { index, hint } => {
+                (message.reject, message.index) = (true, *index);
+                (message.log_term, message.reject_hint) = (hint.term, hint.index);
+                MsgAppendResponse
+            }
+            Self::Snapshot(base) => {
+                let metadata = message.mut_snapshot().mut_metadata();
+                LogId { term: metadata.term, index: metadata.index } = base.checkpoint.id;
+                metadata.set_conf_state(voters.clone());
+                MsgSnapshot
+            }
+            Self::Heartbeat { commit, context } => {
+                (message.commit, message.context) = (*commit, context.clone());
+                MsgHeartbeat
+            }
+            Self::HeartbeatHeard { context } => {
+                message.context = context.clone();
+                MsgHeartbeatResponse
+            }
+            Self::Canvass { pre_vote, last } => {
+                (message.log_term, message.index) = (last.term, last.index);
+                if *pre_vote { MsgRequestPreVote } else { MsgRequestVote }
+            }
+            Self::Vote { pre_vote, granted } => {
+                message.reject = !granted;
+                if *pre_vote { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
+            }
+            Self::Head { index, context } => {
+                (message.index, message.entries) = (*index, vec![carrying(context)].into());
+                MsgReadIndexResp
+            }
+        };
+        Some(message)
+    }
+}

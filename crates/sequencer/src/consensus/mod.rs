@@ -1,0 +1,401 @@
+//! Raft, under the restart rule, with its disk on another thread.
+//!
+//! **Invariant.** An entry comes out as committed only when a majority has synced it, this replica
+//! among them. It holds because an acknowledgement or a vote is held back until the write before it
+//! is reported done, and Raft counts the leader's own copy only from then on.
+
+mod entries;
+mod message;
+mod pace;
+mod restart;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use entries::{Entries, from_raft};
+pub use message::PeerMessage;
+use message::{Body, Call};
+use pace::Pace;
+use raft::eraftpb::ConfState;
+use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
+use restart::Restart;
+
+use crate::entry::{Base, Entry, LogId};
+use crate::{Now, Output, Seat, Write};
+
+const HEARTBEAT: Duration = Duration::from_millis(50);
+/// In ticks: how long a leader is believed, and how long it may go without hearing a majority.
+const LEASE_TICKS: usize = 27;
+/// Raft's own jitter is not seeded, so each replica has a fixed timeout of its own.
+const ELECTION_TICKS: usize = 30;
+const ELECTION_TICKS_PER_REPLICA: usize = 4;
+/// A leader that was heard this recently is worth sending members to.
+const FRESH_TICKS: usize = 12;
+/// A leader whose own write takes this long makes way for one with a working disk.
+const DISK_PATIENCE: Duration = Duration::from_secs(1);
+const MAX_UNSYNCED_BYTES: usize = 64 << 20;
+const MAX_UNSYNCED_ITEMS: usize = 4096;
+
+/// Raft's ids count from one.
+fn raft_id(replica: u8) -> u64 {
+    u64::from(replica) + 1
+}
+
+/// A write that the disk has yet to finish, and what waits for it.
+struct Unsynced {
+    write: u64,
+    since: Duration,
+    bytes: usize,
+    last: LogId,
+    /// The last of Raft's own numbers that this write covers.
+    ready: u64,
+    held: Vec<Output>,
+}
+
+/// What one turn of Raft brought. A snapshot comes before any entries.
+#[derive(Default)]
+pub struct Progress {
+    pub snapshot: Option<Base>,
+    pub committed: Vec<Entry>,
+    /// The newest entry to have come from a leader, committed or not.
+    pub received: Option<Entry>,
+    /// Answers to [`Consensus::ask_head`]: the question, and an index at or past the head then.
+    pub heads: Vec<(u64, u64)>,
+}
+
+pub struct Consensus {
+    seat: Seat,
+    node: RawNode<Entries>,
+    restart: Restart,
+    pace: Pace,
+    /// Tells this run's questions about the head from any other's.
+    run: u64,
+    heartbeat_at: Duration,
+    /// The contents of the snapshot that Raft is about to hand back.
+    snapshot: Option<Base>,
+    written_term: u64,
+    writes: u64,
+    unsynced: VecDeque<Unsynced>,
+    synced: LogId,
+    disk_problem: Option<String>,
+    outputs: Vec<Output>,
+}
+
+impl Consensus {
+    pub fn new(seat: Seat, term: u64, base: LogId, entries: Vec<Entry>, seed: u64) -> Self {
+        let election_ticks =
+            ELECTION_TICKS + ELECTION_TICKS_PER_REPLICA * usize::from(seat.replica);
+        let config = raft::Config {
+            id: raft_id(seat.replica),
+            applied: base.index,
+            pre_vote: true,
+            check_quorum: true,
+            election_tick: LEASE_TICKS,
+            min_election_tick: election_ticks,
+            max_election_tick: election_ticks + 1,
+            // We send heartbeats ourselves, at a pace that does not stretch.
+            heartbeat_tick: LEASE_TICKS - 1,
+            max_size_per_msg: 1 << 20,
+            max_inflight_msgs: 64,
+            max_committed_size_per_ready: 2 << 20,
+            ..raft::Config::default()
+        };
+        let voters = ConfState::from(((0..seat.replica_count).map(raft_id), []));
+        let entries = Entries { voters, term_at_start: term, base, entries: entries.into() };
+        let synced = entries.last();
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        let mut restart = Restart::new(seat, seed);
+        Self {
+            seat,
+            node: RawNode::new(&config, entries, &silent).expect("the settings above are valid"),
+            run: restart.fresh(),
+            restart,
+            pace: Pace::default(),
+            heartbeat_at: Duration::ZERO,
+            snapshot: None,
+            written_term: term,
+            writes: 0,
+            unsynced: VecDeque::new(),
+            synced,
+            disk_problem: None,
+            outputs: Vec::new(),
+        }
+    }
+
+    /// The term in which this replica leads.
+    pub fn leading(&self) -> Option<u64> {
+        (self.node.raft.state == StateRole::Leader).then_some(self.node.raft.term)
+    }
+
+    /// Another replica that leads, and was heard from just now.
+    pub fn fresh_leader(&self) -> Option<u8> {
+        let raft = &self.node.raft;
+        let is_fresh = raft.state == StateRole::Follower && raft.election_elapsed <= FRESH_TICKS;
+        self.seat.others().find(|other| is_fresh && raft_id(*other) == raft.leader_id)
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.node.raft.raft_log.last_index()
+    }
+
+    pub fn waiting_for(&self) -> Option<String> {
+        if let Some(problem) = &self.disk_problem {
+            Some(format!("its disk, which cannot be written ({problem})"))
+        } else if let Some(peers) = self.restart.waiting_for() {
+            let names: Vec<_> = peers.iter().map(|peer| format!("sequencer-{peer}")).collect();
+            Some(format!("{} to answer, as all must after a start", names.join(" and ")))
+        } else if !self.restart.is_electable(self.synced) {
+            Some("a leader to supply entries that other replicas have".to_owned())
+        } else if self.synced.index == 0 {
+            Some("a founded log, which only `init` makes: no replica has one".to_owned())
+        } else if self.node.raft.leader_id == INVALID_ID {
+            Some("a majority of replicas to elect a leader".to_owned())
+        } else {
+            None
+        }
+    }
+
+    /// Only while [leading](Self::leading).
+    pub fn propose(&mut self, data: Vec<u8>) {
+        self.node.propose(Vec::new(), data).expect("a leader takes every proposal");
+    }
+
+    /// May go unanswered, for want of a leader that a majority confirms.
+    pub fn ask_head(&mut self, question: u64) {
+        self.node.read_index([self.run.to_le_bytes(), question.to_le_bytes()].concat());
+    }
+
+    /// A follower that falls behind `base` will be sent a snapshot.
+    pub fn forget_through(&mut self, base: LogId) {
+        self.node.mut_store().forget_through(base);
+    }
+
+    /// Without `has_room`, entries are turned away, as the network might have done.
+    pub fn receive(&mut self, now: Now, from: u8, message: PeerMessage, has_room: bool) {
+        if !self.seat.others().any(|other| other == from) {
+            return;
+        }
+        let is_current = self.restart.check_passes(from, message.shown, message.issued);
+        match message.body {
+            Body::Greeting => {}
+            Body::Question { nonce } => {
+                if self.restart.asked(from, nonce) {
+                    self.forget_progress(from);
+                }
+                let (term, synced) = (self.node.raft.term, self.synced);
+                self.send(now, from, Body::Answer { nonce, term, synced });
+            }
+            Body::Answer { nonce, term, synced } => {
+                if let Some(all) = self.restart.answer(now.monotonic, from, nonce, term, synced) {
+                    all.adopt.into_iter().for_each(|term| self.adopt(term));
+                    self.restart.synced(self.synced);
+                    self.seat.others().for_each(|peer| self.send(now, peer, Body::Greeting));
+                }
+            }
+            Body::Raft { .. } if self.restart.waiting_for().is_some() => {}
+            Body::Raft { .. } if !is_current => self.send(now, from, Body::Greeting),
+            Body::Raft { term, call } => self.step(from, term, call, has_room),
+        }
+    }
+
+    fn adopt(&mut self, heard: u64) {
+        let raft = &mut self.node.raft;
+        raft.become_follower(heard.max(raft.term), INVALID_ID);
+        raft.vote = raft.id;
+        self.pace.adopt(raft.term);
+    }
+
+    fn forget_progress(&mut self, peer: u8) {
+        let next_index = self.last_index() + 1;
+        self.node.raft.msgs.retain(|message| message.to != raft_id(peer));
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) {
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, next_index);
+        }
+    }
+
+    fn step(&mut self, from: u8, term: u64, call: Call, has_room: bool) {
+        let is_welcome = match &call {
+            Call::Append { .. } => has_room && self.disk_keeps_up(),
+            Call::Snapshot(_) => self.disk_keeps_up(),
+            Call::Canvass { last, .. } => self.restart.is_electable(*last) && self.disk_keeps_up(),
+            // Raft would panic. The lines should make it impossible.
+            Call::Heartbeat { commit, .. } => *commit <= self.last_index(),
+            Call::AskHead { .. } => self.leading().is_some(),
+            _ => true,
+        };
+        let message = is_welcome.then(|| call.to_raft(term, &self.node.store().voters));
+        let Some(mut message) = message.flatten() else { return };
+        (message.from, message.to) = (raft_id(from), self.node.raft.id);
+        self.node.step(message).expect("it is from a known peer, and is no local command");
+        if let Call::Snapshot(base) = call {
+            let taken = self.node.snap().map(|snapshot| snapshot.get_metadata().index);
+            if taken == Some(base.checkpoint.id.index) {
+                self.snapshot = Some(*base);
+            }
+        } else if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(from)) {
+            // A rejection that was overtaken can push this too low (raft-rs issue 557).
+            progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
+    }
+
+    fn disk_keeps_up(&self) -> bool {
+        let unsynced = || self.unsynced.iter();
+        self.disk_problem.is_none()
+            && unsynced().map(|write| write.bytes).sum::<usize>() < MAX_UNSYNCED_BYTES
+            && unsynced().map(|write| 1 + write.held.len()).sum::<usize>() < MAX_UNSYNCED_ITEMS
+    }
+
+    pub fn written(&mut self, number: u64) {
+        self.disk_problem = None;
+        while let Some(write) = self.unsynced.pop_front() {
+            if write.write > number {
+                return self.unsynced.push_front(write);
+            }
+            self.synced = write.last;
+            self.restart.synced(write.last);
+            self.node.on_persist_ready(write.ready);
+            self.outputs.extend(write.held);
+        }
+    }
+
+    pub fn write_failed(&mut self, problem: String) {
+        self.disk_problem = Some(problem);
+    }
+
+    pub fn tick(&mut self, now: Now) {
+        let has_leader = self.node.raft.leader_id != INVALID_ID;
+        for (peer, nonce) in self.restart.questions(now.monotonic, has_leader) {
+            self.send(now, peer, Body::Question { nonce });
+        }
+        if self.restart.waiting_for().is_some() {
+            return;
+        }
+        if now.monotonic >= self.heartbeat_at {
+            self.heartbeat_at = now.monotonic + HEARTBEAT;
+            self.node.ping();
+        }
+        if !self.pace.is_due(now.monotonic, self.node.raft.term, has_leader) {
+            return;
+        }
+        let patience = DISK_PATIENCE * self.pace.stretch();
+        let is_stuck = self.disk_problem.is_some()
+            || self.unsynced.front().is_some_and(|write| now.monotonic > write.since + patience);
+        let (is_leader, may_campaign) = (self.leading().is_some(), self.may_campaign());
+        let raft = &mut self.node.raft;
+        if is_leader && is_stuck {
+            raft.become_follower(raft.term, INVALID_ID);
+        } else if is_leader
+            || may_campaign
+            || raft.election_elapsed + 1 < raft.randomized_election_timeout()
+        {
+            raft.tick();
+        } else {
+            raft.leader_id = INVALID_ID;
+        }
+    }
+
+    /// Raft insists that a new leader has nothing left to sync.
+    fn may_campaign(&self) -> bool {
+        let log = &self.node.raft.raft_log;
+        self.synced.index > 0
+            && self.restart.is_electable(self.synced)
+            && self.disk_problem.is_none()
+            && self.unsynced.is_empty()
+            && log.persisted == log.last_index()
+            && log.applied + 1 >= log.first_index()
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.node.has_ready()
+    }
+
+    /// One turn of Raft. The caller must apply what it returns before the next call of any method.
+    pub fn turn(&mut self, now: Now, base: impl Fn() -> Base) -> Progress {
+        if !self.node.has_ready() {
+            return Progress::default();
+        }
+        let mut ready = self.node.ready();
+        let snapshot = (!ready.snapshot().is_empty()).then(|| self.snapshot.take());
+        let snapshot = snapshot.map(|base| base.expect("its contents were kept as it arrived"));
+        let entries: Vec<_> = ready.take_entries().into_iter().map(from_raft).collect();
+        let progress = Progress {
+            snapshot: snapshot.clone(),
+            committed: ready.take_committed_entries().into_iter().map(from_raft).collect(),
+            received: entries.last().filter(|_| self.leading().is_none()).cloned(),
+            heads: ready.read_states().iter().filter_map(|state| self.head_in(state)).collect(),
+        };
+        self.write(now, snapshot, entries);
+
+        let mut messages = ready.take_messages();
+        messages.append(&mut ready.take_persisted_messages());
+        let number = ready.number();
+        self.node.advance_append_async(ready);
+        match self.unsynced.back_mut() {
+            Some(write) => write.ready = number,
+            None => self.node.on_persist_ready(number),
+        }
+        let log = &self.node.raft.raft_log;
+        let applied = progress.committed.last().map_or(log.first_index() - 1, |last| last.id.index);
+        if log.applied < applied && applied <= log.persisted {
+            self.node.advance_apply_to(applied);
+        }
+
+        for message in messages {
+            let (to, term) = ((message.to - 1) as u8, message.term);
+            let call = Call::from_raft(message, &base);
+            if matches!(call, Call::Snapshot(_)) {
+                // If it is lost, the next append is rejected, and another is sent.
+                self.node.report_snapshot(raft_id(to), SnapshotStatus::Finish);
+            }
+            let waits = call.waits_for_disk();
+            let output = self.addressed(now, to, Body::Raft { term, call });
+            match self.unsynced.back_mut() {
+                Some(write) if waits => write.held.push(output),
+                _ => self.outputs.push(output),
+            }
+        }
+        progress
+    }
+
+    fn write(&mut self, now: Now, snapshot: Option<Base>, entries: Vec<Entry>) {
+        let term = self.node.raft.term;
+        let term = (std::mem::replace(&mut self.written_term, term) != term).then_some(term);
+        if term.is_none() && snapshot.is_none() && entries.is_empty() {
+            return;
+        }
+        let store = self.node.mut_store();
+        snapshot.iter().for_each(|base| store.restart_at(base.checkpoint.id));
+        store.append(&entries);
+        self.writes += 1;
+        self.unsynced.push_back(Unsynced {
+            write: self.writes,
+            since: now.monotonic,
+            bytes: entries.iter().map(|entry| entry.data.len()).sum(),
+            last: store.last(),
+            ready: 0,
+            held: Vec::new(),
+        });
+        let snapshot = snapshot.map(Box::new);
+        let write = Write { number: self.writes, term, snapshot, entries, discard: None };
+        self.outputs.push(Output::Write(write));
+    }
+
+    fn head_in(&self, state: &raft::ReadState) -> Option<(u64, u64)> {
+        let question = state.request_ctx.strip_prefix(&self.run.to_le_bytes())?;
+        Some((u64::from_le_bytes(question.try_into().ok()?), state.index))
+    }
+
+    fn addressed(&self, now: Now, to: u8, body: Body) -> Output {
+        let (shown, issued) = self.restart.passes(to);
+        Output::Peer { to, message: PeerMessage { shown, issued, wall_clock: now.wall, body } }
+    }
+
+    fn send(&mut self, now: Now, to: u8, body: Body) {
+        self.outputs.push(self.addressed(now, to, body));
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.outputs)
+    }
+}

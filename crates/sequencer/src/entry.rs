@@ -1,0 +1,196 @@
+//! What Raft replicates. An entry is a [`Stamp`] followed by any number of [`Record`]s.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stream::{Class, MemberId, OnceTag, Position, Submission, Timestamp};
+
+/// What an entry costs to keep even when it is empty.
+pub const ENTRY_WEIGHT: usize = 192;
+
+/// Names an entry. Ordered as Raft orders logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogId {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: LogId,
+    /// Empty in the entry that Raft itself appends for a new leader, which has no timestamp.
+    pub data: Bytes,
+}
+
+impl std::fmt::Debug for Entry {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}/{} ({} bytes)", self.id.term, self.id.index, self.data.len())
+    }
+}
+
+/// The state of the log after an entry. Since each entry carries it, a log can begin anywhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub position: Position,
+    pub sequenced_bytes: u64,
+    pub registry_count: u64,
+    /// The leader decides, so that every replica cuts the log in the same places.
+    pub closes_segment: bool,
+}
+
+/// Who sent a submission, and which of theirs it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub sender: MemberId,
+    pub outbox: u64,
+    pub number: u64,
+}
+
+/// One sequenced submission, read in place.
+#[derive(Deserialize)]
+pub struct Record<'a> {
+    pub timestamp: Timestamp,
+    pub origin: Origin,
+    pub class: Class,
+    pub expires_at: Timestamp,
+    pub once: Option<OnceTag>,
+    pub common: &'a [u8],
+    #[serde(borrow)]
+    pub parts: Vec<(MemberId, &'a [u8])>,
+}
+
+impl Record<'_> {
+    /// `data` is the entry that this was read from.
+    pub fn submission(&self, data: &Bytes) -> Submission {
+        let Self { class, expires_at, once, .. } = *self;
+        let parts = self.parts.iter().map(|(member, part)| (*member, data.slice_ref(part)));
+        let common = data.slice_ref(self.common);
+        Submission { class, expires_at, once, common, parts: parts.collect() }
+    }
+}
+
+impl Entry {
+    pub fn stamp(&self) -> Option<Stamp> {
+        postcard::from_bytes(&self.data).ok()
+    }
+
+    pub fn records(&self) -> Option<Vec<Record<'_>>> {
+        let (_, mut body) = postcard::take_from_bytes::<Stamp>(&self.data).ok()?;
+        let mut records = Vec::new();
+        while !body.is_empty() {
+            let (record, rest) = postcard::take_from_bytes(body).ok()?;
+            records.push(record);
+            body = rest;
+        }
+        Some(records)
+    }
+
+    /// Whether this was made to come straight after `previous`, and so belongs to the same log.
+    pub fn follows(&self, previous: Position) -> bool {
+        postcard::take_from_bytes::<Stamp>(&self.data).is_ok_and(|(stamp, body)| {
+            let offset = stamp.position.offset;
+            offset > previous.offset && stamp.position == chain(previous, offset, body)
+        })
+    }
+}
+
+fn chain(previous: Position, offset: Timestamp, body: &[u8]) -> Position {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&previous.chain).update(&offset.0.to_le_bytes()).update(body);
+    let mut chain = [0; 16];
+    hasher.finalize_xof().fill(&mut chain);
+    Position { offset, chain }
+}
+
+/// An entry in the making. It gives each submission the next microsecond.
+pub struct Draft {
+    previous: Stamp,
+    next: Timestamp,
+    body: Vec<u8>,
+    has_registry: bool,
+    pub weight: usize,
+}
+
+impl Draft {
+    pub fn new(previous: Stamp, clock: Timestamp) -> Self {
+        let next = clock.max(Timestamp(previous.position.offset.0 + 1));
+        Self { previous, next, body: Vec::new(), has_registry: false, weight: ENTRY_WEIGHT }
+    }
+
+    pub fn next_timestamp(&self) -> Timestamp {
+        self.next
+    }
+
+    /// A change to the registry ends its entry, so that it has a [`Position`] of its own and can be
+    /// served when all around it has been deleted.
+    pub fn is_ended(&self) -> bool {
+        self.has_registry
+    }
+
+    pub fn push(&mut self, origin: Origin, submission: &Submission) {
+        assert!(!self.is_ended(), "nothing follows a registry change in its entry");
+        postcard::to_io(&(self.next, origin, submission), &mut self.body).expect("it serialises");
+        self.next.0 += 1;
+        self.has_registry = submission.class == Class::Registry;
+        self.weight += submission.weight();
+    }
+
+    pub fn finish(self, closes_segment: bool) -> (Stamp, Vec<u8>) {
+        let offset = if self.body.is_empty() { self.next } else { Timestamp(self.next.0 - 1) };
+        let stamp = Stamp {
+            position: chain(self.previous.position, offset, &self.body),
+            sequenced_bytes: self.previous.sequenced_bytes + self.body.len() as u64,
+            registry_count: self.previous.registry_count + u64::from(self.has_registry),
+            closes_segment,
+        };
+        let mut data = postcard::to_stdvec(&stamp).expect("it serialises");
+        data.reserve_exact(self.body.len());
+        data.extend_from_slice(&self.body);
+        (stamp, data)
+    }
+}
+
+/// The end of a segment, or by default the beginning of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub id: LogId,
+    pub stamp: Stamp,
+}
+
+impl Checkpoint {
+    pub fn offset(&self) -> Timestamp {
+        self.stamp.position.offset
+    }
+}
+
+/// A change to the registry, which every replica keeps for ever.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistryChange {
+    pub position: Position,
+    pub submission: Submission,
+}
+
+/// A tag that the log holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tagged {
+    pub timestamp: Timestamp,
+    pub sender: MemberId,
+    pub tag: OnceTag,
+}
+
+/// The last submission that the log holds from one lane of one outbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reached {
+    pub timestamp: Timestamp,
+    pub origin: Origin,
+    pub class: Class,
+}
+
+/// All that a replica needs of the log up to a checkpoint: Raft's snapshot. The rest is archived.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    pub checkpoint: Checkpoint,
+    pub registry: Vec<RegistryChange>,
+    /// Those that were still within their window when this was made.
+    pub tags: Vec<Tagged>,
+    pub outboxes: Vec<Reached>,
+}

@@ -1,0 +1,85 @@
+//! One member's connection.
+
+use std::io;
+use std::time::Duration;
+
+use shell::frame;
+use shell::tls::Connection;
+use stream::MemberId;
+use stream::wire::{MAX_REQUEST_BYTES, Reply};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{ConnectionId, Input};
+
+/// Well inside the core's window, and rare enough to cost it nothing.
+const REPORT_FLUSHED_WEIGHT: usize = 128 << 10;
+/// How long a closed connection has to write its last word.
+const LAST_WORD: Duration = Duration::from_millis(200);
+
+pub enum FromMember {
+    Connected { connection: ConnectionId, member: MemberId, replies: ToMember },
+    Input(Input),
+}
+
+/// Dropping it closes the connection.
+pub struct ToMember {
+    /// Bounded by the core, which sends no more until it hears that these were flushed.
+    replies: mpsc::UnboundedSender<(Reply, usize)>,
+    _open: oneshot::Sender<()>,
+}
+
+impl ToMember {
+    pub fn send(&self, reply: Reply, weight: usize) {
+        // If the task has ended, the core is about to be told.
+        let _ = self.replies.send((reply, weight));
+    }
+}
+
+pub async fn serve(
+    connection: ConnectionId,
+    member: MemberId,
+    socket: Connection,
+    inputs: mpsc::Sender<FromMember>,
+) -> io::Result<()> {
+    let tell = async |input| inputs.send(input).await.map_err(|_| io::Error::other("stopping"));
+    let ((replies, mut to_write), (_open, closed)) =
+        (mpsc::unbounded_channel(), oneshot::channel());
+    tell(FromMember::Connected { connection, member, replies: ToMember { replies, _open } })
+        .await?;
+
+    let (reader, mut writer) = tokio::io::split(socket);
+    let read = async {
+        let mut requests = frame::Reader::new(reader, MAX_REQUEST_BYTES);
+        loop {
+            let request = requests.next().await?;
+            tell(FromMember::Input(Input::Request { connection, request })).await?;
+        }
+    };
+    let write = async {
+        let (mut waiting, mut buffer, mut unreported) = (Vec::new(), Vec::new(), 0);
+        while to_write.recv_many(&mut waiting, 64).await > 0 {
+            for (reply, weight) in waiting.drain(..) {
+                frame::put(&mut buffer, &reply);
+                unreported += weight;
+            }
+            frame::flush(&mut writer, &mut buffer).await?;
+            if unreported >= REPORT_FLUSHED_WEIGHT {
+                let weight = std::mem::take(&mut unreported);
+                tell(FromMember::Input(Input::Flushed { connection, weight })).await?;
+            }
+        }
+        Ok(())
+    };
+    let give_up = async {
+        let _ = closed.await;
+        tokio::time::sleep(LAST_WORD).await;
+    };
+    let ended = tokio::select! {
+        biased;
+        ended = write => ended,
+        ended = read => ended,
+        () = give_up => Ok(()),
+    };
+    tell(FromMember::Input(Input::Disconnected(connection))).await?;
+    ended
+}

@@ -1,0 +1,184 @@
+//! The shell around a [`Replica`]: one task owns the core, one thread owns the disk, and each
+//! connection has a task that does its own encoding and encryption.
+
+mod members;
+mod peers;
+mod storage;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use members::{FromMember, ToMember};
+use peers::Peers;
+use shell::tls::Tls;
+use shell::{DataDir, Health, Identity, NodeError};
+use storage::{Archiver, DiskThread};
+use stream::{MemberId, Timestamp};
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Config, ConnectionId, Directory, Input, Log, Now, Output, Replica, Seat, TICK};
+
+/// Senders wait their turn when a queue is full, and the wait reaches the far end through TCP.
+const QUEUE_CAPACITY: usize = 1024;
+/// How many inputs of each queue are taken before the core is polled.
+const INPUTS_PER_POLL: usize = 256;
+const MAX_HANDSHAKES: usize = 2048;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Runs one replica until `shutdown`. There is nothing to flush: stopping is as safe as crashing.
+pub async fn run(
+    config: Config,
+    health: watch::Sender<Health>,
+    shutdown: CancellationToken,
+) -> Result<(), NodeError> {
+    let seat = Seat::new(config.replica, config.replicas.len())?;
+    config.retention.check()?;
+    let tls = Tls::load(&config.tls)?;
+    if tls.identity() != Identity::Sequencer(seat.replica) {
+        let message = format!("the certificate is for {}; give this node's own", tls.identity());
+        return Err(NodeError::permanent("BAD_TLS_FILES", message));
+    }
+    let data_dir = DataDir::lock(&config.data_dir)?;
+    let listener = shell::listen(&config.listen)?;
+    health.send_replace(Health::waiting("its log to be read from disk"));
+    let disk = Directory::new(data_dir.path());
+    let opened = tokio::task::spawn_blocking(move || Log::open(disk, seat)).await;
+    let (log, recovered) = opened.expect("recovery does not panic")?;
+
+    // Replicas and the disk have a queue of their own, which no flood from members can fill.
+    let (inputs, from_inside) = mpsc::channel(QUEUE_CAPACITY);
+    let (member_inputs, from_members) = mpsc::channel(QUEUE_CAPACITY);
+    let mut tasks = JoinSet::new();
+    tasks.spawn(accept(listener, tls.clone(), inputs.clone(), member_inputs));
+    let mut node = Node {
+        replica: Replica::new(recovered, config.retention, rand::random()),
+        started: Instant::now(),
+        members: HashMap::new(),
+        peers: Peers::dial(seat, &config.replicas, &tls, &mut tasks),
+        archiver: Archiver::new(config.archive, inputs.clone()),
+        disk: DiskThread::start(log, data_dir, inputs)?,
+    };
+    let ended = shutdown.run_until_cancelled(node.serve(from_inside, from_members, &health)).await;
+    tasks.shutdown().await;
+    node.disk.stop().await;
+    health.send_replace(Health::waiting("a restart"));
+    ended.unwrap_or(Ok(()))
+}
+
+struct Node {
+    replica: Replica,
+    started: Instant,
+    members: HashMap<ConnectionId, ToMember>,
+    peers: Peers,
+    archiver: Archiver,
+    disk: DiskThread,
+}
+
+impl Node {
+    async fn serve(
+        &mut self,
+        mut from_inside: mpsc::Receiver<Input>,
+        mut from_members: mpsc::Receiver<FromMember>,
+        health: &watch::Sender<Health>,
+    ) -> Result<(), NodeError> {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let (mut inside, mut outside) = (Vec::new(), Vec::new());
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.publish(health),
+                _ = from_inside.recv_many(&mut inside, INPUTS_PER_POLL) => {}
+                _ = from_members.recv_many(&mut outside, INPUTS_PER_POLL) => {}
+                () = tokio::task::yield_now(), if self.replica.has_work() => {}
+            }
+            // Whatever else is waiting shares this poll, and so an entry and a sync.
+            inside.extend(std::iter::from_fn(|| from_inside.try_recv().ok()).take(INPUTS_PER_POLL));
+            outside
+                .extend(std::iter::from_fn(|| from_members.try_recv().ok()).take(INPUTS_PER_POLL));
+            let now = self.now();
+            inside.drain(..).for_each(|input| self.replica.handle(now, input));
+            outside.drain(..).for_each(|input| self.hear_member(now, input));
+            for output in self.replica.poll(now)? {
+                self.carry_out(output);
+            }
+        }
+    }
+
+    fn now(&self) -> Now {
+        let wall = Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        Now { monotonic: self.started.elapsed(), wall }
+    }
+
+    fn hear_member(&mut self, now: Now, input: FromMember) {
+        match input {
+            FromMember::Connected { connection, member, replies } => {
+                self.members.insert(connection, replies);
+                self.replica.handle(now, Input::Connected { connection, member });
+            }
+            FromMember::Input(input) => self.replica.handle(now, input),
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Reply { connection, reply, weight } => {
+                if let Some(member) = self.members.get(&connection) {
+                    member.send(reply, weight);
+                }
+            }
+            Output::Close(connection) => drop(self.members.remove(&connection)),
+            Output::Peer { to, message } => self.peers.send(to, message),
+            Output::Write(write) => self.disk.send(write),
+            Output::Archive(job) => self.archiver.start(job),
+        }
+    }
+
+    fn publish(&self, health: &watch::Sender<Health>) {
+        let new = self.replica.health(self.now());
+        let old = health.send_replace(new.clone());
+        if (old.leader, &old.waiting_for) != (new.leader, &new.waiting_for) {
+            tracing::info!(new.ready, new.leader, new.waiting_for, "health changed");
+        }
+    }
+}
+
+/// The certificate alone decides whether a caller is heard as a member or as a replica.
+async fn accept(
+    listener: TcpListener,
+    tls: Tls,
+    inputs: mpsc::Sender<Input>,
+    member_inputs: mpsc::Sender<FromMember>,
+) {
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let mut tasks = JoinSet::new();
+    for connection in (0..).map(ConnectionId) {
+        while tasks.try_join_next().is_some() {}
+        let Ok(permit) = handshakes.clone().acquire_owned().await else { return };
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(10 * TICK).await;
+                continue;
+            }
+        };
+        let (tls, inputs, member_inputs) = (tls.clone(), inputs.clone(), member_inputs.clone());
+        tasks.spawn(async move {
+            let (identity, socket) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
+            drop(permit);
+            let ended = match identity {
+                Identity::Sequencer(from) => peers::listen(from, socket, inputs).await,
+                Identity::Member(member) => {
+                    members::serve(connection, MemberId(member), socket, member_inputs).await
+                }
+            };
+            ended.inspect_err(|error| tracing::debug!(%identity, %error, "a connection ended"))
+        });
+    }
+}

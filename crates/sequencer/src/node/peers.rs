@@ -1,0 +1,111 @@
+//! Connections between replicas. Each dials each other twice, for bulk and for the rest, and sends
+//! only on what it dialled. What cannot be sent is dropped, since Raft repeats itself.
+
+use std::io;
+use std::time::Duration;
+
+use shell::tls::{Connection, Tls};
+use shell::{Identity, frame};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::{Input, PeerMessage, Seat};
+
+/// A snapshot holds the whole registry and a window of tags.
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
+const QUEUE_CAPACITY: usize = 256;
+const WRITE_BYTES: usize = 256 << 10;
+const REDIAL: Duration = Duration::from_millis(50);
+/// After a partition TCP may back off for minutes, so a connection must keep proving itself.
+const PULSE: Duration = Duration::from_millis(250);
+const DEAD_AFTER: Duration = Duration::from_secs(2);
+
+pub struct Peers {
+    /// By replica, and then by whether the message is bulk.
+    queues: Vec<Option<[mpsc::Sender<PeerMessage>; 2]>>,
+}
+
+impl Peers {
+    pub fn dial(seat: Seat, addresses: &[String], tls: &Tls, tasks: &mut JoinSet<()>) -> Self {
+        let mut lane = |peer, address: &String| {
+            let (queue, messages) = mpsc::channel(QUEUE_CAPACITY);
+            tasks.spawn(keep_sending(peer, address.clone(), tls.clone(), messages));
+            queue
+        };
+        let queues = (0..).zip(addresses).map(|(peer, address)| {
+            (peer != seat.replica).then(|| [lane(peer, address), lane(peer, address)])
+        });
+        Self { queues: queues.collect() }
+    }
+
+    pub fn send(&self, to: u8, message: PeerMessage) {
+        if let Some(Some(lanes)) = self.queues.get(usize::from(to)) {
+            let _ = lanes[usize::from(message.is_bulk())].try_send(message);
+        }
+    }
+}
+
+async fn keep_sending(peer: u8, address: String, tls: Tls, mut queue: mpsc::Receiver<PeerMessage>) {
+    loop {
+        let ended = send(peer, &address, &tls, &mut queue).await;
+        tracing::debug!(peer, ?ended, "no connection to a replica");
+        sleep(REDIAL).await;
+        while queue.try_recv().is_ok() {}
+    }
+}
+
+async fn send(
+    peer: u8,
+    address: &str,
+    tls: &Tls,
+    queue: &mut mpsc::Receiver<PeerMessage>,
+) -> io::Result<()> {
+    let socket = timeout(DEAD_AFTER, tls.connect(address, Identity::Sequencer(peer))).await??;
+    let (mut reader, mut writer) = tokio::io::split(socket);
+    let write = async {
+        let mut buffer = Vec::new();
+        while let Some(message) = queue.recv().await {
+            frame::put(&mut buffer, &message);
+            while buffer.len() < WRITE_BYTES
+                && let Ok(message) = queue.try_recv()
+            {
+                frame::put(&mut buffer, &message);
+            }
+            frame::flush(&mut writer, &mut buffer).await?;
+        }
+        Ok(())
+    };
+    let feel_pulse = async {
+        loop {
+            timeout(DEAD_AFTER, reader.read_u8()).await??;
+        }
+    };
+    tokio::select! {
+        biased;
+        ended = write => ended,
+        ended = feel_pulse => ended,
+    }
+}
+
+pub async fn listen(from: u8, socket: Connection, inputs: mpsc::Sender<Input>) -> io::Result<()> {
+    let (reader, mut writer) = tokio::io::split(socket);
+    let read = async {
+        let mut messages = frame::Reader::new(reader, MAX_MESSAGE_BYTES);
+        while inputs.send(Input::Peer { from, message: messages.next().await? }).await.is_ok() {}
+        Ok(())
+    };
+    let pulse = async {
+        loop {
+            writer.write_u8(0).await?;
+            writer.flush().await?;
+            sleep(PULSE).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        ended = read => ended,
+        ended = pulse => ended,
+    }
+}

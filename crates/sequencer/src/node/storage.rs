@@ -1,0 +1,120 @@
+//! The slow work that the core hands out: the disk, and the object store.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self as thread_queue, TryRecvError};
+use std::time::Duration;
+
+use object_store::ObjectStore;
+use shell::{DataDir, NodeError, ObjectStoreConfig};
+use tokio::runtime::Handle;
+use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
+use tokio::task::JoinSet;
+
+use crate::archive::{self, Job};
+use crate::{Directory, Input, Log, Write};
+
+const RETRY_WRITE: Duration = Duration::from_millis(100);
+const MAX_ARCHIVE_READS: usize = 8;
+
+pub struct DiskThread {
+    /// Bounded by the core, which takes no more entries while too many are unsynced.
+    writes: thread_queue::Sender<Write>,
+    stopped: oneshot::Receiver<()>,
+}
+
+impl DiskThread {
+    /// The thread holds the lock on the directory for as long as it might write there.
+    pub fn start(
+        log: Log<Directory>,
+        lock: DataDir,
+        inputs: mpsc::Sender<Input>,
+    ) -> Result<Self, NodeError> {
+        let ((writes, queue), (running, stopped)) = (thread_queue::channel(), oneshot::channel());
+        let thread = std::thread::Builder::new().name("log".to_owned()).spawn(move || {
+            keep_writing(log, &queue, &inputs);
+            drop(lock);
+            drop(running);
+        });
+        thread.map(|_| Self { writes, stopped }).map_err(|error| {
+            let message = format!("cannot start a thread ({error}); raise the process's limits");
+            NodeError::transient("OUT_OF_RESOURCES", message)
+        })
+    }
+
+    pub fn send(&self, write: Write) {
+        self.writes.send(write).expect("the disk's thread outlives the core");
+    }
+
+    pub async fn stop(self) {
+        drop(self.writes);
+        let _ = self.stopped.await;
+    }
+}
+
+/// Whatever arrived during one sync shares the next.
+fn keep_writing(
+    mut log: Log<Directory>,
+    queue: &thread_queue::Receiver<Write>,
+    inputs: &mpsc::Sender<Input>,
+) {
+    let mut failed = None;
+    while let Some(mut write) = failed.take().or_else(|| queue.recv().ok()) {
+        loop {
+            match queue.try_recv() {
+                Ok(later) => write.merge(later),
+                Err(TryRecvError::Empty) => break,
+                Err(TryRecvError::Disconnected) => return,
+            }
+        }
+        match log.write(&write) {
+            Ok(()) => _ = inputs.blocking_send(Input::Written(write.number())),
+            Err(error) => {
+                let _ = inputs.blocking_send(Input::WriteFailed(error.to_string()));
+                failed = Some(write);
+                std::thread::sleep(RETRY_WRITE);
+            }
+        }
+    }
+}
+
+pub struct Archiver {
+    shared: Arc<Shared>,
+    /// Bounded by the core: one upload, one pruning, and one read for each reader.
+    jobs: JoinSet<()>,
+}
+
+struct Shared {
+    config: ObjectStoreConfig,
+    /// Opened when first needed, so that a replica can start while its store is away.
+    store: OnceCell<Arc<dyn ObjectStore>>,
+    reads: Semaphore,
+    inputs: mpsc::Sender<Input>,
+}
+
+impl Archiver {
+    pub fn new(config: ObjectStoreConfig, inputs: mpsc::Sender<Input>) -> Self {
+        let (store, reads) = (OnceCell::new(), Semaphore::new(MAX_ARCHIVE_READS));
+        Self { shared: Arc::new(Shared { config, store, reads, inputs }), jobs: JoinSet::new() }
+    }
+
+    pub fn start(&mut self, job: Job) {
+        while self.jobs.try_join_next().is_some() {}
+        let shared = self.shared.clone();
+        self.jobs.spawn(async move {
+            let is_read = matches!(job, Job::Read { .. });
+            let _turn = if is_read { shared.reads.acquire().await.ok() } else { None };
+            let store = shared.store.get_or_try_init(|| async { shared.config.open() }).await;
+            let outcome = match store.cloned() {
+                // Regrouping a segment takes milliseconds, which a connection must not wait for.
+                Ok(store) => {
+                    let (runtime, its_job) = (Handle::current(), job.clone());
+                    let perform = move || runtime.block_on(archive::perform(&*store, &its_job));
+                    let outcome = tokio::task::spawn_blocking(perform).await;
+                    outcome.unwrap_or_else(|error| job.failed(error.to_string()))
+                }
+                Err(error) => job.failed(error.message),
+            };
+            let _ = shared.inputs.send(Input::Archive(outcome)).await;
+        });
+    }
+}

@@ -1,0 +1,85 @@
+//! Members' connections, and the two bounds on what they can make a replica hold: how many a member
+//! may have, and how much may be waiting to be written to each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stream::wire::Reply;
+use stream::{Delivery, MemberId};
+
+use crate::Output;
+
+/// Two for each of a member's replicas, and room for some that died without a word.
+const MAX_PER_MEMBER: usize = 16;
+const MAX_UNFLUSHED_WEIGHT: usize = 1 << 20;
+const REPLY_WEIGHT: usize = 128;
+
+/// Chosen by the shell. A later connection has a greater one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+struct Connection {
+    member: MemberId,
+    unflushed_weight: usize,
+}
+
+#[derive(Default)]
+pub struct Connections {
+    open: BTreeMap<ConnectionId, Connection>,
+    by_member: BTreeSet<(MemberId, ConnectionId)>,
+    /// For the other parts of the replica to forget.
+    pub closed: Vec<ConnectionId>,
+    pub outputs: Vec<Output>,
+}
+
+impl Connections {
+    pub fn open(&mut self, connection: ConnectionId, member: MemberId) {
+        let existing: Vec<_> = self.of(member).collect();
+        if existing.len() >= MAX_PER_MEMBER {
+            self.close(existing[0]);
+        }
+        self.open.insert(connection, Connection { member, unflushed_weight: 0 });
+        self.by_member.insert((member, connection));
+    }
+
+    pub fn of(&self, member: MemberId) -> impl Iterator<Item = ConnectionId> {
+        let all = (member, ConnectionId(0))..=(member, ConnectionId(u64::MAX));
+        self.by_member.range(all).map(|(_, connection)| *connection)
+    }
+
+    pub fn member(&self, connection: ConnectionId) -> Option<MemberId> {
+        self.open.get(&connection).map(|open| open.member)
+    }
+
+    pub fn has_room(&self, connection: ConnectionId) -> bool {
+        self.open.get(&connection).is_some_and(|open| open.unflushed_weight < MAX_UNFLUSHED_WEIGHT)
+    }
+
+    pub fn flushed(&mut self, connection: ConnectionId, weight: usize) {
+        if let Some(open) = self.open.get_mut(&connection) {
+            open.unflushed_weight = open.unflushed_weight.saturating_sub(weight);
+        }
+    }
+
+    pub fn send(&mut self, connection: ConnectionId, reply: Reply) {
+        let Some(open) = self.open.get_mut(&connection) else { return };
+        let mut weight = REPLY_WEIGHT;
+        if let Reply::Batch { batch, .. } = &reply {
+            weight += batch.deliveries.iter().map(Delivery::weight).sum::<usize>();
+        }
+        open.unflushed_weight += weight;
+        self.outputs.push(Output::Reply { connection, reply, weight });
+    }
+
+    pub fn close_with(&mut self, connection: ConnectionId, last_word: Reply) {
+        self.send(connection, last_word);
+        self.close(connection);
+    }
+
+    pub fn close(&mut self, connection: ConnectionId) {
+        if let Some(open) = self.open.remove(&connection) {
+            self.by_member.remove(&(open.member, connection));
+            self.closed.push(connection);
+            self.outputs.push(Output::Close(connection));
+        }
+    }
+}

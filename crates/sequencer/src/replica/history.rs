@@ -1,0 +1,147 @@
+//! The committed log, as far as this replica holds it: the registry from the beginning, the tags of
+//! the last window, and whole segments since the base.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use shell::NodeError;
+use stream::{Batch, Class, MemberId, ONCE_WINDOW, Position, Timestamp};
+
+use super::once::OnceTags;
+use super::resends::Resends;
+use crate::entry::{Base, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
+use crate::segment::Segment;
+
+pub struct History {
+    pub applied_index: u64,
+    pub head: Stamp,
+    pub tags: OnceTags,
+    pub resends: Resends,
+    pub closed: VecDeque<Arc<Segment>>,
+    pub open: Segment,
+    closed_weight: usize,
+    registry: Vec<RegistryChange>,
+}
+
+impl History {
+    pub fn new(base: Base) -> Self {
+        let mut tags = OnceTags::default();
+        base.tags.into_iter().for_each(|tagged| tags.insert(tagged));
+        let mut resends = Resends::default();
+        base.outboxes.into_iter().for_each(|reached| resends.insert(reached));
+        Self {
+            applied_index: base.checkpoint.id.index,
+            head: base.checkpoint.stamp,
+            tags,
+            resends,
+            closed: VecDeque::new(),
+            open: Segment::new(base.checkpoint),
+            closed_weight: 0,
+            registry: base.registry,
+        }
+    }
+
+    pub fn offset(&self) -> Timestamp {
+        self.head.position.offset
+    }
+
+    /// Adds the entry's recipients to `addressed`.
+    pub fn apply(
+        &mut self,
+        entry: &Entry,
+        addressed: &mut BTreeSet<MemberId>,
+    ) -> Result<(), NodeError> {
+        assert_eq!(entry.id.index, self.applied_index + 1, "entries are applied in order");
+        self.applied_index = entry.id.index;
+        if entry.data.is_empty() {
+            return Ok(());
+        }
+        let contents = entry.stamp().zip(entry.records());
+        let Some((stamp, records)) = contents.filter(|_| entry.follows(self.head.position)) else {
+            let message = format!(
+                "entry {} does not continue this replica's log, so the two were founded apart; \
+                 check the data directory, and empty it to have it filled from the others",
+                entry.id.index
+            );
+            return Err(NodeError::permanent("LOG_FORKED", message));
+        };
+        for record in &records {
+            addressed.extend(record.parts.iter().map(|(recipient, _)| *recipient));
+            let (timestamp, origin) = (record.timestamp, record.origin);
+            self.resends.insert(Reached { timestamp, origin, class: record.class });
+            if let Some(tag) = record.once {
+                self.tags.insert(Tagged { timestamp, sender: origin.sender, tag });
+            }
+            if record.class == Class::Registry {
+                let submission = record.submission(&entry.data);
+                self.registry.push(RegistryChange { position: stamp.position, submission });
+            }
+        }
+        self.head = stamp;
+        self.tags.forget_through(self.offset().minus(ONCE_WINDOW));
+        self.open.push(stamp.position, &entry.data, &records);
+        if stamp.closes_segment {
+            self.resends.forget_idle(stamp.position.offset);
+            let next = Segment::new(Checkpoint { id: entry.id, stamp });
+            self.closed_weight += self.open.weight();
+            self.closed.push_back(Arc::new(std::mem::replace(&mut self.open, next)));
+        }
+        Ok(())
+    }
+
+    pub fn closed_weight(&self) -> usize {
+        self.closed_weight
+    }
+
+    pub fn forget_oldest_segment(&mut self) {
+        self.closed_weight -= self.closed.pop_front().map_or(0, |segment| segment.weight());
+    }
+
+    /// Where the segments in memory begin. All before it is archived.
+    pub fn start(&self) -> Checkpoint {
+        self.closed.front().map_or(self.open.after(), |segment| segment.after())
+    }
+
+    pub fn base_at(&self, checkpoint: Checkpoint) -> Base {
+        let registry = self.registry[..checkpoint.stamp.registry_count as usize].to_vec();
+        let time = checkpoint.offset();
+        Base {
+            checkpoint,
+            registry,
+            tags: self.tags.through(time),
+            outboxes: self.resends.through(time),
+        }
+    }
+
+    /// The segment that holds what comes after `from`, which must not be before [`Self::start`].
+    pub fn segment_after(&self, from: Timestamp) -> &Segment {
+        let index = self.closed.partition_point(|segment| segment.through().offset <= from);
+        self.closed.get(index).map_or(&self.open, |segment| segment)
+    }
+
+    /// Whether `position` is on this log, if that can be told without the archive.
+    pub fn contains(&self, position: Position) -> Option<bool> {
+        if position.offset >= self.start().offset() {
+            return Some(self.segment_after(position.offset).contains(position));
+        }
+        let changes = self.registry.iter().map(|change| change.position);
+        let mut known = changes.chain([Position::default()]);
+        known.find(|known| known.offset == position.offset).map(|known| known == position)
+    }
+
+    /// `reader`'s first change to the registry that is later than `after` but not than `through`.
+    pub fn registry_batch(
+        &self,
+        reader: MemberId,
+        after: Timestamp,
+        through: Timestamp,
+    ) -> Option<Batch> {
+        let first = self.registry.partition_point(|change| change.position.offset <= after);
+        let mut changes =
+            self.registry[first..].iter().take_while(|c| c.position.offset <= through);
+        changes.find_map(|RegistryChange { position, submission }| {
+            let delivery = submission.delivery_to(reader, MemberId::GOVERNANCE, position.offset)?;
+            Some(Batch { deliveries: vec![delivery], through: *position })
+        })
+    }
+}

@@ -1,0 +1,232 @@
+//! One term of leadership: taking submissions in, stamping them, and reporting back.
+//!
+//! **Invariant.** In any log, timestamps strictly increase, no submission is later than its expiry,
+//! and no tag is there twice in one window. It holds because a leader stamps nothing until it has
+//! applied its whole log, so that the committed history and its own proposals are all that can
+//! precede a new entry. A submission is reported settled only once the entry that took it, or
+//! passed it over, is committed: so is then whatever it lost to.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use stream::wire::{Lane, Refusal, Reply, Status, WINDOW_WEIGHT};
+use stream::{MemberId, Submission, Timestamp};
+
+use super::HEARTBEAT;
+use super::archiving::Backlog;
+use super::connections::{ConnectionId, Connections};
+use super::fair::{FairQueue, Waiting};
+use super::history::History;
+use super::once::OnceTags;
+use super::resends::Resends;
+use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
+
+/// What arrives while this many entries are uncommitted shares the next one. No timer is involved.
+const MAX_ENTRIES_IN_FLIGHT: usize = 3;
+const MAX_ENTRY_WEIGHT: usize = 512 << 10;
+const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
+/// A member whose new work has waited this long is told to send no more.
+const SHED_AFTER: Duration = Duration::from_millis(250);
+
+/// The far end of a member's [`stream::Outbox`].
+struct Inlet {
+    member: MemberId,
+    outbox: u64,
+    settled: [u64; 2],
+    unsettled_weight: [usize; 2],
+    unreported_weight: usize,
+    reported_at: Duration,
+}
+
+struct Proposal {
+    index: u64,
+    settles: Vec<(ConnectionId, Lane, usize)>,
+}
+
+pub struct Leader {
+    pub term: u64,
+    inlets: BTreeMap<ConnectionId, Inlet>,
+    queue: FairQueue,
+    in_flight: VecDeque<Proposal>,
+    tags_in_flight: OnceTags,
+    /// Including what is in flight.
+    resends: Resends,
+    tip: Stamp,
+    segment_bytes: usize,
+    open_segment_weight: usize,
+    idle_entry_at: Duration,
+    backlog: Backlog,
+}
+
+impl Leader {
+    /// `history` must have applied the whole of this leader's log.
+    pub fn new(term: u64, history: &History, segment_bytes: usize) -> Self {
+        Self {
+            term,
+            inlets: BTreeMap::new(),
+            queue: FairQueue::default(),
+            in_flight: VecDeque::new(),
+            tags_in_flight: OnceTags::default(),
+            resends: history.resends.clone(),
+            tip: history.head,
+            segment_bytes,
+            open_segment_weight: history.open.weight(),
+            idle_entry_at: Duration::ZERO,
+            backlog: Backlog::Clear,
+        }
+    }
+
+    pub fn welcome(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        outbox: u64,
+        time: Timestamp,
+        connections: &mut Connections,
+    ) {
+        let Some(member) = connections.member(connection) else { return };
+        let (settled, unsettled_weight) = Default::default();
+        let inlet = Inlet {
+            member,
+            outbox,
+            settled,
+            unsettled_weight,
+            unreported_weight: 0,
+            reported_at: now,
+        };
+        self.inlets.insert(connection, inlet);
+        self.report(now, connection, time, connections);
+    }
+
+    pub fn has(&self, connection: ConnectionId) -> bool {
+        self.inlets.contains_key(&connection)
+    }
+
+    /// What it had queued goes too. The member sends it again on its next connection.
+    pub fn forget(&mut self, connection: ConnectionId) {
+        if let Some(inlet) = self.inlets.remove(&connection) {
+            self.queue.remove(inlet.member, connection);
+        }
+    }
+
+    pub fn resign(self, connections: &mut Connections) {
+        self.inlets.into_keys().for_each(|connection| connections.close(connection));
+    }
+
+    pub fn submit(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        number: u64,
+        submission: Submission,
+    ) -> Result<(), Refusal> {
+        let inlet = self.inlets.get_mut(&connection).ok_or(Refusal::OutOfTurn)?;
+        submission.check(inlet.member)?;
+        let unsettled_weight = &mut inlet.unsettled_weight[Lane::from(submission.class) as usize];
+        if *unsettled_weight >= WINDOW_WEIGHT {
+            return Err(Refusal::WindowExceeded);
+        }
+        *unsettled_weight += submission.weight();
+        let origin = Origin { sender: inlet.member, outbox: inlet.outbox, number };
+        self.queue.push(Waiting { connection, origin, since: now, submission });
+        Ok(())
+    }
+
+    pub fn wants_entry(&mut self, now: Duration, backlog: Backlog) -> bool {
+        self.backlog = backlog;
+        let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Finishes))
+            || (backlog == Backlog::Clear && self.queue.has(Lane::Starts));
+        self.in_flight.len() < MAX_ENTRIES_IN_FLIGHT && (has_work || now >= self.idle_entry_at)
+    }
+
+    pub fn last_timestamp(&self) -> Timestamp {
+        self.tip.position.offset
+    }
+
+    /// The data of the entry at `index`, made of whatever is waiting.
+    pub fn stamp(
+        &mut self,
+        now: Duration,
+        time: Timestamp,
+        index: u64,
+        history: &History,
+    ) -> Vec<u8> {
+        let (mut draft, mut settles, mut taken_weight) =
+            (Draft::new(self.tip, time), Vec::new(), 0);
+        while self.backlog < Backlog::Full
+            && taken_weight < MAX_ENTRY_WEIGHT
+            && !draft.is_ended()
+            && let Some(waiting) = self.queue.pop(self.backlog == Backlog::Clear)
+        {
+            let Waiting { connection, origin, submission, .. } = waiting;
+            settles.push((connection, submission.class.into(), submission.weight()));
+            taken_weight += submission.weight();
+            let (timestamp, class) = (draft.next_timestamp(), submission.class);
+            let tagged =
+                submission.once.map(|tag| Tagged { timestamp, sender: origin.sender, tag });
+            let is_second = |it| history.tags.forbids(it) || self.tags_in_flight.forbids(it);
+            if timestamp <= submission.expires_at
+                && !self.resends.is_repeat(origin, class)
+                && !tagged.is_some_and(is_second)
+            {
+                self.resends.insert(Reached { timestamp, origin, class });
+                tagged.into_iter().for_each(|tagged| self.tags_in_flight.insert(tagged));
+                draft.push(origin, &submission);
+            }
+        }
+        self.in_flight.push_back(Proposal { index, settles });
+        self.idle_entry_at = now + IDLE_ENTRY_EVERY;
+        self.open_segment_weight += draft.weight;
+        let closes_segment = self.open_segment_weight >= self.segment_bytes;
+        if closes_segment {
+            self.open_segment_weight = 0;
+            self.resends.forget_idle(time);
+        }
+        let data;
+        (self.tip, data) = draft.finish(closes_segment);
+        data
+    }
+
+    /// Only while still leading in this term: else other entries may have taken these indices.
+    pub fn settle(&mut self, now: Duration, history: &History, connections: &mut Connections) {
+        self.tags_in_flight.forget_through(history.offset());
+        let done = self.in_flight.partition_point(|entry| entry.index <= history.applied_index);
+        let mut due = Vec::new();
+        for (connection, lane, weight) in self.in_flight.drain(..done).flat_map(|it| it.settles) {
+            let Some(inlet) = self.inlets.get_mut(&connection) else { continue };
+            inlet.settled[lane as usize] += 1;
+            inlet.unsettled_weight[lane as usize] -= weight;
+            // Nobody waits for a report until its window is nearly used, so most ride on heartbeats.
+            let was_due = inlet.unreported_weight >= WINDOW_WEIGHT / 4;
+            inlet.unreported_weight += weight;
+            if !was_due && inlet.unreported_weight >= WINDOW_WEIGHT / 4 {
+                due.push(connection);
+            }
+        }
+        due.into_iter().for_each(|it| self.report(now, it, history.offset(), connections));
+    }
+
+    pub fn heartbeat(&mut self, now: Duration, time: Timestamp, connections: &mut Connections) {
+        let due = self.inlets.iter().filter(|(_, inlet)| now >= inlet.reported_at + HEARTBEAT);
+        for connection in due.map(|(connection, _)| *connection).collect::<Vec<_>>() {
+            self.report(now, connection, time, connections);
+        }
+    }
+
+    fn report(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        time: Timestamp,
+        connections: &mut Connections,
+    ) {
+        let inlet = self.inlets.get_mut(&connection).filter(|_| connections.has_room(connection));
+        let Some(inlet) = inlet else { return };
+        (inlet.reported_at, inlet.unreported_weight) = (now, 0);
+        let oldest = self.queue.oldest_starts(inlet.member);
+        let shedding =
+            self.backlog != Backlog::Clear || oldest.is_some_and(|since| now >= since + SHED_AFTER);
+        connections
+            .send(connection, Reply::Status(Status { settled: inlet.settled, time, shedding }));
+    }
+}

@@ -1,0 +1,331 @@
+//! One sequencer replica, without I/O.
+//!
+//! **Invariant.** Whatever any replica sends to a reader is in the one committed log, for ever. It
+//! holds because readers are served from [`History`] alone, which takes only what [`Consensus`]
+//! hands over as committed. Who a connection speaks for is given when it opens, by the shell, and
+//! nothing that arrives on it can change that.
+//!
+//! To drive one: give it each [`Input`] as it happens, then [`Replica::poll`] it and carry out the
+//! [`Output`]s in order. Poll it at least every [`TICK`], and again at once while it
+//! [has work](Replica::has_work).
+
+mod archiving;
+mod clock;
+mod connections;
+mod fair;
+mod heads;
+mod history;
+mod leader;
+mod once;
+mod readers;
+mod resends;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use archiving::{Archiving, Backlog};
+use clock::Clock;
+pub use connections::ConnectionId;
+use connections::Connections;
+use heads::Heads;
+use history::History;
+use leader::Leader;
+use readers::Readers;
+use shell::{Health, NodeError};
+use stream::wire::{Refusal, Reply, Request};
+use stream::{MemberId, Timestamp};
+
+use crate::archive::{Job, Outcome};
+use crate::consensus::Consensus;
+use crate::{PeerMessage, Recovered, Retention, Write};
+
+pub const TICK: Duration = Duration::from_millis(10);
+
+/// How long a member goes without a word. With a tick to spare, it is under the promised 100 ms.
+const HEARTBEAT: Duration = Duration::from_millis(75);
+/// After this long without a commit, a replica falls silent, so that its members look elsewhere.
+/// Added to their own patience, it is enough for them to sit out an election.
+const SILENT_AFTER: Duration = Duration::from_millis(250);
+const UNHEALTHY_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Since any fixed moment. It never goes back.
+    pub monotonic: Duration,
+    /// May be wrong, and may jump.
+    pub wall: Timestamp,
+}
+
+/// A member's connection is a reliable, ordered stream. Messages between replicas need not be.
+pub enum Input {
+    Connected {
+        connection: ConnectionId,
+        member: MemberId,
+    },
+    Request {
+        connection: ConnectionId,
+        request: Request,
+    },
+    /// Replies of this much weight have left. Without it, the connection soon gets no more.
+    Flushed {
+        connection: ConnectionId,
+        weight: usize,
+    },
+    Disconnected(ConnectionId),
+    Peer {
+        from: u8,
+        message: PeerMessage,
+    },
+    /// The [`Write`] with this number is durable, with all before it.
+    Written(u64),
+    /// The shell keeps trying.
+    WriteFailed(String),
+    Archive(Outcome),
+}
+
+pub enum Output {
+    Reply {
+        connection: ConnectionId,
+        reply: Reply,
+        weight: usize,
+    },
+    /// After the replies before it.
+    Close(ConnectionId),
+    Peer {
+        to: u8,
+        message: PeerMessage,
+    },
+    /// For [`crate::Log::write`].
+    Write(Write),
+    /// For [`crate::archive::perform`]. Jobs may run side by side, and each must be answered.
+    Archive(Job),
+}
+
+pub struct Replica {
+    retention: Retention,
+    consensus: Consensus,
+    history: History,
+    clock: Clock,
+    heads: Heads,
+    archiving: Archiving,
+    connections: Connections,
+    readers: Readers,
+    /// Present from when this replica, as leader, has applied its whole log.
+    leader: Option<Leader>,
+    /// Outboxes that wait to be welcomed or sent on.
+    lobby: BTreeMap<ConnectionId, u64>,
+    committed_at: Option<Duration>,
+    heartbeat_at: Duration,
+}
+
+impl Replica {
+    /// `seed` must differ at every start, since it is all that tells this run from earlier ones.
+    pub fn new(recovered: Recovered, retention: Retention, seed: u64) -> Self {
+        let Recovered { seat, term, base, entries } = recovered;
+        let mut heads = Heads::default();
+        // For its own sake: a replica is not ready until it has caught up.
+        heads.want();
+        Self {
+            retention,
+            consensus: Consensus::new(seat, term, base.checkpoint.id, entries, seed),
+            history: History::new(base),
+            clock: Clock::new(seat),
+            heads,
+            archiving: Archiving::new(retention),
+            connections: Connections::default(),
+            readers: Readers::default(),
+            leader: None,
+            lobby: BTreeMap::new(),
+            committed_at: None,
+            heartbeat_at: Duration::ZERO,
+        }
+    }
+
+    pub fn handle(&mut self, now: Now, input: Input) {
+        match input {
+            Input::Connected { connection, member } => self.connections.open(connection, member),
+            Input::Request { connection, request } => {
+                if let Err(refusal) = self.request(now, connection, request) {
+                    self.connections.close_with(connection, Reply::Refused(refusal));
+                }
+            }
+            Input::Flushed { connection, weight } => {
+                if !self.connections.has_room(connection) {
+                    self.readers.wake([connection]);
+                }
+                self.connections.flushed(connection, weight);
+            }
+            Input::Disconnected(connection) => self.connections.close(connection),
+            Input::Peer { from, message } => {
+                self.clock.heard(now, from, message.wall_clock);
+                let has_room = self.archiving.backlog(&self.history) < Backlog::Overflowing;
+                self.consensus.receive(now, from, message, has_room);
+            }
+            Input::Written(number) => self.consensus.written(number),
+            Input::WriteFailed(problem) => self.consensus.write_failed(problem),
+            Input::Archive(Outcome::Stored(through)) => {
+                self.archiving.stored(now.monotonic, through)
+            }
+            Input::Archive(Outcome::Pruned) => self.archiving.pruned(now.monotonic),
+            Input::Archive(Outcome::Read(connection, stretch)) => {
+                self.readers.fetched(connection, stretch, &mut self.connections);
+            }
+        }
+        self.forget_closed();
+    }
+
+    fn request(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        request: Request,
+    ) -> Result<(), Refusal> {
+        let Some(member) = self.connections.member(connection) else { return Ok(()) };
+        match (request, self.leader.as_mut().filter(|leader| leader.has(connection))) {
+            (Request::Submit { number, submission }, Some(leader)) => {
+                leader.submit(now.monotonic, connection, number, submission)?;
+            }
+            (Request::BackedUp(through), Some(_)) => {
+                self.archiving.backed_up(member, through.min(self.history.offset()));
+            }
+            _ if self.lobby.contains_key(&connection) || self.readers.has(connection) => {
+                return Err(Refusal::OutOfTurn);
+            }
+            (Request::Subscribe { after, recent }, None) => {
+                self.readers.subscribe(connection, self.heads.want(), after, recent);
+            }
+            (Request::OpenOutbox { outbox }, None) => _ = self.lobby.insert(connection, outbox),
+            _ => return Err(Refusal::OutOfTurn),
+        }
+        Ok(())
+    }
+
+    fn forget_closed(&mut self) {
+        for connection in self.connections.closed.drain(..) {
+            self.lobby.remove(&connection);
+            self.readers.forget(connection);
+            self.leader.iter_mut().for_each(|leader| leader.forget(connection));
+        }
+    }
+
+    /// An error is the end of this replica.
+    pub fn poll(&mut self, now: Now) -> Result<Vec<Output>, NodeError> {
+        self.consensus.tick(now);
+        if let Some(question) = self.heads.next_question(now.monotonic) {
+            self.consensus.ask_head(question);
+        }
+        let leading = self.consensus.leading();
+        if let Some(leader) = self.leader.take_if(|leader| leading != Some(leader.term)) {
+            leader.resign(&mut self.connections);
+        }
+        self.turn(now)?;
+        if self.lead(now) {
+            self.turn(now)?;
+        }
+        self.serve(now.monotonic);
+
+        let mut outputs = self.consensus.take_outputs();
+        outputs.append(&mut self.connections.outputs);
+        let (history, is_leader) = (&mut self.history, self.leader.is_some());
+        if let Some(start) = self.archiving.advance(now.monotonic, is_leader, history, &mut outputs)
+        {
+            self.consensus.forget_through(start.id);
+        }
+        self.forget_closed();
+        Ok(outputs)
+    }
+
+    /// A long replay is done a piece at a time, so that heartbeats go out meanwhile.
+    pub fn has_work(&self) -> bool {
+        self.consensus.has_work()
+    }
+
+    fn turn(&mut self, now: Now) -> Result<(), NodeError> {
+        let progress = self.consensus.turn(now, || self.history.base_at(self.history.start()));
+        if let Some(base) = progress.snapshot {
+            self.history = History::new(base);
+            self.archiving.restarted();
+        }
+        if let Some(stamp) = progress.received.and_then(|entry| entry.stamp()) {
+            self.clock.saw(now, stamp.position.offset);
+        }
+        let mut addressed = BTreeSet::new();
+        for entry in &progress.committed {
+            self.history.apply(entry, &mut addressed)?;
+            self.committed_at = Some(now.monotonic);
+        }
+        self.readers.wake(addressed.into_iter().flat_map(|member| self.connections.of(member)));
+        for (question, index) in progress.heads {
+            self.heads.answer(question, index);
+        }
+        self.heads.applied(self.history.applied_index);
+        Ok(())
+    }
+
+    /// Returns whether it proposed anything.
+    fn lead(&mut self, now: Now) -> bool {
+        let Some(term) = self.consensus.leading() else { return false };
+        let last_index = self.consensus.last_index();
+        if self.leader.is_none() && self.history.applied_index == last_index {
+            self.leader = Some(Leader::new(term, &self.history, self.retention.segment_bytes));
+        }
+        let Some(leader) = &mut self.leader else { return false };
+        leader.settle(now.monotonic, &self.history, &mut self.connections);
+        while leader.wants_entry(now.monotonic, self.archiving.backlog(&self.history)) {
+            let time = self.clock.read(now, leader.last_timestamp());
+            let index = self.consensus.last_index() + 1;
+            self.consensus.propose(leader.stamp(now.monotonic, time, index, &self.history));
+        }
+        self.consensus.last_index() > last_index
+    }
+
+    fn serve(&mut self, now: Duration) {
+        let (time, is_moving) = (self.history.offset(), self.has_committed(now, SILENT_AFTER));
+        let connections = &mut self.connections;
+        if let Some(leader) = self.leader.as_mut().filter(|_| is_moving) {
+            while let Some((connection, outbox)) = self.lobby.pop_first() {
+                leader.welcome(now, connection, outbox, time, connections);
+            }
+        } else if let Some(leader) = self.consensus.fresh_leader() {
+            while let Some((connection, _)) = self.lobby.pop_first() {
+                connections.close_with(connection, Reply::Redirect(leader));
+            }
+        }
+        self.readers.admit(self.heads.reached(), &self.history, connections);
+        if is_moving && now >= self.heartbeat_at {
+            self.heartbeat_at = now + TICK / 2;
+            self.readers.heartbeat(now, time, connections);
+            self.leader.iter_mut().for_each(|leader| leader.heartbeat(now, time, connections));
+        }
+        self.readers.serve(now, &self.history, connections);
+    }
+
+    fn has_committed(&self, now: Duration, within: Duration) -> bool {
+        self.committed_at.is_some_and(|at| now < at + within)
+    }
+
+    /// Until it has caught up once, its offset reads zero rather than less than it once was.
+    pub fn health(&self, now: Now) -> Health {
+        let has_caught_up = self.heads.reached() > 0;
+        let waiting_for = self.consensus.waiting_for().or_else(|| {
+            if !has_caught_up {
+                Some("its log to catch up with the leader's".to_owned())
+            } else if self.archiving.backlog(&self.history) > Backlog::Clear {
+                let problem = self.archiving.problem.as_deref().unwrap_or("it is too slow");
+                Some(format!("the object store to take old segments ({problem})"))
+            } else if !self.has_committed(now.monotonic, UNHEALTHY_AFTER) {
+                Some("a majority of replicas to sync new entries".to_owned())
+            } else {
+                None
+            }
+        });
+        let head = if has_caught_up { self.history.head } else { Default::default() };
+        Health {
+            ready: waiting_for.is_none(),
+            waiting_for,
+            offset: head.position.offset.0,
+            leader: self.leader.is_some(),
+            sequenced_bytes: head.sequenced_bytes,
+        }
+    }
+}

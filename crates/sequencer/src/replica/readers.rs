@@ -1,0 +1,166 @@
+//! Serving each member its own slice of the committed log.
+//!
+//! **Invariant.** A batch holds all of its reader's envelopes between its two positions, and nobody
+//! else's; the only exception is the past that a [`stream::Start::Recent`] asked to skip. A reader
+//! is nothing but a cursor into the log, so one that is slow or frozen costs what was already sent
+//! to it and no more. An entry costs work only for its recipients.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use stream::wire::Reply;
+use stream::{Batch, MemberId, Position, StreamError, Timestamp};
+
+use super::HEARTBEAT;
+use super::connections::{ConnectionId, Connections};
+use super::history::History;
+use crate::Output;
+use crate::archive::{Job, Stretch};
+
+struct Arrival {
+    /// Of [`super::heads::Heads`].
+    question: u64,
+    after: Position,
+    recent: Option<Duration>,
+}
+
+struct Reader {
+    member: MemberId,
+    /// Where the last batch ended.
+    position: Position,
+    /// Between `position` and here, it gets only changes to the registry.
+    from: Timestamp,
+    /// Whether the position that it came with is known to be on this log.
+    is_checked: bool,
+    is_fetching: bool,
+    /// At most its share of one archived segment.
+    fetched: VecDeque<Batch>,
+    sent_at: Duration,
+}
+
+#[derive(Default)]
+pub struct Readers {
+    arrivals: BTreeMap<ConnectionId, Arrival>,
+    readers: BTreeMap<ConnectionId, Reader>,
+    /// Those for whom there may be something to send.
+    due: BTreeSet<ConnectionId>,
+    admitted_through: u64,
+}
+
+impl Readers {
+    pub fn has(&self, connection: ConnectionId) -> bool {
+        self.arrivals.contains_key(&connection) || self.readers.contains_key(&connection)
+    }
+
+    pub fn subscribe(
+        &mut self,
+        connection: ConnectionId,
+        question: u64,
+        after: Position,
+        recent: Option<Duration>,
+    ) {
+        self.arrivals.insert(connection, Arrival { question, after, recent });
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.arrivals.remove(&connection);
+        self.readers.remove(&connection);
+    }
+
+    pub fn wake(&mut self, connections: impl IntoIterator<Item = ConnectionId>) {
+        self.due.extend(connections.into_iter().filter(|it| self.readers.contains_key(it)));
+    }
+
+    /// Starts those who were waiting for `history` to reach a confirmed head.
+    pub fn admit(&mut self, reached: u64, history: &History, connections: &mut Connections) {
+        if std::mem::replace(&mut self.admitted_through, reached) == reached {
+            return;
+        }
+        let admitted = self.arrivals.extract_if(.., |_, arrival| arrival.question <= reached);
+        for (connection, Arrival { after, recent, .. }) in admitted {
+            let Some(member) = connections.member(connection) else { continue };
+            let (head, is_on_log) = (history.offset(), history.contains(after));
+            if is_on_log == Some(false) {
+                let fork = StreamError::Fork { at: after.offset };
+                connections.close_with(connection, Reply::Broken(fork));
+                continue;
+            }
+            connections.send(connection, Reply::Head(head));
+            let reader = Reader {
+                member,
+                position: after,
+                from: recent.map_or(after.offset, |span| after.offset.max(head.minus(span))),
+                is_checked: is_on_log.is_some(),
+                is_fetching: false,
+                fetched: VecDeque::new(),
+                sent_at: Duration::ZERO,
+            };
+            self.readers.insert(connection, reader);
+            self.due.insert(connection);
+        }
+    }
+
+    /// Only while the log is moving. Silence is how readers learn to try another replica.
+    pub fn heartbeat(&mut self, now: Duration, head: Timestamp, connections: &mut Connections) {
+        for (&connection, reader) in &mut self.readers {
+            if now < reader.sent_at + HEARTBEAT || !connections.has_room(connection) {
+                continue;
+            }
+            if reader.from < head && !reader.is_fetching {
+                self.due.insert(connection);
+            } else {
+                reader.sent_at = now;
+                connections.send(connection, Reply::Alive);
+            }
+        }
+    }
+
+    pub fn fetched(
+        &mut self,
+        connection: ConnectionId,
+        stretch: Result<Stretch, String>,
+        connections: &mut Connections,
+    ) {
+        let Some(reader) = self.readers.get_mut(&connection) else { return };
+        (reader.is_fetching, reader.is_checked) = (false, true);
+        self.due.insert(connection);
+        match stretch {
+            Ok(Stretch::Batches(batches)) => reader.fetched = batches.into(),
+            Ok(Stretch::NothingLost { through }) => reader.from = through,
+            Ok(Stretch::Broken(error)) => connections.close_with(connection, Reply::Broken(error)),
+            // Another replica may still have it, or be able to reach the store.
+            Err(_) => connections.close(connection),
+        }
+    }
+
+    pub fn serve(&mut self, now: Duration, history: &History, connections: &mut Connections) {
+        while let Some(connection) = self.due.pop_first() {
+            let Some(reader) = self.readers.get_mut(&connection) else { continue };
+            while connections.has_room(connection) && !reader.is_fetching {
+                if let Some(batch) = reader.next_batch(history) {
+                    let after = std::mem::replace(&mut reader.position, batch.through);
+                    (reader.from, reader.sent_at) = (reader.from.max(batch.through.offset), now);
+                    connections.send(connection, Reply::Batch { after, batch });
+                } else if reader.from < history.start().offset() {
+                    reader.is_fetching = true;
+                    let Reader { member, from, position, is_checked, .. } = *reader;
+                    let check = Some(position).filter(|it| !is_checked && it.offset == from);
+                    let job = Job::Read { connection, member, from, check };
+                    connections.outputs.push(Output::Archive(job));
+                } else {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+impl Reader {
+    fn next_batch(&mut self, history: &History) -> Option<Batch> {
+        let registry = history.registry_batch(self.member, self.position.offset, self.from);
+        registry.or_else(|| self.fetched.pop_front()).or_else(|| {
+            let is_in_memory = (history.start().offset()..history.offset()).contains(&self.from);
+            is_in_memory.then(|| history.segment_after(self.from).batch(self.member, self.from))
+        })
+    }
+}

@@ -1,0 +1,153 @@
+//! A stretch of the committed log in memory, indexed by recipient.
+//!
+//! The index is a few flat vectors of offsets into the entries' own bytes, so that building it
+//! copies nothing and dropping it frees next to nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use stream::{Batch, Class, Delivery, MemberId, Position, Timestamp};
+
+use crate::entry::{Checkpoint, ENTRY_WEIGHT, Record};
+
+/// A batch ends at the first end of an entry after it has reached this.
+const BATCH_WEIGHT: usize = 512 << 10;
+/// How many times its own weight a submission may take up when its common part is copied out to
+/// every recipient.
+const MAX_COPY_FACTOR: usize = 8;
+
+pub struct Segment {
+    after: Checkpoint,
+    entries: Vec<(Position, Bytes)>,
+    submissions: Vec<Located>,
+    parts: Vec<(MemberId, Range<u32>)>,
+    /// For each recipient, indices into `submissions` and `parts`.
+    by_recipient: BTreeMap<MemberId, Vec<(u32, u32)>>,
+    weight: usize,
+}
+
+struct Located {
+    timestamp: Timestamp,
+    sender: MemberId,
+    class: Class,
+    entry: u32,
+    common: Range<u32>,
+    parts: Range<u32>,
+}
+
+fn widen(range: &Range<u32>) -> Range<usize> {
+    range.start as usize..range.end as usize
+}
+
+impl Segment {
+    pub(crate) fn new(after: Checkpoint) -> Self {
+        Self {
+            after,
+            entries: Vec::new(),
+            submissions: Vec::new(),
+            parts: Vec::new(),
+            by_recipient: BTreeMap::new(),
+            weight: 0,
+        }
+    }
+
+    /// `records` must have been read from `data`.
+    pub(crate) fn push(&mut self, position: Position, data: &Bytes, records: &[Record<'_>]) {
+        let locate = |bytes: &[u8]| {
+            let start = (bytes.as_ptr().addr() - data.as_ptr().addr()) as u32;
+            start..start + bytes.len() as u32
+        };
+        for record in records {
+            let first_part = self.parts.len() as u32;
+            let mut payload_bytes = record.common.len();
+            for (recipient, part) in &record.parts {
+                let slot = (self.submissions.len() as u32, self.parts.len() as u32);
+                self.by_recipient.entry(*recipient).or_default().push(slot);
+                self.parts.push((*recipient, locate(part)));
+                payload_bytes += part.len();
+            }
+            self.submissions.push(Located {
+                timestamp: record.timestamp,
+                sender: record.origin.sender,
+                class: record.class,
+                entry: self.entries.len() as u32,
+                common: locate(record.common),
+                parts: first_part..self.parts.len() as u32,
+            });
+            self.weight += stream::weight(payload_bytes, record.parts.len());
+        }
+        self.entries.push((position, data.clone()));
+        self.weight += ENTRY_WEIGHT;
+    }
+
+    pub(crate) fn after(&self) -> Checkpoint {
+        self.after
+    }
+
+    pub(crate) fn through(&self) -> Position {
+        self.entries.last().map_or(self.after.stamp.position, |(position, _)| *position)
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub(crate) fn positions(&self) -> impl Iterator<Item = Position> {
+        self.entries.iter().map(|(position, _)| *position)
+    }
+
+    pub(crate) fn contains(&self, position: Position) -> bool {
+        let found = self.entries.binary_search_by_key(&position.offset, |(at, _)| at.offset);
+        found.map_or(self.after.stamp.position, |index| self.entries[index].0) == position
+    }
+
+    /// Each recipient, with the time of its last envelope that is not a change to the registry.
+    pub(crate) fn recipients(&self) -> impl Iterator<Item = (MemberId, Timestamp)> {
+        self.by_recipient.iter().map(|(recipient, slots)| {
+            let mut submissions = slots.iter().map(|slot| &self.submissions[slot.0 as usize]);
+            let last = submissions.rfind(|submission| submission.class != Class::Registry);
+            (*recipient, last.map_or(Timestamp::ZERO, |submission| submission.timestamp))
+        })
+    }
+
+    /// The common parts that are too large, for too many, to store once for each recipient.
+    pub(crate) fn bulky_commons(&self) -> impl Iterator<Item = (Timestamp, Bytes)> {
+        self.submissions.iter().filter_map(|submission| {
+            let (bytes, recipients) = (submission.common.len(), submission.parts.len());
+            let bulky = bytes * recipients > MAX_COPY_FACTOR * stream::weight(bytes, recipients);
+            let data = &self.entries[submission.entry as usize].1;
+            bulky.then(|| (submission.timestamp, data.slice(widen(&submission.common))))
+        })
+    }
+
+    /// The next of `reader`'s envelopes later than `from`. The work is in proportion to those.
+    pub(crate) fn batch(&self, reader: MemberId, from: Timestamp) -> Batch {
+        let slots = self.by_recipient.get(&reader).map_or(&[][..], Vec::as_slice);
+        let first =
+            slots.partition_point(|slot| self.submissions[slot.0 as usize].timestamp <= from);
+        let (mut deliveries, mut weight, mut last_entry) = (Vec::new(), 0, 0);
+        for &(submission, part) in &slots[first..] {
+            let submission = &self.submissions[submission as usize];
+            if weight >= BATCH_WEIGHT && submission.entry != last_entry {
+                return Batch { deliveries, through: self.entries[last_entry as usize].0 };
+            }
+            let data = &self.entries[submission.entry as usize].1;
+            let attested = match reader {
+                MemberId::MEDIATOR => &self.parts[widen(&submission.parts)],
+                _ => &[],
+            };
+            let delivery = Delivery {
+                timestamp: submission.timestamp,
+                sender: submission.sender,
+                common: data.slice(widen(&submission.common)),
+                part: data.slice(widen(&self.parts[part as usize].1)),
+                recipients: attested.iter().map(|(recipient, _)| *recipient).collect(),
+            };
+            weight += delivery.weight();
+            last_entry = submission.entry;
+            deliveries.push(delivery);
+        }
+        Batch { deliveries, through: self.through() }
+    }
+}

@@ -1,0 +1,85 @@
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+/// One flat directory of files. A loss of power may lose or tear whatever has not been synced, and
+/// a call that fails may have done part of its work.
+pub trait Disk {
+    fn list(&mut self) -> io::Result<Vec<String>>;
+    fn read(&mut self, name: &str) -> io::Result<Vec<u8>>;
+    /// Creates the file if it is missing.
+    fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    fn truncate(&mut self, name: &str, length: u64) -> io::Result<()>;
+    /// Makes the file's length and contents durable, but not its name.
+    fn sync(&mut self, name: &str) -> io::Result<()>;
+    /// Replaces `to` atomically.
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
+    /// Succeeds if the file is missing.
+    fn remove(&mut self, name: &str) -> io::Result<()>;
+    /// Makes creations, renamings and removals durable.
+    fn sync_directory(&mut self) -> io::Result<()>;
+}
+
+/// The real thing.
+pub struct Directory {
+    path: PathBuf,
+    /// Kept open, so that an append and its sync are two system calls.
+    current: Option<(String, File)>,
+}
+
+impl Directory {
+    pub fn new(path: &Path) -> Self {
+        Self { path: path.to_owned(), current: None }
+    }
+
+    fn open(&mut self, name: &str) -> io::Result<&mut File> {
+        let current = match self.current.take() {
+            Some(current) if current.0 == name => current,
+            _ => {
+                let file = OpenOptions::new().append(true).create(true).open(self.path.join(name));
+                (name.to_owned(), file?)
+            }
+        };
+        Ok(&mut self.current.insert(current).1)
+    }
+}
+
+impl Disk for Directory {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        let files = fs::read_dir(&self.path)?;
+        files.map(|file| Ok(file?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
+        fs::read(self.path.join(name))
+    }
+
+    fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.open(name)?.write_all(bytes)
+    }
+
+    fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
+        self.open(name)?.set_len(length)
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        self.open(name)?.sync_data()
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        self.current = None;
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        self.current.take_if(|current| current.0 == name);
+        match fs::remove_file(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
+    fn sync_directory(&mut self) -> io::Result<()> {
+        File::open(&self.path)?.sync_all()
+    }
+}

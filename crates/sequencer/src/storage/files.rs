@@ -1,0 +1,114 @@
+//! The format of the files, and reading as much of them as is intact.
+
+use std::io;
+
+use bytes::{Buf, Bytes};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Disk;
+use crate::entry::{Base, Checkpoint, Entry, LogId};
+use crate::{Seat, checked};
+
+pub const TERM: &str = "term";
+pub const BASE: &str = "base";
+/// Where either of the two is written before it is renamed into place.
+pub const DRAFT: &str = "draft";
+pub const FORMAT: u32 = 1;
+
+pub fn segment_name(after_index: u64) -> String {
+    format!("{after_index:020}.log")
+}
+
+pub fn segment_index(name: &str) -> Option<u64> {
+    name.strip_suffix(".log")?.parse().ok().filter(|index| segment_name(*index) == name)
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    pub format: u32,
+    pub seat: Seat,
+    pub after: Checkpoint,
+}
+
+pub fn put_entry(buffer: &mut Vec<u8>, entry: &Entry) {
+    let LogId { term, index } = entry.id;
+    checked::put(buffer, &[&term.to_le_bytes(), &index.to_le_bytes(), &entry.data]);
+}
+
+fn take_entry(bytes: &mut Bytes) -> Option<Entry> {
+    let mut data = checked::take(bytes)?;
+    let id = LogId { term: data.try_get_u64_le().ok()?, index: data.try_get_u64_le().ok()? };
+    Some(Entry { id, data })
+}
+
+/// A segment file up to its first bad record.
+pub struct SegmentFile {
+    pub header: Header,
+    pub entries: Vec<Entry>,
+    /// Where the header ends, and then each entry.
+    pub ends: Vec<u64>,
+    pub bad_bytes: u64,
+}
+
+impl SegmentFile {
+    fn parse(mut bytes: Bytes) -> Option<Self> {
+        let length = bytes.len() as u64;
+        let header: Header = checked::take_value(&mut bytes)?;
+        let (mut entries, mut ends) = (Vec::new(), vec![length - bytes.len() as u64]);
+        let mut previous = header.after.id;
+        while let Some(entry) = take_entry(&mut bytes)
+            && previous.index.checked_add(1) == Some(entry.id.index)
+            && previous.term <= entry.id.term
+        {
+            previous = entry.id;
+            entries.push(entry);
+            ends.push(length - bytes.len() as u64);
+        }
+        Some(Self { bad_bytes: length - ends[entries.len()], header, entries, ends })
+    }
+
+    /// Where the next segment begins, if this one is complete.
+    pub fn end(&self) -> Option<Checkpoint> {
+        let last = self.entries.last()?;
+        let stamp = last.stamp().filter(|stamp| stamp.closes_segment)?;
+        Some(Checkpoint { id: last.id, stamp })
+    }
+}
+
+/// Whatever is missing or damaged reads as it would on an empty disk.
+pub struct Contents {
+    pub term: u64,
+    pub base: Base,
+    /// Those from the base on, in order, whether or not they join up.
+    pub segments: Vec<SegmentFile>,
+}
+
+pub fn read(disk: &mut impl Disk) -> io::Result<Contents> {
+    let term = read_value(disk, TERM)?;
+    let base: Base = read_value(disk, BASE)?;
+    let mut indices: Vec<u64> = disk.list()?.iter().filter_map(|n| segment_index(n)).collect();
+    indices.sort_unstable();
+    let mut segments = Vec::new();
+    for index in indices.into_iter().filter(|index| *index >= base.checkpoint.id.index) {
+        let segment = read_if_present(disk, &segment_name(index))?.and_then(SegmentFile::parse);
+        segments.extend(segment.filter(|segment| segment.header.after.id.index == index));
+    }
+    Ok(Contents { term, base, segments })
+}
+
+fn read_value<T: DeserializeOwned + Default>(disk: &mut impl Disk, name: &str) -> io::Result<T> {
+    let Some(mut bytes) = read_if_present(disk, name)? else { return Ok(T::default()) };
+    Ok(checked::take_value(&mut bytes).unwrap_or_else(|| {
+        tracing::warn!(name, "ignoring a damaged file");
+        T::default()
+    }))
+}
+
+fn read_if_present(disk: &mut impl Disk, name: &str) -> io::Result<Option<Bytes>> {
+    match disk.read(name) {
+        Ok(bytes) => Ok(Some(bytes.into())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
+}

@@ -1,0 +1,297 @@
+//! Writing the log, and recovering it.
+//!
+//! **Invariant.** After a crash at any point, recovery yields a state that this replica really was
+//! in, and unless the disk was damaged, one that includes every [`Write`] reported as done. It holds
+//! because entries are only appended or cut from the end, each cut is synced before anything is
+//! written over it, and recovery keeps only an unbroken run of entries from a whole base.
+//!
+//! Recovery cannot tell a torn tail from damage, and does not try: the restart rule treats every
+//! disk as one that may have forgotten something.
+
+use std::collections::VecDeque;
+use std::io;
+
+use serde::Serialize;
+use shell::NodeError;
+use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
+
+use super::Disk;
+use super::files::{self, BASE, DRAFT, FORMAT, Header, SegmentFile, TERM, segment_name};
+use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
+use crate::{Seat, checked};
+
+/// Changes to make durable. They must be made in order, alone or [merged](Self::merge).
+#[derive(Clone, Debug, Default)]
+pub struct Write {
+    pub(crate) number: u64,
+    pub(crate) term: Option<u64>,
+    /// Replaces the whole log.
+    pub(crate) snapshot: Option<Box<Base>>,
+    /// They replace any from the first one's index on.
+    pub(crate) entries: Vec<Entry>,
+    /// What comes before this is archived, and may go.
+    pub(crate) discard: Option<Box<Base>>,
+}
+
+impl Write {
+    /// To report in [`crate::Input::Written`].
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// Group commit: afterwards this does the work of both, with one sync.
+    pub fn merge(&mut self, mut later: Self) {
+        self.number = self.number.max(later.number);
+        self.term = later.term.or(self.term);
+        if later.snapshot.is_some() {
+            (self.snapshot, self.discard) = (later.snapshot, None);
+            self.entries.clear();
+        }
+        self.discard = later.discard.or(self.discard.take());
+        if let Some(first) = later.entries.first() {
+            let kept = self.entries.partition_point(|entry| entry.id.index < first.id.index);
+            self.entries.truncate(kept);
+            self.entries.append(&mut later.entries);
+        }
+    }
+}
+
+/// What a disk held at a start, all of it synced.
+pub struct Recovered {
+    pub(crate) seat: Seat,
+    pub(crate) term: u64,
+    pub(crate) base: Base,
+    pub(crate) entries: Vec<Entry>,
+}
+
+struct OpenSegment {
+    after_index: u64,
+    /// Where the header ends, and then each entry. It is updated before the file is, so that a
+    /// retry knows to cut off what a failed attempt left behind.
+    ends: Vec<u64>,
+}
+
+pub struct Log<D> {
+    disk: D,
+    seat: Seat,
+    segments: VecDeque<OpenSegment>,
+    /// How many changes to the registry the base file holds.
+    base_registry_count: u64,
+}
+
+impl<D: Disk> Log<D> {
+    /// See [`crate::found`].
+    pub fn found(
+        mut disk: D,
+        seat: Seat,
+        founding: &[Submission],
+        at: Timestamp,
+    ) -> Result<Self, NodeError> {
+        if !disk.list().map_err(unusable)?.is_empty() {
+            let message = "the sequencer's data directory is not empty; choose a new one";
+            return Err(NodeError::permanent("ALREADY_FOUNDED", message));
+        }
+        let (mut stamp, mut entries) = (Stamp::default(), Vec::new());
+        // The last entry is empty, so that even a log with no founding submissions has one.
+        for (index, submission) in (1..).zip(founding.iter().map(Some).chain([None])) {
+            let mut draft = Draft::new(stamp, at);
+            if let Some(submission) = submission {
+                let bad = |refusal| NodeError::permanent("BAD_FOUNDING", format!("{refusal}"));
+                submission.check(MemberId::GOVERNANCE).map_err(bad)?;
+                draft.push(
+                    Origin { sender: MemberId::GOVERNANCE, outbox: 0, number: 0 },
+                    submission,
+                );
+            }
+            let data;
+            (stamp, data) = draft.finish(false);
+            entries.push(Entry { id: LogId { term: 1, index }, data: data.into() });
+        }
+        let (mut log, _) = Self::open(disk, seat)?;
+        log.write(&Write { term: Some(1), entries, ..Write::default() }).map_err(unusable)?;
+        Ok(log)
+    }
+
+    /// Keeps what is intact, and removes the rest for the other replicas to supply again.
+    pub fn open(mut disk: D, seat: Seat) -> Result<(Self, Recovered), NodeError> {
+        let files::Contents { term, mut base, mut segments } =
+            files::read(&mut disk).map_err(unusable)?;
+        let is_foreign = |header: &&Header| header.format != FORMAT || header.seat != seat;
+        if let Some(header) = segments.iter().map(|segment| &segment.header).find(is_foreign) {
+            let Header { format, seat: Seat { replica, replica_count }, .. } = header;
+            let message = format!(
+                "the data directory was written by replica {replica} of {replica_count} in format \
+                 {format}; give this node its own directory, or an empty one"
+            );
+            return Err(NodeError::permanent("DATA_DIR_MISMATCH", message));
+        }
+        let joined = |pair: &[SegmentFile]| pair[0].end() == Some(pair[1].header.after);
+        segments.truncate(1 + segments.windows(2).take_while(|pair| joined(pair)).count());
+        let base_registry_count = base.checkpoint.stamp.registry_count;
+        match segments.first().map(|first| first.header.after) {
+            Some(start) if start == base.checkpoint => {}
+            Some(start) if could_have_discarded(&base, start, &segments) => base.checkpoint = start,
+            _ => segments.clear(),
+        }
+
+        let mut log = Self { disk, seat, segments: VecDeque::new(), base_registry_count };
+        log.tidy(base.checkpoint, &segments).map_err(unusable)?;
+        let entries: Vec<_> = segments.into_iter().flat_map(|segment| segment.entries).collect();
+        let term = term.max(entries.last().map_or(base.checkpoint.id, |entry| entry.id).term);
+        Ok((log, Recovered { seat, term, base, entries }))
+    }
+
+    /// Makes the disk hold exactly `kept`, synced: after a crash of the process alone, what was
+    /// read may have come from the kernel's cache.
+    fn tidy(&mut self, base: Checkpoint, kept: &[SegmentFile]) -> io::Result<()> {
+        self.disk.sync_directory()?;
+        let is_kept = |index: &u64| kept.iter().any(|file| file.header.after.id.index == *index);
+        let mut names = self.disk.list()?;
+        names.retain(|name| files::segment_index(name).is_some_and(|index| !is_kept(&index)));
+        names.sort_unstable();
+        for name in names.iter().rev() {
+            tracing::warn!(name, "removing a segment that is not part of the log");
+            self.disk.remove(name)?;
+        }
+        self.disk.sync_directory()?;
+        for file in kept {
+            let after_index = file.header.after.id.index;
+            let name = segment_name(after_index);
+            if file.bad_bytes > 0 {
+                tracing::warn!(name, bytes = file.bad_bytes, "cutting off a torn or damaged tail");
+                self.disk.truncate(&name, file.ends[file.entries.len()])?;
+            }
+            self.disk.sync(&name)?;
+            self.segments.push_back(OpenSegment { after_index, ends: file.ends.clone() });
+        }
+        match kept.last().map_or(Some(base), SegmentFile::end) {
+            Some(after) => self.begin_segment(after),
+            None => Ok(()),
+        }
+    }
+
+    /// When this returns `Ok`, all of `write` is durable. After an error, try the same write again,
+    /// merged with later ones or not: it starts over, and trusts nothing that a failed sync covered.
+    pub fn write(&mut self, write: &Write) -> io::Result<()> {
+        // First, because on a full disk this is what makes room for the rest.
+        if let Some(base) = &write.discard {
+            self.discard_before(base)?;
+        }
+        if let Some(term) = write.term {
+            self.replace(TERM, &term)?;
+        }
+        if let Some(base) = &write.snapshot {
+            self.install(base)?;
+        }
+        self.append(&write.entries)
+    }
+
+    pub fn disk(&mut self) -> &mut D {
+        &mut self.disk
+    }
+
+    pub fn into_disk(self) -> D {
+        self.disk
+    }
+
+    fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
+        let Some(first) = entries.first() else { return Ok(()) };
+        self.remove_segments_from(first.id.index)?;
+        let closes = |entry: &Entry| entry.stamp().filter(|stamp| stamp.closes_segment);
+        for run in entries.split_inclusive(|entry| closes(entry).is_some()) {
+            let segment = self.segments.back_mut().expect("committed entries are never replaced");
+            let name = segment_name(segment.after_index);
+            let kept = (run[0].id.index - segment.after_index) as usize;
+            let start = *segment.ends.get(kept - 1).expect("Raft leaves no gap in its log");
+            if segment.ends.len() > kept {
+                self.disk.truncate(&name, start)?;
+                self.disk.sync(&name)?;
+                segment.ends.truncate(kept);
+            }
+            let mut buffer = Vec::new();
+            for entry in run {
+                files::put_entry(&mut buffer, entry);
+                segment.ends.push(start + buffer.len() as u64);
+            }
+            self.disk.append(&name, &buffer)?;
+            self.disk.sync(&name)?;
+            let last = &run[run.len() - 1];
+            if let Some(stamp) = closes(last) {
+                self.begin_segment(Checkpoint { id: last.id, stamp })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_segment(&mut self, after: Checkpoint) -> io::Result<()> {
+        let (name, mut buffer) = (segment_name(after.id.index), Vec::new());
+        checked::put_value(&mut buffer, &Header { format: FORMAT, seat: self.seat, after });
+        let ends = vec![buffer.len() as u64];
+        self.segments.push_back(OpenSegment { after_index: after.id.index, ends });
+        self.disk.append(&name, &buffer)?;
+        self.disk.sync(&name)?;
+        self.disk.sync_directory()
+    }
+
+    /// Newest first, so that a crash leaves a shorter log and not one with a hole.
+    fn remove_segments_from(&mut self, index: u64) -> io::Result<()> {
+        while let Some(last) = self.segments.back().filter(|last| last.after_index >= index) {
+            self.disk.remove(&segment_name(last.after_index))?;
+            self.disk.sync_directory()?;
+            self.segments.pop_back();
+        }
+        Ok(())
+    }
+
+    fn install(&mut self, base: &Base) -> io::Result<()> {
+        // These disagree with the snapshot, and must not be taken for what follows it.
+        self.remove_segments_from(base.checkpoint.id.index)?;
+        self.replace_base(base)?;
+        self.discard_before(base)?;
+        self.begin_segment(base.checkpoint)
+    }
+
+    /// Usually this writes nothing, since the next segment's header says all that has changed.
+    /// Oldest first, so that what a crash leaves still joins up.
+    fn discard_before(&mut self, base: &Base) -> io::Result<()> {
+        if base.checkpoint.stamp.registry_count != self.base_registry_count {
+            self.replace_base(base)?;
+        }
+        let index = base.checkpoint.id.index;
+        while let Some(first) = self.segments.front().filter(|first| first.after_index < index) {
+            self.disk.remove(&segment_name(first.after_index))?;
+            self.disk.sync_directory()?;
+            self.segments.pop_front();
+        }
+        Ok(())
+    }
+
+    fn replace_base(&mut self, base: &Base) -> io::Result<()> {
+        self.replace(BASE, base)?;
+        self.base_registry_count = base.checkpoint.stamp.registry_count;
+        Ok(())
+    }
+
+    fn replace(&mut self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        checked::put_value(&mut buffer, value);
+        self.disk.remove(DRAFT)?;
+        self.disk.append(DRAFT, &buffer)?;
+        self.disk.sync(DRAFT)?;
+        self.disk.rename(DRAFT, name)?;
+        self.disk.sync_directory()
+    }
+}
+
+/// Segments are discarded without a new base only if they hold no change to the registry and no tag
+/// that is still in its window. A gap of any other kind is damage.
+fn could_have_discarded(base: &Base, start: Checkpoint, segments: &[SegmentFile]) -> bool {
+    let last = segments.iter().flat_map(|segment| &segment.entries).rev().find_map(Entry::stamp);
+    start.stamp.registry_count == base.checkpoint.stamp.registry_count
+        && last.is_some_and(|last| last.position.offset > start.offset().plus(ONCE_WINDOW))
+}
+
+pub(super) fn unusable(error: io::Error) -> NodeError {
+    let message = format!("cannot use the data directory ({error}); check its disk and free space");
+    NodeError::transient("DATA_DIR_UNUSABLE", message)
+}

@@ -1,0 +1,64 @@
+//! A replica's data directory.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `term` | the highest term. No vote: after a start, a replica counts itself as having voted |
+//! | `base` | the registry, and the checkpoint that it was complete at |
+//! | `N.log` | a header naming the checkpoint at index `N`, then the entries of one segment |
+//!
+//! Files are read only at a start. From then on the replica serves from memory.
+
+mod disk;
+mod files;
+mod log;
+
+use std::path::Path;
+
+pub use disk::{Directory, Disk};
+pub use log::{Log, Recovered, Write};
+use shell::{DataDir, NodeError};
+use stream::{MemberId, Submission, Timestamp};
+
+use crate::Seat;
+
+/// Founds a log in an empty directory. Give every replica the same `founding` and `at`.
+///
+/// Nothing else ever founds one: a replica with an empty disk waits for the others.
+pub fn found(
+    data_dir: impl AsRef<Path>,
+    replica: u8,
+    replica_count: u8,
+    founding: &[Submission],
+    at: Timestamp,
+) -> Result<(), NodeError> {
+    let seat = Seat::new(replica, replica_count.into())?;
+    let data_dir = DataDir::lock(data_dir)?;
+    Log::found(Directory::new(data_dir.path()), seat, founding, at).map(drop)
+}
+
+/// All that a sequencer knows of one submission.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sequenced {
+    pub timestamp: Timestamp,
+    pub sender: MemberId,
+    pub submission: Submission,
+}
+
+/// Every submission in a data directory, oldest first. It changes nothing, so the replica may be
+/// running; the newest may then not be committed yet.
+pub fn inspect(data_dir: impl AsRef<Path>) -> Result<Vec<Sequenced>, NodeError> {
+    let contents = files::read(&mut Directory::new(data_dir.as_ref())).map_err(log::unusable)?;
+    let mut held = Vec::new();
+    for change in contents.base.registry {
+        let (timestamp, sender) = (change.position.offset, MemberId::GOVERNANCE);
+        held.push(Sequenced { timestamp, sender, submission: change.submission });
+    }
+    for entry in contents.segments.iter().flat_map(|segment| &segment.entries) {
+        held.extend(entry.records().unwrap_or_default().iter().map(|record| Sequenced {
+            timestamp: record.timestamp,
+            sender: record.origin.sender,
+            submission: record.submission(&entry.data),
+        }));
+    }
+    Ok(held)
+}

@@ -1,0 +1,213 @@
+//! Real replicas in this process, each on a thread of its own so that it can be frozen.
+
+use std::future::Future;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbourline_sequencer::{Config, Retention, found, run};
+use shell::{Authority, Health, Identity, NodeError, ObjectStoreConfig, TlsFiles};
+use stream::{
+    Class, Delivery, Event, MemberId, Position, Receiver, Sender, Start, StreamError, Submission,
+    Timestamp,
+};
+use tempfile::TempDir;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+/// Only a broken system takes this long.
+const DEADLINE: Duration = Duration::from_secs(90);
+
+pub async fn eventually<T>(what: &str, future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(DEADLINE, future).await.unwrap_or_else(|_| panic!("never: {what}"))
+}
+
+pub async fn until(what: &str, mut condition: impl FnMut() -> bool) {
+    let mut ticks = tokio::time::interval(Duration::from_millis(10));
+    let poll = async {
+        while !condition() {
+            ticks.tick().await;
+        }
+    };
+    eventually(what, poll).await;
+}
+
+pub fn submission(class: Class, text: impl Into<Bytes>, recipients: &[u16]) -> Submission {
+    let parts = recipients.iter().map(|id| (MemberId(*id), format!("for {id}").into())).collect();
+    Submission { class, expires_at: Timestamp::MAX, once: None, common: text.into(), parts }
+}
+
+/// On a loopback address that is this process's own, so nobody takes it while a replica is down.
+fn unused_address() -> String {
+    static NEXT_PORT: AtomicU32 = AtomicU32::new(21_000);
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let free = std::iter::repeat_with(|| NEXT_PORT.fetch_add(1, Ordering::Relaxed))
+        .map(|port| format!("127.{}.{middle}.{low}:{port}", high + 100))
+        .find(|address| std::net::TcpListener::bind(address).is_ok());
+    free.unwrap()
+}
+
+struct Running {
+    health: watch::Receiver<Health>,
+    runtime: tokio::runtime::Handle,
+    shutdown: CancellationToken,
+    thread: JoinHandle<Result<(), NodeError>>,
+}
+
+pub struct Consortium {
+    pub configs: Vec<Config>,
+    pub directory: TempDir,
+    authority: Authority,
+    running: Vec<Option<Running>>,
+}
+
+impl Consortium {
+    /// The founding entry is "founding", for members 1 to 4.
+    pub fn found(replica_count: u8, retention: Retention) -> Self {
+        let (directory, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
+        let replicas: Vec<_> = (0..replica_count).map(|_| unused_address()).collect();
+        let founding = [submission(Class::Registry, "founding", &[1, 2, 3, 4])];
+        let configs = (0..replica_count).map(|replica| {
+            let home = directory.path().join(format!("sequencer-{replica}"));
+            found(home.join("data"), replica, replica_count, &founding, Timestamp(1)).unwrap();
+            Config {
+                replica,
+                listen: replicas[usize::from(replica)].clone(),
+                replicas: replicas.clone(),
+                tls: authority.issue_files(Identity::Sequencer(replica), &home).unwrap(),
+                data_dir: home.join("data"),
+                archive: ObjectStoreConfig::Directory { path: directory.path().join("archive") },
+                retention,
+            }
+        });
+        let configs = configs.collect();
+        Self { configs, directory, authority, running: replicas.iter().map(|_| None).collect() }
+    }
+
+    pub async fn started(replica_count: u8, retention: Retention) -> Self {
+        let mut consortium = Self::found(replica_count, retention);
+        (0..replica_count.into()).for_each(|replica| consortium.start(replica));
+        consortium.all_ready().await;
+        consortium
+    }
+
+    pub fn start(&mut self, replica: usize) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let ((report, health), shutdown) =
+            (watch::channel(Health::default()), CancellationToken::new());
+        let (handle, node) = (
+            runtime.handle().clone(),
+            run(self.configs[replica].clone(), report, shutdown.clone()),
+        );
+        let thread = std::thread::spawn(move || runtime.block_on(node));
+        self.running[replica] = Some(Running { health, runtime: handle, shutdown, thread });
+    }
+
+    pub fn stop(&mut self, replica: usize) {
+        let running = self.running[replica].take().unwrap();
+        running.shutdown.cancel();
+        running.thread.join().unwrap().unwrap();
+    }
+
+    /// Its sockets stay open and say nothing, until the result is dropped.
+    pub fn freeze(&self, replica: usize) -> std::sync::mpsc::Sender<()> {
+        let ((thaw, frozen), (has_frozen, wait)) =
+            (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+        let runtime = &self.running[replica].as_ref().unwrap().runtime;
+        runtime.spawn(async move { (has_frozen.send(()), frozen.recv()) });
+        wait.recv().unwrap();
+        thaw
+    }
+
+    pub fn health(&self, replica: usize) -> Health {
+        self.running[replica].as_ref().map(|it| it.health.borrow().clone()).unwrap_or_default()
+    }
+
+    pub async fn all_ready(&self) {
+        until("all are ready", || (0..self.configs.len()).all(|it| self.health(it).ready)).await;
+    }
+
+    pub async fn leader(&self) -> usize {
+        let find = || (0..self.configs.len()).find(|replica| self.health(*replica).leader);
+        let mut leader = None;
+        until("there is a leader", || {
+            leader = find();
+            leader.is_some()
+        })
+        .await;
+        leader.unwrap()
+    }
+
+    pub fn archive(&self) -> PathBuf {
+        self.directory.path().join("archive")
+    }
+
+    pub fn tls(&self, member: u16) -> TlsFiles {
+        let home = self.directory.path().join(format!("member-{member}"));
+        self.authority.issue_files(Identity::Member(member), &home).unwrap()
+    }
+
+    pub fn member(&self, member: u16, start: Start) -> Member {
+        let addresses = self.configs[0].replicas.clone();
+        let (sender, events) = stream::connect(addresses, &self.tls(member), start).unwrap();
+        Member { sender, events, position: Position::default(), read: Vec::new() }
+    }
+
+    pub fn member_from_the_beginning(&self, member: u16) -> Member {
+        self.member(member, Start::After(Position::default()))
+    }
+}
+
+impl Drop for Consortium {
+    fn drop(&mut self) {
+        for running in self.running.iter_mut().filter_map(Option::take) {
+            running.shutdown.cancel();
+            let ended = running.thread.join();
+            assert!(std::thread::panicking() || matches!(ended, Ok(Ok(()))), "{ended:?}");
+        }
+    }
+}
+
+pub struct Member {
+    pub sender: Sender,
+    pub events: Receiver,
+    pub position: Position,
+    pub read: Vec<Delivery>,
+}
+
+impl Member {
+    pub async fn send(&self, submission: Submission) {
+        until("it is taken", || self.sender.send(submission.clone()).is_ok()).await;
+    }
+
+    pub async fn next_batch(&mut self) -> Result<(), StreamError> {
+        loop {
+            match self.events.recv().await.unwrap() {
+                Event::Batch(batch) => {
+                    self.position = batch.through;
+                    self.read.extend(batch.deliveries);
+                    return Ok(());
+                }
+                Event::Broken(error) => return Err(error),
+                Event::Head(_) | Event::Disconnected => {}
+            }
+        }
+    }
+
+    pub async fn read_until(&mut self, text: &str) -> Result<(), StreamError> {
+        let read = async {
+            while !self.read.iter().any(|delivery| delivery.common == text) {
+                self.next_batch().await?;
+            }
+            Ok(())
+        };
+        eventually(text, read).await
+    }
+
+    pub fn texts(&self) -> Vec<String> {
+        let texts = self.read.iter().map(|it| String::from_utf8_lossy(&it.common).into_owned());
+        texts.collect()
+    }
+}
