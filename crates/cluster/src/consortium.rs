@@ -2,13 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::str::FromStr;
 
+use commit::Roster;
+use ledger::{Instrument, InstrumentKind, Party, Problem};
 use serde::{Deserialize, Serialize};
+use shell::ObjectStoreConfig;
 
 use crate::loopback::Loopback;
 use crate::{ClusterError, Endpoint, Node, Role, files};
 
-const DEFAULT_DECISION_TIMEOUT_MS: u32 = 2_000;
+const DEFAULT_DECISION_TIMEOUT_MS: u32 = Roster::DEFAULT_DECISION_TIMEOUT.as_millis() as u32;
 
 /// `examples/consortium.toml` shows the format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +21,8 @@ pub struct Consortium {
     /// How long a trade waits for a silent confirmer before it aborts.
     #[serde(default = "default_decision_timeout_ms")]
     pub decision_timeout_ms: u32,
+    /// For the archived log and backups. Without one, it is the cluster's `objects` folder.
+    pub objects: Option<ObjectStoreConfig>,
     /// Three or five.
     #[serde(rename = "sequencer")]
     pub sequencers: Vec<SequencerPlan>,
@@ -73,14 +79,6 @@ pub struct InstrumentPlan {
     pub issuer: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum InstrumentKind {
-    Cash,
-    Bond,
-    Fund,
-}
-
 /// A participant that has no addresses yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LocalParticipant {
@@ -122,6 +120,7 @@ impl Consortium {
         let mut loopback = Loopback::draw();
         let mut consortium = Self {
             decision_timeout_ms: DEFAULT_DECISION_TIMEOUT_MS,
+            objects: None,
             sequencers: Vec::new(),
             mediators: Vec::new(),
             participants: Vec::new(),
@@ -215,9 +214,10 @@ impl Consortium {
     fn check_names(&self) -> Result<(), String> {
         let mut parties = BTreeSet::new();
         for participant in &self.participants {
-            check_name("participant", &participant.name)?;
+            // It becomes a folder's name, for which a party's spelling is safe.
+            check_name::<Party>("a participant", &participant.name)?;
             for party in &participant.parties {
-                check_name("party", party)?;
+                check_name::<Party>("a party", party)?;
                 if !parties.insert(party) {
                     return Err(format!("party `{party}` is listed twice. Give it one host."));
                 }
@@ -231,6 +231,7 @@ impl Consortium {
         }
         let mut instruments = BTreeSet::new();
         for InstrumentPlan { name, issuer, .. } in &self.instruments {
+            check_name::<Instrument>("an instrument", name)?;
             if !instruments.insert(name) {
                 return Err(format!("instrument `{name}` is listed twice. Remove one."));
             }
@@ -264,11 +265,7 @@ impl Consortium {
     }
 }
 
-/// These names become file names, so they are checked before anything is written.
-fn check_name(kind: &str, name: &str) -> Result<(), String> {
-    let allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-';
-    if (1..=40).contains(&name.len()) && name.bytes().all(allowed) {
-        return Ok(());
-    }
-    Err(format!("`{name}` cannot name a {kind}. Use 1 to 40 of a-z, 0-9 and `-`."))
+fn check_name<Name: FromStr<Err = Problem>>(kind: &str, name: &str) -> Result<(), String> {
+    let wrong = |problem: Problem| format!("`{name}` cannot name {kind}. {}", problem.message);
+    name.parse::<Name>().map(drop).map_err(wrong)
 }

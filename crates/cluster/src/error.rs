@@ -27,7 +27,7 @@ impl ClusterError {
     }
 
     /// For `map_err`. `verb` completes "cannot ... PATH".
-    pub(crate) fn io<'a>(verb: &'a str, path: &'a Path) -> impl Fn(io::Error) -> Self + 'a {
+    pub(crate) fn io(verb: &str, path: &Path) -> impl Fn(io::Error) -> Self + Copy {
         move |error| {
             let message = format!(
                 "cannot {verb} {}: {error}. Check the path, its permissions and the free space.",
@@ -41,5 +41,12 @@ impl ClusterError {
 impl From<shell::NodeError> for ClusterError {
     fn from(shell::NodeError { code, message, retryable }: shell::NodeError) -> Self {
         Self { code: code.to_owned(), message, retryable }
+    }
+}
+
+impl From<ledger::Problem> for ClusterError {
+    fn from(problem: ledger::Problem) -> Self {
+        let retryable = problem.retryable();
+        Self { code: problem.code.to_string(), message: problem.message, retryable }
     }
 }

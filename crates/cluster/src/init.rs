@@ -5,13 +5,43 @@ use std::path::Path;
 
 use crate::files::{self, Readers};
 use crate::layout::CLUSTER_FILE;
-use crate::{Cluster, ClusterError, Consortium, Participant};
+use crate::{Cluster, ClusterError, Consortium, Participant, founding, pid_file};
 
 /// All that `init` makes beside the cluster file. Other things may share the folder.
 const FOLDERS: [&str; 4] = ["nodes", "clients", "governance", "objects"];
 
 /// Makes the cluster in `dir`, or changes nothing. It never replaces a cluster, or part of one.
 pub fn init(consortium: &Consortium, dir: &Path) -> Result<Cluster, ClusterError> {
+    create(consortium, dir, false)
+}
+
+/// As [`init`], for a cluster that the next call of this function may delete to start afresh.
+pub fn init_disposable(consortium: &Consortium, dir: &Path) -> Result<Cluster, ClusterError> {
+    if let Some(previous) = Cluster::load(dir).ok().filter(|cluster| cluster.disposable) {
+        erase(&previous)?;
+    }
+    create(consortium, dir, true)
+}
+
+fn erase(cluster: &Cluster) -> Result<(), ClusterError> {
+    for node in &cluster.nodes {
+        if pid_file::holder(&cluster.pid_file(&node.name))?.is_some() {
+            let dir = cluster.dir.display();
+            let message = format!(
+                "the cluster in {dir} is still running. Stop it: harbourline down --dir {dir}"
+            );
+            return Err(ClusterError::new("DATA_DIR_IN_USE", message).retryable());
+        }
+    }
+    for folder in FOLDERS.map(|name| cluster.dir.join(name)).iter().filter(|it| it.exists()) {
+        fs::remove_dir_all(folder).map_err(ClusterError::io("delete", folder))?;
+    }
+    // It goes last, since it is what permits the rest.
+    let file = cluster.dir.join(CLUSTER_FILE);
+    fs::remove_file(&file).map_err(ClusterError::io("delete", &file))
+}
+
+fn create(consortium: &Consortium, dir: &Path, disposable: bool) -> Result<Cluster, ClusterError> {
     consortium.check()?;
     let dir = std::path::absolute(dir).map_err(ClusterError::io("find", dir))?;
     let cluster_file = dir.join(CLUSTER_FILE);
@@ -27,8 +57,8 @@ pub fn init(consortium: &Consortium, dir: &Path) -> Result<Cluster, ClusterError
     // Of two that race, only one makes the first folder, and only that one may clean up.
     fs::create_dir(&folders[0]).map_err(ClusterError::io("create", &folders[0]))?;
 
-    let cluster = describe(consortium, &dir);
-    let made = populate(&cluster)
+    let cluster = describe(consortium, &dir, disposable);
+    let made = founding::found(consortium, &cluster)
         .and_then(|()| files::sync_trees(&folders))
         // The cluster file comes last, so that a folder which has one is complete.
         .and_then(|()| files::create(&cluster_file, &files::to_toml(&cluster)?, Readers::Anyone))
@@ -42,10 +72,11 @@ pub fn init(consortium: &Consortium, dir: &Path) -> Result<Cluster, ClusterError
     made.map(|()| cluster)
 }
 
-fn describe(consortium: &Consortium, dir: &Path) -> Cluster {
+fn describe(consortium: &Consortium, dir: &Path, disposable: bool) -> Cluster {
     let participants = consortium.participants.iter();
     Cluster {
         dir: dir.to_owned(),
+        disposable,
         decision_timeout_ms: consortium.decision_timeout_ms,
         nodes: consortium.nodes(),
         participants: participants
@@ -53,15 +84,4 @@ fn describe(consortium: &Consortium, dir: &Path) -> Cluster {
             .collect(),
         instruments: consortium.instruments.clone(),
     }
-}
-
-fn populate(cluster: &Cluster) -> Result<(), ClusterError> {
-    files::create_folder(&cluster.objects_dir())?;
-    files::create_private_folder(&cluster.dir.join("clients"))?;
-    files::create_private_folder(&cluster.dir.join("governance"))?;
-    for node in &cluster.nodes {
-        files::create_folder(&cluster.node_dir(&node.name))?;
-        files::create_private_folder(&cluster.node_dir(&node.name).join("keys"))?;
-    }
-    Ok(())
 }

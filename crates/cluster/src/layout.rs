@@ -65,6 +65,9 @@ pub struct Participant {
 pub struct Cluster {
     #[serde(skip)]
     pub(crate) dir: PathBuf,
+    /// Marks a demo's cluster, which the next demo deletes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) disposable: bool,
     pub decision_timeout_ms: u32,
     /// Sequencers, then mediators, then participants.
     #[serde(rename = "node")]

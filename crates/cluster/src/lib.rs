@@ -4,29 +4,34 @@
 //! for each node, which can be copied to that node's machine, and a profile for each client. On one
 //! machine, a [`Supervisor`] runs the nodes as its children, and [`up`] leaves them running.
 
-// Until the roles can be run, nothing holds a pid file.
-#![allow(dead_code)]
-
 mod consortium;
 mod detached;
 mod endpoint;
 mod error;
 mod files;
+mod founding;
 mod init;
 mod layout;
 mod loopback;
+mod node;
 mod node_file;
 mod pid_file;
 mod process;
 mod supervisor;
+mod token;
 
+pub use api::token::{Claims, Parties};
 pub use consortium::{
-    Consortium, InstrumentKind, InstrumentPlan, LocalParticipant, MediatorPlan, ParticipantPlan,
-    ReplicaPlan, SequencerPlan,
+    Consortium, InstrumentPlan, LocalParticipant, MediatorPlan, ParticipantPlan, ReplicaPlan,
+    SequencerPlan,
 };
 pub use detached::{NodeStatus, down, status, up};
 pub use endpoint::{Address, Endpoint};
 pub use error::ClusterError;
-pub use init::init;
+pub use init::{init, init_disposable};
 pub use layout::{Cluster, Node, Participant, Role};
+pub use ledger::InstrumentKind;
+pub use node::{raise_open_files_limit, run_node};
+pub use node_file::{NodeFile, RoleConfig};
 pub use supervisor::{START_PATIENCE, Supervisor};
+pub use token::issue_token;

@@ -1,18 +1,67 @@
 //! `node.toml`: all that one process needs to know.
 
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
 use crate::{Cluster, ClusterError, files};
 
+const PREAMBLE: &str =
+    "# Run it with `harbourline node THIS_FILE`. Paths are relative to this file.\n";
+
+/// Nothing here can change a vote or a verdict: whatever does is in the log.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFile {
+    pub name: String,
+    /// Where `GET /healthz` listens.
+    pub health: String,
+    /// How `up`, `down` and `status` find the process. A service manager has no need of it.
+    pub pid_file: Option<PathBuf>,
+    /// For network I/O. A role's core has a thread of its own.
+    pub threads: NonZero<usize>,
+    pub role: RoleConfig,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RoleConfig {
+    Sequencer(sequencer::Config),
+    Mediator(mediator::Config),
+    Participant(participant::Config),
+}
+
+impl NodeFile {
+    pub fn load(path: &Path) -> Result<Self, ClusterError> {
+        files::read_toml(path)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), ClusterError> {
+        let text = format!("{PREAMBLE}{}", files::to_toml(self)?);
+        std::fs::write(path, text).map_err(ClusterError::io("write", path))
+    }
+}
+
 impl Cluster {
+    /// Changes a node's configuration. It takes effect when the node next starts.
+    pub fn configure(
+        &self,
+        node: &str,
+        change: impl FnOnce(&mut NodeFile),
+    ) -> Result<(), ClusterError> {
+        let path = self.node_file(&self.node(node)?.name);
+        let mut file = NodeFile::load(&path)?;
+        change(&mut file);
+        file.save(&path)
+    }
+
     /// Changes where one node dials each sequencer replica, such as to pass through a relay.
-    /// It takes effect when the node next starts.
     pub fn route(&self, node: &str, sequencers: Vec<String>) -> Result<(), ClusterError> {
-        let role = self.node(node)?.role;
-        let path = self.node_file(node);
-        let mut file: toml::Table = files::read_toml(&path)?;
-        let key = if role == crate::Role::Sequencer { "replicas" } else { "sequencers" };
-        if let Some(toml::Value::Table(config)) = file.get_mut(&role.to_string()) {
-            config.insert(key.to_owned(), sequencers.into());
-        }
-        std::fs::write(&path, files::to_toml(&file)?).map_err(ClusterError::io("write", &path))
+        self.configure(node, |file| match &mut file.role {
+            RoleConfig::Sequencer(config) => config.replicas = sequencers,
+            RoleConfig::Mediator(config) => config.sequencers = sequencers,
+            RoleConfig::Participant(config) => config.sequencers = sequencers,
+        })
     }
 }

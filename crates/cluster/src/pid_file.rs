@@ -24,9 +24,9 @@ impl PidFile {
     pub(crate) fn lock(path: &Path) -> Result<Self, ClusterError> {
         let failed = ClusterError::io("lock", path);
         let mut options = OpenOptions::new();
-        let file = options.write(true).create(true).truncate(false).open(path).map_err(&failed)?;
+        let file = options.write(true).create(true).truncate(false).open(path).map_err(failed)?;
         match fcntl(&file, FcntlArg::F_SETLK(&whole_file())) {
-            Ok(_) => file.set_len(0).map_err(&failed)?,
+            Ok(_) => file.set_len(0).map_err(failed)?,
             Err(Errno::EAGAIN | Errno::EACCES) => {
                 let owner = holder(path)?.map_or(String::new(), |pid| format!(" (pid {pid})"));
                 let message = format!(
@@ -51,7 +51,7 @@ pub(crate) fn holder(path: &Path) -> Result<Option<u32>, ClusterError> {
     let failed = ClusterError::io("inspect", path);
     let file = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        opened => opened.map_err(&failed)?,
+        opened => opened.map_err(failed)?,
     };
     let mut lock = whole_file();
     fcntl(&file, FcntlArg::F_GETLK(&mut lock)).map_err(|errno| failed(errno.into()))?;

@@ -48,9 +48,8 @@ impl Launcher {
     pub(crate) fn launch(&self, cluster: &Cluster, node: &str) -> Result<Process, ClusterError> {
         let log_file = cluster.log_file(node);
         let no_log = ClusterError::io("append to", &log_file);
-        let log = OpenOptions::new().create(true).append(true).open(&log_file).map_err(&no_log)?;
-        let log_start = log.metadata().map_err(&no_log)?.len();
-        drop(no_log);
+        let log = OpenOptions::new().create(true).append(true).open(&log_file).map_err(no_log)?;
+        let log_start = log.metadata().map_err(no_log)?.len();
 
         let mut command = Command::new(&self.binary);
         command.args(["--json", "node"]).arg(cluster.node_file(node));

@@ -33,12 +33,16 @@ enum Command {
     // Running a consortium.
     /// Make every node's keys and configuration from one file
     Init(commands::init::Arguments),
+    /// Run one node, in the foreground
+    Node(commands::node::Arguments),
     /// Start a whole cluster on this machine, and leave it running
     Up(commands::up::Arguments),
     /// Stop a cluster's nodes on this machine, and keep their data
     Down(commands::down::Arguments),
     /// Show whether each node is ready, and if not, what it is waiting for
     Status(commands::status::Arguments),
+    /// Issue a token for a participant's API
+    Token(commands::token::Arguments),
 
     // Using the ledger.
     /// Hand in a whole trade
@@ -80,9 +84,11 @@ impl Command {
         match self {
             // Running a consortium.
             Self::Init(arguments) => commands::init::run(arguments, output),
+            Self::Node(arguments) => commands::node::run(arguments, output),
             Self::Up(arguments) => commands::up::run(arguments, output),
             Self::Down(arguments) => commands::down::run(arguments, output),
             Self::Status(arguments) => commands::status::run(arguments, output),
+            Self::Token(arguments) => commands::token::run(arguments, output),
 
             // Using the ledger.
             Self::Submit(arguments) => commands::submit::run(arguments, output),

@@ -1,0 +1,269 @@
+//! A new consortium's secrets, and which of them goes where.
+//!
+//! A node's folder gets that node's secrets and nobody else's. A participant's sealing key goes to
+//! its clients' profiles and to no node, and the authority's and governance keys to no node either.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use api::token::{Claims, Parties, TokenKey};
+use client::Profile;
+use commit::{Member, Roster};
+use envelope::{PublicKeys, SecretKeys, Seed};
+use ledger::{Party, Problem};
+use seal::{Directory, Listing, Registry, SealingKey};
+use shell::{Authority, Credentials, Identity, ObjectStoreConfig, TlsFiles};
+use stream::{MemberId, Timestamp};
+
+use crate::files::{self, Readers};
+use crate::node_file::{NodeFile, RoleConfig};
+use crate::{Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, Role};
+
+/// For the tokens in the profiles that `init` writes. `harbourline token` issues others.
+const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// Every member's traffic passes through a sequencer, while a thousand members may share a machine.
+const SEQUENCER_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
+const MEMBER_THREADS: NonZero<usize> = NonZero::new(2).unwrap();
+
+pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), ClusterError> {
+    let governance = Seed::random(&mut rand::rng());
+    let governance_keys = SecretKeys::derive(&governance);
+    let sequencers = cluster.nodes_with(Role::Sequencer).filter_map(|node| node.address.clone());
+    let local_objects = ObjectStoreConfig::Directory { path: "../../objects".into() };
+    let founding = Founding {
+        cluster,
+        authority: Authority::generate()?,
+        governance: governance_keys.public(),
+        sequencers: sequencers.collect(),
+        objects: consortium.objects.clone().unwrap_or(local_objects),
+    };
+    founding.write_governance(&governance)?;
+
+    let mut members = BTreeMap::from([(MemberId::MEDIATOR, founding.write_mediators(consortium)?)]);
+    let mut directory = Directory::default();
+    let ids = (MemberId::FIRST_PARTICIPANT.0..=u16::MAX).map(MemberId);
+    for (id, plan) in ids.zip(&consortium.participants) {
+        members.insert(id, founding.write_participant(id, plan)?);
+        directory.parties.extend(parties_of(plan)?.into_iter().map(|party| (party, id)));
+    }
+    for plan in &consortium.instruments {
+        let listing = Listing { kind: plan.kind, issuer: plan.issuer.parse()? };
+        directory.instruments.insert(plan.name.parse()?, listing);
+    }
+    let decision_timeout = Duration::from_millis(consortium.decision_timeout_ms.into());
+    let registry = Registry { roster: Roster { decision_timeout, members }, directory };
+    founding.write_sequencers(consortium, &registry, &governance_keys)
+}
+
+struct Founding<'a> {
+    cluster: &'a Cluster,
+    authority: Authority,
+    governance: PublicKeys,
+    sequencers: Vec<String>,
+    objects: ObjectStoreConfig,
+}
+
+impl Founding<'_> {
+    fn write_governance(&self, seed: &Seed) -> Result<(), ClusterError> {
+        let folder = Keys::create(self.cluster.dir(), "governance")?;
+        folder.secret("seed", &seed.to_hex())?;
+        folder.credentials("authority", &self.authority.credentials())?;
+        folder.credentials("member", &self.authority.issue(member(MemberId::GOVERNANCE))?)?;
+
+        let clients = Keys::create(self.cluster.dir(), "clients")?;
+        clients.public("authority.pem", &self.authority.certificate())?;
+        files::create_private_folder(&self.cluster.dir().join("clients/participants"))?;
+        files::create_private_folder(&self.cluster.objects_dir())
+    }
+
+    fn write_sequencers(
+        &self,
+        consortium: &Consortium,
+        registry: &Registry,
+        governance: &SecretKeys,
+    ) -> Result<(), ClusterError> {
+        let entries = registry.publish(governance, &mut rand::rng());
+        let entries = entries.expect("every key in the registry was derived a moment ago");
+        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let founded_at = Timestamp::ZERO.plus(since_epoch);
+        let count = consortium.sequencers.len() as u8;
+
+        let nodes = self.cluster.nodes_with(Role::Sequencer).zip(&consortium.sequencers);
+        for (replica, (node, plan)) in (0..count).zip(nodes) {
+            let (_, tls) = self.write_identity(node, Identity::Sequencer(replica))?;
+            let config = sequencer::Config {
+                replica,
+                listen: plan.address.listen.to_string(),
+                replicas: self.sequencers.clone(),
+                tls,
+                data_dir: "data".into(),
+                archive: self.objects("archive"),
+                retention: sequencer::Retention::default(),
+            };
+            self.write_node_file(node, &plan.health, RoleConfig::Sequencer(config))?;
+            let data_dir = self.cluster.data_dir(&node.name);
+            sequencer::found(&data_dir, replica, count, &entries, founded_at)?;
+        }
+        Ok(())
+    }
+
+    fn write_mediators(&self, consortium: &Consortium) -> Result<Member, ClusterError> {
+        let seed = Seed::random(&mut rand::rng());
+        for (node, plan) in self.cluster.nodes_with(Role::Mediator).zip(&consortium.mediators) {
+            let (keys, tls) = self.write_identity(node, member(MemberId::MEDIATOR))?;
+            let config = mediator::Config {
+                sequencers: self.sequencers.clone(),
+                tls,
+                seed: keys.secret("seed", &seed.to_hex())?,
+                governance: self.governance,
+            };
+            self.write_node_file(node, &plan.health, RoleConfig::Mediator(config))?;
+        }
+        Ok(Member { name: "mediator".to_owned(), keys: SecretKeys::derive(&seed).public() })
+    }
+
+    fn write_participant(
+        &self,
+        id: MemberId,
+        plan: &ParticipantPlan,
+    ) -> Result<Member, ClusterError> {
+        let seed = Seed::random(&mut rand::rng());
+        let token_key = TokenKey::random(&mut rand::rng());
+        for (node, replica) in self.cluster.replicas_of(&plan.name).zip(&plan.replicas) {
+            let (keys, tls) = self.write_identity(node, member(id))?;
+            let advertised = &replica.api.advertised;
+            let credentials = match advertised.ip() {
+                Some(ip) => self.authority.issue_for_api(&[], &[ip])?,
+                None => self.authority.issue_for_api(&[advertised.host().to_owned()], &[])?,
+            };
+            let (certificate, key) = keys.credentials("api", &credentials)?;
+            let config = participant::Config {
+                member: id,
+                sequencers: self.sequencers.clone(),
+                tls,
+                seed: keys.secret("seed", &seed.to_hex())?,
+                governance: self.governance,
+                data_dir: "data".into(),
+                api: participant::ApiConfig {
+                    listen: replica.api.listen.to_string(),
+                    certificate,
+                    key,
+                    token_key: keys.secret("token.key", &token_key.to_hex())?,
+                },
+            };
+            self.write_node_file(node, &replica.health, RoleConfig::Participant(config))?;
+            files::create_private_folder(&self.cluster.data_dir(&node.name))?;
+        }
+        self.write_profiles(plan, &token_key)?;
+        Ok(Member { name: plan.name.clone(), keys: SecretKeys::derive(&seed).public() })
+    }
+
+    /// They share one sealing key, so that a retry from another profile is known for a retry.
+    fn write_profiles(&self, plan: &ParticipantPlan, key: &TokenKey) -> Result<(), ClusterError> {
+        let sealing_key = SealingKey::random(&mut rand::rng());
+        let write = |path: PathBuf, authority: &str, party: Option<Party>| {
+            let parties = party.clone().map_or(Parties::All, |party| Parties::from_iter([party]));
+            let profile = Profile {
+                endpoints: plan.replicas.iter().map(|it| it.api.advertised.to_string()).collect(),
+                authority: authority.into(),
+                token: key.issue(&Claims::new(parties.clone(), parties, TOKEN_LIFETIME)),
+                sealing_key: sealing_key.clone(),
+                party,
+            };
+            files::create(&path, &profile.to_toml()?, Readers::Owner)
+        };
+        for party in parties_of(plan)? {
+            write(self.cluster.party_profile(party.as_str()), "authority.pem", Some(party))?;
+        }
+        write(self.cluster.participant_profile(&plan.name), "../authority.pem", None)
+    }
+
+    /// A part of the object store that nothing else uses.
+    fn objects(&self, part: &str) -> ObjectStoreConfig {
+        let mut store = self.objects.clone();
+        match &mut store {
+            ObjectStoreConfig::Directory { path } => path.push(part),
+            ObjectStoreConfig::S3 { prefix, .. } => {
+                *prefix = format!("{prefix}/{part}").trim_start_matches('/').to_owned();
+            }
+        }
+        store
+    }
+
+    fn write_identity(
+        &self,
+        node: &Node,
+        identity: Identity,
+    ) -> Result<(Keys, TlsFiles), ClusterError> {
+        let node_dir = self.cluster.node_dir(&node.name);
+        files::create_folder(&node_dir)?;
+        let keys = Keys::create(&node_dir, "keys")?;
+        let authority = keys.public("authority.pem", &self.authority.certificate())?;
+        let (certificate, key) = keys.credentials("node", &self.authority.issue(identity)?)?;
+        Ok((keys, TlsFiles { authority, certificate, key }))
+    }
+
+    fn write_node_file(
+        &self,
+        node: &Node,
+        health: &Endpoint,
+        role: RoleConfig,
+    ) -> Result<(), ClusterError> {
+        let file = NodeFile {
+            name: node.name.clone(),
+            health: health.listen.to_string(),
+            pid_file: self.cluster.pid_file(&node.name).file_name().map(PathBuf::from),
+            threads: if node.role == Role::Sequencer { SEQUENCER_THREADS } else { MEMBER_THREADS },
+            role,
+        };
+        file.save(&self.cluster.node_file(&node.name))
+    }
+}
+
+fn member(id: MemberId) -> Identity {
+    Identity::Member(id.0)
+}
+
+fn parties_of(plan: &ParticipantPlan) -> Result<Vec<Party>, Problem> {
+    plan.parties.iter().map(|party| party.parse()).collect()
+}
+
+/// A folder that only its owner can enter. Each method returns a path relative to its parent.
+struct Keys {
+    parent: PathBuf,
+    name: &'static Path,
+}
+
+impl Keys {
+    fn create(parent: &Path, name: &'static str) -> Result<Self, ClusterError> {
+        files::create_private_folder(&parent.join(name))?;
+        Ok(Self { parent: parent.to_owned(), name: Path::new(name) })
+    }
+
+    fn secret(&self, file: &str, content: &str) -> Result<PathBuf, ClusterError> {
+        self.write(file, content, Readers::Owner)
+    }
+
+    fn public(&self, file: &str, content: &str) -> Result<PathBuf, ClusterError> {
+        self.write(file, content, Readers::Anyone)
+    }
+
+    /// The certificate's path, and the key's.
+    fn credentials(
+        &self,
+        stem: &str,
+        Credentials { certificate, key }: &Credentials,
+    ) -> Result<(PathBuf, PathBuf), ClusterError> {
+        let certificate = self.public(&format!("{stem}.pem"), certificate)?;
+        Ok((certificate, self.secret(&format!("{stem}.key"), key)?))
+    }
+
+    fn write(&self, file: &str, content: &str, readers: Readers) -> Result<PathBuf, ClusterError> {
+        let relative = self.name.join(file);
+        files::create(&self.parent.join(&relative), &format!("{}\n", content.trim_end()), readers)?;
+        Ok(relative)
+    }
+}

@@ -1,0 +1,129 @@
+//! What surrounds a role in its process: signals, limits, the runtime and the health check.
+
+use std::num::NonZero;
+use std::path::Path;
+use std::time::Duration;
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use shell::{Health, health};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::ClusterError;
+use crate::node_file::{NodeFile, RoleConfig};
+use crate::pid_file::PidFile;
+
+/// Started only when needed. Tokio's own bound, 512, is too many for a thousand nodes on a machine.
+const MAX_BLOCKING_THREADS: usize = 32;
+/// Nothing depends on a clean stop, so a role that dawdles is not waited for.
+const STOP_GRACE: Duration = Duration::from_secs(10);
+
+/// Makes this process the node that `file` describes, until SIGTERM or SIGINT. With an `owner`, the
+/// pid of its parent, it does not outlive that process.
+pub fn run_node(file: &Path, owner: Option<u32>) -> Result<(), ClusterError> {
+    crash_on_panic();
+    owner.map(die_with).transpose()?;
+    raise_open_files_limit();
+
+    let file = std::path::absolute(file).map_err(ClusterError::io("find", file))?;
+    let node = NodeFile::load(&file)?;
+    // Every relative path in the file is relative to the file.
+    let folder = file.parent().unwrap_or(&file);
+    std::env::set_current_dir(folder).map_err(ClusterError::io("enter", folder))?;
+    let pid_file = node.pid_file.as_ref().map(|path| PidFile::lock(&folder.join(path)));
+    // Never dropped: `down` takes the lock's release to mean that the process has gone.
+    let pid_file = pid_file.transpose()?.map(|locked| Box::leak(Box::new(locked)));
+
+    let cores = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(node.threads.min(cores).get())
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .enable_all()
+        .build()
+        .map_err(out_of_resources)?;
+    let ended = runtime.block_on(serve(node, pid_file));
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    ended
+}
+
+async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), ClusterError> {
+    let mut terminate = signal(SignalKind::terminate()).map_err(out_of_resources)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(out_of_resources)?;
+    let (report, reports) = watch::channel(Health::waiting("its keys and its data"));
+    tokio::spawn(health::serve(shell::listen(&node.health)?, reports));
+    pid_file.map(PidFile::announce).transpose()?;
+    let (name, pid, version) = (node.name, std::process::id(), env!("CARGO_PKG_VERSION"));
+    tracing::info!(name, pid, version, "starting");
+
+    let stop = CancellationToken::new();
+    let role = async {
+        match node.role {
+            RoleConfig::Sequencer(config) => sequencer::run(config, report, stop.clone()).await,
+            RoleConfig::Mediator(config) => mediator::run(config, report, stop.clone()).await,
+            RoleConfig::Participant(config) => participant::run(config, report, stop.clone()).await,
+        }
+    };
+    let told_to_stop = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+        stop.cancel();
+        tokio::time::sleep(STOP_GRACE).await;
+        tracing::warn!("work is still in hand, and will be taken up at the next start");
+    };
+    tokio::select! {
+        ended = role => Ok(ended?),
+        () = told_to_stop => Ok(()),
+    }
+}
+
+/// A node with one thread dead would go on answering health checks and never vote again. The
+/// release profile aborts by itself, but tests and the demo are built to unwind.
+fn crash_on_panic() {
+    let print = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print(panic);
+        std::process::abort();
+    }));
+}
+
+/// The kernel does the killing, so that it works on a node that is paused too.
+#[cfg(target_os = "linux")]
+fn die_with(owner: u32) -> Result<(), ClusterError> {
+    nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)
+        .map_err(|errno| out_of_resources(errno.into()))?;
+    // It may have died before we asked.
+    if std::os::unix::process::parent_id() != owner {
+        let message = format!("process {owner} is not this one's parent. Leave out --owner.");
+        return Err(ClusterError::new("OWNER_GONE", message));
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn die_with(owner: u32) -> Result<(), ClusterError> {
+    std::thread::spawn(move || {
+        while std::os::unix::process::parent_id() == owner {
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        crate::process::send(std::process::id(), nix::sys::signal::Signal::SIGKILL);
+    });
+    Ok(())
+}
+
+/// The usual soft limit, 1,024, is less than a sequencer with a thousand members needs.
+pub fn raise_open_files_limit() {
+    let raised = getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
+    if let Err(error) = raised {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+fn out_of_resources(error: std::io::Error) -> ClusterError {
+    let message = format!("cannot start: {error}. Raise the limits on threads and open files.");
+    ClusterError::new("OUT_OF_RESOURCES", message).retryable()
+}

@@ -1,0 +1,100 @@
+//! A node or cluster that cannot start says why, with a stable code, and changes nothing.
+
+mod support;
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::Stdio;
+
+use cluster::RoleConfig;
+use support::trading::{balance, fund};
+use support::{TestCluster, consortium, failure, harbourline, success};
+
+#[test]
+fn init_refuses_a_broken_file_and_writes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let (file, target) = (dir.path().join("consortium.toml"), dir.path().join("cluster"));
+    let example = include_str!("../../../examples/consortium.toml");
+    fs::write(&file, example.replace("issuer = \"central-bank\"", "issuer = \"mint\"")).unwrap();
+
+    let (code, message) = failure(harbourline().arg("init").arg(&file).arg("--dir").arg(&target));
+    assert_eq!(code, "BAD_CONFIG");
+    assert!(message.contains("`mint`"), "{message}");
+    assert!(!target.exists());
+
+    fs::write(&file, example).unwrap();
+    success(harbourline().arg("init").arg(&file).arg("--dir").arg(&target));
+}
+
+#[test]
+fn a_broken_node_file_is_named_with_its_line() {
+    let test = TestCluster::init(&consortium(3));
+    for node in ["sequencer-0", "mediator-0", "bank-a"] {
+        let file = test.cluster().node_file(node);
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(&file, format!("{text}\ncolour = \"blue\"\n")).unwrap();
+        let (code, message) = failure(harbourline().arg("node").arg(&file));
+        assert_eq!(code, "BAD_CONFIG");
+        assert!(message.contains("node.toml, line") && message.contains("colour"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn up_names_the_node_whose_port_is_in_use_and_leaves_nothing_running() {
+    let test = TestCluster::init(&consortium(3));
+    let cluster = test.cluster();
+    let node = |name| cluster.node(name).unwrap();
+    let ports = [
+        ("sequencer-1", node("sequencer-1").address.clone().unwrap()),
+        ("mediator-1", node("mediator-1").health.clone()),
+        ("bank-a", node("bank-a").address.clone().unwrap()),
+    ];
+    for (name, address) in ports {
+        let _squatter = TcpListener::bind(&address).unwrap();
+        let (code, message) = failure(harbourline().args(["up", "--dir"]).arg(test.dir()));
+        assert_eq!(code, "PORT_IN_USE", "{message}");
+        assert!(message.starts_with(name) && message.contains(&address), "{message}");
+        assert_eq!(cluster::down(cluster).await.unwrap(), 0);
+    }
+    test.nodes.start_all().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_second_process_on_a_data_directory_is_refused_and_harms_nothing() {
+    let test = TestCluster::start().await;
+    let cluster = test.cluster();
+    let spare = consortium(3).sequencers.remove(0);
+
+    for node in ["sequencer-0", "bank-a"] {
+        let file = cluster.node_file(node);
+        assert_eq!(failure(harbourline().arg("node").arg(&file)).0, "DATA_DIR_IN_USE");
+
+        // Now with nothing in common but the data directory.
+        let mut copy = cluster::NodeFile::load(&file).unwrap();
+        (copy.pid_file, copy.health) = (None, spare.health.listen.to_string());
+        match &mut copy.role {
+            RoleConfig::Sequencer(config) => config.listen = spare.address.listen.to_string(),
+            RoleConfig::Participant(config) => config.api.listen = spare.address.listen.to_string(),
+            RoleConfig::Mediator(_) => unreachable!("a mediator keeps no data"),
+        }
+        let file = file.with_file_name("copy.toml");
+        copy.save(&file).unwrap();
+        assert_eq!(failure(harbourline().arg("node").arg(&file)).0, "DATA_DIR_IN_USE");
+    }
+
+    let issued = fund(cluster, "bank-a", "EUR", 7).await;
+    assert_eq!(balance(cluster, "bank-a", "EUR", issued.offset).await, 7);
+    test.nodes.check().unwrap();
+}
+
+#[test]
+fn down_spares_a_stranger_whose_pid_is_in_a_stale_file() {
+    let test = TestCluster::init(&consortium(3));
+    let mut stranger = std::process::Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+    let pid_file = test.cluster().node_dir("bank-a").join("node.pid");
+    fs::write(pid_file, format!("{}\n", stranger.id())).unwrap();
+
+    assert_eq!(success(harbourline().args(["down", "--dir"]).arg(test.dir()))["stopped"], 0);
+    // Waiting closes its input, so it ends well unless a signal got there first.
+    assert!(stranger.wait().unwrap().success());
+}
