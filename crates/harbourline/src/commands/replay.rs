@@ -13,7 +13,7 @@ use crate::output::Output;
 /// As against 1, which says that a guarantee broke.
 pub const COULD_NOT_RUN: u8 = 2;
 /// The driver shares its machine with the nodes, and idle threads cost them time too.
-const MAX_THREADS: usize = 12;
+const MAX_THREADS: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {

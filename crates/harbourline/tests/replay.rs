@@ -1,0 +1,296 @@
+//! `replay` and `bench` on real processes, with traces whose outcomes are known.
+
+mod support;
+
+use std::fs;
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use cluster::{Cluster, Consortium};
+use serde_json::{Value, json};
+use support::replay::{Results, replay, scratch, write_trace};
+use support::{TestCluster, eventually, harbourline};
+
+const HUGE: u64 = i64::MAX as u64;
+
+/// `mint` issues everything. `a` and `b` have a node each, of which `b`'s has two replicas.
+fn world(instruments: &[&str]) -> Vec<Value> {
+    let mut lines = vec![
+        json!({"type": "participant", "name": "p-mint"}),
+        json!({"type": "participant", "name": "p-a"}),
+        json!({"type": "participant", "name": "p-b", "replicas": 2}),
+        json!({"type": "participant", "name": "p-broker"}),
+    ];
+    lines
+        .extend(["mint", "a", "b", "broker"].map(
+            |name| json!({"type": "party", "name": name, "participant": format!("p-{name}")}),
+        ));
+    let instrument =
+        |name| json!({"type": "instrument", "name": name, "kind": "cash", "issuer": "mint"});
+    lines.extend(instruments.iter().map(instrument));
+    lines
+}
+
+fn holding(owner: &str, instrument: &str, amount: u64, contracts: u32) -> Value {
+    json!({"type": "holding", "owner": owner, "instrument": instrument, "amount": amount, "contracts": contracts})
+}
+
+fn lot(label: &str, owner: &str, instrument: &str) -> Value {
+    json!({"type": "lot", "label": label, "owner": owner, "instrument": instrument, "amount": 100})
+}
+
+fn pay(from: &str, to: &str, instrument: &str, amount: u64) -> Value {
+    let memo = format!("canary-{:032x}", rand::random::<u128>());
+    json!({"from": from, "to": to, "instrument": instrument, "amount": amount, "memo": memo})
+}
+
+fn deliver(from: &str, to: &str, lot: &str) -> Value {
+    json!({"from": from, "to": to, "lot": lot})
+}
+
+fn trade(at_ms: u64, id: &str, submitter: &str, legs: &[Value]) -> Value {
+    json!({"type": "trade", "at_ms": at_ms, "id": id, "submitter": submitter, "legs": legs})
+}
+
+fn with(mut line: Value, field: &str, value: impl Into<Value>) -> Value {
+    line[field] = value.into();
+    line
+}
+
+/// Each trade has an instrument to itself, so that none can get in another's way.
+fn odd_trace() -> Vec<Value> {
+    let mut lines = world(&[
+        "DVP", "BLIND", "SELF", "OWN", "BACK", "BROKERED", "WIDE", "HUGE", "DUST", "SHORT",
+        "CHAIN", "LOTS",
+    ]);
+    let paid_by_a = ["DVP", "BLIND", "SELF", "BACK", "BROKERED", "WIDE", "SHORT", "CHAIN"];
+    lines.extend(paid_by_a.map(|instrument| holding("a", instrument, 1000, 3)));
+    lines.extend([
+        holding("mint", "OWN", 1000, 1),
+        holding("a", "HUGE", HUGE, 2),
+        holding("a", "DUST", 100_003, 100_001),
+    ]);
+    lines.extend(["L1", "L2", "L3", "L4"].map(|label| lot(label, "b", "LOTS")));
+
+    let dvp = [pay("a", "b", "DVP", 400), deliver("b", "a", "L1")];
+    let blind = [pay("a", "b", "BLIND", 10), deliver("b", "a", "L2")];
+    let blind = |at_ms| with(trade(at_ms, "blind", "broker", &blind), "blind", true);
+    let long_memo = |leg| format!("{leg:02}-{:032x}-", rand::random::<u128>()).repeat(114);
+    let wide = (0..64).map(|leg| with(pay("a", "b", "WIDE", 2), "memo", &long_memo(leg)[..4096]));
+    lines.extend([
+        trade(0, "dvp", "a", &dvp),
+        trade(0, "dvp", "a", &dvp),
+        blind(0),
+        trade(0, "to-oneself", "a", &[pay("a", "a", "SELF", 1000)]),
+        trade(0, "issuer-pays", "b", &[pay("mint", "b", "OWN", 1)]),
+        trade(0, "issuer-is-paid", "a", &[pay("a", "mint", "BACK", 1000)]),
+        trade(0, "brokered", "broker", &[pay("a", "b", "BROKERED", 7)]),
+        trade(0, &"w".repeat(64), "a", &wide.collect::<Vec<_>>()),
+        trade(0, "huge", "b", &[pay("a", "b", "HUGE", HUGE - 1)]),
+        trade(0, "dust", "a", &[pay("a", "b", "DUST", 5)]),
+        trade(0, "short", "a", &[pay("a", "b", "SHORT", 1001)]),
+        trade(0, "chain", "a", &[pay("a", "b", "CHAIN", 5), pay("b", "mint", "CHAIN", 5)]),
+        trade(0, "not-its-lot", "a", &[deliver("a", "broker", "L3")]),
+        trade(0, "bid-1", "b", &[deliver("b", "a", "L4")]),
+        trade(500, "bid-2", "b", &[deliver("b", "broker", "L4")]),
+        trade(500, "dvp", "a", &dvp),
+        blind(500),
+    ]);
+    lines
+}
+
+#[test]
+fn every_odd_trade_that_a_trace_may_hold_has_its_known_outcome() {
+    let dir = scratch();
+    let trace = write_trace(dir.path(), &odd_trace());
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    gzip.write_all(&fs::read(&trace).unwrap()).unwrap();
+    let trace = trace.with_extension("jsonl.gz");
+    fs::write(&trace, gzip.finish().unwrap()).unwrap();
+
+    let results = Results::of(&mut replay(&trace, dir.path()), dir.path());
+
+    let paid = ["dvp", "blind", "to-oneself", "issuer-pays", "issuer-is-paid", "brokered", "huge"];
+    for id in paid.into_iter().chain(["dust", &"w".repeat(64)]) {
+        assert_eq!(results.fate(id), "committed", "{id}");
+    }
+    assert_eq!(results.fate("short"), "aborted INSUFFICIENT_FUNDS");
+    assert_eq!(results.fate("chain"), "aborted INSUFFICIENT_FUNDS");
+    assert_eq!(results.fate("not-its-lot"), "aborted UNKNOWN_LOT");
+    let winners = ["bid-1", "bid-2"].iter().filter(|id| results.fate(id) == "committed").count();
+    assert_eq!(winners, 1);
+
+    let brokered = results.outcomes["brokered"]["parties"].as_object().unwrap();
+    assert_eq!(brokered.keys().collect::<Vec<_>>(), ["a", "b", "broker", "mint"]);
+    for shown in brokered.values() {
+        assert_eq!(shown["status"], "committed");
+        assert_eq!(shown["offset"], brokered["a"]["offset"]);
+        assert!(shown["seen_ms"].as_f64().unwrap() > 0.0);
+    }
+    for (owner, instrument, amount) in [
+        ("a", "DVP", 600),
+        ("b", "DVP", 400),
+        ("b", "BLIND", 10),
+        ("a", "SELF", 1000),
+        ("mint", "OWN", 999),
+        ("mint", "BACK", 1000),
+        ("b", "WIDE", 128),
+        ("a", "HUGE", 1),
+        ("b", "HUGE", HUGE - 1),
+        ("a", "DUST", 99_998),
+        ("a", "SHORT", 1000),
+    ] {
+        let both = [(&*format!("p-{owner}"), amount), ("p-mint", amount)];
+        assert_eq!(results.balance(owner, instrument), both, "{owner}'s {instrument}");
+    }
+    assert_eq!(results.balance("a", "LOTS"), []);
+    assert_eq!(results.report["trades"]["offered"], 14);
+    assert_eq!(results.report["trades"]["fundable"], 9);
+    assert!(results.report["wait_ms"]["max"].is_number());
+    assert!(dir.path().join("nodes/p-b-1/node.log").exists());
+}
+
+#[test]
+fn a_trace_without_trades_leaves_its_opening_balances() {
+    let dir = scratch();
+    let lines = [world(&["EUR"]), vec![holding("a", "EUR", 10, 3)]].concat();
+    let results =
+        Results::of(&mut replay(&write_trace(dir.path(), &lines), dir.path()), dir.path());
+    assert_eq!(results.balance("a", "EUR"), [("p-a", 10), ("p-mint", 10)]);
+    assert_eq!(results.last_line, "goodput 0/s, p99 0.0 ms");
+}
+
+#[test]
+fn a_paused_node_aborts_its_own_trade_and_no_other() {
+    let dir = scratch();
+    let mut lines = world(&["EUR", "USD", "GBP"]);
+    lines.extend(["EUR", "USD", "GBP"].map(|instrument| holding("a", instrument, 10, 1)));
+    lines.extend([
+        json!({"type": "fault", "at_ms": 0, "do": "pause", "node": "p-b", "for_ms": 6000}),
+        trade(500, "needs-it", "a", &[pay("a", "b", "EUR", 1)]),
+        trade(500, "does-not", "a", &[pay("a", "broker", "USD", 1)]),
+        trade(500, "is-sent-to-it", "b", &[pay("a", "b", "GBP", 1)]),
+    ]);
+    let results =
+        Results::of(&mut replay(&write_trace(dir.path(), &lines), dir.path()), dir.path());
+
+    assert_eq!(results.fate("needs-it"), "aborted TIMED_OUT");
+    assert_eq!(results.fate("does-not"), "committed");
+    assert_eq!(results.fate("is-sent-to-it"), "committed");
+    // The wait is counted from when the trade was due, not from when a node took it.
+    assert!(results.report["committed_wait_ms"]["max"].as_f64().unwrap() >= 5500.0);
+    assert!(results.report["wait_ms"]["p99"].is_null());
+    assert!(results.last_line.ends_with("/s, p99 inf ms"), "{}", results.last_line);
+    let fault = &results.report["faults"][0];
+    assert_eq!((&fault["do"], &fault["node"]), (&json!("pause"), &json!("p-b")));
+    assert_eq!(fault["nodes"], json!(["p-b", "p-b-1"]));
+    assert!(fault["ready_after_ms"].is_number());
+}
+
+fn small_bench(seconds: &str) -> Command {
+    let mut command = harbourline();
+    command.args(["bench", "--participants", "4", "--contracts", "20000", "--rate", "50"]);
+    command.args(["--seed", "1", "--seconds", seconds]);
+    command
+}
+
+#[test]
+fn a_small_bench_measures_all_that_it_promises() {
+    let dir = scratch();
+    let Results { report, last_line, .. } =
+        Results::of(small_bench("4").arg("--dir").arg(dir.path()), dir.path());
+
+    let number = |path: &str| report.pointer(path).and_then(Value::as_f64).expect(path);
+    for path in [
+        "/committed_per_s",
+        "/committed_wait_ms/p50",
+        "/cpu_ms_per_trade",
+        "/sequenced_bytes_per_trade",
+        "/rss_mib_max/p001",
+        "/rss_mib_max/sequencer-2",
+        "/wait_ms_by_class/blind/trades",
+        "/driver/reads_checked",
+        "/driver/canaries_searched",
+    ] {
+        assert!(number(path) > 0.0, "{path}");
+    }
+    assert_eq!(number("/trades/unknown"), 0.0);
+    let p99 = report["wait_ms"]["p99"].as_f64().unwrap_or(f64::INFINITY);
+    assert_eq!(last_line, format!("goodput {:.0}/s, p99 {p99:.1} ms", number("/goodput_per_s")));
+}
+
+#[tokio::test]
+async fn an_interrupted_bench_leaves_neither_a_process_nor_a_file() {
+    let temporary = scratch();
+    let mut bench = small_bench("600");
+    bench.args(["--fault", "0:pause:p002:600000"]).env("TMPDIR", temporary.path());
+    let mut bench = bench.stderr(Stdio::null()).spawn().unwrap();
+
+    let pids = eventually("the pause has begun", async || {
+        let cluster = Cluster::load(&fs::read_dir(temporary.path()).ok()?.next()?.ok()?.path());
+        let nodes = cluster::status(&cluster.ok()?).await.ok()?;
+        let pids: Vec<_> = nodes.iter().map(|node| node.pid).collect::<Option<_>>()?;
+        let stat = |pid| fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+        pids.iter().any(|pid| stat(pid).contains(") T ")).then_some(pids)
+    })
+    .await;
+    let pid = nix::unistd::Pid::from_raw(bench.id() as i32);
+    nix::sys::signal::kill(pid, nix::sys::signal::SIGINT).unwrap();
+
+    assert_eq!(bench.wait().unwrap().code(), Some(2));
+    assert!(pids.iter().all(|pid| !fs::exists(format!("/proc/{pid}")).unwrap()));
+    assert_eq!(fs::read_dir(temporary.path()).unwrap().count(), 0);
+}
+
+fn could_not_run(command: &mut Command) -> Value {
+    let output = command.arg("--json").output().expect("the binary runs");
+    assert_eq!(output.status.code(), Some(2));
+    serde_json::from_slice::<Value>(&output.stderr).expect("a JSON error")["error"].take()
+}
+
+#[test]
+fn a_broken_trace_names_its_line_and_starts_nothing() {
+    let dir = scratch();
+    let lines = [world(&["EUR"]), vec![trade(0, "t1", "a", &[pay("a", "nobody", "EUR", 1)])]];
+    let (trace, out) = (write_trace(dir.path(), &lines.concat()), dir.path().join("out"));
+    let error = could_not_run(&mut replay(&trace, &out));
+    assert_eq!(error["code"], "TRACE_UNKNOWN_NAME");
+    assert!(error["message"].as_str().unwrap().contains("line 10"));
+    assert!(!out.exists());
+}
+
+#[tokio::test]
+async fn a_running_cluster_takes_the_same_trace_twice_and_stays_up() {
+    let dir = scratch();
+    let mut lines = world(&["EUR", "LOTS"]);
+    lines.extend([
+        holding("a", "EUR", 100, 2),
+        lot("L1", "b", "LOTS"),
+        trade(0, "dvp", "a", &[pay("a", "b", "EUR", 30), deliver("b", "a", "L1")]),
+        trade(0, "short", "b", &[pay("b", "a", "LOTS", 1)]),
+    ]);
+    let trace = write_trace(dir.path(), &lines);
+    let consortium = dir.path().join("consortium.toml");
+    fs::write(&consortium, harbourline().arg("consortium").arg(&trace).output().unwrap().stdout)
+        .unwrap();
+    let running = TestCluster::start_with(&Consortium::load(&consortium).unwrap()).await;
+    let replay = |trace| {
+        let mut command = replay(trace, dir.path());
+        command.arg("--cluster").arg(running.dir().join("cluster.toml"));
+        command
+    };
+
+    for round in 1..=2 {
+        let results = Results::of(&mut replay(&trace), dir.path());
+        assert_eq!(results.fate("dvp"), "committed");
+        assert_eq!(results.fate("short"), "aborted INSUFFICIENT_FUNDS");
+        assert_eq!(results.balance("b", "EUR"), [("p-b", 30 * round), ("p-mint", 30 * round)]);
+    }
+
+    lines.push(json!({"type": "fault", "at_ms": 0, "do": "wipe", "node": "p-a", "for_ms": 1}));
+    write_trace(dir.path(), &lines);
+    assert_eq!(could_not_run(&mut replay(&trace))["code"], "FAULT_NEEDS_OWN_CLUSTER");
+    write_trace(dir.path(), &world(&["USD"]));
+    assert_eq!(could_not_run(&mut replay(&trace))["code"], "CLUSTER_DOES_NOT_FIT");
+    running.nodes.check().unwrap();
+}
