@@ -5,6 +5,7 @@ use std::time::Duration;
 use ledger::{Code, Problem};
 use prost::Message;
 use tonic::Status;
+use tonic::codegen::http;
 use tonic::metadata::MetadataValue;
 
 use crate::v1;
@@ -26,7 +27,26 @@ pub fn to_problem(status: &Status) -> Option<Problem> {
     Some(v1::Problem::decode(encoded).ok()?.into())
 }
 
-/// Generic gRPC clients retry on the last three kinds, and exactly those are retryable.
+/// A server passes each response through this. A request that is too large or does not decode
+/// never reaches the node's own code, and gRPC's answer to it would have no stable code.
+pub fn explain_refusal<B: Default>(response: http::Response<B>) -> http::Response<B> {
+    let bare = Status::from_header_map(response.headers()).filter(|it| to_problem(it).is_none());
+    let problem = match bare.map(|status| status.code()) {
+        Some(tonic::Code::OutOfRange) => request_too_large(),
+        Some(tonic::Code::Internal) => Problem::new(
+            Code::InvalidRequest,
+            "The request is not the message that this call takes",
+        ),
+        _ => return response,
+    };
+    to_status(problem).into_http()
+}
+
+pub fn request_too_large() -> Problem {
+    Problem::new(Code::TooLarge, "A request has at most 4 MiB")
+}
+
+/// Only a problem that a retry can cure gets one of the last three.
 fn grpc_code(code: Code) -> tonic::Code {
     use tonic::Code as Grpc;
     match code {

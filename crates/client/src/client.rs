@@ -104,7 +104,7 @@ impl Client {
         F: Future<Output = Result<Response<A>, Status>>,
     {
         if message.encoded_len() > api::MAX_REQUEST_BYTES {
-            return Err(Problem::new(Code::TooLarge, "A request has at most 4 MiB"));
+            return Err(api::request_too_large());
         }
         let turn = self.turn();
         // Boxed, so that callers' futures stay small.

@@ -25,6 +25,7 @@ use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Identity, Server, ServerTlsConfig};
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
+use tower::util::MapResponseLayer;
 
 use self::service::Service;
 use self::shared::Shared;
@@ -94,6 +95,7 @@ async fn serve(
         .max_concurrent_streams(service::MAX_WAITING_CALLS as u32)
         .http2_keepalive_interval(Some(KEEPALIVE))
         .http2_keepalive_timeout(Some(KEEPALIVE))
+        .layer(MapResponseLayer::new(api::explain_refusal))
         .add_service(ledger)
         .add_service(health)
         .add_service(reflection().build_v1().expect("the descriptors are compiled in"))
