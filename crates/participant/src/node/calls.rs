@@ -1,7 +1,7 @@
 //! The calls that wait for the log. Each asks the desk, and asks again when its topic is touched.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use api::token::Claims;
 use api::{ReadAt, convert_all, v1};
@@ -13,6 +13,8 @@ use crate::{Desk, DeskError, Errand, Progress, Topic};
 
 /// An expiry passes without touching any topic, so a waiting call also looks this often.
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
+/// A call that has waited this long on an offset that stands still is sent to try elsewhere.
+const MAX_STANDSTILL: Duration = Duration::from_secs(3);
 /// How often a party without updates is told how far its node has read.
 const QUIET_STREAM_PERIOD: Duration = Duration::from_millis(500);
 
@@ -28,6 +30,7 @@ pub enum Until {
 impl Shared {
     pub async fn run_errand(&self, errand: &mut Errand, until: Until) -> Result<Progress, Problem> {
         let mut listener = self.signals.listen(Topic::Trade(errand.key().clone()));
+        let (mut offset, mut moved_at) = (Offset::ZERO, Instant::now());
         loop {
             let mut progress = self.ask(|desk| desk.advance(errand, &mut rand::rng()))?;
             if let Some(submission) = progress.send.take() {
@@ -40,6 +43,14 @@ impl Shared {
             };
             if is_far_enough || progress.status.state.is_final() {
                 return Ok(progress);
+            }
+            if progress.status.offset > offset {
+                (offset, moved_at) = (progress.status.offset, Instant::now());
+            } else if moved_at.elapsed() > MAX_STANDSTILL {
+                return Err(Problem::new(
+                    Code::Unavailable,
+                    "The node is not hearing from the log",
+                ));
             }
             listener.wait(LOOK_AGAIN).await;
         }
