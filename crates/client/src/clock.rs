@@ -22,7 +22,23 @@ const STALE_AFTER: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
     offset: Offset,
+    first_seen_at: Instant,
     taken_at: Instant,
+}
+
+impl Reading {
+    /// An offset that stands still means that the node is not hearing from the log, whose time
+    /// runs on. To start counting afresh would give new trades an expiry that has already passed.
+    fn new(offset: Offset, now: Instant, previous: Option<Self>) -> Self {
+        match previous {
+            Some(previous) if offset <= previous.offset => Self { taken_at: now, ..previous },
+            _ => Self { offset, first_seen_at: now, taken_at: now },
+        }
+    }
+
+    fn reckon(&self, now: Instant) -> Offset {
+        self.offset.plus(now.saturating_duration_since(self.first_seen_at))
+    }
 }
 
 impl Client {
@@ -33,10 +49,10 @@ impl Client {
 
     /// About what time it is at the sequencer.
     pub async fn now(&self) -> Result<Offset, Problem> {
-        let client = self.clone();
+        let (client, previous) = (self.clone(), self.shared.clock.get());
         let fetch =
-            async move { Ok(Reading { offset: client.offset().await?, taken_at: Instant::now() }) };
-        let reading = match self.shared.clock.get().map(|it| (it, it.taken_at.elapsed())) {
+            async move { Ok(Reading::new(client.offset().await?, Instant::now(), previous)) };
+        let reading = match previous.map(|it| (it, it.taken_at.elapsed())) {
             Some((reading, age)) if age < RENEW_AFTER => reading,
             Some((reading, age)) if age < STALE_AFTER => {
                 drop(self.shared.clock.refresh(fetch));
@@ -45,11 +61,27 @@ impl Client {
             _ => self.shared.clock.refresh(fetch).await?,
         };
         // Sequencer time can leap ahead, when a leader with a fast clock takes over.
-        Ok(reading.offset.plus(reading.taken_at.elapsed()).max(self.highest_offset()))
+        Ok(reading.reckon(Instant::now()).max(self.highest_offset()))
     }
 
     /// The expiry for a new trade. Fix it once, and keep it with the trade's id over all retries.
     pub async fn expiry(&self) -> Result<Offset, Problem> {
         Ok(self.now().await?.plus(DEFAULT_LIFETIME))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_runs_on_while_the_offset_stands_still_and_follows_it_once_it_moves() {
+        let start = Instant::now();
+        let after = |seconds| start + Duration::from_secs(seconds);
+        let first = Reading::new(Offset(7), start, None);
+        let stalled = Reading::new(Offset(7), after(40), Some(first));
+        assert_eq!(stalled.reckon(after(41)), Offset(41_000_007));
+        let moving = Reading::new(Offset(9), after(50), Some(stalled));
+        assert_eq!(moving.reckon(after(51)), Offset(1_000_009));
     }
 }
