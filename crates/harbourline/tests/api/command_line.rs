@@ -1,0 +1,122 @@
+//! The client's commands, as a person and a script use them.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use serde_json::{Value, json};
+
+use crate::helpers::*;
+use crate::support::{failure, harbourline, success};
+
+/// `words` are split at spaces, and each of `legs` is one argument.
+fn command(test: &TestCluster, words: &str, legs: &[&str]) -> Command {
+    let mut command = harbourline();
+    command.env("HARBOURLINE_DIR", test.dir()).args(words.split(' ')).args(legs);
+    command
+}
+
+/// The cells of each row of the tables that a command prints, and its other lines whole.
+fn text(mut command: Command) -> Vec<String> {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let words = |line: &str| {
+        Vec::from_iter(line.split_whitespace().filter(|word| word.is_ascii())).join(" ")
+    };
+    String::from_utf8(output.stdout).unwrap().lines().map(words).collect()
+}
+
+#[track_caller]
+fn assert_shows(lines: &[String], wanted: &str) {
+    assert!(lines.iter().any(|line| line.contains(wanted)), "no `{wanted}` in {lines:#?}");
+}
+
+#[tokio::test]
+async fn a_first_trade_by_hand_shows_in_the_tables() {
+    let test = TestCluster::start().await;
+    let run = |words, legs| text(command(&test, words, legs));
+    run("mandate grant central-bank EUR --limit 1_000 --as bank-a", &[]);
+    run("mandate grant registrar XS0001 --limit 1_000 --as bank-b", &[]);
+    run("mandate grant bank-a EUR XS0001 --limit 900 --for 2h --as bank-b", &[]);
+    run("issue 1_000 EUR --to bank-a --contracts 4 --as central-bank", &[]);
+    run("issue 500 XS0001 --to bank-b --lot L1 --lot L2 --as registrar", &[]);
+
+    let legs =
+        ["600 EUR from bank-a to bank-b", "500 XS0001 from bank-b to bank-a lot L1 memo hi \x1b"];
+    let settled = run("submit --id t1 --as bank-a", &legs);
+    assert_shows(&settled, "Trade t1 of bank-a committed at offset");
+    assert_shows(&settled, "transfer 500 XS0001 bank-b bank-a L1 hi");
+    assert!(!settled.concat().contains('\x1b'));
+    assert_eq!(run("trade t1 --as bank-a", &[]), settled);
+
+    let balances = run("balances --as bank-a", &[]);
+    assert_shows(&balances, "bank-a EUR 400 2 0 0");
+    assert_shows(&balances, "bank-a XS0001 0 0 500 1");
+    assert_shows(&run("contracts XS0001 --as bank-a", &[]), "bank-a XS0001 500 L1@1");
+    assert_shows(&run("contracts --limit 1 --as bank-a", &[]), "There are more.");
+    assert_shows(&run("updates --as bank-a", &[]), "Updates: 2,");
+    assert_shows(&run("mandate list bank-a --as bank-b", &[]), "bank-a EUR XS0001 900 2");
+    assert_shows(&run("registry --as bank-c", &[]), "pension-fund custodian");
+    assert_shows(&run("redeem 400 EUR --from bank-a --as central-bank", &[]), "redeem 400 EUR");
+}
+
+#[tokio::test]
+async fn a_script_gets_json_and_exit_codes() {
+    let test = market().await;
+    let run = |words: &str, legs: &[&str]| success(&mut command(&test, words, legs));
+    let file = test.dir().join("legs.json");
+    let legs =
+        json!([{ "sender": "bank-a", "receiver": "bank-b", "instrument": "EUR", "amount": 7 }]);
+    std::fs::write(&file, legs.to_string()).unwrap();
+    let settled = run("submit --id t1 --plain --as bank-a --file", &[file.to_str().unwrap()]);
+    assert_eq!(settled["status"], "committed");
+    let offset = settled["update"]["offset"].as_u64().unwrap();
+
+    let seen = run(&format!("trade t1 --submitter bank-a --min-offset {offset} --as bank-b"), &[]);
+    assert_eq!(seen["update"]["legs"], settled["update"]["legs"]);
+    let earlier = run(&format!("balances EUR --at {} --as bank-a", offset - 1), &[]);
+    assert_eq!(earlier["balances"][0]["amount"], 10_000);
+    let issued =
+        run(&format!("contracts --as-issuer --min-offset {offset} --as central-bank"), &[]);
+    assert_eq!(issued["contracts"][1]["id"], format!("{offset}-1-0"));
+    let profile = test.cluster().party_profile("bank-a");
+    let updates =
+        run(&format!("updates --after {} --profile", offset - 1), &[profile.to_str().unwrap()]);
+    assert_eq!(updates["updates"], json!([settled["update"]]));
+
+    let mut follower =
+        command(&test, &format!("updates --after {offset} --follow --json --as bank-a"), &[]);
+    let mut follower = follower.stdout(Stdio::piped()).spawn().unwrap();
+    let followed = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        for side in ["bank-a", "bank-c"] {
+            let words = format!("instruct --coordinator registrar --id t2 --no-wait --as {side}");
+            assert_eq!(run(&words, &["5 EUR from bank-a to bank-c"])["status"], "pending");
+        }
+        assert_eq!(
+            run("coordinate bank-a bank-c --id t2 --as registrar", &[])["status"],
+            "committed"
+        );
+        BufReader::new(follower.stdout.take().unwrap()).lines().next().unwrap().unwrap()
+    }));
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    let followed: Value = serde_json::from_str(&followed.unwrap()).unwrap();
+    assert_eq!(followed["updates"][0]["trade_id"], "t2");
+
+    run("mandate revoke bank-a --as bank-b", &[]);
+    test.nodes.kill("bank-c").unwrap();
+    let pay = ["1 EUR from bank-a to bank-b"];
+    for (words, legs, code) in [
+        ("submit --id t3 --as bank-a", &pay[..], "NO_MANDATE"),
+        ("trade t3 --as bank-a", &[], "NO_MANDATE"),
+        ("submit --id t1 --as bank-a", &pay, "ID_CONFLICT"),
+        ("submit --expires-at 1 --as bank-a", &pay, "EXPIRED"),
+        ("submit --as bank-a", &["0 EUR from bank-a to bank-b"], "INVALID_AMOUNT"),
+        ("submit --as bank-a", &["1 USD from bank-a to bank-b"], "UNKNOWN_INSTRUMENT"),
+        ("balances --as nobody", &[], "UNKNOWN_PARTY"),
+        ("balances --profile", &[file.to_str().unwrap()], "INVALID_PROFILE"),
+        ("balances --as bank-b --profile", &[profile.to_str().unwrap()], "PERMISSION_DENIED"),
+        ("balances --as bank-c", &[], "UNAVAILABLE"),
+    ] {
+        assert_eq!(failure(&mut command(&test, words, legs)).0, code, "{words}");
+    }
+}

@@ -1,0 +1,53 @@
+//! What generic gRPC tools expect of a server. Neither needs a token.
+
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
+use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
+
+use crate::helpers::*;
+
+const SERVICE: &str = "harbourline.v1.Ledger";
+
+async fn reports(raw: &Raw, wanted: ServingStatus) {
+    for service in ["", SERVICE] {
+        eventually(wanted.as_str_name(), async || {
+            let request = HealthCheckRequest { service: service.into() };
+            let answer = HealthClient::new(raw.channel.clone()).check(request).await;
+            (answer.unwrap().into_inner().status() == wanted).then_some(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn health_says_whether_the_node_can_serve() {
+    let test = TestCluster::start().await;
+    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    reports(&raw, ServingStatus::Serving).await;
+    for sequencer in test.cluster().nodes_with(cluster::Role::Sequencer) {
+        test.nodes.kill(&sequencer.name).unwrap();
+    }
+    reports(&raw, ServingStatus::NotServing).await;
+}
+
+#[tokio::test]
+async fn reflection_describes_the_api() {
+    let test = TestCluster::start().await;
+    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    let ask = async |question| {
+        let request =
+            ServerReflectionRequest { host: String::new(), message_request: Some(question) };
+        let mut client = ServerReflectionClient::new(raw.channel.clone());
+        let answers = client.server_reflection_info(futures::stream::iter([request])).await;
+        answers.unwrap().into_inner().message().await.unwrap().unwrap().message_response.unwrap()
+    };
+    let services = ask(MessageRequest::ListServices(String::new())).await;
+    assert!(matches!(services, MessageResponse::ListServicesResponse(list)
+        if list.service.iter().any(|service| service.name == SERVICE)));
+    let definition = ask(MessageRequest::FileContainingSymbol(format!("{SERVICE}.Submit"))).await;
+    assert!(matches!(definition, MessageResponse::FileDescriptorResponse(_)));
+}

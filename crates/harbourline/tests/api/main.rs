@@ -1,0 +1,21 @@
+//! The public API, the client library and the command line, against clusters of real processes.
+
+// A helper that cannot go on fails its test, as the test itself would.
+#![allow(clippy::unwrap_used)]
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod bad_input;
+mod command_line;
+mod error_codes;
+mod following;
+mod grpc;
+mod helpers;
+mod instruments;
+mod mandates;
+mod reads;
+mod replicas;
+mod tokens;
+mod trade_ids;
+mod ways_in;

@@ -1,0 +1,75 @@
+//! A mandate holds for its instruments, up to its limit, until it expires or is revoked.
+
+use std::time::Duration;
+
+use client::Client;
+use ledger::{Amount, Mandate, MandateTerms, Revocation};
+
+use crate::helpers::*;
+
+fn mandate(limit: u64, expires_at: Offset) -> Mandate {
+    let terms = MandateTerms { limit: Amount::new(limit).unwrap(), expires_at };
+    Mandate { grantee: party("bank-c"), instruments: vec!["EUR".parse().unwrap()], terms }
+}
+
+async fn grant(grantor: &Client, mandate: Mandate) {
+    grantor.set_mandates(&party("bank-a"), &[mandate], &[]).await.unwrap();
+}
+
+/// `bank-c` helps itself to `bank-a`'s cash, with a leg for each amount.
+async fn collect(grantee: &Client, id: &str, amounts: &[u64]) -> Outcome {
+    let legs = amounts.iter().map(|amount| leg("bank-a", "bank-c", "EUR", *amount)).collect();
+    decided(settle(grantee, trade("bank-c", id, legs)).await).outcome
+}
+
+const DENIED: Outcome = Outcome::Aborted(Code::NoMandate);
+
+#[tokio::test]
+async fn a_mandate_covers_only_its_instruments_and_its_limit_for_each_trade() {
+    let test = market().await;
+    let (grantor, grantee) = (test.client("bank-a").await, test.client("bank-c").await);
+    // Without authority, nothing is said about funds.
+    assert_eq!(collect(&grantee, "covered", &[1]).await, DENIED);
+    assert_eq!(collect(&grantee, "not-covered", &[1_000_000]).await, DENIED);
+
+    grant(&grantor, mandate(100, Offset::MAX)).await;
+    assert_eq!(collect(&grantee, "over", &[101]).await, DENIED);
+    assert_eq!(collect(&grantee, "split", &[60, 41]).await, DENIED);
+    assert_eq!(collect(&grantee, "exact", &[60, 40]).await, Outcome::Committed);
+    assert_eq!(collect(&grantee, "again", &[100]).await, Outcome::Committed);
+
+    fund(test.cluster(), "bank-c", "XS0001", 5).await;
+    let gift = trade("bank-c", "gift", vec![leg("bank-c", "bank-a", "XS0001", 5)]);
+    let update = decided(settle(&grantee, gift).await);
+    assert_eq!(update.outcome, DENIED);
+    assert_eq!(balance(test.cluster(), "bank-a", "EUR", update.offset).await, 9_800);
+}
+
+#[tokio::test]
+async fn a_mandate_ends_when_it_is_revoked_or_expires() {
+    let test = market().await;
+    let (grantor, grantee) = (test.client("bank-a").await, test.client("bank-c").await);
+    let on_file =
+        async || grantor.mandates(&party("bank-a"), Some(&party("bank-c"))).await.unwrap().value;
+
+    for (id, instruments) in [("named", vec!["EUR".parse().unwrap()]), ("all", Vec::new())] {
+        grant(&grantor, mandate(100, Offset::MAX)).await;
+        assert_eq!(on_file().await, [mandate(100, Offset::MAX)]);
+        assert_eq!(collect(&grantee, &format!("before-{id}"), &[1]).await, Outcome::Committed);
+        let revocation = Revocation { grantee: party("bank-c"), instruments };
+        grantor.set_mandates(&party("bank-a"), &[], &[revocation]).await.unwrap();
+        assert_eq!(collect(&grantee, &format!("after-{id}"), &[1]).await, DENIED);
+        assert_eq!(on_file().await, []);
+    }
+
+    // The short mandate replaces a long one, so it is surely the expiry that ends it.
+    grant(&grantor, mandate(100, Offset::MAX)).await;
+    let expires_at = eventually("a short mandate is granted before it expires", async || {
+        let soon = grantor.offset().await.unwrap().plus(Duration::from_secs(1));
+        let granted = grantor.set_mandates(&party("bank-a"), &[mandate(100, soon)], &[]).await;
+        granted.is_ok().then_some(soon)
+    });
+    pass(&grantor, expires_at.await).await;
+    assert_eq!(collect(&grantee, "expired", &[1]).await, DENIED);
+    assert_eq!(on_file().await, []);
+}

@@ -1,0 +1,113 @@
+//! A token reaches the parties that it names, and no others on the same node.
+
+use std::time::Duration;
+
+use api::token::{Claims, Parties};
+use api::v1;
+use client::{Client, Holdings, Order, Profile, TradeQuery, Wait};
+use futures::{StreamExt, TryStreamExt};
+use ledger::{Coordination, Instruction};
+
+use crate::helpers::*;
+
+/// A client of the custodian's node, with a token of the test's own making.
+async fn holder_of(test: &TestCluster, claims: Claims) -> Client {
+    let token = cluster::issue_token(&test.cluster().node_file("custodian"), &claims).unwrap();
+    Client::connect(&Profile { token, ..profile(test, "bank-b") }).await.unwrap()
+}
+
+/// How each call that reads `bank-b` fails, if it does.
+async fn reads(client: &Client) -> Vec<Option<Code>> {
+    let owner = party("bank-b");
+    let results = [
+        client.balances(&Holdings::of(&owner)).await.err(),
+        client.contract_page(&Holdings::of(&owner), 10, None).await.err(),
+        client.trade(&TradeQuery::new(&owner, &key("bank-a", "t1"))).await.err(),
+        client.mandates(&owner, None).await.err(),
+        in_time(client.follow(&owner, Offset::ZERO).try_next()).await.err(),
+    ];
+    results.into_iter().map(|problem| Some(problem?.code)).collect()
+}
+
+/// How each call that acts for `bank-b` fails, if it does. Their expiry has long passed.
+async fn acts(client: &Client, sealer: &Client) -> Vec<Option<Code>> {
+    let (owner, expires_at) = (party("bank-b"), Offset(1));
+    let whole = trade("bank-b", "theft", vec![leg("bank-b", "pension-fund", "XS0001", 1)]);
+    let (key, legs) = (whole.key.clone(), whole.legs.clone());
+    let sealed = sealer.seal(&whole, expires_at).await.unwrap();
+    let mut results = vec![
+        client.send_sealed(&owner, sealed, Wait::No).await.err(),
+        client.set_mandates(&owner, &[], &[]).await.err(),
+    ];
+    for order in [
+        Order::Plain(whole),
+        Instruction { party: owner.clone(), key: key.clone(), legs }.into(),
+        Coordination { key, sides: [owner].into() }.into(),
+    ] {
+        results.push(client.send(&order, expires_at, Wait::No).await.err());
+    }
+    results.into_iter().map(|problem| Some(problem?.code)).collect()
+}
+
+#[tokio::test]
+async fn two_parties_on_one_node_do_not_see_or_act_for_each_other() {
+    let test = market().await;
+    trust(test.cluster(), "pension-fund", "bank-a", &["EUR"]).await;
+    let pension = leg("bank-a", "pension-fund", "EUR", 7);
+    let mut both = purchase("t1", 900);
+    both.legs.push(pension.clone());
+    let offset = commit(test.cluster(), both).await.offset;
+
+    let [update] = <[_; 1]>::try_from(history(&test, "pension-fund", offset).await).unwrap();
+    assert_eq!((update.legs, update.consumed), (vec![pension], Vec::new()));
+    assert!(update.created.iter().all(|run| run.owner == party("pension-fund")));
+    let as_issuer = Holdings::issued_by(&party("pension-fund")).only(&"EUR".parse().unwrap());
+    assert_eq!(contracts(&test, as_issuer, offset).await, []);
+
+    let neighbour = test.client("pension-fund").await;
+    assert_eq!(reads(&neighbour).await, [Some(Code::PermissionDenied); 5]);
+    assert_eq!(acts(&neighbour, &neighbour).await, [Some(Code::PermissionDenied); 5]);
+
+    // Nor by sealing a trade in the other's name, and handing it in under its own.
+    let theft = trade("bank-b", "theft", vec![leg("bank-b", "pension-fund", "XS0001", 1)]);
+    let sealed = neighbour.seal(&theft, neighbour.expiry().await.unwrap()).await.unwrap();
+    let status = neighbour.send_sealed(&party("pension-fund"), sealed, Wait::ForOutcome).await;
+    assert_eq!(failed(status), Code::PermissionDenied);
+}
+
+#[tokio::test]
+async fn a_token_allows_what_it_names_at_its_own_node_until_it_expires() {
+    let test = market().await;
+    let owner = test.client("bank-b").await;
+    assert_eq!((reads(&owner).await, acts(&owner, &owner).await), (vec![None; 5], vec![None; 5]));
+
+    let crowd = (0..5_000).map(|number| party(&format!("party-{number}"))).chain([party("bank-b")]);
+    let auditor = holder_of(&test, Claims::new(crowd.collect(), Parties::NONE, PATIENCE)).await;
+    assert_eq!(reads(&auditor).await, [None; 5]);
+    assert_eq!(acts(&auditor, &owner).await, [Some(Code::PermissionDenied); 5]);
+
+    let operator = holder_of(&test, Claims::new(Parties::All, Parties::All, PATIENCE)).await;
+    assert_eq!(failed(operator.balances(&Holdings::of(&party("bank-a"))).await), Code::WrongNode);
+
+    let expired = Claims { read: Parties::All, act: Parties::All, expires_at_s: 1 };
+    let mut strangers = vec![holder_of(&test, expired).await];
+    for token in [profile(&test, "bank-a").token, "nonsense".into()] {
+        strangers
+            .push(Client::connect(&Profile { token, ..profile(&test, "bank-b") }).await.unwrap());
+    }
+    for stranger in strangers {
+        assert_eq!(reads(&stranger).await, [Some(Code::Unauthenticated); 5]);
+        assert_eq!(acts(&stranger, &owner).await, [Some(Code::Unauthenticated); 5]);
+        assert_eq!(failed(stranger.registry().await), Code::Unauthenticated);
+        assert_eq!(failed(stranger.offset().await), Code::Unauthenticated);
+    }
+    let raw = Raw::connect(profile(&test, "bank-b")).await;
+    let without_token = raw.stub().get_offset(v1::GetOffsetRequest {}).await;
+    assert_eq!(trailer(without_token).code, Code::Unauthenticated);
+
+    // A stream does not outlive the token that opened it.
+    let brief = Claims::new(Parties::All, Parties::NONE, Duration::from_secs(3));
+    let batches = holder_of(&test, brief).await.follow(&party("bank-b"), Offset::ZERO);
+    let end = in_time(batches.collect::<Vec<_>>()).await.pop().unwrap();
+    assert_eq!(failed(end), Code::Unauthenticated);
+}
