@@ -31,7 +31,7 @@ pub use error::ClusterError;
 pub use init::{init, init_disposable};
 pub use layout::{Cluster, Node, Participant, Role};
 pub use ledger::InstrumentKind;
-pub use node::{raise_open_files_limit, run_node};
+pub use node::run_node;
 pub use node_file::{NodeFile, RoleConfig};
 pub use supervisor::{START_PATIENCE, Supervisor};
 pub use token::issue_token;

@@ -115,7 +115,7 @@ fn die_with(owner: u32) -> Result<(), ClusterError> {
 }
 
 /// The usual soft limit, 1,024, is less than a sequencer with a thousand members needs.
-pub fn raise_open_files_limit() {
+fn raise_open_files_limit() {
     let raised = getrlimit(Resource::RLIMIT_NOFILE)
         .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
     if let Err(error) = raised {

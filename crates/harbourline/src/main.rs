@@ -31,6 +31,8 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     // Running a consortium.
+    /// Start a small consortium, settle a trade, and show who holds what of it
+    Demo(commands::demo::Arguments),
     /// Make every node's keys and configuration from one file
     Init(commands::init::Arguments),
     /// Run one node, in the foreground
@@ -83,6 +85,7 @@ impl Command {
     fn run(self, output: Output) -> Result<ExitCode, Failure> {
         match self {
             // Running a consortium.
+            Self::Demo(arguments) => commands::demo::run(arguments, output),
             Self::Init(arguments) => commands::init::run(arguments, output),
             Self::Node(arguments) => commands::node::run(arguments, output),
             Self::Up(arguments) => commands::up::run(arguments, output),

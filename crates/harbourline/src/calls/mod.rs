@@ -22,7 +22,7 @@ pub struct Caller {
     #[arg(long = "as", env = "HARBOURLINE_AS", value_name = "PARTY")]
     party: Option<Party>,
     /// The cluster's folder
-    #[arg(long, env = "HARBOURLINE_DIR", default_value = "harbourline-data")]
+    #[arg(long, env = "HARBOURLINE_DIR", default_value = crate::commands::DEFAULT_DIR)]
     dir: PathBuf,
     /// A client profile: the node's addresses, a token and a sealing key
     #[arg(long, env = "HARBOURLINE_PROFILE", value_name = "FILE")]

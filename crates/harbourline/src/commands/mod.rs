@@ -6,6 +6,7 @@ pub mod bench;
 pub mod consortium;
 pub mod contracts;
 pub mod coordinate;
+pub mod demo;
 pub mod down;
 pub mod init;
 pub mod instruct;
@@ -35,11 +36,13 @@ pub fn block_on<T>(command: impl Future<Output = Result<T, Failure>>) -> Result<
     runtime.map_err(Failure::no_runtime)?.block_on(command)
 }
 
+pub const DEFAULT_DIR: &str = "harbourline-data";
+
 /// The folder of a whole cluster, for the commands that run one.
 #[derive(clap::Args)]
 pub struct ClusterDir {
     /// The cluster's folder
-    #[arg(long, env = "HARBOURLINE_DIR", default_value = "harbourline-data")]
+    #[arg(long, env = "HARBOURLINE_DIR", default_value = DEFAULT_DIR)]
     pub dir: PathBuf,
 }
 

@@ -1,0 +1,131 @@
+//! The demo's one page of output.
+
+use std::path::Path;
+
+use cluster::{Cluster, Role};
+use comfy_table::{Cell, Color, Table, presets};
+use ledger::Leg;
+use serde_json::{Value, json};
+
+use super::evidence::{Evidence, Holds};
+use super::story::{BOND, BUYER, CASH, CASH_ISSUER, OUTSIDER, REGISTRAR, SELLER, Settled};
+use crate::calls::render::leg_json;
+use crate::commands::DEFAULT_DIR;
+
+pub fn text(
+    cluster: &Cluster,
+    settled: &Settled,
+    evidence: &[Evidence],
+    binary: &Path,
+    dir: &Path,
+) -> String {
+    let count = |role| cluster.nodes_with(role).count();
+    let (sequencers, mediators) = (count(Role::Sequencer), count(Role::Mediator));
+    let participants = count(Role::Participant);
+    let legs = settled.trade.legs.iter();
+    let legs = legs.map(|leg| format!("  {:<36}memo \"{}\"\n", leg_text(leg), leg.memo.as_str()));
+    let (legs, took_ms) = (legs.collect::<String>(), settled.took.as_secs_f64() * 1e3);
+    format!(
+        "\nHarbourline is running: {sequencers} sequencers, {mediators} mediators and \
+         {participants} participants, each its own process.\n\n\
+         {BUYER} has just bought bonds from {SELLER}. Both legs committed together, in \
+         {took_ms:.0} ms:\n\n{legs}\n\
+         What each really holds of that trade, read from the nodes' own disks and keys:\n\n{}\n\
+         The mediator also read the votes. The sequencer saw only who sent them, and when.\n\n\
+         Your turn, in another terminal:\n\n{}\n\
+         Ctrl-C stops the consortium.",
+        holdings(evidence),
+        suggestions(cluster, settled, binary, dir),
+    )
+}
+
+fn holdings(evidence: &[Evidence]) -> Table {
+    let mut table = Table::new();
+    table.load_style(presets::UTF8_FULL);
+    table.set_header(["who", "holds", "cash memo", "bond memo"]);
+    for Evidence { part, party, nodes, holds, memos } in evidence {
+        let who = match party {
+            Some(party) => format!("{part}\n{party} on {}", nodes.join(", ")),
+            None => format!("{part}\n{} replicas", nodes.len()),
+        };
+        let memos = memos.iter().map(|found| match found {
+            true => Cell::new("on disk").fg(Color::Green),
+            false => Cell::new("absent").fg(Color::DarkGrey),
+        });
+        table.add_row([Cell::new(who), Cell::new(holds_text(holds))].into_iter().chain(memos));
+    }
+    table
+}
+
+fn holds_text(holds: &Holds) -> String {
+    let lines: Vec<_> = match holds {
+        Holds::Legs(legs) if legs.is_empty() => vec!["nothing".to_owned()],
+        Holds::Legs(legs) => legs.iter().map(leg_text).collect(),
+        Holds::BlindTree(leaves) => leaves
+            .iter()
+            .map(|(hash, confirmers)| format!("hash {hash:.8}…, needs {}", confirmers.join(" ")))
+            .collect(),
+        Holds::Ciphertext { sender, recipients, bytes } => {
+            vec![format!("{bytes} encrypted bytes, from {sender} to"), recipients.join(" ")]
+        }
+    };
+    lines.join("\n")
+}
+
+fn leg_text(Leg { amount, instrument, sender, receiver, .. }: &Leg) -> String {
+    format!("{amount} {instrument} from {sender} to {receiver}")
+}
+
+fn suggestions(cluster: &Cluster, settled: &Settled, binary: &Path, dir: &Path) -> String {
+    let id = &settled.trade.key.id;
+    let mut lines =
+        vec![format!("alias harbourline={}", quoted(&quoted(&binary.to_string_lossy())))];
+    if dir != Path::new(DEFAULT_DIR) {
+        lines.push(format!("export HARBOURLINE_DIR={}", quoted(&cluster.dir().to_string_lossy())));
+    } else if let Some(here) = cluster.dir().parent() {
+        lines.push(format!("cd {}", quoted(&here.to_string_lossy())));
+    }
+    lines.extend([
+        format!(
+            "harbourline submit --as {BUYER} '995 {CASH} from {BUYER} to {SELLER}' \
+             '10 {BOND} from {SELLER} to {BUYER}'"
+        ),
+        format!("harbourline balances --as {SELLER}"),
+        format!("harbourline updates --as {CASH_ISSUER}"),
+        format!("harbourline trade {id} --submitter {BUYER} --as {REGISTRAR}"),
+        format!("harbourline trade {id} --submitter {BUYER} --as {OUTSIDER}"),
+        "harbourline status".to_owned(),
+    ]);
+    lines.iter().map(|line| format!("  {line}\n")).collect()
+}
+
+/// As one word for a shell.
+fn quoted(text: &str) -> String {
+    if text.chars().all(|it| it.is_alphanumeric() || "/._-".contains(it)) {
+        return text.to_owned();
+    }
+    format!("'{}'", text.replace('\'', r"'\''"))
+}
+
+pub fn json(settled: &Settled, evidence: &[Evidence]) -> Value {
+    let parts = evidence.iter().map(|Evidence { part, party, nodes, holds, memos }| {
+        let holds = match holds {
+            Holds::Legs(legs) => json!({ "legs": Value::from_iter(legs.iter().map(leg_json)) }),
+            Holds::BlindTree(leaves) => {
+                let leaf =
+                    |(hash, confirmers): &(_, _)| json!({ "hash": hash, "confirmers": confirmers });
+                json!({ "leaves": Value::from_iter(leaves.iter().map(leaf)) })
+            }
+            Holds::Ciphertext { sender, recipients, bytes } => {
+                json!({ "sender": sender, "recipients": recipients, "bytes": bytes })
+            }
+        };
+        (*part, json!({ "party": party, "nodes": nodes, "holds": holds, "memos_on_disk": memos }))
+    });
+    json!({
+        "trade_id": settled.trade.key.id,
+        "offset": settled.update.offset,
+        "legs": Value::from_iter(settled.trade.legs.iter().map(leg_json)),
+        "parts": Value::from_iter(parts),
+    })
+}

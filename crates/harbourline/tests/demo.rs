@@ -1,0 +1,132 @@
+//! The demo, as a user runs it.
+
+mod support;
+
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use cluster::Cluster;
+use nix::sys::signal::{Signal, kill, killpg};
+use nix::unistd::Pid;
+use serde_json::{Value, json};
+use support::{TestCluster, consortium, eventually, failure, harbourline};
+
+struct Demo {
+    process: Child,
+    stdout: BufReader<ChildStdout>,
+}
+
+impl Demo {
+    /// In a process group of its own, as a shell would start it.
+    fn start(folder: &Path, arguments: &[&str]) -> Self {
+        let mut command = harbourline();
+        command.arg("demo").args(arguments).current_dir(folder).process_group(0);
+        let mut process = command.stdout(Stdio::piped()).spawn().expect("the binary runs");
+        let stdout = BufReader::new(process.stdout.take().expect("a pipe"));
+        Self { process, stdout }
+    }
+
+    fn line(&mut self) -> String {
+        let mut line = String::new();
+        assert!(self.stdout.read_line(&mut line).expect("text") > 0, "the demo has ended");
+        line
+    }
+
+    fn ctrl_c(mut self) {
+        killpg(pid(self.process.id()), Signal::SIGINT).expect("the demo is running");
+        assert_eq!(self.process.wait().expect("it is our child").code(), Some(0));
+    }
+}
+
+impl Drop for Demo {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+fn pid(number: u32) -> Pid {
+    Pid::from_raw(number.try_into().expect("a pid"))
+}
+
+async fn pids(folder: &Path) -> Vec<Pid> {
+    let cluster = Cluster::load(&folder.join("harbourline-data")).expect("the demo's cluster");
+    let statuses = cluster::status(&cluster).await.expect("readable pid files");
+    statuses.iter().filter_map(|status| status.pid.map(pid)).collect()
+}
+
+#[tokio::test]
+async fn each_party_holds_its_own_legs_and_ctrl_c_leaves_no_process() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut demo = Demo::start(folder.path(), &["--json"]);
+    let shown: Value = serde_json::from_str(&demo.line()).unwrap();
+
+    let (cash, bonds, parts) = (&shown["legs"][0], &shown["legs"][1], &shown["parts"]);
+    let expected = [
+        ("buyer", json!([cash, bonds]), [true, true]),
+        ("seller", json!([cash, bonds]), [true, true]),
+        ("cash issuer", json!([cash]), [true, false]),
+        ("registrar", json!([bonds]), [false, true]),
+        ("outsider", json!([]), [false, false]),
+        ("mediator", Value::Null, [false, false]),
+        ("sequencer", Value::Null, [false, false]),
+    ];
+    for (part, legs, memos) in expected {
+        assert_eq!(parts[part]["holds"]["legs"], legs, "{part}");
+        assert_eq!(parts[part]["memos_on_disk"], json!(memos), "{part}");
+    }
+    let leaves = &parts["mediator"]["holds"]["leaves"];
+    assert_eq!(leaves[1]["confirmers"], json!(["p001", "p002", "p003"]));
+    assert_eq!(leaves[2]["confirmers"], json!(["p001", "p002", "p004"]));
+    let recipients = &parts["sequencer"]["holds"]["recipients"];
+    assert_eq!(*recipients, json!(["mediator", "p001", "p002", "p003", "p004"]));
+
+    // A second demo must not pull the disks from under the first.
+    assert_eq!(failure(harbourline().arg("demo").current_dir(&folder)).0, "DATA_DIR_IN_USE");
+    let nodes = pids(folder.path()).await;
+    assert_eq!(nodes.len(), 10);
+    demo.ctrl_c();
+    assert!(nodes.iter().all(|node| kill(*node, None).is_err()));
+
+    // The same id, at another offset: the next demo has a ledger of its own.
+    let mut demo = Demo::start(folder.path(), &["--json"]);
+    assert_ne!(serde_json::from_str::<Value>(&demo.line()).unwrap()["offset"], shown["offset"]);
+    demo.ctrl_c();
+}
+
+#[test]
+fn every_command_that_it_suggests_works() {
+    let folder = tempfile::Builder::new().prefix("it's a folder").tempdir().unwrap();
+    let mut demo = Demo::start(folder.path(), &[]);
+    while !demo.line().starts_with("Your turn") {}
+    let script: String =
+        std::iter::repeat_with(|| demo.line()).take_while(|it| !it.starts_with("Ctrl-C")).collect();
+
+    let output = Command::new("sh").args(["-ec", &script]).env_clear().output().unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{script}{stdout}{}", String::from_utf8_lossy(&output.stderr));
+    assert!(stdout.contains("committed") && stdout.contains("is not known here"), "{stdout}");
+    demo.ctrl_c();
+}
+
+#[tokio::test]
+async fn no_node_outlives_a_demo_that_is_killed_not_even_a_paused_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut demo = Demo::start(folder.path(), &["--json"]);
+    demo.line();
+    kill(pids(folder.path()).await[0], Signal::SIGSTOP).unwrap();
+
+    demo.process.kill().unwrap();
+    eventually("every node has gone", async || pids(folder.path()).await.is_empty().then_some(()))
+        .await;
+}
+
+#[test]
+fn it_never_deletes_a_cluster_that_is_not_a_demos() {
+    let real = TestCluster::init(&consortium(3));
+    let (code, _) = failure(harbourline().args(["demo", "--dir"]).arg(real.dir()));
+    assert_eq!(code, "ALREADY_INITIALISED");
+    assert_eq!(&Cluster::load(real.dir()).unwrap(), real.cluster());
+}
