@@ -158,7 +158,7 @@ impl Participant {
             step.read(delivery, &self.governance)?;
         }
         step.time_out(|deadline| deadline <= batch.through.offset);
-        let (changes, touched) = step.finish(batch.through);
+        let (changes, touched) = step.finish(batch);
         self.store.write(&changes)?;
         self.position = batch.through;
         Ok(Effects { votes: self.votes_due(), touched })
@@ -253,9 +253,15 @@ impl Step<'_> {
         }
     }
 
-    fn finish(mut self, through: Position) -> (Changes, Vec<Topic>) {
-        POSITION.put(&mut self.db, &(), &(self.context.me(), through));
-        (self.db.into_changes(), self.touched)
+    fn finish(mut self, batch: &Batch) -> (Changes, Vec<Topic>) {
+        // Even an envelope that changed nothing stays in the log until a backup has passed it.
+        let is_quiet = batch.deliveries.is_empty() && self.db.is_empty();
+        POSITION.put(&mut self.db, &(), &(self.context.me(), batch.through));
+        let mut changes = self.db.into_changes();
+        if !is_quiet {
+            backup::record(&mut changes, batch.through.offset);
+        }
+        (changes, self.touched)
     }
 
     /// Ends a flight, and so releases its locks.

@@ -24,6 +24,10 @@ impl<'a> Transaction<'a> {
         self.changes.insert(key, None);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
     pub fn into_changes(self) -> Changes {
         self.changes
     }

@@ -1,0 +1,81 @@
+//! Names of pieces. They say enough that one listing shows every chain, and every gap in one.
+
+use std::collections::BTreeMap;
+
+use hex::FromHex;
+use serde::{Deserialize, Serialize};
+use stream::Timestamp;
+
+/// Of a piece's ciphertext, which in turn authenticates the rest of its name.
+pub type Hash = [u8; 20];
+
+/// The parent of a chain's first piece.
+pub const NO_PARENT: Hash = [0; 20];
+
+/// `replica-R/OFFSET-HASH-PARENT.backup`, or `.part` for a piece at which a restore cannot stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Name {
+    pub replica: u8,
+    /// Of the last write in the chain so far.
+    pub offset: Timestamp,
+    pub hash: Hash,
+    pub parent: Hash,
+    pub is_backup: bool,
+}
+
+impl Name {
+    pub fn to_path(self) -> String {
+        let (hash, parent) = (hex::encode(self.hash), hex::encode(self.parent));
+        let kind = if self.is_backup { "backup" } else { "part" };
+        format!("replica-{}/{:020}-{hash}-{parent}.{kind}", self.replica, self.offset.0)
+    }
+
+    pub fn from_path(path: &str) -> Option<Self> {
+        let mut fields = path.split(['-', '/', '.']).skip(1);
+        let name = Self {
+            replica: fields.next()?.parse().ok()?,
+            offset: Timestamp(fields.next()?.parse().ok()?),
+            hash: Hash::from_hex(fields.next()?).ok()?,
+            parent: Hash::from_hex(fields.next()?).ok()?,
+            is_backup: fields.next()? == "backup",
+        };
+        (name.to_path() == path).then_some(name)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Piece {
+    pub name: Name,
+    pub bytes: u64,
+}
+
+/// What the object store holds, by replica and hash.
+#[derive(Default)]
+pub struct Listing(BTreeMap<(u8, Hash), Piece>);
+
+impl Listing {
+    pub fn insert(&mut self, piece: Piece) {
+        self.0.insert((piece.name.replica, piece.name.hash), piece);
+    }
+
+    pub fn remove(&mut self, name: &Name) {
+        self.0.remove(&(name.replica, name.hash));
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = Name> {
+        self.0.values().map(|piece| piece.name)
+    }
+
+    /// Takes out `tip` and its ancestors, and returns them oldest first, or else the hash of the
+    /// one that is missing. What it took is gone either way, so no walk is repeated or goes round.
+    pub fn take_chain(&mut self, tip: &Name) -> Result<Vec<Piece>, Hash> {
+        let (mut chain, mut hash) = (Vec::new(), tip.hash);
+        while hash != NO_PARENT {
+            let piece = self.0.remove(&(tip.replica, hash)).ok_or(hash)?;
+            hash = piece.name.parent;
+            chain.push(piece);
+        }
+        chain.reverse();
+        Ok(chain)
+    }
+}

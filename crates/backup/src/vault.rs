@@ -1,0 +1,114 @@
+//! One member's pieces in an object store, and the key to them.
+
+use std::sync::Arc;
+
+use envelope::{SecretKeys, SymmetricKey};
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{Error, ObjectStore, ObjectStoreExt};
+use stream::{MemberId, Timestamp};
+
+use crate::chain::{Hash, Listing, Name, Piece};
+
+/// A piece that a chain needs, and that the object store does not have as it was written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damage {
+    #[error("BACKUP_DAMAGED: the object {0} is missing")]
+    Missing(String),
+    #[error("BACKUP_DAMAGED: the object {0} has changed, or was made with another seed")]
+    Altered(String),
+}
+
+/// Members may share an object store: each keeps to its own folder.
+#[derive(Clone)]
+pub struct Vault {
+    objects: Arc<dyn ObjectStore>,
+    member: MemberId,
+    pub(crate) replica: u8,
+    key: SymmetricKey,
+}
+
+impl Vault {
+    /// Every replica of a member must have a number of its own. It reads the others' backups too.
+    pub fn new(
+        objects: Arc<dyn ObjectStore>,
+        member: MemberId,
+        replica: u8,
+        keys: &SecretKeys,
+    ) -> Self {
+        Self { objects, member, replica, key: keys.own_key("harbourline backup") }
+    }
+
+    /// Objects with other names are none of ours, and are left alone.
+    pub(crate) async fn list(&self) -> Result<Listing, Error> {
+        let (folder, mut listing) = (format!("{}/", self.member), Listing::default());
+        let mut objects = self.objects.list(Some(&folder.as_str().into()));
+        while let Some(object) = objects.try_next().await? {
+            let name = object.location.as_ref().strip_prefix(&folder).and_then(Name::from_path);
+            if let Some(name) = name {
+                listing.insert(Piece { name, bytes: object.size });
+            }
+        }
+        Ok(listing)
+    }
+
+    pub(crate) async fn put(
+        &self,
+        parent: Hash,
+        offset: Timestamp,
+        is_backup: bool,
+        rows: &[u8],
+    ) -> Result<Piece, Error> {
+        let name = Name { replica: self.replica, offset, hash: Hash::default(), parent, is_backup };
+        let ciphertext = self.key.encrypt(&self.context(&name), rows);
+        let piece = Piece {
+            name: Name { hash: hash(&ciphertext), ..name },
+            bytes: ciphertext.len() as u64,
+        };
+        self.objects.put(&self.path(&piece.name), ciphertext.into()).await?;
+        Ok(piece)
+    }
+
+    /// The outer error says nothing about the piece: the object store may only be away.
+    pub(crate) async fn get(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, Error> {
+        let path = self.path(name);
+        let ciphertext = match self.objects.get(&path).await {
+            Err(Error::NotFound { .. }) => return Ok(Err(Damage::Missing(path.into()))),
+            found => found?.bytes().await?,
+        };
+        let rows = self.key.decrypt(&self.context(name), &ciphertext).ok();
+        Ok(rows.filter(|_| hash(&ciphertext) == name.hash).ok_or_else(|| self.altered(name)))
+    }
+
+    pub(crate) async fn delete(&self, name: &Name) -> Result<(), Error> {
+        match self.objects.delete(&self.path(name)).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            deleted => deleted,
+        }
+    }
+
+    pub(crate) fn altered(&self, name: &Name) -> Damage {
+        Damage::Altered(self.path(name).into())
+    }
+
+    /// Of a piece that only its child speaks of.
+    pub(crate) fn missing(&self, replica: u8, hash: Hash) -> Damage {
+        Damage::Missing(format!("{}/replica-{replica}/*-{}-*", self.member, hex::encode(hash)))
+    }
+
+    fn path(&self, name: &Name) -> Path {
+        format!("{}/{}", self.member, name.to_path()).into()
+    }
+
+    /// So a piece that is renamed, or moved to another chain, does not open.
+    fn context(&self, name: &Name) -> Vec<u8> {
+        let context = (self.member, name.replica, name.offset, name.parent, name.is_backup);
+        postcard::to_stdvec(&context).expect("a name is plain data")
+    }
+}
+
+fn hash(ciphertext: &[u8]) -> Hash {
+    let mut hash = Hash::default();
+    blake3::Hasher::new().update(ciphertext).finalize_xof().fill(&mut hash);
+    hash
+}

@@ -1,0 +1,249 @@
+#![allow(clippy::unwrap_used)]
+
+mod node;
+mod objects;
+
+use harbourline_backup::{Advanced, BackupError, Damage};
+use node::{CANARY, LIMITS, Node, position};
+use object_store::path::Path;
+use objects::Objects;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use store::MemoryStore;
+
+fn stored_bytes(objects: &Objects) -> u64 {
+    objects.all().iter().map(|object| object.size).sum()
+}
+
+#[test]
+fn a_backup_holds_only_what_changed_and_an_idle_node_adds_none() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.back_up();
+    assert_eq!(objects.all(), []);
+    node.read(1000);
+    node.back_up();
+    let full = stored_bytes(&objects);
+    node.work(1);
+    assert!(stored_bytes(&objects) - full < full / 10);
+
+    let before = objects.all();
+    for _ in 0..100 {
+        node.back_up();
+        node.restart_on(node.disk.clone());
+    }
+    assert_eq!(objects.all(), before);
+    assert_eq!(node.restorable(), Some(1003));
+}
+
+#[test]
+fn no_object_or_name_shows_any_plaintext_and_another_seed_opens_nothing() {
+    let objects = Objects::new();
+    Node::new(&objects, 0).work(20);
+    assert_eq!(objects.all().len(), 20);
+    for object in objects.all() {
+        let text = String::from_utf8_lossy(&objects.read(&object.location)).into_owned();
+        assert!(!format!("{} {text}", object.location).contains(&CANARY[..6]));
+    }
+    let restored = Node::with_seed(&objects, 0, 1).restore(0).unwrap();
+    assert!(restored.backup.is_none());
+    assert!(matches!(restored.damage[0], Damage::Altered(_)));
+}
+
+#[test]
+fn space_and_the_number_of_objects_do_not_grow_with_age() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    let mut most_in = |backups| {
+        let sizes = (0..backups).map(|_| {
+            node.work(1);
+            (stored_bytes(&objects), objects.all().len())
+        });
+        sizes.fold((0, 0), |most, size| (size.0.max(most.0), size.1.max(most.1)))
+    };
+    let (young, old) = (most_in(500), most_in(5000));
+    assert!(old.0 < young.0 * 3 / 2 && old.1 < young.1 * 3 / 2, "{young:?}, then {old:?}");
+}
+
+#[test]
+fn a_bulk_write_is_stored_in_pieces_and_restored_whole_or_not_at_all() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(1);
+    let mut bulk: store::Changes =
+        (0..100_000u32).map(|serial| (serial.to_be_bytes().to_vec(), None)).collect();
+    harbourline_backup::record(&mut bulk, stream::Timestamp(4));
+    store::Store::write(&node.disk, &bulk).unwrap();
+    let mut parts = 0;
+    while node.advance().unwrap() == Advanced::Partly {
+        assert_eq!(node.restorable(), Some(3));
+        parts += 1;
+    }
+    assert!(parts > 3 && objects.all().iter().all(|object| object.size < 70_000));
+}
+
+#[test]
+fn any_one_damaged_object_is_reported_and_never_restored_wrong() {
+    let harms: [fn(&Objects, &Path, &Path); 4] = [
+        |objects, path, _| objects.remove(path),
+        |objects, path, _| objects.write(path, objects.read(path)[1..].to_vec()),
+        |objects, path, other| objects.write(path, objects.read(other)),
+        |objects, path, _| {
+            let mut bytes = objects.read(path);
+            bytes[9] ^= 1;
+            objects.write(path, bytes);
+        },
+    ];
+    for harm in harms {
+        for victim in 0..5 {
+            let objects = Objects::new();
+            let mut node = Node::new(&objects, 0);
+            node.work(6);
+            let all = objects.all();
+            harm(&objects, &all[victim].location, &all[5].location);
+
+            let restored = node.restore(0).unwrap();
+            assert_eq!(restored.backup.map_or(0, |(_, offset)| offset.0), 3 * victim as u64);
+            assert_eq!(restored.damage.len(), 1);
+            assert!(node.restore(18).unwrap().backup.is_none());
+        }
+    }
+}
+
+#[test]
+fn a_renamed_object_does_not_pass_for_a_later_backup() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(2);
+    let newest = objects.all()[1].location.clone();
+    let later = newest.as_ref().replace("00000000000000000006-", "00000000000000000009-");
+    objects.write(&later.into(), objects.read(&newest));
+    objects.remove(&newest);
+    assert_eq!(node.restorable(), Some(3));
+}
+
+#[test]
+fn a_running_node_finds_damage_and_replaces_its_chain() {
+    for (victim, is_removed) in (0..10).flat_map(|victim| [(victim, false), (victim, true)]) {
+        let objects = Objects::new();
+        let mut node = Node::new(&objects, 0);
+        node.work(10);
+        let path = &objects.all()[victim].location;
+        if is_removed {
+            objects.remove(path)
+        } else {
+            objects.write(path, vec![0; 40])
+        }
+        let found: Vec<_> = (0..10).flat_map(|_| node.back_up()).collect();
+        assert_eq!(found.len(), 1);
+        assert_eq!(node.restorable(), Some(30));
+    }
+}
+
+#[test]
+fn an_old_disk_gives_up_no_sound_backup_for_its_own_damaged_chain() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(10);
+    let (old_disk, old_chain) = (node.disk.clone(), objects.all());
+    objects.write(&old_chain[9].location, vec![0; 40]);
+    node.read(1);
+    while node.back_up().is_empty() {}
+    node.restart_on(old_disk);
+    for _ in 0..10 {
+        node.read(1);
+        node.back_up();
+        assert!(node.restorable() >= Some(31));
+    }
+}
+
+#[test]
+fn an_unreachable_store_is_never_taken_for_no_backup() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(5);
+    for calls in 0..=5 {
+        objects.go_away_after(calls);
+        assert!(matches!(node.restore(0), Err(BackupError::Objects(_))));
+    }
+}
+
+#[test]
+fn the_journal_stays_bounded_while_the_store_is_away_and_backups_then_carry_on() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(5);
+    objects.go_away_after(0);
+    for _ in 0..1000 {
+        node.read(3);
+        assert!(node.advance().is_err());
+        assert!(node.journal_bytes() < LIMITS.journal_bytes as usize * 11 / 10);
+    }
+    objects.come_back();
+    assert_eq!(node.restorable(), Some(15));
+    assert_eq!(node.back_up(), []);
+    assert_eq!(node.restorable(), Some(3015));
+}
+
+#[test]
+fn a_replica_restores_from_its_twin_and_then_depends_on_it_no_more() {
+    let objects = Objects::new();
+    let (mut ahead, mut behind) = (Node::new(&objects, 0), Node::new(&objects, 1));
+    behind.work(2);
+    ahead.work(200);
+    let (disk, _) = behind.restore(600).unwrap().backup.unwrap();
+    behind.restart_on(disk);
+    let twins = || objects.all().into_iter().filter(|it| it.location.as_ref().contains("ca-0"));
+    let before: Vec<_> = twins().collect();
+    behind.work(200);
+    assert!(twins().eq(before));
+    twins().for_each(|object| objects.remove(&object.location));
+    assert_eq!(behind.restorable(), Some(1200));
+}
+
+/// Two replicas, cutting the log into different writes, with every fault but damage.
+#[test]
+fn what_was_once_promised_can_always_be_restored() {
+    for seed in 0..200 {
+        let (mut rng, objects) = (ChaCha8Rng::seed_from_u64(seed), Objects::new());
+        let replicas = rng.random_range(1..=2);
+        let mut nodes: Vec<_> = (0..replicas)
+            .map(|replica| (Node::new(&objects, replica), vec![MemoryStore::default()]))
+            .collect();
+        let mut promised = 0;
+        for _ in 0..400 {
+            let (node, past) = &mut nodes[usize::from(rng.random_range(0..replicas))];
+            match rng.random_range(0..100) {
+                0..35 => node.read(rng.random_range(1..40)),
+                35..92 => {
+                    if rng.random_bool(0.2) {
+                        objects.go_away_after(rng.random_range(0..6));
+                    }
+                    if let Ok(Advanced::BackedUp(through)) = node.advance() {
+                        promised = promised.max(through.0);
+                    }
+                    objects.come_back();
+                }
+                // A loss of power takes the last few writes, and an old disk any number.
+                92..96 => node.restart_on(
+                    past.iter().take(past.len().max(4) - 3).next_back().unwrap().clone(),
+                ),
+                96..98 => node.restart_on(past.choose(&mut rng).unwrap().clone()),
+                _ => {
+                    let restored = node.restore(0).unwrap().backup;
+                    node.restart_on(restored.map(|(disk, _)| disk).unwrap_or_default());
+                }
+            }
+            past.push(node.disk.clone());
+            if rng.random_bool(0.1) {
+                assert!(node.restorable().unwrap_or(0) >= promised, "seed {seed}");
+            }
+        }
+        for (node, _) in &mut nodes {
+            node.read(1);
+            node.back_up();
+            assert!(node.restorable() >= Some(promised.max(position(&node.disk))), "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! An object store in memory that goes away when it is told to.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::executor::block_on;
+use futures::stream::{BoxStream, once};
+use futures::{StreamExt, TryStreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+
+#[derive(Debug)]
+pub struct Objects {
+    inner: InMemory,
+    calls_left: AtomicU64,
+}
+
+impl Objects {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { inner: InMemory::new(), calls_left: u64::MAX.into() })
+    }
+
+    /// A put counts twice, so that one can take effect and still be reported as failed.
+    pub fn go_away_after(&self, calls: u64) {
+        self.calls_left.store(calls, Ordering::Relaxed);
+    }
+
+    pub fn come_back(&self) {
+        self.go_away_after(u64::MAX);
+    }
+
+    /// By replica, and then by offset.
+    pub fn all(&self) -> Vec<ObjectMeta> {
+        block_on(self.inner.list(None).try_collect()).unwrap()
+    }
+
+    pub fn read(&self, path: &Path) -> Vec<u8> {
+        block_on(async { self.inner.get(path).await?.bytes().await }).unwrap().into()
+    }
+
+    pub fn write(&self, path: &Path, bytes: Vec<u8>) {
+        block_on(self.inner.put(path, bytes.into())).unwrap();
+    }
+
+    pub fn remove(&self, path: &Path) {
+        block_on(self.inner.delete(path)).unwrap();
+    }
+
+    fn call(&self) -> Result<()> {
+        let left = self.calls_left.load(Ordering::Relaxed).checked_sub(1);
+        self.go_away_after(left.ok_or(Error::Generic { store: "test", source: "away".into() })?);
+        Ok(())
+    }
+}
+
+impl fmt::Display for Objects {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.fmt(f)
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Objects {
+    async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
+        self.call()?;
+        let put = self.inner.put_opts(path, body, how).await;
+        self.call().and(put)
+    }
+
+    async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
+        self.call()?;
+        self.inner.get_opts(path, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.call().map_or_else(failure, |()| self.inner.delete_stream(paths))
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.call().map_or_else(failure, |()| self.inner.list(prefix))
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("a piece is one put")
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unreachable!("a member's folder is listed whole")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("a piece never moves")
+    }
+}
+
+fn failure<T: Send + 'static>(error: Error) -> BoxStream<'static, Result<T>> {
+    once(async { Err(error) }).boxed()
+}
