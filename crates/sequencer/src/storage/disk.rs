@@ -73,10 +73,16 @@ impl Disk for Directory {
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.current.take_if(|current| current.0 == name);
-        match fs::remove_file(self.path.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed,
-        }
+        let path = self.path.join(name);
+        let file = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            opened => opened?,
+        };
+        fs::remove_file(path)?;
+        // A file's blocks are freed at its last close, which for a segment takes as long as thirty
+        // syncs. If no thread is to be had, it is closed here after all.
+        let _ = std::thread::Builder::new().spawn(move || drop(file));
+        Ok(())
     }
 
     fn sync_directory(&mut self) -> io::Result<()> {
