@@ -15,6 +15,8 @@ mod node;
 mod replica;
 mod segment;
 mod storage;
+#[cfg(test)]
+mod tests;
 
 pub use config::{Config, Retention, Seat};
 pub use consensus::PeerMessage;

@@ -1,0 +1,137 @@
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+
+use rand::{Rng, RngExt};
+
+use crate::Disk;
+
+#[derive(Clone, Default)]
+struct File {
+    cached: Vec<u8>,
+    synced: Vec<u8>,
+}
+
+#[derive(Clone, Default)]
+pub struct State {
+    files: Vec<File>,
+    names: BTreeMap<String, usize>,
+    synced_names: BTreeMap<String, usize>,
+    /// How many more changes succeed, if not all.
+    pub fails_after: Option<usize>,
+    pub is_full: bool,
+}
+
+/// Clones share one state.
+#[derive(Clone, Default)]
+pub struct FakeDisk(pub Rc<RefCell<State>>);
+
+impl FakeDisk {
+    pub fn copy(&self) -> Self {
+        Self(Rc::new(RefCell::new(self.0.borrow().clone())))
+    }
+
+    pub fn bytes(&self) -> usize {
+        let state = self.0.borrow();
+        state.names.values().map(|file| state.files[*file].cached.len()).sum()
+    }
+
+    /// Each unsynced change is kept, lost or torn, regardless of the others.
+    pub fn lose_power(&self, rng: &mut impl Rng) {
+        let state = &mut *self.0.borrow_mut();
+        for file in state.files.iter_mut().filter(|file| file.cached != file.synced) {
+            if let Some(tail) = file.cached.strip_prefix(file.synced.as_slice()) {
+                file.synced.extend(&tail[..rng.random_range(0..=tail.len())]);
+                file.synced.extend(vec![0; rng.random_range(0..3) * 8]);
+            } else if rng.random() {
+                file.synced = file.cached.clone();
+            }
+            file.cached = file.synced.clone();
+        }
+        let names: Vec<_> = state.names.keys().chain(state.synced_names.keys()).cloned().collect();
+        for name in names.into_iter().filter(|_| rng.random()) {
+            match state.names.get(&name) {
+                Some(file) => state.synced_names.insert(name, *file),
+                None => state.synced_names.remove(&name),
+            };
+        }
+        (state.names, state.fails_after) = (state.synced_names.clone(), None);
+    }
+
+    pub fn flip_a_bit(&self, rng: &mut impl Rng) {
+        let state = &mut *self.0.borrow_mut();
+        let chosen = state.names.values().nth(rng.random_range(0..state.names.len())).unwrap();
+        let file = &mut state.files[*chosen];
+        if !file.cached.is_empty() {
+            let at = rng.random_range(0..file.cached.len());
+            file.cached[at] ^= 1 << rng.random_range(0..8);
+            file.synced = file.cached.clone();
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
+        let mut state = self.0.borrow_mut();
+        if let Some(left) = &mut state.fails_after {
+            *left = left.checked_sub(1).ok_or(io::ErrorKind::Other)?;
+        }
+        change(&mut state);
+        Ok(())
+    }
+}
+
+impl State {
+    fn file(&mut self, name: &str) -> &mut File {
+        let file = *self.names.entry(name.to_owned()).or_insert_with(|| {
+            self.files.push(File::default());
+            self.files.len() - 1
+        });
+        &mut self.files[file]
+    }
+}
+
+impl Disk for FakeDisk {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        Ok(self.0.borrow().names.keys().cloned().collect())
+    }
+
+    fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
+        let state = self.0.borrow();
+        Ok(state.files[*state.names.get(name).ok_or(io::ErrorKind::NotFound)?].cached.clone())
+    }
+
+    fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        self.change(|state| state.file(name).cached.extend(first))?;
+        if self.0.borrow().is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.change(|state| state.file(name).cached.extend(second))
+    }
+
+    fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
+        self.change(|state| state.file(name).cached.resize(length as usize, 0))
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        self.change(|state| {
+            let file = state.file(name);
+            file.synced.clone_from(&file.cached);
+        })
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        self.change(|state| {
+            let file = state.names.remove(from).unwrap();
+            state.names.insert(to.to_owned(), file);
+        })
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        self.change(|state| _ = state.names.remove(name))
+    }
+
+    fn sync_directory(&mut self) -> io::Result<()> {
+        self.change(|state| state.synced_names = state.names.clone())
+    }
+}

@@ -1,0 +1,25 @@
+//! The production cores and log, over a fake disk, network and clock.
+
+mod disk;
+mod faults;
+mod ordering;
+mod recovery;
+mod world;
+
+use bytes::Bytes;
+use stream::{Class, MemberId, Submission, Timestamp};
+
+use crate::Retention;
+
+/// Segments come and go within a few submissions.
+const SMALL: Retention = Retention {
+    segment_bytes: 4 << 10,
+    local_bytes: 16 << 10,
+    backlog_bytes: 4 << 20,
+    archive_ms: 0,
+};
+
+fn submission(class: Class, text: impl Into<Bytes>, recipients: &[u16]) -> Submission {
+    let parts = recipients.iter().map(|id| (MemberId(*id), Bytes::new())).collect();
+    Submission { class, expires_at: Timestamp::MAX, once: None, common: text.into(), parts }
+}

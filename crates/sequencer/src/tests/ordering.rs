@@ -1,0 +1,219 @@
+//! What the log promises: time, tags, expiry, fairness, and what readers cost.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::executor::block_on;
+use object_store::ObjectStore;
+use stream::{Class, ONCE_WINDOW, OnceTag, Start, Submission};
+
+use super::disk::FakeDisk;
+use super::world::World;
+use super::{SMALL, submission};
+use crate::Retention;
+
+const HOUR_S: i64 = 3600;
+
+fn tagged(text: &'static str) -> Submission {
+    Submission { once: Some(OnceTag([1; 16])), ..submission(Class::Finishes, text, &[2]) }
+}
+
+fn archived_segments(world: &World) -> usize {
+    block_on(world.store.list(Some(&"segments".into())).count())
+}
+
+#[test]
+fn time_keeps_real_speed_across_leaders_an_hour_apart_and_clocks_that_jump() {
+    let mut world = World::new(3, SMALL, 0);
+    for (machine, error_s) in world.machines.iter_mut().zip([HOUR_S, -HOUR_S, 0]) {
+        machine.clock_error_s = error_s;
+    }
+    let (member, mut leaders) = (world.join_from_the_beginning(2, 0), Vec::new());
+    world.say(member, "first");
+    let (began, began_at) = (world.members[member].position.offset, world.now);
+    for round in 0..6 {
+        let leader = world.leader();
+        leaders.push(world.machines[leader].clock_error_s);
+        world.machines[leader].is_frozen = true;
+        world.say(member, &format!("round {round}"));
+        world.machines[leader].is_frozen = false;
+        if round == 3 {
+            world.machines.iter_mut().for_each(|machine| machine.clock_error_s += 2 * HOUR_S);
+        }
+        world.run_ms(3000);
+        let passed = world.members[member].position.offset.since(began).as_secs_f64();
+        let real = (world.now - began_at).as_secs_f64();
+        assert!((passed - real).abs() < 0.15 + real * 0.011, "{passed} s in {real} s");
+    }
+    assert!(leaders.contains(&HOUR_S) && leaders.contains(&-HOUR_S));
+}
+
+#[test]
+fn after_a_night_without_power_time_resumes_where_all_clocks_agree_it_has_got_to() {
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "evening");
+    (0..3).for_each(|replica| world.lose_power(replica));
+    world.now += Duration::from_secs(12 * 3600);
+    world.machines[0].clock_error_s = HOUR_S;
+    world.machines[1].clock_error_s = HOUR_S;
+    (0..3).for_each(|replica| world.start(replica));
+    world.say(member, "morning");
+    let offset = world.members[member].position.offset;
+    assert!(offset.0.abs_diff(world.true_time().0) < 100_000);
+}
+
+#[test]
+fn an_idle_reader_hears_the_time_at_least_every_100_ms() {
+    let mut world = World::new(3, Retention::default(), 0);
+    let member = world.join_from_the_beginning(2, 1);
+    world.say(member, "hello");
+    for _ in 0..50 {
+        let before = world.members[member].position;
+        let wait = world.until("a heartbeat", |world| world.members[member].position != before);
+        assert!(wait <= Duration::from_millis(100), "{wait:?}");
+    }
+}
+
+#[test]
+fn what_expires_on_its_way_to_the_leader_is_never_sequenced() {
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "first");
+    let leader = world.leader();
+    let expires_at = world.true_time().plus(Duration::from_millis(50));
+    world.machines[leader].is_frozen = true;
+    world.send(member, Submission { expires_at, ..submission(Class::Starts, "late", &[2]) });
+    world.run_ms(100);
+    world.machines[leader].is_frozen = false;
+    world.say(member, "last");
+    assert_eq!(world.members[member].texts(), ["founding", "first", "last"]);
+}
+
+#[test]
+fn a_tag_holds_for_its_sender_and_window_even_under_leaders_that_have_it_from_a_snapshot() {
+    let mut world = World::new(3, SMALL, 0);
+    let [reader, mediator, twin] = [2, 1, 1].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(reader, "ready");
+    world.send(mediator, tagged("first"));
+    world.send(twin, tagged("first"));
+    world.send(reader, tagged("another sender's"));
+    world.run_ms(500);
+    (0..8).for_each(|n| world.say(reader, &format!("{n} {}", "x".repeat(4 << 10))));
+    for replica in 0..3 {
+        world.restart(replica, |disk, _| *disk = FakeDisk::default());
+        world.all_ready();
+    }
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.send(twin, tagged("within the window"));
+    world.until("it is settled", |world| world.members[twin].outbox.is_empty());
+    world.run_ms(ONCE_WINDOW.as_millis() as u64);
+    world.send(twin, tagged("after the window"));
+    world.until("it is read", |world| world.members[reader].has_read("after the window"));
+    let mut texts = world.members[reader].texts();
+    texts.retain(|text| !text.ends_with('x'));
+    texts.sort();
+    assert_eq!(texts, ["after the window", "another sender's", "first", "founding", "ready"]);
+}
+
+#[test]
+fn a_flood_of_either_class_delays_no_other_member_by_more_than_a_few_entries() {
+    for class in [Class::Starts, Class::Finishes] {
+        let mut world = World::new(3, Retention::default(), 0);
+        world.machines.iter_mut().for_each(|machine| machine.sync_ms = 20);
+        let honest = world.join_from_the_beginning(2, 0);
+        let flooders: Vec<_> = (10..30).map(|id| world.join_from_the_beginning(id, 0)).collect();
+        world.say(honest, "ready");
+        let junk = submission(class, vec![0; 16 << 10], &[9]);
+        for (text, class) in [("trade", Class::Starts), ("vote", Class::Finishes)] {
+            for flooder in &flooders {
+                while world.members[*flooder].outbox.send(junk.clone()).is_ok() {}
+            }
+            world.run_ms(100);
+            world.send(honest, submission(class, text, &[2]));
+            // In order of arrival, it would wait a quarter of a second for 20 MB.
+            let wait = world.until(text, |world| world.members[honest].has_read(text));
+            assert!(wait < Duration::from_millis(80), "{wait:?}");
+        }
+        assert!(flooders.iter().all(|flooder| !world.members[*flooder].outbox.is_empty()));
+    }
+}
+
+#[test]
+fn finishes_overtake_the_starts_that_were_waiting() {
+    let mut world = World::new(3, Retention::default(), 0);
+    let [starter, finisher] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(starter, "ready");
+    world.run_ms(500);
+    world.send(starter, submission(Class::Starts, "trade", &[2]));
+    world.send(finisher, submission(Class::Finishes, "a much, much longer vote", &[2]));
+    world.say(starter, "end");
+    assert_eq!(world.members[starter].texts()[2..4], ["a much, much longer vote", "trade"]);
+}
+
+#[test]
+fn a_frozen_reader_is_sent_a_bounded_amount_and_later_gets_the_rest() {
+    let mut world = World::new(3, SMALL, 0);
+    let [active, frozen] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(frozen, "ready");
+    world.members[frozen].is_frozen = true;
+    (0..60).for_each(|n| world.say(active, &format!("{n} {}", "x".repeat(100 << 10))));
+    assert!(world.members[frozen].unread_weight() < 2 << 20);
+    world.members[frozen].is_frozen = false;
+    world.say(frozen, "end");
+    assert!(world.members[frozen].texts()[..62] == world.members[active].texts()[..62]);
+}
+
+#[test]
+fn a_member_that_stays_down_fills_no_disk_and_loses_nothing() {
+    let mut world = World::new(3, SMALL, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    let mut peaks = Vec::new();
+    for second in 0..45 {
+        world.say(active, &format!("{second} {}", "x".repeat(8 << 10)));
+        let position = world.members[active].position;
+        world.members[active].outbox.backed_up(position.offset);
+        world.run_ms(1000);
+        peaks.push(world.machines.iter().map(|machine| machine.disk.bytes()).max().unwrap());
+    }
+    assert!(peaks[44] < peaks[14] * 5 / 4, "{peaks:?}");
+
+    let kept = archived_segments(&world);
+    let returned = world.join_from_the_beginning(3, 0);
+    world.say(returned, "back");
+    assert!(world.members[returned].texts()[..46] == world.members[active].texts()[..46]);
+    let position = world.members[returned].position;
+    world.members[returned].outbox.backed_up(position.offset);
+    world.until("the archive shrinks", |world| archived_segments(world) < kept / 4);
+}
+
+#[test]
+fn a_recent_reader_gets_the_whole_registry_and_only_the_recent_past() {
+    let mut world = World::new(3, Retention { archive_ms: 3000, ..SMALL }, 0);
+    let [governance, member] = [0, 2].map(|id| world.join_from_the_beginning(id, 0));
+    let everyone: Vec<_> = (1..100).collect();
+    let bulky = "registry ".repeat(1000);
+    world.send(member, submission(Class::Starts, "old", &[1]));
+    world.send(governance, submission(Class::Registry, bulky.clone(), &everyone));
+    world.run_ms(20_000);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.run_ms(3000);
+    world.send(member, submission(Class::Starts, "recent", &[1]));
+    (0..8).for_each(|n| world.say(member, &format!("{n} {}", "x".repeat(4 << 10))));
+    let mediator = world.join(1, Start::Recent(Duration::from_secs(2)), 1);
+    world.until("it catches up", |world| world.members[mediator].has_read("recent"));
+    assert!(world.members[mediator].texts() == ["founding", &bulky, "recent"]);
+}
+
+#[test]
+fn a_large_common_part_for_many_is_archived_once_and_read_by_each() {
+    let mut world = World::new(3, SMALL, 0);
+    let sender = world.join_from_the_beginning(2, 0);
+    let (bulky, everyone) = ("x".repeat(100 << 10), (2..200).collect::<Vec<_>>());
+    world.send(sender, submission(Class::Starts, bulky.clone(), &everyone));
+    world.run_ms(2000);
+    let sizes = world.store.list(None).map(|object| object.unwrap().size).collect::<Vec<_>>();
+    assert!((100 << 10..200 << 10).contains(&block_on(sizes).iter().sum::<u64>()));
+    let reader = world.join_from_the_beginning(150, 0);
+    world.until("it is read", |world| world.members[reader].has_read(&bulky));
+}

@@ -1,0 +1,147 @@
+//! The log's files under a failure at every step, and decoders under arbitrary bytes.
+
+use proptest::prelude::{any, proptest};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use stream::{Class, MemberId, Timestamp};
+
+use super::disk::FakeDisk;
+use super::submission;
+use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
+use crate::{Disk, Log, PeerMessage, Seat, Write, checked};
+
+const SEAT: Seat = Seat { replica: 0, replica_count: 3 };
+
+/// Six seconds apart. Every third closes a segment, and the first changes the registry.
+fn entries(term: u64, indices: std::ops::RangeInclusive<u64>) -> Vec<Entry> {
+    let entry = |index: u64| {
+        let previous = Stamp { registry_count: u64::from(index > 1), ..Stamp::default() };
+        let mut draft = Draft::new(previous, Timestamp(index * 6_000_000));
+        let class = if index == 1 { Class::Registry } else { Class::Starts };
+        let origin = Origin { sender: MemberId::GOVERNANCE, outbox: 0, number: index };
+        draft.push(origin, &submission(class, "text", &[2]));
+        Entry { id: LogId { term, index }, data: draft.finish(index.is_multiple_of(3)).1.into() }
+    };
+    indices.map(entry).collect()
+}
+
+fn base(term: u64, index: u64) -> Option<Box<Base>> {
+    let entry = entries(term, index..=index).remove(0);
+    let checkpoint = Checkpoint { id: entry.id, stamp: entry.stamp().unwrap() };
+    Some(Box::new(Base { checkpoint, ..Base::default() }))
+}
+
+/// Each write, with the term of every entry up to the end of the log that it leaves.
+fn script() -> Vec<(Write, Vec<u64>)> {
+    let append = |term, indices| Write {
+        term: Some(term),
+        entries: entries(term, indices),
+        ..Write::default()
+    };
+    let terms = |runs: &[(u64, usize)]| runs.iter().flat_map(|run| vec![run.0; run.1]).collect();
+    vec![
+        (append(1, 1..=10), terms(&[(1, 10)])),
+        (Write { discard: base(1, 3), ..append(1, 11..=16) }, terms(&[(1, 16)])),
+        (append(2, 11..=13), terms(&[(1, 10), (2, 3)])),
+        (Write { discard: base(1, 6), ..append(2, 14..=19) }, terms(&[(1, 10), (2, 9)])),
+        (Write { snapshot: base(3, 15), ..append(3, 16..=17) }, terms(&[(1, 10), (3, 7)])),
+    ]
+}
+
+/// The term on disk, and the base followed by each entry.
+fn recover(disk: &FakeDisk) -> (u64, Vec<LogId>) {
+    let (_, recovered) = Log::open(disk.clone(), SEAT).unwrap();
+    let ids = recovered.entries.iter().map(|entry| entry.id);
+    (recovered.term, [recovered.base.checkpoint.id].into_iter().chain(ids).collect())
+}
+
+fn lies_on(ids: &[LogId], terms: &[u64]) -> bool {
+    ids.iter().all(|id| id.index == 0 || terms.get(id.index as usize - 1) == Some(&id.term))
+}
+
+/// Calls `check` with a log whose write failed after each possible number of steps.
+fn after_every_failure(mut check: impl FnMut(Log<FakeDisk>, &Write, &[u64], &[u64])) {
+    let script = script();
+    for (done, (write, after)) in script.iter().enumerate() {
+        for steps in 0.. {
+            let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+            script[..done].iter().for_each(|(write, _)| log.write(write).unwrap());
+            log.disk().0.borrow_mut().fails_after = Some(steps);
+            if log.write(write).is_ok() {
+                break;
+            }
+            log.disk().0.borrow_mut().fails_after = None;
+            check(log, write, script[..done].last().map_or(&[], |(_, terms)| terms), after);
+        }
+    }
+}
+
+#[test]
+fn a_loss_of_power_at_any_step_keeps_all_that_was_reported_and_mixes_nothing() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    after_every_failure(|mut log, _, before, after| {
+        for _ in 0..10 {
+            let disk = log.disk().copy();
+            disk.lose_power(&mut rng);
+            let (term, ids) = recover(&disk);
+            let agreed = before.iter().zip(after).take_while(|(old, new)| old == new).count();
+            assert!(lies_on(&ids, before) || lies_on(&ids, after), "{ids:?}");
+            assert!(ids.last().unwrap().index >= agreed as u64, "{ids:?}");
+            assert!(term >= before.last().copied().unwrap_or(0));
+        }
+    });
+}
+
+#[test]
+fn a_write_that_failed_at_any_step_can_be_made_again() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    after_every_failure(|mut log, write, _, after| {
+        log.write(write).unwrap();
+        log.disk().lose_power(&mut rng);
+        let (_, ids) = recover(log.disk());
+        assert!(lies_on(&ids, after) && ids.last().unwrap().index == after.len() as u64, "{ids:?}");
+    });
+}
+
+#[test]
+fn a_flipped_bit_anywhere_leaves_a_shorter_log_and_never_another() {
+    let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+    script()[..4].iter().for_each(|(write, _)| log.write(write).unwrap());
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let whole = [entries(1, 1..=10), entries(2, 11..=19)].concat();
+    for _ in 0..2000 {
+        let disk = log.disk().copy();
+        disk.flip_a_bit(&mut rng);
+        let (_, recovered) = Log::open(disk, SEAT).unwrap();
+        let start = recovered.base.checkpoint.id.index as usize;
+        assert!(whole[start..].starts_with(&recovered.entries));
+    }
+}
+
+#[test]
+fn a_directory_is_founded_once_and_serves_only_its_own_replica() {
+    let disk = FakeDisk::default();
+    Log::found(disk.clone(), SEAT, &[], Timestamp(1)).unwrap();
+    let again = Log::found(disk.clone(), SEAT, &[], Timestamp(1));
+    assert_eq!(again.err().unwrap().code, "ALREADY_FOUNDED");
+    for seat in [Seat { replica: 1, ..SEAT }, Seat { replica_count: 5, ..SEAT }] {
+        assert_eq!(Log::open(disk.clone(), seat).err().unwrap().code, "DATA_DIR_MISMATCH");
+    }
+}
+
+proptest! {
+    #[test]
+    fn no_bytes_crash_a_decoder_even_under_a_good_checksum(bytes in any::<Vec<u8>>()) {
+        let _ = postcard::from_bytes::<PeerMessage>(&bytes);
+        let _ = postcard::from_bytes::<stream::wire::Request>(&bytes);
+        let _ = postcard::from_bytes::<stream::wire::Reply>(&bytes);
+        let _ = Entry { id: LogId::default(), data: bytes.clone().into() }.records();
+        let mut record = Vec::new();
+        checked::put(&mut record, &[&bytes]);
+        for name in ["term", "base", "00000000000000000000.log"] {
+            let mut disk = FakeDisk::default();
+            disk.append(name, &record).unwrap();
+            let _ = Log::open(disk, SEAT);
+        }
+    }
+}

@@ -1,0 +1,374 @@
+//! Replicas and members' links, stepped a millisecond at a time. A seed replays exactly.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use futures::executor::block_on;
+use object_store::memory::InMemory;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shell::Health;
+use stream::wire::Reply;
+use stream::{
+    Class, Delivery, Event, MemberId, Outbox, Position, Route, Start, Submission, Subscription,
+    Timestamp,
+};
+
+use super::disk::FakeDisk;
+use super::submission;
+use crate::archive::perform;
+use crate::{ConnectionId, Input, Log, Now, Output, Replica, Retention, Seat, Write};
+
+const FOUNDED_AT: Timestamp = Timestamp(1_800_000_000_000_000);
+
+struct Process {
+    replica: Replica,
+    log: Log<FakeDisk>,
+    /// With the time at which the disk will have done it.
+    write: Option<(Duration, Write)>,
+    /// In order of arrival.
+    inputs: BTreeMap<(Duration, u64), Input>,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub disk: FakeDisk,
+    process: Option<Process>,
+    pub clock_error_s: i64,
+    pub sync_ms: u64,
+    pub is_frozen: bool,
+    /// From the other replicas, but not from members.
+    pub is_cut_off: bool,
+}
+
+struct Wire {
+    id: ConnectionId,
+    replica: usize,
+    /// `None` is the end of the connection.
+    replies: VecDeque<Option<(Reply, usize)>>,
+}
+
+pub struct Member {
+    id: MemberId,
+    pub outbox: Outbox,
+    subscription: Subscription,
+    /// The outbox's, then the subscription's.
+    wires: [Option<Wire>; 2],
+    pub is_frozen: bool,
+    pub position: Position,
+    pub heads: Vec<Timestamp>,
+    pub read: Vec<Delivery>,
+}
+
+impl Member {
+    pub fn texts(&self) -> Vec<String> {
+        self.read.iter().map(|it| String::from_utf8_lossy(&it.common).into_owned()).collect()
+    }
+
+    pub fn has_read(&self, text: &str) -> bool {
+        self.read.iter().rev().any(|delivery| delivery.common == text)
+    }
+
+    pub fn unread_weight(&self) -> usize {
+        let replies = self.wires.iter().flatten().flat_map(|wire| &wire.replies);
+        replies.flatten().map(|(_, weight)| weight).sum()
+    }
+}
+
+pub struct World {
+    pub now: Duration,
+    pub rng: ChaCha8Rng,
+    pub machines: Vec<Machine>,
+    pub members: Vec<Member>,
+    pub store: InMemory,
+    pub store_is_away: bool,
+    /// Of messages between replicas: the share lost, and again the share repeated much later.
+    pub unreliability: f64,
+    pub max_delay_ms: u64,
+    retention: Retention,
+    counter: u64,
+}
+
+impl World {
+    /// Every replica has been founded, with "founding" for members 1 to 4, and has just started.
+    pub fn new(replica_count: usize, retention: Retention, seed: u64) -> Self {
+        let mut world = Self {
+            now: Duration::ZERO,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            machines: (0..replica_count).map(|_| Machine::default()).collect(),
+            members: Vec::new(),
+            store: InMemory::new(),
+            store_is_away: false,
+            unreliability: 0.0,
+            max_delay_ms: 1,
+            retention,
+            counter: 0,
+        };
+        let founding = [submission(Class::Registry, "founding", &[1, 2, 3, 4])];
+        for replica in 0..replica_count {
+            let disk = world.machines[replica].disk.clone();
+            Log::found(disk, world.seat(replica), &founding, FOUNDED_AT).unwrap();
+            world.start(replica);
+        }
+        world
+    }
+
+    fn seat(&self, replica: usize) -> Seat {
+        Seat::new(replica as u8, self.machines.len()).unwrap()
+    }
+
+    pub fn start(&mut self, replica: usize) {
+        let disk = self.machines[replica].disk.clone();
+        let (log, recovered) = Log::open(disk, self.seat(replica)).unwrap();
+        let core = Replica::new(recovered, self.retention, self.rng.random());
+        let process = Process { replica: core, log, write: None, inputs: BTreeMap::new() };
+        assert!(self.machines[replica].process.replace(process).is_none());
+    }
+
+    /// Part of the way through any write. What others had sent it reaches its next run, if any.
+    pub fn lose_power(&mut self, replica: usize) {
+        let machine = &mut self.machines[replica];
+        let Some(mut process) = machine.process.take() else { return };
+        if let Some((_, write)) = process.write {
+            machine.disk.0.borrow_mut().fails_after = Some(self.rng.random_range(0..12));
+            let _ = process.log.write(&write);
+        }
+        machine.disk.lose_power(&mut self.rng);
+        let wires = self.members.iter_mut().flat_map(|member| member.wires.iter_mut().flatten());
+        wires.filter(|wire| wire.replica == replica).for_each(|wire| wire.replies.push_back(None));
+    }
+
+    /// Loses power and comes straight back, on whatever `meddle` leaves of its disk.
+    pub fn restart(&mut self, replica: usize, meddle: impl FnOnce(&mut FakeDisk, &mut ChaCha8Rng)) {
+        let process = self.machines[replica].process.as_mut();
+        let mut late = process.map(|it| std::mem::take(&mut it.inputs)).unwrap_or_default();
+        late.retain(|_, input| matches!(input, Input::Peer { .. }));
+        self.lose_power(replica);
+        meddle(&mut self.machines[replica].disk, &mut self.rng);
+        self.start(replica);
+        self.machines[replica].process.as_mut().unwrap().inputs = late;
+    }
+
+    /// Returns its place in `members`.
+    pub fn join(&mut self, id: u16, start: Start, first_replica: usize) -> usize {
+        let route = Route::new(self.machines.len() as u8, first_replica as u8);
+        self.members.push(Member {
+            id: MemberId(id),
+            outbox: Outbox::new(route.clone(), self.rng.random()),
+            subscription: Subscription::new(route, start),
+            wires: [None, None],
+            is_frozen: false,
+            position: Position::default(),
+            heads: Vec::new(),
+            read: Vec::new(),
+        });
+        self.members.len() - 1
+    }
+
+    pub fn join_from_the_beginning(&mut self, id: u16, first_replica: usize) -> usize {
+        self.join(id, Start::After(Position::default()), first_replica)
+    }
+
+    pub fn send(&mut self, member: usize, submission: Submission) {
+        self.until("it is taken", |world| {
+            world.members[member].outbox.send(submission.clone()).is_ok()
+        });
+    }
+
+    /// Sends `text` to members 2 and 3, and waits to read it back.
+    pub fn say(&mut self, member: usize, text: &str) {
+        self.send(member, submission(Class::Starts, text.to_owned(), &[2, 3]));
+        self.until(text, |world| world.members[member].has_read(text));
+    }
+
+    pub fn true_time(&self) -> Timestamp {
+        FOUNDED_AT.plus(self.now)
+    }
+
+    fn now_at(&self, replica: usize) -> Now {
+        let error = self.machines[replica].clock_error_s * 1_000_000;
+        Now { monotonic: self.now, wall: Timestamp(self.true_time().0.strict_add_signed(error)) }
+    }
+
+    pub fn health(&self, replica: usize) -> Health {
+        let process = self.machines[replica].process.as_ref();
+        process.map(|process| process.replica.health(self.now_at(replica))).unwrap_or_default()
+    }
+
+    pub fn is_waiting_for(&self, replica: usize, what: &str) -> bool {
+        self.health(replica).waiting_for.is_some_and(|reason| reason.starts_with(what))
+    }
+
+    pub fn all_ready(&mut self) {
+        self.until("all are ready", |it| (0..it.machines.len()).all(|r| it.health(r).ready));
+    }
+
+    pub fn leader(&mut self) -> usize {
+        let leads = |world: &Self, replica: usize| {
+            let Machine { is_frozen, is_cut_off, .. } = world.machines[replica];
+            world.health(replica).leader && !is_frozen && !is_cut_off
+        };
+        let find = |world: &Self| (0..world.machines.len()).find(|replica| leads(world, *replica));
+        self.until("there is a leader", |world| find(world).is_some());
+        find(self).unwrap()
+    }
+
+    /// Returns how long it took.
+    pub fn until(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) -> Duration {
+        let began = self.now;
+        while !holds(self) {
+            let healths = || (0..self.machines.len()).map(|it| self.health(it)).collect::<Vec<_>>();
+            assert!(self.now - began < Duration::from_secs(60), "never: {what}: {:?}", healths());
+            self.step();
+        }
+        self.now - began
+    }
+
+    pub fn run_ms(&mut self, span_ms: u64) {
+        (0..span_ms).for_each(|_| self.step());
+    }
+
+    fn step(&mut self) {
+        self.now += Duration::from_millis(1);
+        (0..self.machines.len()).for_each(|replica| self.step_replica(replica));
+        (0..self.members.len()).for_each(|member| self.step_member(member));
+    }
+
+    fn post(&mut self, replica: usize, delay_ms: u64, input: Input) {
+        self.counter += 1;
+        if let Some(process) = &mut self.machines[replica].process {
+            process
+                .inputs
+                .insert((self.now + Duration::from_millis(delay_ms), self.counter), input);
+        }
+    }
+
+    fn step_replica(&mut self, replica: usize) {
+        let now = self.now_at(replica);
+        let Machine { process: Some(process), is_frozen: false, .. } = &mut self.machines[replica]
+        else {
+            return;
+        };
+        if let Some((done_at, write)) = process.write.take_if(|(done_at, _)| *done_at <= self.now) {
+            let input = match process.log.write(&write) {
+                Ok(()) => Input::Written(write.number()),
+                Err(error) => {
+                    process.write = Some((done_at + Duration::from_millis(100), write));
+                    Input::WriteFailed(error.to_string())
+                }
+            };
+            process.replica.handle(now, input);
+        }
+        while let Some(next) = process.inputs.first_entry().filter(|it| it.key().0 <= self.now) {
+            process.replica.handle(now, next.remove());
+        }
+        for output in process.replica.poll(now).unwrap() {
+            self.carry_out(replica, output);
+        }
+    }
+
+    fn carry_out(&mut self, replica: usize, output: Output) {
+        match output {
+            Output::Reply { connection, reply, weight } => {
+                self.reply(connection, Some((reply, weight)));
+            }
+            Output::Close(connection) => self.reply(connection, None),
+            Output::Peer { to, message } => {
+                let (from, to) = (replica as u8, usize::from(to));
+                if self.machines[replica].is_cut_off || self.machines[to].is_cut_off {
+                    return;
+                }
+                for (chance, max_delay_ms) in
+                    [(1.0 - self.unreliability, self.max_delay_ms), (self.unreliability, 2000)]
+                {
+                    if self.rng.random_bool(chance) {
+                        let delay_ms = self.rng.random_range(0..=max_delay_ms);
+                        self.post(to, delay_ms, Input::Peer { from, message: message.clone() });
+                    }
+                }
+            }
+            Output::Write(write) => {
+                let machine = &mut self.machines[replica];
+                match &mut machine.process.as_mut().unwrap().write {
+                    Some((_, earlier)) => earlier.merge(write),
+                    idle => {
+                        *idle = Some((self.now + Duration::from_millis(machine.sync_ms), write))
+                    }
+                }
+            }
+            Output::Archive(job) => {
+                let outcome = match self.store_is_away {
+                    true => job.failed("it is away".to_owned()),
+                    false => block_on(perform(&self.store, &job)),
+                };
+                self.post(replica, 2, Input::Archive(outcome));
+            }
+        }
+    }
+
+    fn reply(&mut self, connection: ConnectionId, reply: Option<(Reply, usize)>) {
+        let mut wires = self.members.iter_mut().flat_map(|it| it.wires.iter_mut().flatten());
+        if let Some(wire) = wires.find(|wire| wire.id == connection) {
+            wire.replies.push_back(reply);
+        }
+    }
+
+    fn dial(&mut self, member: usize, side: usize, replica: usize) -> ConnectionId {
+        self.counter += 1;
+        let connection = ConnectionId(self.counter);
+        let refused = self.machines[replica].process.is_none().then_some(None);
+        let wire = Wire { id: connection, replica, replies: refused.into_iter().collect() };
+        if let Some(old) = self.members[member].wires[side].replace(wire) {
+            self.post(old.replica, 0, Input::Disconnected(old.id));
+        }
+        self.post(replica, 0, Input::Connected { connection, member: self.members[member].id });
+        connection
+    }
+
+    fn step_member(&mut self, index: usize) {
+        let (now, member) = (self.now, &mut self.members[index]);
+        if member.is_frozen {
+            return;
+        }
+        let (mut inputs, mut events) = (Vec::new(), Vec::new());
+        for (side, wire) in member.wires.iter_mut().enumerate() {
+            let Some(Wire { id: connection, replica, replies }) = wire else { continue };
+            for reply in replies.drain(..) {
+                let weight = reply.as_ref().map_or(0, |(_, weight)| *weight);
+                inputs.push((*replica, Input::Flushed { connection: *connection, weight }));
+                match (side, reply) {
+                    (0, Some((reply, _))) => member.outbox.receive(now, reply),
+                    (0, None) => member.outbox.route().close(now),
+                    (_, Some((reply, _))) => events.extend(member.subscription.receive(now, reply)),
+                    (_, None) => member.subscription.route().close(now),
+                }
+            }
+        }
+        member.outbox.tick(now);
+        member.subscription.tick(now);
+        for event in events {
+            match event {
+                Event::Head(head) => member.heads.push(head),
+                Event::Batch(batch) => {
+                    member.position = batch.through;
+                    member.read.extend(batch.deliveries);
+                }
+                event => panic!("{}: {event:?}", member.id),
+            }
+        }
+        if let Some(Wire { id: connection, replica, .. }) = member.wires[0] {
+            let requests = std::iter::from_fn(|| member.outbox.next_request());
+            inputs
+                .extend(requests.map(|request| (replica, Input::Request { connection, request })));
+        }
+        let dials = (member.outbox.dial(now), member.subscription.dial(now));
+        inputs.into_iter().for_each(|(replica, input)| self.post(replica, 0, input));
+        if let Some(replica) = dials.0 {
+            self.dial(index, 0, replica.into());
+        }
+        if let Some((replica, request)) = dials.1 {
+            let connection = self.dial(index, 1, replica.into());
+            self.post(replica.into(), 0, Input::Request { connection, request });
+        }
+    }
+}
