@@ -17,7 +17,7 @@ use crate::schema::{Account, CONTRACTS, HOLDINGS, Holding, LOT_LABELS, Slot, Sto
 
 /// Among how many of an account's oldest contracts a payment may start. Always starting at the very
 /// oldest would make any two payments from one account collide.
-const SPREAD: u64 = 1;
+const SPREAD: u64 = 64;
 
 /// What a commit will do to the accounts that this node stores.
 #[derive(Default, Serialize, Deserialize)]
