@@ -1,6 +1,6 @@
 # Which store for a participant
 
-**RocksDB, with a cursor in each position so that no scan walks over spent contracts.** It was the only one of three
+**RocksDB, provided that a scan starts at a cursor and never walks over spent contracts.** It was the only one of three
 that stayed above the peak's 4,000 trades a second in every run. It does so by a factor of two, not of ten.
 
 ## The problem
