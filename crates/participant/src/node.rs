@@ -35,6 +35,10 @@ pub(crate) const STORE_DIRECTORY: &str = "store";
 /// A client that has not answered a ping for this long is gone, and its streams are dropped.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
+/// `h2` hangs up once small requests that are not yet read, at 256 bytes each, fill half of this.
+/// Its default allows only 2,000 of them. This allows one for every call that may be in progress.
+const CONNECTION_WINDOW_BYTES: u32 = 4 * 256 * service::MAX_WAITING_CALLS as u32;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -92,6 +96,7 @@ async fn serve(
         .tls_config(ServerTlsConfig::new().identity(identity))
         .map_err(|error| bad_file(&config.certificate, error))?
         .http2_max_header_list_size(api::MAX_HEADER_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_concurrent_streams(service::MAX_WAITING_CALLS as u32)
         .http2_keepalive_interval(Some(KEEPALIVE))
         .http2_keepalive_timeout(Some(KEEPALIVE))

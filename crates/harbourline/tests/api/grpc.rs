@@ -51,3 +51,22 @@ async fn reflection_describes_the_api() {
     let definition = ask(MessageRequest::FileContainingSymbol(format!("{SERVICE}.Submit"))).await;
     assert!(matches!(definition, MessageResponse::FileDescriptorResponse(_)));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_burst_of_small_calls_is_not_taken_for_an_attack() {
+    let test = TestCluster::start().await;
+    // Without the library, which would dial again and hide that the node had hung up.
+    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    let mut callers = tokio::task::JoinSet::new();
+    for _ in 0..10_000 {
+        let requests = [(); 4].map(|()| raw.request(api::v1::GetOffsetRequest {}));
+        let mut stub = raw.stub();
+        callers.spawn(async move {
+            for request in requests {
+                stub.get_offset(request).await?;
+            }
+            Ok::<_, tonic::Status>(())
+        });
+    }
+    in_time(callers.join_all()).await.into_iter().collect::<Result<(), _>>().unwrap();
+}
