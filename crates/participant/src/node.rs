@@ -21,6 +21,7 @@ use stream::MemberId;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Identity, Server, ServerTlsConfig};
 use tonic_health::ServingStatus;
@@ -89,8 +90,12 @@ async fn serve(
             .register_encoded_file_descriptor_set(api::v1::FILE_DESCRIPTOR_SET)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let ledger = LedgerServer::new(Service::new(shared, tokens))
+    let ledger = LedgerServer::new(Service::new(shared, tokens.clone()))
         .max_decoding_message_size(api::MAX_REQUEST_BYTES);
+    // Before the body is read, or a stranger could have the node hold 4 MiB for each open call.
+    let ledger = InterceptedService::new(ledger, move |request: tonic::Request<()>| {
+        tokens.authenticate(request.metadata()).map(|_| request).map_err(api::to_status)
+    });
 
     Server::builder()
         .tls_config(ServerTlsConfig::new().identity(identity))

@@ -102,7 +102,10 @@ async fn a_token_allows_what_it_names_at_its_own_node_until_it_expires() {
         assert_eq!(failed(stranger.offset().await), Code::Unauthenticated);
     }
     let raw = Raw::connect(profile(&test, "bank-b")).await;
-    let without_token = raw.stub().get_offset(v1::GetOffsetRequest {}).await;
+    // It is turned away for that before its size is so much as looked at.
+    let sealed = vec![0; api::MAX_REQUEST_BYTES + 1].into();
+    let oversized = v1::SubmitSealedRequest { sealed, ..Default::default() };
+    let without_token = raw.stub().submit_sealed(oversized).await;
     assert_eq!(trailer(without_token).code, Code::Unauthenticated);
 
     // A stream does not outlive the token that opened it.
