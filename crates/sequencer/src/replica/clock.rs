@@ -12,6 +12,9 @@ use stream::Timestamp;
 use crate::{Now, Seat};
 
 const STEERING_DIVISOR: u32 = 100;
+/// Counting on from every reading would lose a fraction of a microsecond each time, and would turn
+/// the microseconds that a burst of submissions borrows into time that has passed.
+const COUNT_ON_AFTER: Duration = Duration::from_millis(100);
 
 /// A time, and when it was that time.
 #[derive(Clone, Copy)]
@@ -63,8 +66,33 @@ impl Clock {
             let (time, leeway) = (log.projected(now), log.elapsed(now) / STEERING_DIVISOR);
             walls[(walls.len() - 1) / 2].clamp(time.minus(leeway), time.plus(leeway))
         });
-        let time = time.max(last);
-        self.log = Some(Reading { time, at: now.monotonic });
-        time
+        let is_stale = self.log.is_none_or(|log| log.elapsed(now) >= COUNT_ON_AFTER);
+        if last.since(time) >= COUNT_ON_AFTER {
+            self.log = Some(Reading { time: last, at: now.monotonic });
+        } else if is_stale {
+            self.log = Some(Reading { time, at: now.monotonic });
+        }
+        time.max(last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_leader_neither_loses_fractions_of_a_microsecond_nor_gains_its_bursts() {
+        for burst in [40, 0] {
+            let mut clock = Clock::new(Seat { replica: 0, replica_count: 3 });
+            let (mut last, mut wall) = (Timestamp::ZERO, Timestamp::ZERO);
+            for step in 0..100_000 {
+                let monotonic = Duration::from_nanos(step * 90_900);
+                wall = Timestamp::ZERO.plus(monotonic);
+                for _entry in 0..2 {
+                    last = Timestamp(clock.read(Now { monotonic, wall }, last).0 + burst);
+                }
+            }
+            assert!(last.0.abs_diff(wall.0) < 1000, "{last} at {wall}");
+        }
     }
 }
