@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::wire::Refusal;
 
@@ -100,7 +100,32 @@ pub struct Submission {
     /// Delivered to every recipient.
     pub common: Bytes,
     /// The recipients in strictly ascending order, each with the bytes that only it receives.
+    #[serde(deserialize_with = "bounded_parts")]
     pub parts: Vec<(MemberId, Bytes)>,
+}
+
+/// An empty part is two bytes on the wire and forty in memory, so the count is checked first.
+fn bounded_parts<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<(MemberId, Bytes)>, D::Error> {
+    struct Parts;
+    impl<'de> de::Visitor<'de> for Parts {
+        type Value = Vec<(MemberId, Bytes)>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(f, "at most {MAX_RECIPIENTS} recipients")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
+            let mut parts = Vec::new();
+            while let Some(part) = items.next_element()? {
+                if parts.len() == MAX_RECIPIENTS {
+                    return Err(de::Error::invalid_length(parts.len() + 1, &self));
+                }
+                parts.push(part);
+            }
+            Ok(parts)
+        }
+    }
+    input.deserialize_seq(Parts)
 }
 
 impl Submission {

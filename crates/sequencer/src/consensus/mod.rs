@@ -8,6 +8,8 @@ mod entries;
 mod message;
 mod pace;
 mod restart;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;

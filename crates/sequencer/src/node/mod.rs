@@ -132,7 +132,10 @@ impl Node {
                     member.send(reply, weight);
                 }
             }
-            Output::Close(connection) => drop(self.members.remove(&connection)),
+            Output::Close(connection) => {
+                self.members.remove(&connection);
+                self.archiver.abandon_read(connection);
+            }
             Output::Peer { to, message } => self.peers.send(to, message),
             Output::Write(write) => self.disk.send(write),
             Output::Archive(job) => self.archiver.start(job),

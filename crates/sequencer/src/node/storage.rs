@@ -1,5 +1,6 @@
 //! The slow work that the core hands out: the disk, and the object store.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self as thread_queue, TryRecvError};
 use std::time::Duration;
@@ -8,10 +9,10 @@ use object_store::ObjectStore;
 use shell::{DataDir, NodeError, ObjectStoreConfig};
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
 use crate::archive::{self, Job};
-use crate::{Directory, Input, Log, Write};
+use crate::{ConnectionId, Directory, Input, Log, Write};
 
 const RETRY_WRITE: Duration = Duration::from_millis(100);
 const MAX_ARCHIVE_READS: usize = 8;
@@ -81,34 +82,54 @@ pub struct Archiver {
     shared: Arc<Shared>,
     /// Bounded by the core: one upload, one pruning, and one read for each reader.
     jobs: JoinSet<()>,
+    /// Each connection's latest read.
+    reads: HashMap<ConnectionId, AbortHandle>,
 }
 
 struct Shared {
     config: ObjectStoreConfig,
     /// Opened when first needed, so that a replica can start while its store is away.
     store: OnceCell<Arc<dyn ObjectStore>>,
-    reads: Semaphore,
+    reads: Arc<Semaphore>,
     inputs: mpsc::Sender<Input>,
 }
 
 impl Archiver {
     pub fn new(config: ObjectStoreConfig, inputs: mpsc::Sender<Input>) -> Self {
-        let (store, reads) = (OnceCell::new(), Semaphore::new(MAX_ARCHIVE_READS));
-        Self { shared: Arc::new(Shared { config, store, reads, inputs }), jobs: JoinSet::new() }
+        let (store, reads) = (OnceCell::new(), Arc::new(Semaphore::new(MAX_ARCHIVE_READS)));
+        Self {
+            shared: Arc::new(Shared { config, store, reads, inputs }),
+            jobs: JoinSet::new(),
+            reads: HashMap::new(),
+        }
+    }
+
+    /// Or a member could queue any number of reads by asking and hanging up.
+    pub fn abandon_read(&mut self, connection: ConnectionId) {
+        self.reads.remove(&connection).inspect(|read| read.abort());
     }
 
     pub fn start(&mut self, job: Job) {
         while self.jobs.try_join_next().is_some() {}
         let shared = self.shared.clone();
-        self.jobs.spawn(async move {
-            let is_read = matches!(job, Job::Read { .. });
-            let _turn = if is_read { shared.reads.acquire().await.ok() } else { None };
+        let reader = match job {
+            Job::Read { connection, .. } => Some(connection),
+            _ => None,
+        };
+        let task = self.jobs.spawn(async move {
+            let turn = match reader {
+                Some(_) => shared.reads.clone().acquire_owned().await.ok(),
+                None => None,
+            };
             let store = shared.store.get_or_try_init(|| async { shared.config.open() }).await;
             let outcome = match store.cloned() {
                 // Regrouping a segment takes milliseconds, which a connection must not wait for.
                 Ok(store) => {
                     let (runtime, its_job) = (Handle::current(), job.clone());
-                    let perform = move || runtime.block_on(archive::perform(&*store, &its_job));
+                    let perform = move || {
+                        let _turn = turn;
+                        runtime.block_on(archive::perform(&*store, &its_job))
+                    };
                     let outcome = tokio::task::spawn_blocking(perform).await;
                     outcome.unwrap_or_else(|error| job.failed(error.to_string()))
                 }
@@ -116,5 +137,6 @@ impl Archiver {
             };
             let _ = shared.inputs.send(Input::Archive(outcome)).await;
         });
+        self.reads.extend(reader.map(|connection| (connection, task)));
     }
 }

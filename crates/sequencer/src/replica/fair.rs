@@ -26,9 +26,11 @@ pub struct Waiting {
 }
 
 impl Waiting {
+    /// Each recipient is sent its own copy of the common part, so each copy counts.
     fn cost(&self) -> u64 {
         let shares = if self.origin.sender == MemberId::MEDIATOR { MEDIATOR_SHARES } else { 1 };
-        self.submission.weight() as u64 / shares
+        let copies = self.submission.common.len() * self.submission.parts.len().saturating_sub(1);
+        (self.submission.weight() + copies) as u64 / shares
     }
 }
 

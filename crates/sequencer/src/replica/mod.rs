@@ -97,7 +97,8 @@ pub enum Output {
     },
     /// For [`crate::Log::write`].
     Write(Write),
-    /// For [`crate::archive::perform`]. Jobs may run side by side, and each must be answered.
+    /// For [`crate::archive::perform`]. Jobs may run side by side, and each must be answered
+    /// unless it reads for a connection that has closed.
     Archive(Job),
 }
 

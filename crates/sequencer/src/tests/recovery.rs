@@ -129,6 +129,14 @@ fn a_directory_is_founded_once_and_serves_only_its_own_replica() {
     }
 }
 
+#[test]
+fn too_many_recipients_do_not_even_decode() {
+    for (count, decodes) in [(stream::MAX_RECIPIENTS, true), (stream::MAX_RECIPIENTS + 1, false)] {
+        let bytes = postcard::to_stdvec(&submission(Class::Starts, "", &vec![2; count])).unwrap();
+        assert_eq!(postcard::from_bytes::<stream::Submission>(&bytes).is_ok(), decodes);
+    }
+}
+
 proptest! {
     #[test]
     fn no_bytes_crash_a_decoder_even_under_a_good_checksum(bytes in any::<Vec<u8>>()) {
