@@ -4,6 +4,7 @@ mod support;
 
 use std::fs;
 use std::io::Write;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use cluster::{Cluster, Consortium};
@@ -259,6 +260,36 @@ fn a_broken_trace_names_its_line_and_starts_nothing() {
     assert!(!out.exists());
 }
 
+async fn cluster_for(trace: &Path) -> TestCluster {
+    let file = trace.with_extension("toml");
+    let output = harbourline().arg("consortium").arg(trace).output().expect("the binary runs");
+    fs::write(&file, output.stdout).expect("the file is written");
+    TestCluster::start_with(&Consortium::load(&file).expect("`init` would take the file")).await
+}
+
+fn replay_on(running: &TestCluster, trace: &Path, dir: &Path) -> Command {
+    let mut command = replay(trace, dir);
+    command.arg("--cluster").arg(running.dir().join("cluster.toml"));
+    command
+}
+
+#[tokio::test]
+async fn a_memo_on_an_outsiders_node_breaks_the_run() {
+    let dir = scratch();
+    let leg = pay("a", "b", "EUR", 1);
+    let memo = leg["memo"].as_str().unwrap().to_owned();
+    let lines =
+        [world(&["EUR"]), vec![holding("a", "EUR", 1, 1), trade(0, "t1", "broker", &[leg])]];
+    let trace = write_trace(dir.path(), &lines.concat());
+    let running = cluster_for(&trace).await;
+    fs::write(running.cluster().node_dir("p-broker").join("stray"), memo).unwrap();
+
+    let output = replay_on(&running, &trace, dir.path()).arg("--json").output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["violation_counts"], json!({"leaked_canary": 1}));
+}
+
 #[tokio::test]
 async fn a_running_cluster_takes_the_same_trace_twice_and_stays_up() {
     let dir = scratch();
@@ -270,15 +301,8 @@ async fn a_running_cluster_takes_the_same_trace_twice_and_stays_up() {
         trade(0, "short", "b", &[pay("b", "a", "LOTS", 1)]),
     ]);
     let trace = write_trace(dir.path(), &lines);
-    let consortium = dir.path().join("consortium.toml");
-    fs::write(&consortium, harbourline().arg("consortium").arg(&trace).output().unwrap().stdout)
-        .unwrap();
-    let running = TestCluster::start_with(&Consortium::load(&consortium).unwrap()).await;
-    let replay = |trace| {
-        let mut command = replay(trace, dir.path());
-        command.arg("--cluster").arg(running.dir().join("cluster.toml"));
-        command
-    };
+    let running = cluster_for(&trace).await;
+    let replay = |trace| replay_on(&running, trace, dir.path());
 
     for round in 1..=2 {
         let results = Results::of(&mut replay(&trace), dir.path());

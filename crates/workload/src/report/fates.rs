@@ -103,3 +103,47 @@ fn told(record: &Record) -> Vec<Status> {
     }
     told
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::{Answer, Batch, Call, Stream, Update};
+    use crate::trace::{Trade, World};
+
+    const TRADE: TradeIndex = TradeIndex(0);
+
+    fn fates(answers: &[(Request, Said)], shown_us: &[u64]) -> Fates {
+        let world = World::default();
+        let (submitter, legs) = (PartyId(0), Box::default());
+        let trade = Trade { id: "t1".into(), at_ms: 0.0, submitter, blind: false, legs };
+        let mut record = Record::new(&world, vec![&trade]);
+        let call = Call { node: None, began_us: 0, ended_us: 0, offset: None };
+        for &(request, said) in answers {
+            record.answers.push(Answer { trade: TRADE, party: submitter, request, call, said });
+        }
+        for (party, &received_us) in (0..).map(PartyId).zip(shown_us) {
+            let (legs, consumed, created) = Default::default();
+            let outcome = Outcome::Committed;
+            let update = Update { trade: TRADE, outcome, offset: 1, legs, consumed, created };
+            let batch = Batch { node: None, received_us, offset: 1, updates: [update].into() };
+            record.streams.push(Stream { party, batches: vec![batch] });
+        }
+        Fates::gather(&record)
+    }
+
+    #[test]
+    fn a_wait_ends_only_when_the_last_party_has_shown_the_commit() {
+        let fates = fates(&[], &[10, 30, 20]);
+        assert_eq!(fates.settled_us(0, &[0, 1, 2].map(PartyId)), Some(30));
+        assert_eq!(fates.settled_us(0, &[0, 1, 2, 3].map(PartyId)), None);
+    }
+
+    #[test]
+    fn a_trade_is_not_refused_while_one_of_its_sends_may_have_gone_out() {
+        let status = |answers: &[_]| fates(answers, &[]).status(0);
+        let (away, lost) = ((Request::Submit, Said::TurnedAway), (Request::Submit, Said::Lost));
+        assert_eq!(status(&[away, away]), Status::Refused);
+        assert_eq!(status(&[lost, away]), Status::Unknown);
+        assert_eq!(status(&[lost, away, (Request::GetTrade, Said::Refused)]), Status::Refused);
+    }
+}
