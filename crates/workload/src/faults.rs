@@ -38,8 +38,8 @@ pub struct Struck {
     /// The processes that this stood for.
     pub nodes: Vec<String>,
     pub for_ms: f64,
-    /// From the fault's end until all of them were ready, and had read what had been sequenced by
-    /// then. `None` if that never happened.
+    /// From the fault's end until all of them were ready, and had read something sequenced
+    /// since. `None` if that never happened.
     pub ready_after_ms: Option<f64>,
 }
 
@@ -245,6 +245,8 @@ impl<'a> Faults<'a> {
 
     /// Whether the node came back. Standing still is excused while another fault may be the cause.
     async fn recovery(&self, node: NodeIndex, head: u64) -> bool {
+        // A node that has just been woken still says what it said before, so it must also move.
+        let head = head.max(self.site.health(node).await.unwrap_or_default().offset);
         let any_struck = || (0..self.cables.len()).any(|node| self.is_struck(node));
         loop {
             let excused = any_struck();
