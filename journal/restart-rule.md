@@ -58,3 +58,57 @@ forgotten, and the leader never sends those entries again. A heartbeat from befo
 tells the replica to commit entries that it lacks, or others in their place. Hence the line in step 3.
 
 Liveness was right as argued, given step 6.
+
+The sequencer draws its lines another way, since it has two lanes to each peer: a Raft message must show the *pass* that
+its receiver last issued, and both sides issue new ones around an answer (`crates/sequencer/src/consensus/restart.rs`).
+I read that against the rule and found no difference. The model takes the line as given, and does not check the passes.
+
+## What was checked
+
+The model (`f93f7ed`) is Raft with a leader that sends before it syncs, under any number of crashes, wipes and rollbacks,
+one damaged disk at a time. A rollback goes to any earlier term, and any prefix of the log or of the last log that a
+leader overwrote. Any message may be lost. A bounded number at a time may be delayed for any length of time, across
+restarts, and arrive any number of times. In every state:
+
+- a term has at most one leader, no committed entry is lost or changed, and no replica takes another for committed;
+- without further faults, there is a path on which a new leader commits an entry on every replica;
+- and one on which a sitting leader brings every replica up to date *without* an election. Pre-voting would never
+  grant one, so the first kind of liveness alone would miss a replica that is stranded under a healthy leader.
+
+States are counted after sorting the replicas. Times are for 8 threads of a busy shared machine. *Asking* is how many
+replicas may be part of the way through a round at once.
+
+| replicas | terms | entries | delayed | down or recovering | asking | states | |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 2 | 2 | 0 | all | 1 | 2,157,600 | a test |
+| 3 | 1 | 1 | 1 | all | 3 | 558,521 | a test |
+| 5 | 1 | 1 | 0 | all | 1 | 2,821,631 | a test |
+| 3 | 2 | 1 | 1 | all | 3 | 15,933,789 | 57 s |
+| 3 | 2 | 2 | 0 | all | 3 | 8,681,961 | 34 s |
+| 3 | 3 | 1 | 0 | all | 3 | 7,929,091 | 31 s |
+| 3 | 1 | 2 | 1 | all | 3 | 4,933,959 | 20 s |
+| 3 | 1 | 1 | 2 | all | 3 | 4,633,659 | 18 s |
+| 3 | 3 | 2 | 0 | 1 | 1 | 24,817,078 | 122 s |
+| 5 | 1 | 1 | 1 | 1 | 1 | 20,770,845 | 104 s |
+| 5 | 2 | 1 | 0 | 1 | 1 | 56,784,875 | 446 s |
+
+To repeat a row: `cargo run -p harbourline-models --example explore -- restart --replicas 5 --terms 2 --delayed 0
+--recovering 1`. Two runs were stopped with no counter-example and so prove nothing: five replicas and two terms with
+all restarting (400 s), and three replicas with two terms, two entries and a delayed message (170 s). So five replicas
+are checked less deeply than three. Snapshots, pre-voting and reads of the head are not modelled.
+
+Every part of the rule is needed. Each row is a test, and `--weakening` prints the history.
+
+| taken away | what breaks |
+| --- | --- |
+| one answer: one of two | a committed entry is lost |
+| one answer: three of four | two leaders in a term |
+| the second round | a committed entry is lost |
+| the floor | a committed entry is lost |
+| counting itself as having voted | two leaders in a term |
+| the nonce | a committed entry is lost |
+| the leader's forgetting | a committed entry is lost, or the asker is never caught up |
+| asking again | no election can ever succeed: two replicas take their floor from an uncommitted entry on the third, which is then wiped |
+| the line, from the asker | a committed entry is lost |
+| the line, to the asker | it commits entries that it lacks |
+| "damaged until it reaches the floor" | a committed entry is lost |
