@@ -10,13 +10,17 @@ use stream::{MemberId, Timestamp};
 
 use crate::chain::{Hash, Listing, Name, Piece};
 
-/// A piece that a chain needs, and that the object store does not have as it was written.
+const CODE: &str = "BACKUP_DAMAGED";
+
+/// Something that was stored, and that the object store does not have as it was written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Damage {
-    #[error("BACKUP_DAMAGED: the object {0} is missing")]
+    #[error("{CODE}: the object {0} is missing")]
     Missing(String),
-    #[error("BACKUP_DAMAGED: the object {0} has changed, or was made with another seed")]
+    #[error("{CODE}: the object {0} has changed, or was made with another seed")]
     Altered(String),
+    #[error("{CODE}: no backup reaches {0}")]
+    NoneReaches(Timestamp),
 }
 
 /// Members may share an object store: each keeps to its own folder.

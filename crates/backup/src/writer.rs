@@ -45,7 +45,6 @@ pub enum Advanced {
 }
 
 pub struct Writer {
-    vault: Vault,
     limits: Limits,
     /// The chain up to the bookmark's tip, oldest first. `None` when it is time for a listing.
     chain: Option<Vec<Piece>>,
@@ -57,32 +56,36 @@ pub struct Writer {
 
 impl Writer {
     /// A writer serves one store, from one opening of it until it is closed.
-    pub fn new(vault: Vault, limits: Limits) -> Self {
-        Self { vault, limits, chain: None, checked: 0, backlog: None }
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, chain: None, checked: 0, backlog: None }
     }
 
     /// Stores at most one piece. The store's owner may go on writing meanwhile.
-    pub async fn advance(&mut self, store: &dyn Store) -> Result<Advanced, BackupError> {
-        let advanced = self.try_to_advance(store).await;
-        if advanced.is_err() {
-            // Whatever comes back may not be what went away.
-            self.chain = None;
-        }
+    pub async fn advance(
+        &mut self,
+        vault: &Vault,
+        store: &dyn Store,
+    ) -> Result<Advanced, BackupError> {
+        let advanced = self.try_to_advance(vault, store).await;
         if let Err(BackupError::Objects(_)) = advanced {
-            self.bound_journal(store)?;
+            self.wait(store)?;
         }
         advanced
     }
 
-    async fn try_to_advance(&mut self, store: &dyn Store) -> Result<Advanced, BackupError> {
+    async fn try_to_advance(
+        &mut self,
+        vault: &Vault,
+        store: &dyn Store,
+    ) -> Result<Advanced, BackupError> {
         let mut bookmark = Bookmark::read(&*store.snapshot())?;
-        if bookmark.tip.is_some_and(|tip| tip.replica != self.vault.replica) {
+        if bookmark.tip.is_some_and(|tip| tip.replica != vault.replica) {
             // The store came from a twin, which may delete that chain at any time.
             bookmark = Bookmark::new_chain(bookmark.journal_from);
         }
         let mut chain = match self.chain.take() {
             Some(chain) => chain,
-            None => match self.survey(bookmark.tip).await? {
+            None => match survey(vault, bookmark.tip).await? {
                 Ok(chain) => chain,
                 Err(damage) => return abandon(store, &bookmark, damage),
             },
@@ -93,7 +96,7 @@ impl Writer {
         }
         let is_first = !chain.iter().any(|piece| piece.name.is_backup);
         if !is_idle(store, &bookmark)? {
-            let piece = self.extend(store, &mut bookmark).await?;
+            let piece = self.extend(vault, store, &mut bookmark).await?;
             chain.push(piece);
             if !piece.name.is_backup {
                 self.chain = Some(chain);
@@ -103,7 +106,7 @@ impl Writer {
 
         // So that rot is met while there is still a disk to copy from.
         let due = chain.iter().skip(self.checked).take(CHECKED_AT_ONCE);
-        if let Err(damage) = self.read_back(due).await? {
+        if let Err(damage) = read_back(vault, due).await? {
             return abandon(store, &bookmark, damage);
         }
         self.checked += CHECKED_AT_ONCE;
@@ -114,43 +117,6 @@ impl Writer {
             self.chain = Some(chain);
         }
         Ok(Advanced::BackedUp(bookmark.journal_from.offset))
-    }
-
-    /// Finds the chain that ends in `tip`, and deletes what it has made needless.
-    async fn survey(&self, tip: Option<Name>) -> Result<Result<Vec<Piece>, Damage>, BackupError> {
-        let Some(tip) = tip else { return Ok(Ok(Vec::new())) };
-        let mut listing = self.vault.list().await?;
-        let is_own = |name: &Name| name.replica == self.vault.replica;
-        let reach = listing.names().filter(|name| is_own(name) && name.is_backup);
-        let reach = reach.map(|name| name.offset).max();
-        let chain = match listing.take_chain(&tip) {
-            Ok(chain) => chain,
-            Err(hash) => return Ok(Err(self.vault.missing(tip.replica, hash))),
-        };
-        if tip.is_backup && Some(tip.offset) >= reach {
-            // No backup is given up for one that has not been read back.
-            if listing.names().any(|name| is_own(&name) && name.is_backup)
-                && let Err(damage) = self.read_back(&chain).await?
-            {
-                return Ok(Err(damage));
-            }
-            for name in listing.names().filter(is_own) {
-                self.vault.delete(&name).await?;
-            }
-        }
-        Ok(Ok(chain))
-    }
-
-    async fn read_back(
-        &self,
-        pieces: impl IntoIterator<Item = &Piece>,
-    ) -> Result<Result<(), Damage>, BackupError> {
-        for piece in pieces {
-            if let Err(damage) = self.vault.get(&piece.name).await? {
-                return Ok(Err(damage));
-            }
-        }
-        Ok(Ok(()))
     }
 
     /// Whether restoring it would cost more than twice what its first backup did. Starting afresh
@@ -166,12 +132,13 @@ impl Writer {
 
     async fn extend(
         &mut self,
+        vault: &Vault,
         store: &dyn Store,
         bookmark: &mut Bookmark,
     ) -> Result<Piece, BackupError> {
         let (rows, taken, is_backup) = self.gather(&*store.snapshot(), bookmark)?;
         let parent = bookmark.tip.map_or(NO_PARENT, |tip| tip.hash);
-        let piece = self.vault.put(parent, bookmark.journal_from.offset, is_backup, &rows).await?;
+        let piece = vault.put(parent, bookmark.journal_from.offset, is_backup, &rows).await?;
         bookmark.tip = Some(piece.name);
         store.write(&bookmark.with_trimming(&taken))?;
         self.backlog = None;
@@ -208,8 +175,11 @@ impl Writer {
         Ok((rows.bytes, taken, bookmark.copy_from.is_none()))
     }
 
-    /// Dropping the journal loses nothing: the log keeps whatever no backup covers.
-    fn bound_journal(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+    /// Takes the place of [`Self::advance`] while the object store is known to be away, and keeps the
+    /// journal bounded. Dropping it loses nothing: the log keeps whatever no backup covers.
+    pub fn wait(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        // What comes back may not be what went away.
+        self.chain = None;
         let mut start = Bookmark::read(&*store.snapshot())?.journal_from;
         let (mut end, mut bytes) = self.backlog.take().unwrap_or((start, 0));
         for entry in journal::entries(&*store.snapshot(), end) {
@@ -230,6 +200,46 @@ impl Writer {
         }
         Ok(())
     }
+}
+
+/// Finds the chain that ends in `tip`, and deletes what it has made needless.
+async fn survey(
+    vault: &Vault,
+    tip: Option<Name>,
+) -> Result<Result<Vec<Piece>, Damage>, BackupError> {
+    let Some(tip) = tip else { return Ok(Ok(Vec::new())) };
+    let mut listing = vault.list().await?;
+    let is_own = |name: &Name| name.replica == vault.replica;
+    let reach = listing.names().filter(|name| is_own(name) && name.is_backup);
+    let reach = reach.map(|name| name.offset).max();
+    let chain = match listing.take_chain(&tip) {
+        Ok(chain) => chain,
+        Err(hash) => return Ok(Err(vault.missing(tip.replica, hash))),
+    };
+    if tip.is_backup && Some(tip.offset) >= reach {
+        // No backup is given up for one that has not been read back.
+        if listing.names().any(|name| is_own(&name) && name.is_backup)
+            && let Err(damage) = read_back(vault, &chain).await?
+        {
+            return Ok(Err(damage));
+        }
+        for name in listing.names().filter(is_own) {
+            vault.delete(&name).await?;
+        }
+    }
+    Ok(Ok(chain))
+}
+
+async fn read_back(
+    vault: &Vault,
+    pieces: impl IntoIterator<Item = &Piece>,
+) -> Result<Result<(), Damage>, BackupError> {
+    for piece in pieces {
+        if let Err(damage) = vault.get(&piece.name).await? {
+            return Ok(Err(damage));
+        }
+    }
+    Ok(Ok(()))
 }
 
 fn abandon(store: &dyn Store, old: &Bookmark, damage: Damage) -> Result<Advanced, BackupError> {

@@ -1,11 +1,13 @@
 //! The one file that describes a consortium: its nodes, their addresses, parties and instruments.
 
 use std::collections::BTreeSet;
+use std::num::NonZero;
 use std::path::Path;
 use std::str::FromStr;
 
 use commit::Roster;
 use ledger::{Instrument, InstrumentKind, Party, Problem};
+use sequencer::Retention;
 use serde::{Deserialize, Serialize};
 use shell::ObjectStoreConfig;
 
@@ -23,6 +25,11 @@ pub struct Consortium {
     pub decision_timeout_ms: u32,
     /// For the archived log and backups. Without one, it is the cluster's `objects` folder.
     pub objects: Option<ObjectStoreConfig>,
+    /// How often each participant that has anything new backs it up.
+    #[serde(default = "default_backup_interval_ms")]
+    pub backup_interval_ms: NonZero<u32>,
+    #[serde(default)]
+    pub retention: Retention,
     /// Three or five.
     #[serde(rename = "sequencer")]
     pub sequencers: Vec<SequencerPlan>,
@@ -33,6 +40,10 @@ pub struct Consortium {
     pub participants: Vec<ParticipantPlan>,
     #[serde(rename = "instrument", default)]
     pub instruments: Vec<InstrumentPlan>,
+}
+
+fn default_backup_interval_ms() -> NonZero<u32> {
+    participant::BackupConfig::DEFAULT_INTERVAL_MS
 }
 
 fn default_decision_timeout_ms() -> u32 {
@@ -121,6 +132,8 @@ impl Consortium {
         let mut consortium = Self {
             decision_timeout_ms: DEFAULT_DECISION_TIMEOUT_MS,
             objects: None,
+            backup_interval_ms: default_backup_interval_ms(),
+            retention: Retention::default(),
             sequencers: Vec::new(),
             mediators: Vec::new(),
             participants: Vec::new(),
@@ -180,6 +193,7 @@ impl Consortium {
     /// Everything that the file's shape alone does not guarantee.
     pub(crate) fn check(&self) -> Result<(), ClusterError> {
         self.check_counts()
+            .and_then(|()| self.retention.check().map_err(|error| error.message))
             .and_then(|()| self.check_names())
             .and_then(|()| self.check_addresses())
             .map_err(ClusterError::config)

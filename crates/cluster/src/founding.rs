@@ -28,6 +28,8 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 const SEQUENCER_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
 const MEMBER_THREADS: NonZero<usize> = NonZero::new(2).unwrap();
 
+const BACKUPS: &str = "backups";
+
 pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), ClusterError> {
     let governance = Seed::random(&mut rand::rng());
     let governance_keys = SecretKeys::derive(&governance);
@@ -39,6 +41,7 @@ pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), Cl
         governance: governance_keys.public(),
         sequencers: sequencers.collect(),
         objects: consortium.objects.clone().unwrap_or(local_objects),
+        backup_interval_ms: consortium.backup_interval_ms,
     };
     founding.write_governance(&governance)?;
 
@@ -55,7 +58,8 @@ pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), Cl
     }
     let decision_timeout = Duration::from_millis(consortium.decision_timeout_ms.into());
     let registry = Registry { roster: Roster { decision_timeout, members }, directory };
-    founding.write_sequencers(consortium, &registry, &governance_keys)
+    founding.write_sequencers(consortium, &registry, &governance_keys)?;
+    founding.make_folder_for_backups()
 }
 
 struct Founding<'a> {
@@ -64,6 +68,7 @@ struct Founding<'a> {
     governance: PublicKeys,
     sequencers: Vec<String>,
     objects: ObjectStoreConfig,
+    backup_interval_ms: NonZero<u32>,
 }
 
 impl Founding<'_> {
@@ -77,6 +82,14 @@ impl Founding<'_> {
         clients.public("authority.pem", &self.authority.certificate())?;
         files::create_private_folder(&self.cluster.dir().join("clients/participants"))?;
         files::create_private_folder(&self.cluster.objects_dir())
+    }
+
+    /// A participant never makes this folder, since it could not tell a new share from one that is
+    /// not mounted. If this machine does not have the share, an operator makes it.
+    fn make_folder_for_backups(&self) -> Result<(), ClusterError> {
+        let ObjectStoreConfig::Directory { path } = &self.objects else { return Ok(()) };
+        let share = self.cluster.node_dir(&self.cluster.nodes[0].name).join(path);
+        if share.is_dir() { files::create_folder(&share.join(BACKUPS)) } else { Ok(()) }
     }
 
     fn write_sequencers(
@@ -101,7 +114,7 @@ impl Founding<'_> {
                 tls,
                 data_dir: "data".into(),
                 archive: self.objects("archive"),
-                retention: sequencer::Retention::default(),
+                retention: consortium.retention,
             };
             self.write_node_file(node, &plan.health, RoleConfig::Sequencer(config))?;
             let data_dir = self.cluster.data_dir(&node.name);
@@ -152,6 +165,11 @@ impl Founding<'_> {
                     certificate,
                     key,
                     token_key: keys.secret("token.key", &token_key.to_hex())?,
+                },
+                backup: participant::BackupConfig {
+                    replica: node.replica as u8,
+                    interval_ms: self.backup_interval_ms,
+                    store: self.objects(BACKUPS),
                 },
             };
             self.write_node_file(node, &replica.health, RoleConfig::Participant(config))?;

@@ -33,5 +33,7 @@ pub use layout::{Cluster, Node, Participant, Role};
 pub use ledger::InstrumentKind;
 pub use node::run_node;
 pub use node_file::{NodeFile, RoleConfig};
+pub use sequencer::Retention;
+pub use shell::ObjectStoreConfig;
 pub use supervisor::{START_PATIENCE, Supervisor};
 pub use token::issue_token;

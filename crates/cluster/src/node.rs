@@ -50,6 +50,9 @@ pub fn run_node(file: &Path, owner: Option<u32>) -> Result<(), ClusterError> {
 async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), ClusterError> {
     let mut terminate = signal(SignalKind::terminate()).map_err(out_of_resources)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(out_of_resources)?;
+    // With a handler, a limit on the size of files fails a write as a full disk does, and kills nobody.
+    let _file_too_large =
+        signal(SignalKind::from_raw(nix::libc::SIGXFSZ)).map_err(out_of_resources)?;
     let (report, reports) = watch::channel(Health::waiting("its keys and its data"));
     tokio::spawn(health::serve(shell::listen(&node.health)?, reports));
     pid_file.map(PidFile::announce).transpose()?;

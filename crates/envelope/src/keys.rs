@@ -52,6 +52,7 @@ impl fmt::Debug for Seed {
     }
 }
 
+#[derive(Clone)]
 pub struct SecretKeys {
     seed: Seed,
     signing: SigningKey,

@@ -20,7 +20,7 @@ mod table;
 pub use context::Context;
 pub use desk::{Cursor, Desk, DeskError, Errand, Holdings, MandateChange, Page, Progress};
 pub use inspect::{Inspection, inspect};
-pub use node::{ApiConfig, Config, run};
+pub use node::{ApiConfig, BackupConfig, Config, run};
 pub use notice::Notice;
 
 pub use crate::core::{Effects, Fault, Participant, Topic};

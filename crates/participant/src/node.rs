@@ -1,8 +1,10 @@
-//! The participant's shell. One thread feeds the core from the stream, and the API's tasks take
-//! their questions to the desk.
+//! The participant's shell. One thread feeds the core from the stream, another takes backups, and
+//! the API's tasks take their questions to the desk.
 
+mod backups;
 mod calls;
 mod reader;
+mod recovery;
 mod service;
 mod shared;
 mod signals;
@@ -28,6 +30,7 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 use tower::util::MapResponseLayer;
 
+pub use self::backups::BackupConfig;
 use self::service::Service;
 use self::shared::Shared;
 
@@ -50,6 +53,7 @@ pub struct Config {
     pub tls: TlsFiles,
     pub governance: PublicKeys,
     pub api: ApiConfig,
+    pub backup: BackupConfig,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

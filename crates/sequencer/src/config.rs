@@ -48,7 +48,7 @@ impl Default for Retention {
 }
 
 impl Retention {
-    pub(crate) fn check(&self) -> Result<(), NodeError> {
+    pub fn check(&self) -> Result<(), NodeError> {
         if self.segment_bytes > 256 << 20 || self.segment_bytes > self.backlog_bytes {
             let message =
                 "set retention.segment_bytes to at most 256 MiB and at most backlog_bytes";

@@ -29,6 +29,17 @@ pub enum ObjectStoreConfig {
 }
 
 impl ObjectStoreConfig {
+    /// A directory that is not there may be a share that is not mounted. It must not pass for an
+    /// empty store, and a put would make it anew in the wrong place.
+    pub fn check_present(&self) -> Result<(), String> {
+        match self {
+            Self::Directory { path } if !path.is_dir() => {
+                Err(format!("the directory {} is not there; mount or create it", path.display()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Once a put to the returned store succeeds, the object survives a loss of power.
     pub fn open(&self) -> Result<Arc<dyn ObjectStore>, NodeError> {
         let unusable = |error: &dyn std::error::Error| {
@@ -55,14 +66,6 @@ impl ObjectStoreConfig {
                 let store = s3.build().map_err(|error| unusable(&error))?;
                 Ok(Arc::new(PrefixStore::new(store, prefix.as_str())))
             }
-        }
-    }
-
-    /// The path that a configuration file gave, so that a relative one can be resolved.
-    pub fn path_mut(&mut self) -> Option<&mut PathBuf> {
-        match self {
-            Self::Directory { path } => Some(path),
-            Self::S3 { .. } => None,
         }
     }
 }

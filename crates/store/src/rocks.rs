@@ -19,7 +19,20 @@ pub struct RocksStore(DB);
 impl RocksStore {
     /// Creates the store if there is none.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
-        Ok(Self(DB::open(&options(), directory)?))
+        DB::open(&options(), directory).map(Self).map_err(|error| {
+            // RocksDB has no kind of error for a file that it needs and cannot find.
+            match StoreError::from(error) {
+                StoreError::Unavailable(why) if why.contains("No such file or directory") => {
+                    StoreError::Damaged(why)
+                }
+                error => error,
+            }
+        })
+    }
+
+    /// Closes the store with every write on disk.
+    pub fn close_durably(self) -> Result<(), StoreError> {
+        Ok(self.0.flush()?)
     }
 
     /// Looks at a store that another process may have open, as it is at this moment.
@@ -53,8 +66,13 @@ fn options() -> Options {
     options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
-    // Or each of 150 nearly empty stores would reserve a whole write buffer's worth of disk.
-    options.get_options_from_string("allow_fallocate=false").expect("RocksDB has this option")
+    let others = [
+        // Or each of 150 nearly empty stores would reserve a whole write buffer's worth of disk.
+        "allow_fallocate=false",
+        // Or a write-ahead file that has lost its end would leave a hole before the next one.
+        "track_and_verify_wals=true",
+    ];
+    options.get_options_from_string(others.join(";")).expect("RocksDB has these options")
 }
 
 impl Store for RocksStore {

@@ -33,11 +33,11 @@ impl Node {
     pub fn with_seed(objects: &Arc<Objects>, replica: u8, seed: u64) -> Self {
         let keys = SecretKeys::derive(&Seed::random(&mut ChaCha8Rng::seed_from_u64(seed)));
         let vault = Vault::new(objects.clone(), MemberId(7), replica, &keys);
-        Self { disk: MemoryStore::default(), writer: Writer::new(vault.clone(), LIMITS), vault }
+        Self { disk: MemoryStore::default(), writer: Writer::new(LIMITS), vault }
     }
 
     pub fn restart_on(&mut self, disk: MemoryStore) {
-        (self.disk, self.writer) = (disk, Writer::new(self.vault.clone(), LIMITS));
+        (self.disk, self.writer) = (disk, Writer::new(LIMITS));
     }
 
     /// Applies that many entries of the log in one write.
@@ -49,7 +49,7 @@ impl Node {
     }
 
     pub fn advance(&mut self) -> Result<Advanced, BackupError> {
-        block_on(self.writer.advance(&self.disk))
+        block_on(self.writer.advance(&self.vault, &self.disk))
     }
 
     /// Returns the damage that it met.

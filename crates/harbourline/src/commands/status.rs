@@ -35,7 +35,11 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     }
     let ready = statuses.iter().flat_map(|status| &status.health).filter(|health| health.ready);
     let (ready, all) = (ready.count(), statuses.len());
-    let text = format!("{rows}\n{ready} of {all} nodes are ready.");
+    let warnings = statuses.iter().filter_map(|NodeStatus { node, health, .. }| {
+        Some(format!("\nWarning from {}: {}", node.name, health.as_ref()?.warning.as_ref()?))
+    });
+    let warnings: String = warnings.collect();
+    let text = format!("{rows}\n{ready} of {all} nodes are ready.{warnings}");
     output.print(text, json!({ "ready": ready == all, "nodes": objects }))?;
     Ok(if ready == all { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

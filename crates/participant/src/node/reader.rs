@@ -3,71 +3,132 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use envelope::SecretKeys;
 use ledger::Offset;
 use parking_lot::RwLock;
 use shell::NodeError;
-use store::{RocksStore, Store, StoreError};
-use stream::{Batch, Event, Start};
+use store::{Store, StoreError};
+use stream::{Batch, Event, Start, StreamError};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use super::Config;
+use super::backups::{block_until, keep_backing_up};
+use super::recovery::{self, Finding};
 use super::shared::{Serving, Shared};
-use super::{Config, STORE_DIRECTORY};
 use crate::{Fault, Participant};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
 const MAX_MERGED_DELIVERIES: usize = 64;
-const REOPEN_DELAY: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const CLOSE_POLL: Duration = Duration::from_millis(5);
 
 /// Why a reader ended, if not because it was told to.
-enum Stop {
+pub enum Stop {
     Store(StoreError),
+    /// The log has lost this node's envelopes up to here, which a backup is said to cover.
+    Pruned(Offset),
+    /// For this, which may come by itself.
+    Wait(String),
     Node(NodeError),
 }
 
-/// A store that cannot be written, such as on a full disk, is closed and tried again. Meanwhile the
-/// node neither votes nor answers, and the log keeps whatever it has yet to read.
+/// A store that cannot be written, such as on a full disk, is closed and tried again. One that is
+/// damaged, or older than the log, is replaced from a backup. Meanwhile the node neither votes nor
+/// answers, and the log keeps whatever it has yet to read.
 pub async fn keep_reading(
     config: &Config,
     shared: &Arc<Shared>,
     shutdown: &CancellationToken,
 ) -> Result<(), NodeError> {
+    let stop = shutdown.child_token();
+    let _stop_when_dropped = stop.clone().drop_guard();
+    let (config, shared) = (config.clone(), shared.clone());
+    let reading = tokio::task::spawn_blocking(move || read_until(&stop, &config, &shared));
+    reading.await.expect("a panic ends the process")
+}
+
+fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Result<(), NodeError> {
+    let keys = commit::read_keys(&config.seed)?;
+    let mut finding = Finding::Nothing;
     shared.report(Offset::ZERO, Some("its store to open"));
-    while !shutdown.is_cancelled() {
-        let stop = shutdown.child_token();
-        let _stop_when_dropped = stop.clone().drop_guard();
-        let reading = tokio::task::spawn_blocking({
-            let (config, shared) = (config.clone(), shared.clone());
-            move || read(&config, &shared, stop)
-        });
-        let result = reading.await.expect("a panic ends the process");
-        shared.set_serving(None);
-        match result {
-            Ok(()) => {}
+    while !stop.is_cancelled() {
+        let waiting_for = match open_and_read(config, &keys, &mut finding, shared, stop) {
+            Ok(()) => continue,
             Err(Stop::Node(error)) => return Err(error),
-            Err(Stop::Store(error @ StoreError::Damaged(_))) => {
-                let message =
-                    format!("{error}; empty the data directory, and start the node again");
-                return Err(NodeError::permanent("STORE_DAMAGED", message));
+            Err(Stop::Wait(what)) => what,
+            Err(Stop::Store(StoreError::Unavailable(why))) => format!("its disk ({why})"),
+            Err(Stop::Store(StoreError::Damaged(why))) => {
+                tracing::error!(code = "STORE_DAMAGED", why, "setting the store aside");
+                finding = Finding::Damaged;
+                "a backup, as its store is damaged".to_owned()
             }
-            Err(Stop::Store(StoreError::Unavailable(why))) => {
-                shared.report(Offset::ZERO, Some(&format!("its disk ({why})")));
-                shutdown.run_until_cancelled(tokio::time::sleep(REOPEN_DELAY)).await;
+            Err(Stop::Pruned(through)) => {
+                tracing::warn!(code = "LOG_PRUNED", %through, "the store is older than the log");
+                finding = Finding::OlderThan(through);
+                "a backup, as its store is older than the log".to_owned()
             }
-        }
+        };
+        shared.report(Offset::ZERO, Some(&waiting_for));
+        block_until(stop, tokio::time::sleep(RETRY_DELAY));
     }
     Ok(())
 }
 
-fn read(config: &Config, shared: &Shared, stop: CancellationToken) -> Result<(), Stop> {
-    let keys = commit::read_keys(&config.seed)?;
-    let store: Arc<dyn Store> = Arc::new(RocksStore::open(&config.data_dir.join(STORE_DIRECTORY))?);
-    let mut core = Participant::open(config.member, keys, config.governance, store.clone())?;
+/// When this returns the store is closed, so its folder can be opened again or moved.
+fn open_and_read(
+    config: &Config,
+    keys: &SecretKeys,
+    finding: &mut Finding,
+    shared: &Shared,
+    stop: &CancellationToken,
+) -> Result<(), Stop> {
+    let Some(store) = recovery::open_store(config, keys, finding, shared, stop)? else {
+        return Ok(());
+    };
+    let store: Arc<dyn Store> = Arc::new(store);
+    let result = read_and_back_up(config, keys, store.clone(), shared, stop.child_token());
+    // A client's read may still be under way.
+    while Arc::strong_count(&store) > 1 {
+        std::thread::sleep(CLOSE_POLL);
+    }
+    result
+}
+
+fn read_and_back_up(
+    config: &Config,
+    keys: &SecretKeys,
+    store: Arc<dyn Store>,
+    shared: &Shared,
+    stop: CancellationToken,
+) -> Result<(), Stop> {
+    let core = Participant::open(config.member, keys.clone(), config.governance, store.clone())?;
     let start = Start::After(core.position());
-    let (link, mut events) = stream::connect(config.sequencers.clone(), &config.tls, start)?;
+    let (link, events) = stream::connect(config.sequencers.clone(), &config.tls, start)?;
     let context = RwLock::new(core.context().clone());
     let serving = Arc::new(Serving { store, link, context, failure: OnceLock::new(), stop });
+    let runtime = Handle::current();
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            let _runtime = runtime.enter();
+            let backups = keep_backing_up(config, keys, &serving, shared);
+            if let Some(error) = block_until(&serving.stop, backups) {
+                serving.fail(error);
+            }
+        });
+        let result = read(core, events, &serving, shared);
+        shared.set_serving(None);
+        serving.stop.cancel();
+        result
+    })
+}
 
+fn read(
+    mut core: Participant,
+    mut events: stream::Receiver,
+    serving: &Arc<Serving>,
+    shared: &Shared,
+) -> Result<(), Stop> {
     let (mut is_connected, mut next) = (false, None);
     loop {
         let waiting_for = match (is_connected, core.has_caught_up()) {
@@ -76,9 +137,7 @@ fn read(config: &Config, shared: &Shared, stop: CancellationToken) -> Result<(),
             (true, true) => None,
         };
         shared.report(core.position().offset, waiting_for);
-        let event = next.take().or_else(|| {
-            Handle::current().block_on(serving.stop.run_until_cancelled(events.recv())).flatten()
-        });
+        let event = next.take().or_else(|| block_until(&serving.stop, events.recv()).flatten());
         match event {
             None => return serving.failure.get().map_or(Ok(()), |error| Err(error.clone().into())),
             Some(Event::Head(head)) => {
@@ -87,9 +146,12 @@ fn read(config: &Config, shared: &Shared, stop: CancellationToken) -> Result<(),
             }
             Some(Event::Batch(mut batch)) => {
                 next = merge_waiting(&mut batch, &mut events);
-                apply(&mut core, &batch, &serving, shared)?;
+                apply(&mut core, &batch, serving, shared)?;
             }
             Some(Event::Disconnected) => is_connected = false,
+            Some(Event::Broken(StreamError::Pruned { through })) => {
+                return Err(Stop::Pruned(through));
+            }
             Some(Event::Broken(error)) => return Err(Stop::Node(error.into())),
         }
     }

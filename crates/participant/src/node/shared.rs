@@ -29,9 +29,16 @@ pub struct Serving {
     pub store: Arc<dyn Store>,
     pub link: stream::Sender,
     pub context: RwLock<Context>,
-    /// What a client's read ran into. The reader deals with it as if it had met it itself.
+    /// What a client's read or a backup ran into. The reader deals with it as if it had met it itself.
     pub failure: OnceLock<StoreError>,
     pub stop: CancellationToken,
+}
+
+impl Serving {
+    pub fn fail(&self, error: StoreError) {
+        self.failure.get_or_init(|| error);
+        self.stop.cancel();
+    }
 }
 
 impl Shared {
@@ -58,6 +65,21 @@ impl Shared {
         });
     }
 
+    pub fn report_backup(&self, through: Offset) {
+        self.health.send_modify(|health| health.backed_up = through.0);
+    }
+
+    pub fn warn(&self, warning: Option<String>) {
+        self.health.send_modify(|health| {
+            match (&health.warning, &warning) {
+                (None, Some(warning)) => tracing::warn!(warning),
+                (Some(_), None) => tracing::info!("backups are in order again"),
+                _ => {}
+            }
+            health.warning = warning;
+        });
+    }
+
     pub fn set_serving(&self, serving: Option<Arc<Serving>>) {
         *self.serving.write() = serving;
     }
@@ -73,8 +95,7 @@ impl Shared {
             Ok(answer) => Ok(answer),
             Err(DeskError::Problem(problem)) => Err(problem),
             Err(DeskError::Store(error)) => {
-                serving.failure.get_or_init(|| error);
-                serving.stop.cancel();
+                serving.fail(error);
                 Err(not_ready("its store"))
             }
         }

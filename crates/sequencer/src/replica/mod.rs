@@ -327,6 +327,9 @@ impl Replica {
             offset: head.position.offset.0,
             leader: self.leader.is_some(),
             sequenced_bytes: head.sequenced_bytes,
+            warning: (self.archiving.problem.as_ref())
+                .map(|problem| format!("old segments are not being archived ({problem})")),
+            ..Health::default()
         }
     }
 }

@@ -1,0 +1,110 @@
+//! Takes backups, on a thread of its own, and tells the sequencer how far they reach.
+//!
+//! An object store that is away stops nothing here. The log keeps whatever no backup covers, and it
+//! is the sequencer that refuses new work if it runs out of room for that.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use backup::{Advanced, BackupError, Limits, Vault, Writer};
+use envelope::SecretKeys;
+use serde::{Deserialize, Serialize};
+use shell::ObjectStoreConfig;
+use store::{Store, StoreError};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use super::Config;
+use super::shared::{Serving, Shared};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BackupConfig {
+    /// Which of the member's replicas this is. No two may have the same number.
+    pub replica: u8,
+    /// How much of the log a lost disk has to read again.
+    pub interval_ms: NonZero<u32>,
+    /// The same place for all of the member's replicas, since a backup by one lets the log be
+    /// pruned for all.
+    pub store: ObjectStoreConfig,
+}
+
+impl BackupConfig {
+    pub const DEFAULT_INTERVAL_MS: NonZero<u32> = NonZero::new(10_000).unwrap();
+}
+
+/// The error says why the object store cannot be used at present.
+pub fn open_vault(config: &Config, keys: &SecretKeys) -> Result<Vault, String> {
+    let BackupConfig { store, replica, .. } = &config.backup;
+    store.check_present()?;
+    let objects = store.open().map_err(|error| error.message)?;
+    Ok(Vault::new(objects, config.member, *replica, keys))
+}
+
+/// Blocks until `work` is done, or else until `stop`.
+pub fn block_until<T>(stop: &CancellationToken, work: impl Future<Output = T>) -> Option<T> {
+    Handle::current().block_on(async {
+        tokio::select! {
+            biased;
+            () = stop.cancelled() => None,
+            done = work => Some(done),
+        }
+    })
+}
+
+/// Ends only with a failure of the node's own store.
+pub async fn keep_backing_up(
+    config: &Config,
+    keys: &SecretKeys,
+    serving: &Serving,
+    shared: &Shared,
+) -> StoreError {
+    let interval = Duration::from_millis(config.backup.interval_ms.get().into());
+    let mut taker = Taker { config, keys, vault: None, writer: Writer::new(Limits::default()) };
+    loop {
+        match taker.advance(&*serving.store).await {
+            Err(error) => return error,
+            // An object store that never makes us wait must not keep us from being stopped.
+            Ok(Ok(Advanced::Partly)) => {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            Ok(Ok(Advanced::Found(damage))) => {
+                shared.warn(Some(format!("{damage}; a full backup is being taken")));
+            }
+            Ok(Ok(Advanced::BackedUp(through))) => {
+                serving.link.backed_up(through);
+                shared.report_backup(through);
+                shared.warn(None);
+            }
+            Ok(Err(why)) => shared.warn(Some(format!("backups are not being taken ({why})"))),
+        }
+        tokio::time::sleep(interval).await;
+    }
+}
+
+struct Taker<'a> {
+    config: &'a Config,
+    keys: &'a SecretKeys,
+    /// Opened when it first can be, so that a node can start while its object store is away.
+    vault: Option<Vault>,
+    writer: Writer,
+}
+
+impl Taker<'_> {
+    async fn advance(&mut self, store: &dyn Store) -> Result<Result<Advanced, String>, StoreError> {
+        let vault = match &self.vault {
+            Some(vault) => self.config.backup.store.check_present().map(|()| vault.clone()),
+            None => open_vault(self.config, self.keys),
+        };
+        let vault = match vault {
+            Ok(vault) => self.vault.insert(vault),
+            Err(why) => return self.writer.wait(store).map(|()| Err(why)),
+        };
+        match self.writer.advance(vault, store).await {
+            Ok(advanced) => Ok(Ok(advanced)),
+            Err(BackupError::Objects(error)) => Ok(Err(error.to_string())),
+            Err(BackupError::Store(error)) => Err(error),
+        }
+    }
+}

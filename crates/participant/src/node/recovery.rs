@@ -1,0 +1,138 @@
+//! Gives the reader a store to start from, whatever has happened to the disk.
+//!
+//! **Invariant:** the folder `store` holds the state at some position of the log, or is not there.
+//! It holds because a backup is restored in another folder, and takes that name only when it is whole
+//! and synced. Which position does not matter: the reader catches up before it votes or answers, and
+//! the sequencer says so if the log no longer goes back that far.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use backup::{BackupError, Damage, Restored};
+use envelope::SecretKeys;
+use ledger::Offset;
+use store::{RocksStore, StoreError};
+use tokio_util::sync::CancellationToken;
+
+use super::backups::{block_until, open_vault};
+use super::reader::Stop;
+use super::shared::Shared;
+use super::{Config, STORE_DIRECTORY};
+
+const RESTORING_DIRECTORY: &str = "restoring";
+const OUTDATED_DIRECTORY: &str = "outdated";
+/// The last store that was found damaged, for whoever wants to know why.
+const DAMAGED_DIRECTORY: &str = "damaged";
+
+/// What the last reader learned about the store.
+#[derive(Clone, Copy, Default)]
+pub enum Finding {
+    #[default]
+    Nothing,
+    Damaged,
+    /// The log no longer has this node's envelopes up to here.
+    OlderThan(Offset),
+}
+
+/// Acts on the finding, and clears it once that is done. `None` if it was told to stop.
+pub fn open_store(
+    config: &Config,
+    keys: &SecretKeys,
+    finding: &mut Finding,
+    shared: &Shared,
+    stop: &CancellationToken,
+) -> Result<Option<RocksStore>, Stop> {
+    let directory = config.data_dir.join(STORE_DIRECTORY);
+    if let Finding::Damaged = finding {
+        replace(&config.data_dir.join(DAMAGED_DIRECTORY), &directory)?;
+        *finding = Finding::Nothing;
+    }
+    let needed = match *finding {
+        Finding::OlderThan(through) => Some(through),
+        _ => (!directory.try_exists().map_err(unavailable)?).then_some(Offset::ZERO),
+    };
+    if let Some(at_least) = needed {
+        let Some(restored) = block_until(stop, restore(config, keys, at_least, shared)) else {
+            return Ok(None);
+        };
+        restored?;
+        *finding = Finding::Nothing;
+    }
+    for leftover in [RESTORING_DIRECTORY, OUTDATED_DIRECTORY] {
+        remove(&config.data_dir.join(leftover))?;
+    }
+    Ok(Some(RocksStore::open(&directory)?))
+}
+
+/// Without a backup it leaves the disk as it is, which will do if the whole log is still there.
+async fn restore(
+    config: &Config,
+    keys: &SecretKeys,
+    at_least: Offset,
+    shared: &Shared,
+) -> Result<(), Stop> {
+    let away = |why: String| Stop::Wait(format!("the object store with its backups ({why})"));
+    let vault = open_vault(config, keys).map_err(away)?;
+    let restoring = config.data_dir.join(RESTORING_DIRECTORY);
+    let empty_store = || {
+        shared.report(Offset::ZERO, Some("its backup to be restored"));
+        remove(&restoring)?;
+        RocksStore::open(&restoring)
+    };
+    let Restored { backup, damage } = match backup::restore(&vault, at_least, empty_store).await {
+        Ok(restored) => restored,
+        Err(BackupError::Objects(error)) => return Err(away(error.to_string())),
+        Err(BackupError::Store(error)) => return Err(bad_disk(error)),
+    };
+    for damage in &damage {
+        tracing::error!(%damage, "passing over a backup");
+    }
+    match backup {
+        Some((store, offset)) => {
+            store.close_durably().map_err(bad_disk)?;
+            // The old store leaves in one step, as half of one could pass for a store.
+            let directory = config.data_dir.join(STORE_DIRECTORY);
+            replace(&config.data_dir.join(OUTDATED_DIRECTORY), &directory)?;
+            replace(&directory, &restoring)?;
+            tracing::info!(%offset, "restored a backup");
+            Ok(())
+        }
+        None if at_least == Offset::ZERO => {
+            tracing::info!("there is no backup to restore, so the whole log will be read");
+            Ok(())
+        }
+        None => {
+            let why = damage.into_iter().next().unwrap_or(Damage::NoneReaches(at_least));
+            Err(Stop::Wait(format!(
+                "a backup that reaches {at_least}, where the log now begins ({why})"
+            )))
+        }
+    }
+}
+
+/// Durably gives `source` the name `target`, unless there is no `source`.
+fn replace(target: &Path, source: &Path) -> Result<(), StoreError> {
+    if !source.try_exists().map_err(unavailable)? {
+        return Ok(());
+    }
+    remove(target)?;
+    fs::rename(source, target).map_err(unavailable)?;
+    File::open(target.join("..")).and_then(|parent| parent.sync_all()).map_err(unavailable)
+}
+
+fn remove(directory: &Path) -> Result<(), StoreError> {
+    match fs::remove_dir_all(directory) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(unavailable(error)),
+        _ => Ok(()),
+    }
+}
+
+fn unavailable(error: io::Error) -> StoreError {
+    StoreError::Unavailable(error.to_string())
+}
+
+/// What goes wrong in a store that is being restored says nothing about the one in use.
+fn bad_disk(error: StoreError) -> Stop {
+    Stop::Wait(format!("its disk ({error})"))
+}
