@@ -20,6 +20,7 @@ mod tests;
 
 pub use config::{Config, Retention, Seat};
 pub use consensus::PeerMessage;
+pub use entry::Entry;
 pub use node::run;
 pub use replica::{ConnectionId, Input, Now, Output, Replica, TICK};
 pub use storage::{Directory, Disk, Log, Recovered, Sequenced, Write, found, inspect};

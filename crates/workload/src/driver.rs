@@ -12,7 +12,7 @@ mod desk;
 mod earlier;
 mod error;
 mod follow;
-mod names;
+pub mod names;
 mod opening;
 mod pile;
 mod play;

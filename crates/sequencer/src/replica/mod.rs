@@ -33,7 +33,7 @@ use leader::Leader;
 use readers::Readers;
 use shell::{Health, NodeError};
 use stream::wire::{Refusal, Reply, Request};
-use stream::{MemberId, Timestamp};
+use stream::{MemberId, Position, Timestamp};
 
 use crate::archive::{Job, Outcome};
 use crate::consensus::Consensus;
@@ -234,6 +234,11 @@ impl Replica {
         }
         self.forget_closed();
         Ok(outputs)
+    }
+
+    /// How far this replica knows the log to be committed.
+    pub fn position(&self) -> Position {
+        self.history.head.position
     }
 
     /// A long replay is done a piece at a time, so that heartbeats go out meanwhile.

@@ -39,6 +39,10 @@ impl Write {
         self.number
     }
 
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
     /// Group commit: afterwards this does the work of both, with one sync.
     pub fn merge(&mut self, mut later: Self) {
         self.number = self.number.max(later.number);
@@ -62,6 +66,12 @@ pub struct Recovered {
     pub(crate) term: u64,
     pub(crate) base: Base,
     pub(crate) entries: Vec<Entry>,
+}
+
+impl Recovered {
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
 }
 
 struct OpenSegment {
