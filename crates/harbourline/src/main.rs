@@ -79,6 +79,8 @@ enum Command {
     Bench(commands::bench::Arguments),
     /// Print a consortium file for `init` that has all that a trace needs
     Consortium(commands::consortium::Arguments),
+    /// Run the production cores under seeded faults, and check every guarantee
+    Simulate(commands::simulate::Arguments),
 }
 
 impl Command {
@@ -111,6 +113,7 @@ impl Command {
             Self::Replay(arguments) => commands::replay::run(arguments, output),
             Self::Bench(arguments) => commands::bench::run(arguments, output),
             Self::Consortium(arguments) => commands::consortium::run(arguments, output),
+            Self::Simulate(arguments) => commands::simulate::run(arguments, output),
         }
     }
 }

@@ -1,1 +1,34 @@
-//! The production cores under a seeded clock, network and disk.
+//! The production cores, Raft included, under a seeded clock, network and disk.
+//!
+//! A seed decides a consortium, a storm of faults and the trades that run into it. The cores are
+//! the very ones that the nodes run, and only their shells are replaced. Nothing here reads a real
+//! clock or waits for a thread, so a seed replays exactly.
+//!
+//! | part | what it does |
+//! | --- | --- |
+//! | `scenario`, `consortium`, `faults` | what a seed draws |
+//! | `schedule`, `network`, `disk`, `objects` | the world outside the processes |
+//! | `nodes` | a shell for each role's core |
+//! | `clients` | trade, follow and read, and have [`workload::check`] judge what they saw |
+//! | `witness` | checks what no client can see: the log, the disks, the votes, the ciphertext |
+//! | `simulation` | one run, which must come to an end once the faults stop |
+
+mod clients;
+mod consortium;
+mod dice;
+mod disk;
+mod environment;
+mod faults;
+mod network;
+mod nodes;
+mod objects;
+mod scenario;
+mod schedule;
+mod simulation;
+mod sweep;
+mod tally;
+mod witness;
+
+pub use faults::Fault;
+pub use sweep::{Failure, Sweep, running_seed, sweep};
+pub use tally::{Group, Tally};

@@ -16,6 +16,7 @@ pub mod node;
 pub mod redeem;
 pub mod registry;
 pub mod replay;
+pub mod simulate;
 pub mod status;
 pub mod submit;
 pub mod token;

@@ -1,0 +1,234 @@
+//! The applications. They think of trades, hand them in until each has an outcome, follow updates
+//! and read, and keep a record of it all for the checker.
+
+mod mandates;
+mod market;
+mod orders;
+mod reads;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use envelope::Seed;
+use ledger::TradeKey;
+use participant::Topic;
+use workload::check::{self, Answer, Findings, Read, Record, Stream};
+use workload::trace::{PartyId, Trade, TradeIndex};
+
+use self::mandates::Mandates;
+use self::market::Market;
+pub use self::orders::CallId;
+use self::orders::{Call, Order};
+use crate::dice::millis;
+use crate::environment::{Checked, Environment, require};
+use crate::faults::WARM_UP;
+use crate::nodes::Nodes;
+use crate::schedule::{self, ProcessId, State};
+use crate::tally::Group;
+use crate::witness::search_for_canaries;
+
+/// How often the waiting calls look again, and somebody reads.
+const LOOK_EVERY: Duration = millis(60);
+
+pub enum Event {
+    Fund,
+    /// This many trades at once, which are apt to want the same holdings.
+    Trade(usize),
+    /// Hands in this order, unless it has its answer.
+    Attempt(usize),
+    /// Hands it in even so.
+    Repeat(usize),
+    ChangeMandate,
+    AttemptMandate(usize),
+    Look,
+}
+
+impl Event {
+    fn at(self, env: &mut Environment, time: Duration) {
+        env.schedule.at(time, schedule::Event::Client(self));
+    }
+
+    fn after(self, env: &mut Environment, delay: Duration) {
+        self.at(env, env.now() + delay);
+    }
+}
+
+/// One trade id.
+struct Deal {
+    /// What was meant, and perhaps other terms that were sent under the same id.
+    terms: Vec<Trade>,
+    expires_at: ledger::Offset,
+    /// Which of the terms took the id, and what became of them.
+    outcome: Option<(usize, ledger::Outcome)>,
+    /// Which of the terms were told that the id was taken.
+    beaten: Option<usize>,
+    /// Whether some party never agreed to it.
+    is_forbidden: bool,
+}
+
+impl Deal {
+    fn winner(&self) -> usize {
+        self.outcome.map_or(0, |(terms, _)| terms)
+    }
+
+    fn is_committed(&self) -> bool {
+        matches!(self.outcome, Some((_, ledger::Outcome::Committed)))
+    }
+}
+
+pub struct Clients {
+    market: Market,
+    mandates: Mandates,
+    sealing_key: Seed,
+    deals: Vec<Deal>,
+    by_key: BTreeMap<TradeKey, TradeIndex>,
+    orders: Vec<Order>,
+    calls: BTreeMap<CallId, Call>,
+    /// Each with the terms that it is about, unless it is about the id alone.
+    answers: Vec<(Option<usize>, Answer)>,
+    streams: Vec<Stream>,
+    reads: Vec<Read>,
+}
+
+impl Clients {
+    /// A trade takes milliseconds, so most are aimed at the `moments` when a fault begins or ends.
+    pub fn new(env: &mut Environment, moments: &[Duration]) -> Self {
+        let scenario = env.scenario;
+        let round_trip = 4 * (scenario.network_delay + scenario.disk_delay + scenario.work_delay);
+        let mut left = scenario.trade_count;
+        while left > 0 {
+            let time = match env.dice.chance(65) && !moments.is_empty() {
+                true => (env.dice.pick(moments) + round_trip)
+                    .saturating_sub(env.dice.up_to(5 * round_trip)),
+                false => WARM_UP + env.dice.up_to(scenario.calm_at - WARM_UP),
+            };
+            let burst = env.dice.pick(&[1, 1, 2, 4]).min(left);
+            Event::Trade(burst).at(env, time.min(scenario.calm_at));
+            left -= burst;
+        }
+        for _ in 0..env.dice.below(4) {
+            let time = env.dice.up_to(scenario.calm_at);
+            Event::ChangeMandate.at(env, time);
+        }
+        Event::Fund.at(env, WARM_UP - millis(250));
+        Event::Look.after(env, LOOK_EVERY);
+        let parties = env.consortium.world.party_ids();
+        Self {
+            market: Market::new(env),
+            mandates: Mandates::new(env),
+            sealing_key: Seed::random(&mut env.dice.0),
+            deals: Vec::new(),
+            by_key: BTreeMap::new(),
+            orders: Vec::new(),
+            calls: BTreeMap::new(),
+            answers: Vec::new(),
+            streams: parties.map(|party| Stream { party, batches: Vec::new() }).collect(),
+            reads: Vec::new(),
+        }
+    }
+
+    pub fn handle(&mut self, env: &mut Environment, nodes: &mut Nodes, event: Event) -> Checked {
+        match event {
+            Event::Fund => {
+                for trade in self.market.openings(env) {
+                    self.place(env, trade, false);
+                }
+            }
+            Event::Trade(count) => {
+                for trade in self.market.burst(env, count) {
+                    self.place(env, trade, true);
+                }
+            }
+            Event::Attempt(order) => self.attempt(env, nodes, order),
+            Event::Repeat(order) => self.repeat(env, nodes, order),
+            Event::ChangeMandate => self.mandates.change_one(env),
+            Event::AttemptMandate(change) => self.mandates.attempt(env, nodes, change)?,
+            Event::Look => {
+                Event::Look.after(env, LOOK_EVERY);
+                self.advance_calls(env, nodes, |_| true)?;
+                self.read_something(env, nodes)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Wakes the calls that wait for what a participant's core has just touched.
+    pub fn wake(
+        &mut self,
+        env: &mut Environment,
+        nodes: &mut Nodes,
+        process: ProcessId,
+    ) -> Checked {
+        let touched = nodes.participant(process).map(|node| std::mem::take(&mut node.touched));
+        for topic in touched.unwrap_or_default() {
+            match topic {
+                Topic::Trade(key) => {
+                    let deal = self.by_key.get(&key).copied();
+                    self.advance_calls(env, nodes, |call| call.waits_for(process, deal))?;
+                }
+                Topic::Mandates(receipt) => self.mandates.came_back(receipt),
+                Topic::Updates(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// What the clients have yet to hear, if anything.
+    pub fn waiting_for(&self) -> Option<String> {
+        let order = self.orders.iter().find(|order| !order.is_answered);
+        let id = order.map(|order| &self.deals[order.deal.index()].terms[0].id);
+        id.map(|id| format!("an outcome of {id}"))
+            .or_else(|| self.mandates.is_pending().then(|| "a change of mandates".to_owned()))
+    }
+
+    /// Places a trade that needs every participant, and that nothing can stand in the way of.
+    pub fn place_fresh_trade(&mut self, env: &mut Environment) -> TradeIndex {
+        let trade = self.market.fresh_trade(env);
+        self.place(env, trade, false)
+    }
+
+    pub fn is_committed(&self, trade: TradeIndex) -> bool {
+        self.deals[trade.index()].is_committed()
+    }
+
+    /// Judges the run. Every node must be ready, and past the last outcome.
+    pub fn close(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
+        let closing = self.read_everything(env, nodes)?;
+        for deal in &self.deals {
+            let id = &deal.terms[0].id;
+            require!(!(deal.is_forbidden && deal.is_committed()), "{id} committed without consent");
+            require!(
+                deal.beaten.is_none_or(|beaten| deal.outcome.is_some_and(|it| it.0 != beaten)),
+                "{id} was called a conflict, though no other terms took it"
+            );
+            let outcome = match deal.outcome {
+                None => "refused",
+                Some((_, ledger::Outcome::Committed)) => "committed",
+                Some((_, ledger::Outcome::Aborted(code))) => code.as_str(),
+            };
+            env.tally.count(Group::Outcomes, outcome);
+        }
+
+        let trades: Vec<_> = self.deals.iter().map(|deal| &deal.terms[deal.winner()]).collect();
+        let mut record = Record::new(&env.consortium.world, trades.clone());
+        let answers = self.answers.iter().filter(|(terms, answer)| {
+            terms.is_none_or(|terms| terms == self.deals[answer.trade.index()].winner())
+        });
+        record.answers = answers.map(|(_, answer)| *answer).collect();
+        (record.streams, record.reads, record.closing) = (self.streams, self.reads, closing);
+        let findings: Findings = check::check(&record);
+        require!(findings.is_clean(), "{findings}");
+        env.tally.add(Group::Checked, "answers", record.answers.len() as u64);
+        env.tally.add(Group::Checked, "reads", (record.reads.len() + record.closing.len()) as u64);
+        search_for_canaries(env, nodes, &trades, |trade| self.deals[trade.index()].is_committed())
+    }
+}
+
+/// Any process of the party's host, whatever state it is in.
+fn pick_node(env: &mut Environment, nodes: &Nodes, party: PartyId) -> ProcessId {
+    env.dice.pick(&nodes.twins(env.consortium.host(party)))
+}
+
+fn is_running(env: &Environment, process: ProcessId) -> bool {
+    env.schedule.state(process) == State::Running
+}

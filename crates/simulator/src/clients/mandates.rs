@@ -1,0 +1,118 @@
+//! Parties grant each other mandates at the start, and now and then change one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::{Amount, Mandate, MandateTerms, Offset, Revocation};
+use stream::OnceTag;
+use workload::trace::{PartyId, Trade};
+
+use super::{Event, is_running, pick_node};
+use crate::dice::millis;
+use crate::environment::{Checked, Environment, require};
+use crate::nodes::Nodes;
+use crate::tally::Group;
+
+struct Change {
+    grantor: PartyId,
+    revoke: Vec<Revocation>,
+    grant: Vec<Mandate>,
+    is_in_force: bool,
+}
+
+pub struct Mandates {
+    changes: Vec<Change>,
+    receipts: BTreeMap<OnceTag, usize>,
+    /// Grantor and grantee. No other pair ever has a mandate.
+    trusted: BTreeSet<(PartyId, PartyId)>,
+}
+
+fn mandate(env: &Environment, grantee: PartyId, limit: u64) -> Mandate {
+    let (world, names) = (&env.consortium.world, &env.consortium.names);
+    let limit = Amount::new(limit).expect("it is in range");
+    Mandate {
+        grantee: names.party(grantee),
+        instruments: world.instrument_ids().map(|id| names.instrument(id)).collect(),
+        terms: MandateTerms { limit, expires_at: Offset::MAX },
+    }
+}
+
+impl Mandates {
+    pub fn new(env: &mut Environment) -> Self {
+        let world = &env.consortium.world;
+        let mut mandates =
+            Self { changes: Vec::new(), receipts: BTreeMap::new(), trusted: BTreeSet::new() };
+        for grantor in world.party_ids() {
+            let mut grant = Vec::new();
+            for grantee in world.party_ids().filter(|grantee| *grantee != grantor) {
+                let is_issuer = world.instruments().iter().any(|it| it.issuer == grantee);
+                if is_issuer || env.dice.chance(95) {
+                    mandates.trusted.insert((grantor, grantee));
+                    grant.push(mandate(env, grantee, 1_000_000));
+                }
+            }
+            mandates.begin(env, grantor, Vec::new(), grant);
+        }
+        mandates
+    }
+
+    /// Whether the submitter would need a mandate that it was never given.
+    pub fn forbid(&self, trade: &Trade) -> bool {
+        let distrusts =
+            |side| side != trade.submitter && !self.trusted.contains(&(side, trade.submitter));
+        !trade.blind && trade.sides().into_iter().any(distrusts)
+    }
+
+    pub fn change_one(&mut self, env: &mut Environment) {
+        let (grantor, grantee) = env.dice.pick(&Vec::from_iter(self.trusted.iter().copied()));
+        if env.dice.chance(50) {
+            let grantee = env.consortium.names.party(grantee);
+            self.begin(env, grantor, vec![Revocation { grantee, instruments: vec![] }], vec![]);
+        } else {
+            self.begin(env, grantor, vec![], vec![mandate(env, grantee, 100)]);
+        }
+    }
+
+    fn begin(
+        &mut self,
+        env: &mut Environment,
+        grantor: PartyId,
+        revoke: Vec<Revocation>,
+        grant: Vec<Mandate>,
+    ) {
+        Event::AttemptMandate(self.changes.len()).after(env, millis(1));
+        self.changes.push(Change { grantor, revoke, grant, is_in_force: false });
+    }
+
+    pub fn attempt(&mut self, env: &mut Environment, nodes: &mut Nodes, index: usize) -> Checked {
+        let Change { grantor, revoke, grant, is_in_force: false } = &self.changes[index] else {
+            return Ok(());
+        };
+        let process = pick_node(env, nodes, *grantor);
+        let mut patience = millis(40);
+        if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
+            let grantor = env.consortium.names.party(*grantor);
+            let rng = &mut env.dice.0;
+            let sent = node.ask(|desk| desk.change_mandates(&grantor, revoke, grant, rng))?;
+            match sent.and_then(|it| node.send(env, it.submission).map(|()| it.receipt)) {
+                Ok(receipt) => {
+                    env.tally.count(Group::Calls, "changes of mandates");
+                    self.receipts.insert(receipt, index);
+                    patience = millis(1_000);
+                }
+                Err(problem) => require!(problem.retryable(), "a mandate was refused: {problem}"),
+            }
+        }
+        Event::AttemptMandate(index).after(env, patience);
+        Ok(())
+    }
+
+    pub fn came_back(&mut self, receipt: OnceTag) {
+        if let Some(index) = self.receipts.get(&receipt) {
+            self.changes[*index].is_in_force = true;
+        }
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.changes.iter().any(|change| !change.is_in_force)
+    }
+}

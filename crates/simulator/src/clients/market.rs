@@ -1,0 +1,150 @@
+//! Thinks of trades. Most can settle. Some cannot be paid, and some want the same contracts.
+
+use rand::RngExt;
+use workload::trace::{InstrumentId, Leg, LegKind, LotName, PartyId, Trade};
+
+use crate::environment::Environment;
+
+const OPENING_AMOUNT: u64 = 1_000;
+const LOT_AMOUNT: u64 = 50;
+
+#[derive(Clone)]
+struct Lot {
+    name: ledger::LotName,
+    owner: PartyId,
+    instrument: InstrumentId,
+}
+
+pub struct Market {
+    trades_made: usize,
+    /// As far as the clients have heard, which may be out of date.
+    lots: Vec<Lot>,
+    instructed_percent: u32,
+    lot_percent: u32,
+}
+
+fn any_party(env: &mut Environment) -> PartyId {
+    PartyId(env.dice.below(env.scenario.parties) as u32)
+}
+
+fn any_instrument(env: &mut Environment) -> InstrumentId {
+    InstrumentId(env.dice.below(env.scenario.instruments) as u32)
+}
+
+/// Each memo is a canary.
+fn transfer(
+    env: &mut Environment,
+    (from, to): (PartyId, PartyId),
+    instrument: InstrumentId,
+    amount: u64,
+) -> Leg {
+    let memo = format!("canary-{:016x}", env.dice.0.random::<u64>()).into();
+    Leg { kind: LegKind::Transfer, from, to, instrument, amount, lot: None, memo }
+}
+
+fn issue(env: &mut Environment, to: PartyId, instrument: InstrumentId, amount: u64) -> Leg {
+    let issuer = env.consortium.world[instrument].issuer;
+    Leg { kind: LegKind::Issue, ..transfer(env, (issuer, to), instrument, amount) }
+}
+
+/// There are so few labels that some are issued twice.
+fn issue_lot(env: &mut Environment, instrument: InstrumentId, label: usize) -> Leg {
+    let (to, lot) = (any_party(env), Some(format!("L{label}").as_str().into()));
+    Leg { lot, ..issue(env, to, instrument, LOT_AMOUNT) }
+}
+
+impl Market {
+    pub fn new(env: &mut Environment) -> Self {
+        Self {
+            trades_made: 0,
+            lots: Vec::new(),
+            instructed_percent: env.dice.pick(&[0, 25, 25, 70]),
+            lot_percent: env.dice.pick(&[0, 15, 50]),
+        }
+    }
+
+    /// Each issuer funds every party, and issues two lots.
+    pub fn openings(&mut self, env: &mut Environment) -> Vec<Trade> {
+        let world = &env.consortium.world;
+        let opening = |instrument| {
+            let holdings = world.party_ids().map(|to| issue(env, to, instrument, OPENING_AMOUNT));
+            let mut legs: Vec<_> = holdings.collect();
+            legs.extend([0, 1].map(|label| issue_lot(env, instrument, label)));
+            self.trade(world[instrument].issuer, false, legs)
+        };
+        world.instrument_ids().map(opening).collect()
+    }
+
+    /// An issue locks nothing, and instructions need no mandate.
+    pub fn fresh_trade(&mut self, env: &mut Environment) -> Trade {
+        let (world, instrument) = (&env.consortium.world, any_instrument(env));
+        let one_on_each_node = world.party_ids().take(world.participants().len());
+        let legs = one_on_each_node.map(|to| issue(env, to, instrument, 1)).collect();
+        self.trade(any_party(env), true, legs)
+    }
+
+    /// Trades whose first legs tend to draw on one account, or on one lot.
+    pub fn burst(&mut self, env: &mut Environment, count: usize) -> Vec<Trade> {
+        let hot = self.leg(env);
+        let trade = |_| {
+            let mut legs: Vec<_> =
+                (0..env.dice.pick(&[1, 2, 2, 3, 4])).map(|_| self.leg(env)).collect();
+            if count > 1 && hot.kind == LegKind::Transfer && env.dice.chance(70) {
+                let sides = (hot.from, any_party(env));
+                let leg = transfer(env, sides, hot.instrument, hot.amount);
+                legs[0] = Leg { lot: hot.lot.clone(), ..leg };
+            }
+            let submitter = if env.dice.chance(50) { legs[0].from } else { any_party(env) };
+            self.trade(submitter, env.dice.chance(self.instructed_percent), legs)
+        };
+        (0..count).map(trade).collect()
+    }
+
+    /// Notes where the lots of a committed trade have gone.
+    pub fn committed(&mut self, trade: &Trade) {
+        for leg in &trade.legs {
+            let Some(Ok(name)) = leg.lot.as_ref().map(|lot| lot.as_str().parse()) else { continue };
+            let lot = Lot { name, owner: leg.to, instrument: leg.instrument };
+            self.lots.retain(|it| (&it.name, it.instrument) != (&lot.name, lot.instrument));
+            match leg.kind {
+                LegKind::Issue => self.lots.push(lot),
+                LegKind::Transfer => self.lots.push(Lot { name: lot.name.successor(), ..lot }),
+                LegKind::Redeem => {}
+            }
+        }
+    }
+
+    fn leg(&self, env: &mut Environment) -> Leg {
+        let (from, to, instrument) = (any_party(env), any_party(env), any_instrument(env));
+        let leg = if !self.lots.is_empty() && env.dice.chance(self.lot_percent) {
+            let Lot { name, owner, instrument } = env.dice.pick(&self.lots);
+            let lot = Some(LotName::from(name.to_string().as_str()));
+            Leg { lot, ..transfer(env, (owner, to), instrument, LOT_AMOUNT) }
+        } else {
+            let amount = match env.dice.below(20) {
+                0 => OPENING_AMOUNT,
+                1 => env.dice.between(400, 1_500) as u64,
+                _ => env.dice.between(1, 150) as u64,
+            };
+            transfer(env, (from, to), instrument, amount)
+        };
+        match env.dice.below(30) {
+            0..3 => issue(env, to, instrument, leg.amount),
+            3 => {
+                let label = env.dice.below(6);
+                issue_lot(env, instrument, label)
+            }
+            4..6 => {
+                let to = env.consortium.world[leg.instrument].issuer;
+                Leg { kind: LegKind::Redeem, to, ..leg }
+            }
+            _ => leg,
+        }
+    }
+
+    fn trade(&mut self, submitter: PartyId, blind: bool, legs: Vec<Leg>) -> Trade {
+        self.trades_made += 1;
+        let id = format!("t{}", self.trades_made).into();
+        Trade { id, at_ms: 0.0, submitter, blind, legs: legs.into() }
+    }
+}

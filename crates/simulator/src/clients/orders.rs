@@ -1,0 +1,295 @@
+//! Handing trades in, by all three ways, and again and again until each has its answer.
+
+use std::time::Duration;
+
+use ledger::{Code, Coordination, Instruction, Problem, TradeState, TradeStatus};
+use participant::{Desk, DeskError, Errand};
+use workload::check::{self, Answer, Request, Said};
+use workload::driver::names::outcome;
+use workload::trace::{Leg, PartyId, Trade, TradeIndex};
+
+use super::{Clients, Deal, Event, is_running, pick_node};
+use crate::dice::{micros, millis};
+use crate::environment::{Checked, Environment, narrate, require};
+use crate::nodes::Nodes;
+use crate::schedule::{Life, ProcessId, Step};
+use crate::tally::Group;
+
+const LONGEST_PATIENCE: Duration = millis(3_000);
+
+/// Also the place of the call's answer in the record.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallId(usize);
+
+enum Kind {
+    Whole(ledger::Trade),
+    Instruction(Instruction),
+    Coordination(Coordination),
+}
+
+/// What one party must hand in for one deal.
+pub struct Order {
+    pub deal: TradeIndex,
+    terms: usize,
+    party: PartyId,
+    kind: Kind,
+    pub is_answered: bool,
+    patience: Duration,
+}
+
+pub struct Call {
+    order: usize,
+    deal: TradeIndex,
+    life: Life,
+    /// `None` until the node has taken the call.
+    errand: Option<Errand>,
+    /// Whether it waits for the outcome, rather than return once the node has done what it can.
+    waits: bool,
+}
+
+impl Call {
+    pub fn waits_for(&self, process: ProcessId, deal: Option<TradeIndex>) -> bool {
+        self.life.process == process && Some(self.deal) == deal
+    }
+}
+
+pub fn said(state: &TradeState) -> Said {
+    match state {
+        TradeState::Unknown => Said::Unknown,
+        TradeState::Pending => Said::Pending,
+        TradeState::Decided(update) => Said::Decided(outcome(update.outcome), update.offset.0),
+        TradeState::Refused => Said::Refused,
+    }
+}
+
+pub fn now_us(env: &Environment) -> u64 {
+    env.now().as_micros() as u64
+}
+
+fn to_ledger(env: &Environment, leg: &Leg) -> ledger::Leg {
+    let contracts = if leg.lot.is_some() { 1 } else { leg.amount.min(1 + leg.amount % 7) };
+    env.consortium.names.leg(leg, contracts as u32)
+}
+
+impl Clients {
+    /// With `may_go_wrong`, a client may make a mistake in handing it in, or leave it little time.
+    pub(super) fn place(
+        &mut self,
+        env: &mut Environment,
+        trade: Trade,
+        may_go_wrong: bool,
+    ) -> TradeIndex {
+        let index = TradeIndex(self.deals.len() as u32);
+        let (names, key) = (&env.consortium.names, env.consortium.names.key(&trade));
+        self.by_key.insert(key.clone(), index);
+        // The longest outlasts the sequencer's window for tags, so that its node must send again.
+        let lifetimes =
+            if may_go_wrong { &[40, 500, 2_000, 5_000, 5_000, 13_000][..] } else { &[5_000] };
+        let now = env.witness.log.head().offset.max(crate::nodes::EPOCH);
+        let mut deal = Deal {
+            is_forbidden: self.mandates.forbid(&trade),
+            terms: vec![trade.clone()],
+            expires_at: now.plus(millis(env.dice.pick(lifetimes))),
+            outcome: None,
+            beaten: None,
+        };
+        let mut orders = Vec::new();
+        if trade.blind {
+            for party in trade.sides() {
+                let own = trade.legs.iter().filter(|leg| leg.from == party || leg.to == party);
+                let mut legs: Vec<_> = own.cloned().collect();
+                if may_go_wrong && env.dice.chance(4) {
+                    deal.is_forbidden = true;
+                    match legs.iter_mut().find(|leg| leg.from != party) {
+                        Some(expected) => expected.amount += 1,
+                        None => continue,
+                    }
+                }
+                let legs = legs.iter().map(|leg| to_ledger(env, leg)).collect();
+                let side = Instruction { party: names.party(party), key: key.clone(), legs };
+                orders.push((0, party, Kind::Instruction(side)));
+            }
+            let sides = trade.sides().into_iter().map(|side| names.party(side)).collect();
+            orders.push((0, trade.submitter, Kind::Coordination(Coordination { key, sides })));
+        } else {
+            if may_go_wrong && env.dice.chance(10) {
+                let mut other = trade.clone();
+                other.legs[env.dice.below(trade.legs.len())].amount += 1;
+                deal.terms.push(other);
+            }
+            for (terms, trade) in deal.terms.iter().enumerate() {
+                let legs = trade.legs.iter().map(|leg| to_ledger(env, leg)).collect();
+                let whole = ledger::Trade { key: key.clone(), legs };
+                orders.push((terms, trade.submitter, Kind::Whole(whole)));
+            }
+        }
+        narrate!(env, "{} is placed, until {}: {:?}", trade.id, deal.expires_at, trade);
+        self.deals.push(deal);
+        for (terms, party, kind) in orders {
+            let latest = if terms == 0 { millis(2) } else { millis(1_000) };
+            let delay = env.dice.span(micros(10), latest);
+            Event::Attempt(self.orders.len()).after(env, delay);
+            // An impatient client's retries race each other, through twins too.
+            let patience = if env.dice.chance(10) { millis(2) } else { millis(300) };
+            let is_answered = false;
+            self.orders.push(Order { deal: index, terms, party, kind, is_answered, patience });
+        }
+        index
+    }
+
+    pub(super) fn repeat(&mut self, env: &mut Environment, nodes: &mut Nodes, order: usize) {
+        env.tally.count(Group::Calls, "retries after the outcome");
+        self.orders[order].is_answered = false;
+        self.attempt(env, nodes, order);
+    }
+
+    pub(super) fn attempt(&mut self, env: &mut Environment, nodes: &mut Nodes, index: usize) {
+        let order = &mut self.orders[index];
+        if order.is_answered {
+            return;
+        }
+        let patience = order.patience + env.dice.up_to(order.patience);
+        order.patience = (3 * order.patience).min(LONGEST_PATIENCE);
+        Event::Attempt(index).after(env, patience);
+        self.calls.retain(|_, earlier| earlier.order != index || env.dice.chance(50));
+
+        let process = pick_node(env, nodes, order.party);
+        let Some(node) = nodes.participant(process).filter(|_| env.schedule.is_up(process)) else {
+            return;
+        };
+        let is_instruction = matches!(order.kind, Kind::Instruction(_));
+        let (id, began_us) = (CallId(self.answers.len()), now_us(env));
+        let answer = Answer {
+            trade: order.deal,
+            party: order.party,
+            request: if is_instruction { Request::Instruct } else { Request::Submit },
+            call: check::Call { node: Some(node.node), began_us, ended_us: began_us, offset: None },
+            said: Said::Lost,
+        };
+        self.answers.push((Some(order.terms), answer));
+        let waits = matches!(order.kind, Kind::Coordination(_)) || env.dice.chance(90);
+        let life = env.schedule.life(process);
+        self.calls.insert(id, Call { order: index, deal: order.deal, life, errand: None, waits });
+        let delay = env.jitter(env.scenario.network_delay);
+        env.schedule.step_after(delay, process, Step::Call(id));
+    }
+
+    /// A call has reached its node.
+    pub fn arrive(&mut self, env: &mut Environment, nodes: &mut Nodes, id: CallId) -> Checked {
+        let Some(call) = self.calls.get_mut(&id) else { return Ok(()) };
+        let Some(node) = nodes.participant(call.life.process) else { return Ok(()) };
+        let order = &self.orders[call.order];
+        let expires_at = self.deals[order.deal.index()].expires_at;
+        let begin = |desk: &Desk| -> Result<_, DeskError> {
+            let (way, errand) = match &order.kind {
+                Kind::Instruction(side) => {
+                    ("instructions", desk.instruct(side.clone(), expires_at))
+                }
+                Kind::Coordination(it) => {
+                    ("coordinations", desk.coordinate(it.clone(), expires_at))
+                }
+                Kind::Whole(trade) if is_all_for(desk, trade) && env.dice.chance(70) => {
+                    ("plain submissions", desk.submit(trade, expires_at, &mut env.dice.0))
+                }
+                Kind::Whole(trade) => {
+                    let (registry, key) = (&env.consortium.registry, &self.sealing_key);
+                    let sealed = seal::seal(trade, expires_at, registry, key, &mut env.dice.0)?;
+                    ("sealed submissions", desk.submit_sealed(&trade.key.submitter, sealed))
+                }
+            };
+            env.tally.count(Group::Calls, way);
+            errand
+        };
+        match node.ask(begin)? {
+            Ok(errand) => {
+                call.errand = Some(errand);
+                self.advance(env, nodes, id)
+            }
+            Err(problem) => self.answer(env, id, Err(problem)),
+        }
+    }
+
+    pub(super) fn advance_calls(
+        &mut self,
+        env: &mut Environment,
+        nodes: &mut Nodes,
+        is_due: impl Fn(&Call) -> bool,
+    ) -> Checked {
+        self.calls.retain(|_, call| env.schedule.is_alive(call.life));
+        let due =
+            self.calls.iter().filter(|(_, it)| is_due(it) && is_running(env, it.life.process));
+        let due: Vec<_> = due.map(|(id, _)| *id).collect();
+        due.into_iter().try_for_each(|id| self.advance(env, nodes, id))
+    }
+
+    /// What a node's shell does for a call that waits on the log.
+    fn advance(&mut self, env: &mut Environment, nodes: &mut Nodes, id: CallId) -> Checked {
+        let Some(Call { life, errand: Some(errand), waits, .. }) = self.calls.get_mut(&id) else {
+            return Ok(());
+        };
+        let Some(node) = nodes.participant(life.process) else { return Ok(()) };
+        let status = node.ask(|desk| desk.advance(errand, &mut env.dice.0))?.and_then(|progress| {
+            progress.send.map_or(Ok(()), |submission| node.send(env, submission))?;
+            Ok(progress.status)
+        });
+        if *waits && status.as_ref().is_ok_and(|status| !status.state.is_final()) {
+            return Ok(());
+        }
+        self.answer(env, id, status)
+    }
+
+    fn answer(
+        &mut self,
+        env: &mut Environment,
+        id: CallId,
+        result: Result<TradeStatus, Problem>,
+    ) -> Checked {
+        let Some(call) = self.calls.remove(&id) else { return Ok(()) };
+        let (order, (_, answer)) = (&mut self.orders[call.order], &mut self.answers[id.0]);
+        let deal = &mut self.deals[order.deal.index()];
+        let trade = &deal.terms[order.terms];
+        answer.call.ended_us = now_us(env);
+        answer.call.offset = result.as_ref().ok().map(|status| status.offset.0);
+        answer.said = result.as_ref().map_or(Said::TurnedAway, |status| said(&status.state));
+        narrate!(
+            env,
+            "{} of {}: {:?}",
+            trade.id,
+            order.party.0,
+            result.as_ref().map(|_| answer.said)
+        );
+        match result.map(|status| status.state) {
+            Ok(TradeState::Decided(update)) => {
+                let outcome = (order.terms, update.outcome);
+                if deal.outcome.is_none() && update.outcome == ledger::Outcome::Committed {
+                    self.market.committed(trade);
+                }
+                let (first, _) = *deal.outcome.get_or_insert(outcome);
+                require!(first == order.terms, "{} has an outcome for two sets of terms", trade.id);
+            }
+            Ok(TradeState::Refused) => {}
+            Ok(TradeState::Pending | TradeState::Unknown) => return Ok(()),
+            Err(problem) if problem.retryable() => {
+                env.tally.count(Group::Calls, "turned away for now");
+                return Ok(());
+            }
+            Err(problem) => {
+                require!(problem.code == Code::IdConflict, "{} was told: {problem}", trade.id);
+                env.tally.count(Group::Calls, "conflicting ids");
+                deal.beaten = Some(order.terms);
+            }
+        }
+        let again_at = env.now() + env.dice.span(millis(20), millis(20_000));
+        if !order.is_answered && again_at < env.scenario.calm_at && env.dice.chance(15) {
+            Event::Repeat(call.order).at(env, again_at);
+        }
+        order.is_answered = true;
+        Ok(())
+    }
+}
+
+/// Whether the node may see every leg, and so may be left to do the sealing.
+fn is_all_for(desk: &Desk, trade: &ledger::Trade) -> bool {
+    let context = desk.context();
+    trade.legs.iter().all(|leg| context.stakeholders(leg).any(|party| context.hosts(party)))
+}

@@ -1,0 +1,209 @@
+//! The network. A member's connection behaves like TCP: it keeps order, stalls while its path is
+//! cut, and may break. Between replicas, a message may also be lost, repeated or overtaken.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use sequencer::{ConnectionId, PeerMessage};
+use stream::MemberId;
+use stream::wire::{Reply, Request};
+
+use crate::dice::millis;
+use crate::environment::Environment;
+use crate::schedule::{Event, Life, ProcessId, State, Step};
+use crate::tally::Group;
+
+const RETRANSMIT: Duration = millis(200);
+const LONGEST_DELAY: Duration = millis(3_000);
+const BAD_WEATHER_PERCENT: u32 = 20;
+
+pub enum Packet {
+    /// With the identity in the caller's certificate.
+    Open(MemberId),
+    Request(Request),
+    Reply(Reply, usize),
+    /// Replies of this much weight have arrived.
+    Acknowledge(usize),
+    Close,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    Member = 0,
+    Replica = 1,
+}
+
+impl End {
+    fn other(self) -> Self {
+        if self == Self::Member { Self::Replica } else { Self::Member }
+    }
+}
+
+struct Socket {
+    process: ProcessId,
+    /// `None` until it has been accepted.
+    life: Option<Life>,
+    has_hung_up: bool,
+    /// On their way to this socket, each with the earliest time at which it can arrive.
+    inbound: VecDeque<(Duration, Packet)>,
+    is_scheduled: bool,
+}
+
+pub struct Network {
+    /// By [`ConnectionId`], then by [`End`].
+    connections: Vec<[Socket; 2]>,
+    /// By sender, then by receiver.
+    cut_until: Vec<Vec<Duration>>,
+    pub bad_weather_until: Duration,
+}
+
+impl Network {
+    pub fn new(process_count: usize) -> Self {
+        let cut_until = vec![vec![Duration::ZERO; process_count]; process_count];
+        Self { connections: Vec::new(), cut_until, bad_weather_until: Duration::ZERO }
+    }
+
+    pub fn cut(&mut self, from: ProcessId, to: ProcessId, until: Duration) {
+        self.cut_until[from][to] = until.max(self.cut_until[from][to]);
+    }
+
+    fn socket(&mut self, connection: ConnectionId, end: End) -> &mut Socket {
+        &mut self.connections[connection.0 as usize][end as usize]
+    }
+
+    /// The sockets that this life has open.
+    fn sockets_of(&self, life: Life) -> Vec<(ConnectionId, End)> {
+        let connections = (0..).map(ConnectionId).zip(&self.connections);
+        let ends = connections.flat_map(|(id, sockets)| {
+            [End::Member, End::Replica].map(|end| (id, end, &sockets[end as usize]))
+        });
+        let open = ends.filter(|(_, _, socket)| socket.life == Some(life) && !socket.has_hung_up);
+        open.map(|(id, end, _)| (id, end)).collect()
+    }
+}
+
+impl Environment<'_> {
+    fn is_cut(&self, from: ProcessId, to: ProcessId) -> bool {
+        self.now() < self.network.cut_until[from][to]
+    }
+
+    fn has_mishap(&mut self) -> bool {
+        let is_bad_weather = self.now() < self.network.bad_weather_until;
+        let percent =
+            if is_bad_weather { BAD_WEATHER_PERCENT } else { self.scenario.noise_percent };
+        percent > 0 && !self.is_calm() && self.dice.chance(percent)
+    }
+
+    pub fn send_datagram(&mut self, from: ProcessId, to: ProcessId, message: PeerMessage) {
+        let mut delay = self.jitter(self.scenario.network_delay);
+        if self.has_mishap() {
+            let late = delay + self.dice.span(self.scenario.network_delay, LONGEST_DELAY);
+            let mishap = match self.dice.below(3) {
+                0 => return self.tally.count(Group::Faults, "message lost"),
+                1 => {
+                    delay = late;
+                    "message overtaken"
+                }
+                _ => {
+                    let message = message.clone();
+                    self.schedule.after(late, Event::Datagram { from, to, message });
+                    "message repeated"
+                }
+            };
+            self.tally.count(Group::Faults, mishap);
+        }
+        self.schedule.after(delay, Event::Datagram { from, to, message });
+    }
+
+    pub fn land_datagram(
+        &self,
+        from: ProcessId,
+        to: ProcessId,
+        message: PeerMessage,
+    ) -> Option<(Life, Step)> {
+        let step = Step::Peer { from: from as u8, message };
+        (!self.is_cut(from, to)).then(|| (self.schedule.life(to), step))
+    }
+
+    pub fn dial(&mut self, process: ProcessId, member: MemberId, replica: u8) -> ConnectionId {
+        let socket = |process, life| Socket {
+            process,
+            life,
+            has_hung_up: false,
+            inbound: VecDeque::new(),
+            is_scheduled: false,
+        };
+        let connection = ConnectionId(self.network.connections.len() as u64);
+        let life = self.schedule.life(process);
+        self.network.connections.push([socket(process, Some(life)), socket(replica.into(), None)]);
+        self.send(connection, End::Member, Packet::Open(member));
+        connection
+    }
+
+    pub fn send(&mut self, connection: ConnectionId, from: End, packet: Packet) {
+        let sender = self.network.socket(connection, from);
+        if sender.has_hung_up {
+            return;
+        }
+        sender.has_hung_up = matches!(packet, Packet::Close);
+        let mut arrives_at = self.now() + self.jitter(self.scenario.network_delay);
+        if self.has_mishap() {
+            arrives_at += self.dice.up_to(RETRANSMIT);
+        }
+        self.network.socket(connection, from.other()).inbound.push_back((arrives_at, packet));
+        self.keep_carrying(connection, from.other(), Duration::ZERO);
+    }
+
+    fn keep_carrying(&mut self, connection: ConnectionId, to: End, not_before: Duration) {
+        let socket = self.network.socket(connection, to);
+        if let Some((arrives_at, _)) = socket.inbound.front()
+            && !std::mem::replace(&mut socket.is_scheduled, true)
+        {
+            self.schedule.at(not_before.max(*arrives_at), Event::Carry(connection, to));
+        }
+    }
+
+    /// Takes the next packet to one end of a connection, if it can get there.
+    pub fn carry(&mut self, connection: ConnectionId, to: End) -> Option<(Life, Step)> {
+        let sender = self.network.socket(connection, to.other()).process;
+        let socket = self.network.socket(connection, to);
+        socket.is_scheduled = false;
+        let receiver = socket.process;
+        if self.is_cut(sender, receiver) || self.schedule.state(receiver) == State::Dark {
+            self.keep_carrying(connection, to, self.now() + RETRANSMIT);
+            return None;
+        }
+        let socket = self.network.socket(connection, to);
+        let (_, packet) = socket.inbound.pop_front()?;
+        if matches!(packet, Packet::Open(_)) {
+            socket.life = Some(self.schedule.life(receiver));
+        }
+        let life = socket.life.filter(|life| self.schedule.is_alive(*life));
+        self.keep_carrying(connection, to, Duration::ZERO);
+        if life.is_none() {
+            self.send(connection, to, Packet::Close);
+        }
+        life.map(|life| (life, Step::Packet(connection, packet)))
+    }
+
+    /// What the kernel does for a process that was killed.
+    pub fn hang_up_for(&mut self, life: Life) {
+        for (connection, end) in self.network.sockets_of(life) {
+            self.send(connection, end, Packet::Close);
+        }
+    }
+
+    /// Both ends are told, and the last of what was on its way is lost.
+    pub fn break_connections(&mut self, process: ProcessId) {
+        for (connection, _) in self.network.sockets_of(self.schedule.life(process)) {
+            for end in [End::Member, End::Replica] {
+                let inbound = &mut self.network.socket(connection, end).inbound;
+                let is_closing = matches!(inbound.back(), Some((_, Packet::Close)));
+                if !is_closing {
+                    inbound.truncate(self.dice.between(0, inbound.len()));
+                }
+                self.send(connection, end.other(), Packet::Close);
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The simulator's shells. Each does for a production core what that role's `run` does, with
+//! events in place of sockets and threads, and shows the witness what the core says.
+
+mod link;
+mod mediator;
+mod participant;
+mod sequencer;
+
+use stream::Timestamp;
+use workload::check::Node;
+use workload::trace::ParticipantId;
+
+pub use self::mediator::MediatorNode;
+pub use self::participant::ParticipantNode;
+pub use self::sequencer::{EPOCH, SequencerNode};
+use crate::environment::{Checked, Environment, narrate};
+use crate::objects::Bucket;
+use crate::schedule::{ProcessId, State, Step};
+
+/// What a crash does to a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// The kernel still has what was written.
+    Nothing,
+    Unsynced,
+    /// The disk is replaced by an earlier copy.
+    Recent,
+    Everything,
+    OneBit,
+}
+
+pub trait Process {
+    fn name(&self) -> String;
+    /// Returns whether it could.
+    fn start(&mut self, env: &mut Environment) -> Checked<bool>;
+    fn step(&mut self, env: &mut Environment, step: Step) -> Checked;
+    /// It may be down already, and then only its disk suffers.
+    fn crash(&mut self, env: &mut Environment, loss: Loss);
+    /// How far it has read if its health check passes, or else what it is waiting for.
+    fn health(&self, env: &Environment) -> Result<Timestamp, String>;
+}
+
+pub struct Nodes {
+    pub sequencers: Vec<SequencerNode>,
+    pub mediators: Vec<MediatorNode>,
+    pub participants: Vec<ParticipantNode>,
+    pub archive: Bucket,
+}
+
+impl Nodes {
+    pub fn found(env: &mut Environment) -> Checked<Self> {
+        let (scenario, world) = (env.scenario, &env.consortium.world);
+        let archive = env.objects.bucket();
+        let mut processes = 0..;
+        let sequencers = processes.by_ref().take(scenario.sequencers);
+        let sequencers = sequencers.map(|it| SequencerNode::found(env, it, archive.clone()));
+        let sequencers = sequencers.collect::<Checked<_>>()?;
+        let mediators =
+            processes.by_ref().take(scenario.mediators).map(MediatorNode::new).collect();
+        let twins = world.participant_ids().flat_map(|participant| {
+            (0..world[participant].replicas).map(move |replica| Node { participant, replica })
+        });
+        let participants = processes.zip(twins).map(|(it, node)| ParticipantNode::new(it, node));
+        Ok(Self { sequencers, mediators, participants: participants.collect(), archive })
+    }
+
+    pub fn get(&mut self, process: ProcessId) -> &mut dyn Process {
+        let (sequencers, mediators) = (self.sequencers.len(), self.mediators.len());
+        match process.checked_sub(sequencers) {
+            None => &mut self.sequencers[process],
+            Some(member) if member < mediators => &mut self.mediators[member],
+            Some(member) => &mut self.participants[member - mediators],
+        }
+    }
+
+    pub fn participant(&mut self, process: ProcessId) -> Option<&mut ParticipantNode> {
+        let first = self.sequencers.len() + self.mediators.len();
+        self.participants.get_mut(process.checked_sub(first)?)
+    }
+
+    /// The processes of one participant.
+    pub fn twins(&self, participant: ParticipantId) -> Vec<ProcessId> {
+        let twins = self.participants.iter().filter(|it| it.node.participant == participant);
+        twins.map(|twin| twin.process).collect()
+    }
+
+    /// Returns whether the process is up.
+    pub fn start(&mut self, env: &mut Environment, process: ProcessId) -> Checked<bool> {
+        if !env.schedule.is_up(process) {
+            narrate!(env, "{} starts", self.get(process).name());
+            env.schedule.start(process);
+            if !self.get(process).start(env)? {
+                env.schedule.stop(process, State::Down);
+            }
+        }
+        Ok(env.schedule.is_up(process))
+    }
+
+    pub fn crash(&mut self, env: &mut Environment, process: ProcessId, loss: Loss) {
+        narrate!(env, "{} crashes, and loses: {loss:?}", self.get(process).name());
+        self.get(process).crash(env, loss);
+        if loss == Loss::Nothing {
+            env.hang_up_for(env.schedule.life(process));
+        }
+        env.schedule.stop(process, if loss == Loss::Nothing { State::Down } else { State::Dark });
+    }
+}

@@ -1,0 +1,156 @@
+//! A member's two connections to the sequencer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::RngExt;
+use sequencer::ConnectionId;
+use stream::{
+    Busy, Event, MemberId, Outbox, Route, Start, Submission, Subscription, TICK, Timestamp,
+};
+
+use crate::environment::Environment;
+use crate::network::{End, Packet};
+use crate::schedule::{ProcessId, Step};
+
+const ACKNOWLEDGE_WEIGHT: usize = 128 << 10;
+
+pub struct Link {
+    process: ProcessId,
+    member: MemberId,
+    outbox: Outbox,
+    subscription: Subscription,
+    sending: Option<ConnectionId>,
+    reading: Option<ConnectionId>,
+    /// For the sending connection, then for the reading one.
+    unacknowledged_weight: [usize; 2],
+    inbox: VecDeque<Event>,
+    /// As of the last event that was taken from the inbox.
+    pub is_connected: bool,
+    /// What had been committed when this process started. It must say nothing before it is there.
+    pub head_at_start: Timestamp,
+}
+
+impl Link {
+    pub fn open(env: &mut Environment, process: ProcessId, member: MemberId, start: Start) -> Self {
+        let replicas = env.scenario.sequencers;
+        let route = Route::new(replicas as u8, env.dice.below(replicas) as u8);
+        env.schedule.step_after(Duration::ZERO, process, Step::Tick);
+        Self {
+            process,
+            member,
+            outbox: Outbox::new(route.clone(), env.dice.0.random()),
+            subscription: Subscription::new(route, start),
+            sending: None,
+            reading: None,
+            unacknowledged_weight: [0; 2],
+            inbox: VecDeque::new(),
+            is_connected: false,
+            head_at_start: env.witness.log.head().offset,
+        }
+    }
+
+    pub fn send(&mut self, env: &mut Environment, submission: Submission) -> Result<(), Busy> {
+        if submission.check(self.member).is_ok() {
+            self.outbox.send(submission)?;
+            self.pump(env);
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, env: &mut Environment) {
+        let now = env.schedule.uptime(self.process);
+        self.outbox.tick(now);
+        let event = self.subscription.tick(now);
+        self.hand_on(env, event);
+        self.pump(env);
+        env.schedule.step_after(TICK, self.process, Step::Tick);
+    }
+
+    pub fn receive(&mut self, env: &mut Environment, connection: ConnectionId, packet: Packet) {
+        let now = env.schedule.uptime(self.process);
+        let is_reading = self.reading == Some(connection);
+        if !is_reading && self.sending != Some(connection) {
+            return;
+        }
+        match packet {
+            Packet::Reply(reply, weight) => {
+                let unacknowledged = &mut self.unacknowledged_weight[usize::from(is_reading)];
+                *unacknowledged += weight;
+                if *unacknowledged >= ACKNOWLEDGE_WEIGHT {
+                    let weight = std::mem::take(unacknowledged);
+                    env.send(connection, End::Member, Packet::Acknowledge(weight));
+                }
+                if is_reading {
+                    let event = self.subscription.receive(now, reply);
+                    self.hand_on(env, event);
+                } else {
+                    self.outbox.receive(now, reply);
+                }
+            }
+            _ if is_reading => self.subscription.route().close(now),
+            _ => self.outbox.route().close(now),
+        }
+        self.pump(env);
+    }
+
+    /// For [`Step::Work`]. Batches that have piled up may come as one.
+    pub fn next_event(&mut self, env: &mut Environment) -> Option<Event> {
+        let mut event = self.inbox.pop_front()?;
+        match &mut event {
+            Event::Head(_) => self.is_connected = true,
+            Event::Disconnected | Event::Broken(_) => self.is_connected = false,
+            Event::Batch(batch) => {
+                while matches!(self.inbox.front(), Some(Event::Batch(_)))
+                    && env.dice.chance(70)
+                    && let Some(Event::Batch(more)) = self.inbox.pop_front()
+                {
+                    batch.deliveries.extend(more.deliveries);
+                    batch.through = more.through;
+                }
+            }
+        }
+        if !self.inbox.is_empty() {
+            self.work_soon(env);
+        }
+        Some(event)
+    }
+
+    fn hand_on(&mut self, env: &mut Environment, event: Option<Event>) {
+        if event.is_some() && self.inbox.is_empty() {
+            self.work_soon(env);
+        }
+        self.inbox.extend(event);
+    }
+
+    fn work_soon(&self, env: &mut Environment) {
+        let delay = env.jitter(env.scenario.work_delay);
+        env.schedule.step_after(delay, self.process, Step::Work);
+    }
+
+    /// Hangs up, dials and writes, as the two cores wish.
+    fn pump(&mut self, env: &mut Environment) {
+        let now = env.schedule.uptime(self.process);
+        if let Some(connection) = self.sending.take_if(|_| !self.outbox.route().is_open()) {
+            env.send(connection, End::Member, Packet::Close);
+        }
+        if let Some(replica) = self.outbox.dial(now) {
+            self.sending = Some(env.dial(self.process, self.member, replica));
+            self.unacknowledged_weight[0] = 0;
+        }
+        while let Some((connection, request)) = self.sending.zip(self.outbox.next_request()) {
+            env.send(connection, End::Member, Packet::Request(request));
+        }
+
+        if let Some(connection) = self.reading.take_if(|_| !self.subscription.route().is_open()) {
+            env.send(connection, End::Member, Packet::Close);
+            let event = self.subscription.tick(now);
+            self.hand_on(env, event);
+        }
+        if let Some((replica, request)) = self.subscription.dial(now) {
+            let connection = env.dial(self.process, self.member, replica);
+            env.send(connection, End::Member, Packet::Request(request));
+            (self.reading, self.unacknowledged_weight[1]) = (Some(connection), 0);
+        }
+    }
+}

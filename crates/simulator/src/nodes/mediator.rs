@@ -1,0 +1,79 @@
+//! One replica of the mediator.
+
+use mediator::Mediator;
+use stream::{Event, MemberId, Timestamp};
+
+use super::link::Link;
+use super::{Loss, Process};
+use crate::environment::{Breach, Checked, Environment, require};
+use crate::schedule::{ProcessId, Step};
+
+pub struct MediatorNode {
+    process: ProcessId,
+    running: Option<(Mediator, Link)>,
+}
+
+impl MediatorNode {
+    pub fn new(process: ProcessId) -> Self {
+        Self { process, running: None }
+    }
+
+    fn work(&mut self, env: &mut Environment) -> Checked {
+        let Some((core, link)) = &mut self.running else { return Ok(()) };
+        match link.next_event(env) {
+            Some(Event::Head(head)) => core.on_head(head),
+            Some(Event::Batch(batch)) => {
+                let halt = |error| Breach(format!("a mediator halted: {error}"));
+                for verdict in core.on_batch(&batch).map_err(halt)? {
+                    require!(
+                        batch.through.offset >= link.head_at_start,
+                        "a mediator decided before it had caught up"
+                    );
+                    env.witness.ballots.verdict(&verdict)?;
+                    let _ = link.send(env, verdict);
+                }
+            }
+            Some(Event::Broken(error)) => {
+                return Err(Breach(format!("a mediator halted: {error}")));
+            }
+            Some(Event::Disconnected) | None => {}
+        }
+        Ok(())
+    }
+}
+
+impl Process for MediatorNode {
+    fn name(&self) -> String {
+        format!("mediator (process {})", self.process)
+    }
+
+    fn start(&mut self, env: &mut Environment) -> Checked<bool> {
+        let keys = env.consortium.keys(MemberId::MEDIATOR);
+        let link = Link::open(env, self.process, MemberId::MEDIATOR, Mediator::START);
+        self.running = Some((Mediator::new(keys, env.consortium.governance), link));
+        Ok(true)
+    }
+
+    fn step(&mut self, env: &mut Environment, step: Step) -> Checked {
+        let Some((_, link)) = &mut self.running else { return Ok(()) };
+        match step {
+            Step::Tick => link.tick(env),
+            Step::Packet(connection, packet) => link.receive(env, connection, packet),
+            _ => self.work(env)?,
+        }
+        Ok(())
+    }
+
+    fn crash(&mut self, _: &mut Environment, _: Loss) {
+        self.running = None;
+    }
+
+    fn health(&self, _: &Environment) -> Result<Timestamp, String> {
+        match &self.running {
+            None => Err("a start".into()),
+            Some((_, link)) if !link.is_connected => Err("a sequencer".into()),
+            Some((core, _)) if !core.is_caught_up() => Err("the head of the log".into()),
+            Some((core, _)) => Ok(core.offset()),
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! One sequencer replica, with its disk and its wall clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use sequencer::archive::{self, Outcome, Stretch};
+use sequencer::{ConnectionId, Input, Log, Now, Output, Replica, Seat, TICK, Write};
+use stream::Timestamp;
+use stream::wire::Request;
+
+use super::{Loss, Process};
+use crate::dice::millis;
+use crate::disk::{Platter, SimulatedDisk};
+use crate::environment::{Breach, Checked, Environment, narrate};
+use crate::network::{End, Packet};
+use crate::objects::{Bucket, Errands};
+use crate::schedule::{ProcessId, Step};
+use crate::tally::Group;
+use crate::witness::Reader;
+
+/// The true time at which every run begins.
+pub const EPOCH: Timestamp = Timestamp(1_800_000_000_000_000);
+const RETRY_WRITE: Duration = millis(100);
+/// About as many changes to its disk as one write or one recovery makes.
+const CHANGES_PER_WRITE: usize = 8;
+
+pub struct SequencerNode {
+    process: ProcessId,
+    seat: Seat,
+    disk: SimulatedDisk,
+    archive: Bucket,
+    /// Copies of the disk from earlier in the run.
+    old_disks: Vec<Platter>,
+    /// What its wall clock would have read when the run began.
+    wall_origin: Timestamp,
+    pub disk_full_until: Duration,
+    pub disk_slow_until: Duration,
+    running: Option<Running>,
+}
+
+struct Running {
+    replica: Replica,
+    log: Log<SimulatedDisk>,
+    writing: Option<Write>,
+    /// What will share the next sync.
+    waiting: Option<Write>,
+    errands: Errands<Outcome>,
+    readers: BTreeMap<ConnectionId, Reader>,
+    is_work_due: bool,
+    is_leader: bool,
+}
+
+impl SequencerNode {
+    pub fn found(env: &mut Environment, process: ProcessId, archive: Bucket) -> Checked<Self> {
+        let disk = env.witness.log.disks[process].clone();
+        let founded = Seat::new(process as u8, env.scenario.sequencers).and_then(|seat| {
+            Log::found(disk.clone(), seat, &env.consortium.founding, EPOCH)?;
+            Ok((seat, Log::open(disk.clone(), seat)?.1))
+        });
+        let (seat, recovered) = founded.map_err(|error| Breach(error.to_string()))?;
+        env.witness.log.proposed(recovered.entries())?;
+        let mut node = Self {
+            process,
+            seat,
+            disk,
+            archive,
+            old_disks: Vec::new(),
+            wall_origin: EPOCH,
+            disk_full_until: Duration::ZERO,
+            disk_slow_until: Duration::ZERO,
+            running: None,
+        };
+        node.set_clock(env, env.scenario.clock_skew);
+        node.copy_disk();
+        Ok(node)
+    }
+
+    /// To anywhere within `error` of the true time.
+    pub fn set_clock(&mut self, env: &mut Environment, error: Duration) {
+        self.wall_origin = EPOCH.minus(error).plus(env.dice.up_to(2 * error));
+    }
+
+    pub fn copy_disk(&mut self) {
+        self.old_disks.push(self.disk.0.borrow().clone());
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.running.as_ref().is_some_and(|running| running.is_leader)
+    }
+
+    fn now(&self, env: &Environment) -> Now {
+        Now { monotonic: env.schedule.uptime(self.process), wall: self.wall_origin.plus(env.now()) }
+    }
+
+    fn limit_disk(&self, env: &mut Environment, is_failing: bool) {
+        self.disk.0.borrow_mut().changes_left =
+            is_failing.then(|| env.dice.pick(&[0, 1, 1, 2, 3, 4, 5, CHANGES_PER_WRITE]));
+    }
+
+    fn poll(&mut self, env: &mut Environment) -> Checked {
+        let (now, process) = (self.now(env), self.process);
+        let Some(running) = &mut self.running else { return Ok(()) };
+        let halt = |error| Breach(format!("sequencer-{process} halted: {error}"));
+        let outputs = running.replica.poll(now).map_err(halt)?;
+        for output in &outputs {
+            if let Output::Write(write) = output {
+                env.witness.log.proposed(write.entries())?;
+            }
+        }
+        env.witness.log.committed(process, running.replica.position())?;
+        if running.replica.has_work() {
+            running.work_soon(env, process);
+        }
+        for output in outputs {
+            match output {
+                Output::Reply { connection, reply, weight } => {
+                    if let Some(reader) = running.readers.get_mut(&connection) {
+                        reader.is_sent(&reply, &env.witness.log)?;
+                    }
+                    env.send(connection, End::Replica, Packet::Reply(reply, weight));
+                }
+                Output::Close(connection) => {
+                    running.readers.remove(&connection);
+                    env.send(connection, End::Replica, Packet::Close);
+                }
+                Output::Peer { to, message } => env.send_datagram(process, to.into(), message),
+                Output::Write(write) => merge(&mut running.waiting, write),
+                Output::Archive(job) => {
+                    let bucket = self.archive.clone();
+                    running
+                        .errands
+                        .start(env, async move { archive::perform(&bucket, &job).await });
+                }
+            }
+        }
+        if running.writing.is_none() && running.waiting.is_some() {
+            running.writing = running.waiting.take();
+            let mut delay = env.jitter(env.scenario.disk_delay);
+            if env.now() < self.disk_slow_until {
+                delay += env.dice.up_to(self.disk_slow_until - env.now());
+            }
+            env.schedule.step_after(delay, process, Step::DiskDone);
+        }
+        Ok(())
+    }
+
+    /// What an operator would see of it.
+    fn watch_health(&mut self, env: &mut Environment) {
+        let now = self.now(env);
+        let Some(running) = &mut self.running else { return };
+        let health = running.replica.health(now);
+        if !std::mem::replace(&mut running.is_leader, health.leader) && health.leader {
+            narrate!(env, "sequencer-{} leads", self.process);
+            env.tally.count(Group::Recovery, "leaders elected");
+        }
+        if health.ready && env.witness.log.damaged.take_if(|it| *it == self.process).is_some() {
+            narrate!(env, "sequencer-{} has repaired its disk", self.process);
+            env.tally.count(Group::Recovery, "sequencer disks repaired");
+        }
+    }
+}
+
+fn merge(earlier: &mut Option<Write>, later: Write) {
+    match earlier {
+        Some(earlier) => earlier.merge(later),
+        None => *earlier = Some(later),
+    }
+}
+
+impl Running {
+    fn work_soon(&mut self, env: &mut Environment, process: ProcessId) {
+        if !std::mem::replace(&mut self.is_work_due, true) {
+            let delay = env.jitter(env.scenario.work_delay);
+            env.schedule.step_after(delay, process, Step::Work);
+        }
+    }
+
+    fn hear(&mut self, env: &Environment, connection: ConnectionId, packet: Packet) -> Input {
+        match packet {
+            Packet::Open(member) => {
+                self.readers.insert(connection, Reader::new(member));
+                Input::Connected { connection, member }
+            }
+            Packet::Request(request) => {
+                if let Request::Subscribe { recent, .. } = &request
+                    && let Some(reader) = self.readers.get_mut(&connection)
+                {
+                    reader.subscribes(*recent, &env.witness.log);
+                }
+                Input::Request { connection, request }
+            }
+            Packet::Acknowledge(weight) => Input::Flushed { connection, weight },
+            Packet::Reply(..) | Packet::Close => Input::Disconnected(connection),
+        }
+    }
+
+    fn finish_write(&mut self, env: &mut Environment, process: ProcessId) -> Option<Input> {
+        let write = self.writing.take()?;
+        let Err(error) = self.log.write(&write) else {
+            return Some(Input::Written(write.number()));
+        };
+        env.tally.count(Group::Faults, "write failed");
+        self.writing = Some(write);
+        self.waiting.take().into_iter().for_each(|later| merge(&mut self.writing, later));
+        env.schedule.step_after(RETRY_WRITE, process, Step::DiskDone);
+        Some(Input::WriteFailed(error.to_string()))
+    }
+}
+
+fn describe(outcome: &Outcome) -> &'static str {
+    match outcome {
+        Outcome::Stored(Ok(_)) => "segments archived or found archived",
+        Outcome::Read(_, Ok(Stretch::Batches(_))) => "segments read from the archive",
+        Outcome::Read(_, Ok(_)) => "reads of a pruned log",
+        Outcome::Stored(Err(_)) | Outcome::Read(_, Err(_)) => "archive jobs failed",
+        Outcome::Pruned => "rounds of pruning",
+    }
+}
+
+impl Process for SequencerNode {
+    fn name(&self) -> String {
+        format!("sequencer-{}", self.process)
+    }
+
+    fn start(&mut self, env: &mut Environment) -> Checked<bool> {
+        let is_interrupted = !env.is_calm() && env.dice.chance(10);
+        self.limit_disk(env, is_interrupted);
+        let (log, recovered) = match Log::open(self.disk.clone(), self.seat) {
+            Ok(opened) => opened,
+            Err(_) if is_interrupted => {
+                env.tally.count(Group::Faults, "power loss during recovery");
+                self.crash(env, Loss::Unsynced);
+                return Ok(false);
+            }
+            Err(error) => return Err(Breach(format!("{} cannot start: {error}", self.name()))),
+        };
+        self.running = Some(Running {
+            replica: Replica::new(recovered, env.scenario.retention, env.dice.0.random()),
+            log,
+            writing: None,
+            waiting: None,
+            errands: Errands::new(self.process),
+            readers: BTreeMap::new(),
+            is_work_due: false,
+            is_leader: false,
+        });
+        env.schedule.step_after(Duration::ZERO, self.process, Step::Tick);
+        Ok(true)
+    }
+
+    fn step(&mut self, env: &mut Environment, step: Step) -> Checked {
+        let (now, process) = (self.now(env), self.process);
+        if matches!(step, Step::DiskDone) {
+            self.limit_disk(env, env.now() < self.disk_full_until);
+        }
+        let Some(running) = &mut self.running else { return Ok(()) };
+        let input = match step {
+            Step::Tick => {
+                env.schedule.step_after(TICK, process, Step::Tick);
+                self.watch_health(env);
+                return self.poll(env);
+            }
+            Step::Work | Step::Call(_) => {
+                running.is_work_due = false;
+                return self.poll(env);
+            }
+            Step::Packet(connection, packet) => Some(running.hear(env, connection, packet)),
+            Step::Peer { from, message } => Some(Input::Peer { from, message }),
+            Step::DiskDone => running.finish_write(env, process),
+            Step::Objects(errand) => running.errands.advance(env, errand).map(|outcome| {
+                env.tally.count(Group::Recovery, describe(&outcome));
+                Input::Archive(outcome)
+            }),
+        };
+        let Some(input) = input else { return Ok(()) };
+        running.replica.handle(now, input);
+        // Otherwise it shares a poll with whatever comes next.
+        if !running.is_work_due && env.dice.chance(75) {
+            return self.poll(env);
+        }
+        running.work_soon(env, process);
+        Ok(())
+    }
+
+    fn crash(&mut self, env: &mut Environment, loss: Loss) {
+        if let Some(Running { mut log, writing: Some(write), .. }) = self.running.take() {
+            env.tally.count(Group::Faults, "crash in the middle of a write");
+            self.limit_disk(env, true);
+            let _ = log.write(&write);
+        }
+        let mut platter = self.disk.0.borrow_mut();
+        match loss {
+            Loss::Nothing => return,
+            Loss::Unsynced | Loss::OneBit => {}
+            Loss::Recent => {
+                let copies = self.old_disks.len();
+                let copy = if env.dice.chance(50) { copies - 1 } else { env.dice.below(copies) };
+                platter.clone_from(&self.old_disks[copy]);
+            }
+            Loss::Everything => *platter = Platter::default(),
+        }
+        if platter.lose_power(&mut env.dice) {
+            env.tally.count(Group::Faults, "torn write");
+        }
+        if loss == Loss::OneBit {
+            platter.rot(&mut env.dice);
+        }
+    }
+
+    fn health(&self, env: &Environment) -> Result<Timestamp, String> {
+        let health = self.running.as_ref().ok_or("a start")?.replica.health(self.now(env));
+        health.waiting_for.map_or(Ok(Timestamp(health.offset)), Err)
+    }
+}

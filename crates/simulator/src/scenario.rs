@@ -1,0 +1,79 @@
+//! What a seed decides before its run begins.
+//!
+//! Each seed enables only some kinds of fault (swarm testing). With all of them at once the ledger
+//! would mostly be down, and the bugs that need a long run of one kind would never be reached.
+
+use std::time::Duration;
+
+use sequencer::Retention;
+
+use crate::dice::{Dice, micros, millis};
+use crate::faults::Fault;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub sequencers: usize,
+    pub mediators: usize,
+    /// For each participant, how many processes share its identity.
+    pub twins: Vec<u8>,
+    pub parties: usize,
+    pub instruments: usize,
+    pub decision_timeout: Duration,
+    pub retention: Retention,
+
+    /// The least that a packet, a sync and a turn of the processor take.
+    pub network_delay: Duration,
+    pub disk_delay: Duration,
+    pub work_delay: Duration,
+    /// How often a packet is lost, repeated or very late, outside any spell of bad weather.
+    pub noise_percent: u32,
+    pub clock_skew: Duration,
+
+    pub faults: Vec<Fault>,
+    pub fault_count: usize,
+    /// How many of the faults that need a victim choose a sequencer.
+    pub sequencer_percent: u32,
+    pub longest_fault: Duration,
+    pub trade_count: usize,
+    /// When the last fault ends, and the last trade has been thought of.
+    pub calm_at: Duration,
+}
+
+impl Scenario {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let participants = dice.between(2, 5);
+        let twin_percent = dice.pick(&[0, 25, 60]);
+        let fault_percent = dice.pick(&[15, 35, 70]);
+        let mut faults = Fault::ALL.to_vec();
+        faults.retain(|_| dice.chance(fault_percent));
+        faults.push(dice.pick(Fault::ALL));
+        // Only a run that outlasts the sequencer's window for tags discards segments from disk.
+        let calm_at = millis(dice.pick(&[2_500, 4_000, 4_000, 7_000, 7_000, 14_000, 24_000]));
+        let segment_bytes = dice.pick(&[1 << 10, 3 << 10, 8 << 10, 8 << 10, 8 << 20]);
+        Self {
+            sequencers: dice.pick(&[3, 3, 5]),
+            mediators: dice.between(1, 2),
+            twins: (0..participants).map(|_| 1 + u8::from(dice.chance(twin_percent))).collect(),
+            parties: participants + dice.between(1, 3),
+            instruments: dice.between(1, 3),
+            decision_timeout: millis(dice.pick(&[400, 2_000, 2_000])),
+            retention: Retention {
+                segment_bytes,
+                local_bytes: segment_bytes * dice.pick(&[0, 1, 4]),
+                backlog_bytes: segment_bytes * dice.pick(&[8, 1024]),
+                archive_ms: dice.pick(&[6_000, 6_000, 60_000]),
+            },
+            network_delay: dice.span(micros(40), millis(6)),
+            disk_delay: dice.span(micros(100), millis(12)),
+            work_delay: dice.span(micros(10), millis(2)),
+            noise_percent: dice.pick(&[0, 0, 1, 4]),
+            clock_skew: millis(dice.pick(&[0, 200, 3_600_000])),
+            faults,
+            fault_count: dice.between(2, 6 + calm_at.as_secs() as usize),
+            sequencer_percent: dice.pick(&[15, 50, 90]),
+            longest_fault: calm_at / dice.pick(&[2, 4, 12]),
+            trade_count: dice.between(8, 32),
+            calm_at,
+        }
+    }
+}

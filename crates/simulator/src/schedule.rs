@@ -1,0 +1,174 @@
+//! Simulated time, and the processes that live in it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use sequencer::{ConnectionId, PeerMessage};
+
+use crate::network::{End, Packet};
+use crate::{clients, faults};
+
+/// The sequencers come first, in replica order, then the mediators, then the participants.
+pub type ProcessId = usize;
+
+/// One life of a process, from a start to a crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Life {
+    pub process: ProcessId,
+    number: u32,
+}
+
+pub enum Event {
+    /// It waits while its process is paused, and dies with that life.
+    Step(Life, Step),
+    Carry(ConnectionId, End),
+    /// It reaches whichever life is current, however long ago it was sent.
+    Datagram {
+        from: ProcessId,
+        to: ProcessId,
+        message: PeerMessage,
+    },
+    Client(clients::Event),
+    Fault(faults::Event),
+}
+
+/// Something for one process to do.
+pub enum Step {
+    Tick,
+    /// It gets round to what has arrived.
+    Work,
+    Packet(ConnectionId, Packet),
+    Peer {
+        from: u8,
+        message: PeerMessage,
+    },
+    DiskDone,
+    /// The object store is ready for the next request of this errand.
+    Objects(u64),
+    Call(clients::CallId),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum State {
+    #[default]
+    Down,
+    /// Down, with no kernel left to turn a packet away.
+    Dark,
+    Running,
+    Paused,
+}
+
+#[derive(Default)]
+struct Process {
+    state: State,
+    lives: u32,
+    started_at: Duration,
+    held: Vec<Step>,
+}
+
+pub struct Schedule {
+    pub now: Duration,
+    /// By time, then in the order of scheduling, each with its place in `events`.
+    due: BinaryHeap<Reverse<(Duration, u64, usize)>>,
+    events: Vec<Option<Event>>,
+    vacant: Vec<usize>,
+    pub scheduled: u64,
+    processes: Vec<Process>,
+}
+
+impl Schedule {
+    pub fn new(process_count: usize) -> Self {
+        Self {
+            now: Duration::ZERO,
+            due: BinaryHeap::new(),
+            events: Vec::new(),
+            vacant: Vec::new(),
+            scheduled: 0,
+            processes: (0..process_count).map(|_| Process::default()).collect(),
+        }
+    }
+
+    pub fn at(&mut self, time: Duration, event: Event) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.events[place] = Some(event);
+        self.scheduled += 1;
+        self.due.push(Reverse((time.max(self.now), self.scheduled, place)));
+    }
+
+    pub fn after(&mut self, delay: Duration, event: Event) {
+        self.at(self.now + delay, event);
+    }
+
+    /// For the present life of `process`.
+    pub fn step_after(&mut self, delay: Duration, process: ProcessId, step: Step) {
+        self.after(delay, Event::Step(self.life(process), step));
+    }
+
+    pub fn next(&mut self) -> Option<Event> {
+        let Reverse((time, _, place)) = self.due.pop()?;
+        self.now = time;
+        self.vacant.push(place);
+        self.events[place].take()
+    }
+
+    /// The step, if it can be taken now.
+    pub fn admit(&mut self, life: Life, step: Step) -> Option<Step> {
+        match self.state(life.process) {
+            _ if !self.is_alive(life) => None,
+            State::Paused => {
+                self.processes[life.process].held.push(step);
+                None
+            }
+            _ => Some(step),
+        }
+    }
+
+    pub fn process_count(&self) -> usize {
+        self.processes.len()
+    }
+
+    pub fn state(&self, process: ProcessId) -> State {
+        self.processes[process].state
+    }
+
+    pub fn life(&self, process: ProcessId) -> Life {
+        Life { process, number: self.processes[process].lives }
+    }
+
+    pub fn is_up(&self, process: ProcessId) -> bool {
+        matches!(self.state(process), State::Running | State::Paused)
+    }
+
+    pub fn is_alive(&self, life: Life) -> bool {
+        self.life(life.process) == life && self.is_up(life.process)
+    }
+
+    /// What the monotonic clock of `process` reads.
+    pub fn uptime(&self, process: ProcessId) -> Duration {
+        self.now - self.processes[process].started_at
+    }
+
+    pub fn start(&mut self, process: ProcessId) {
+        let it = &mut self.processes[process];
+        (it.state, it.lives, it.started_at) = (State::Running, it.lives + 1, self.now);
+    }
+
+    pub fn stop(&mut self, process: ProcessId, state: State) {
+        self.processes[process].state = state;
+        self.processes[process].held.clear();
+    }
+
+    pub fn pause(&mut self, process: ProcessId) {
+        self.processes[process].state = State::Paused;
+    }
+
+    /// Returns the steps that were held meanwhile, oldest first.
+    pub fn resume(&mut self, process: ProcessId) -> Vec<Step> {
+        self.processes[process].state = State::Running;
+        std::mem::take(&mut self.processes[process].held)
+    }
+}

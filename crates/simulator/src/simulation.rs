@@ -1,0 +1,179 @@
+//! One run: a storm of faults and trades, then calm, in which everything must come to an end.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use stream::{MemberId, Timestamp};
+
+use crate::clients::Clients;
+use crate::consortium::Consortium;
+use crate::dice::{Dice, millis};
+use crate::environment::{Checked, Environment, narrate, require};
+use crate::faults;
+use crate::network::Network;
+use crate::nodes::Nodes;
+use crate::objects::Objects;
+use crate::scenario::Scenario;
+use crate::schedule::{Event, Life, Schedule, Step};
+use crate::tally::{Group, Tally};
+use crate::witness::{Ballots, TrueLog, Witness};
+
+/// After the last fault. It covers the longest expiry of a trade, and the slowest election.
+const TIME_TO_END: Duration = millis(30_000);
+const LOOK_EVERY: Duration = millis(50);
+/// Far more than any run needs, so only a loop in which no time passes gets here.
+const MAX_EVENTS: u64 = 5_000_000;
+
+/// A run that passed.
+pub struct Run {
+    pub digest: u128,
+    pub tally: Tally,
+}
+
+struct Simulation<'a> {
+    env: Environment<'a>,
+    nodes: Nodes,
+    clients: Clients,
+}
+
+pub fn simulate(seed: u64) -> Checked<Run> {
+    let mut dice = Dice::new(seed);
+    let scenario = Scenario::draw(&mut dice);
+    let consortium = Consortium::draw(&scenario, &mut dice);
+    let participants: usize = scenario.twins.iter().copied().map(usize::from).sum();
+    let process_count = scenario.sequencers + scenario.mediators + participants;
+    let mut env = Environment {
+        scenario: &scenario,
+        consortium: &consortium,
+        dice,
+        schedule: Schedule::new(process_count),
+        network: Network::new(process_count),
+        objects: Objects::default(),
+        witness: Witness {
+            log: TrueLog::new(scenario.sequencers),
+            ballots: Ballots::new(consortium.keyring(MemberId::MEDIATOR)),
+        },
+        tally: Tally::default(),
+    };
+    narrate!(env, "{scenario:?}");
+    let nodes = Nodes::found(&mut env)?;
+    for process in 0..process_count {
+        let delay = env.dice.up_to(millis(30));
+        env.schedule.after(delay, Event::Fault(faults::Event::Start(process)));
+    }
+    let moments = faults::plan(&mut env);
+    let clients = Clients::new(&mut env, &moments);
+
+    let mut simulation = Simulation { env, nodes, clients };
+    let ended = simulation.run_to_the_end();
+    let Simulation { mut env, mut nodes, clients } = simulation;
+    narrate!(env, "the run is over");
+    ended?;
+    clients.close(&mut env, &mut nodes)?;
+    count_the_run(&mut env, &nodes);
+    Ok(Run { digest: digest(&mut env, &nodes), tally: env.tally })
+}
+
+impl Simulation<'_> {
+    fn run_to_the_end(&mut self) -> Checked {
+        self.run_until(self.env.scenario.calm_at)?;
+        narrate!(self.env, "the faults are over");
+        self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
+        // A node can look ready for a moment on a connection that is already dead.
+        loop {
+            let trade = self.clients.place_fresh_trade(&mut self.env);
+            self.wait_for(|it| it.clients.waiting_for())?;
+            if self.clients.is_committed(trade) {
+                break;
+            }
+            self.env.tally.count(Group::Recovery, "fresh trades that had to be placed again");
+        }
+        let head = self.env.witness.log.head().offset;
+        self.wait_for(|it| it.node_behind(head))
+    }
+
+    /// Runs until `obstacle` finds none.
+    fn wait_for(&mut self, obstacle: impl Fn(&mut Self) -> Option<String>) -> Checked {
+        while let Some(obstacle) = obstacle(self) {
+            require!(
+                self.env.now() < self.env.scenario.calm_at + TIME_TO_END,
+                "{TIME_TO_END:?} after the last fault, the run still waits for {obstacle}"
+            );
+            self.run_until(self.env.now() + LOOK_EVERY)?;
+        }
+        Ok(())
+    }
+
+    /// Describes a node that is not ready, or has not read as far as `offset`.
+    fn node_behind(&mut self, offset: Timestamp) -> Option<String> {
+        (0..self.env.schedule.process_count()).find_map(|process| {
+            let node = self.nodes.get(process);
+            match node.health(&self.env) {
+                Ok(reached) if reached >= offset => None,
+                Ok(reached) => Some(format!("{}, which is stuck at {reached}", node.name())),
+                Err(what) => Some(format!("{}, which waits for {what}", node.name())),
+            }
+        })
+    }
+
+    fn run_until(&mut self, time: Duration) -> Checked {
+        while self.env.now() <= time
+            && let Some(event) = self.env.schedule.next()
+        {
+            require!(self.env.schedule.scheduled < MAX_EVENTS, "some node is spinning");
+            let (env, nodes) = (&mut self.env, &mut self.nodes);
+            let step = match event {
+                Event::Step(life, step) => Some((life, step)),
+                Event::Carry(connection, to) => env.carry(connection, to),
+                Event::Datagram { from, to, message } => env.land_datagram(from, to, message),
+                Event::Client(event) => self.clients.handle(env, nodes, event).map(|()| None)?,
+                Event::Fault(event) => {
+                    for (life, step) in faults::handle(env, nodes, event)? {
+                        self.step(life, step)?;
+                    }
+                    None
+                }
+            };
+            step.map_or(Ok(()), |(life, step)| self.step(life, step))?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, life: Life, step: Step) -> Checked {
+        let Self { env, nodes, clients } = self;
+        match env.schedule.admit(life, step) {
+            None => Ok(()),
+            Some(Step::Call(call)) => clients.arrive(env, nodes, call),
+            Some(step) => {
+                nodes.get(life.process).step(env, step)?;
+                clients.wake(env, nodes, life.process)
+            }
+        }
+    }
+}
+
+fn count_the_run(env: &mut Environment, nodes: &Nodes) {
+    let (scenario, log, tally) = (env.scenario, &env.witness.log, &mut env.tally);
+    let is_pruned = nodes.archive.objects().iter().any(|(name, _)| name.starts_with("pruned"));
+    tally.add(Group::Runs, "with five sequencers", u64::from(scenario.sequencers == 5));
+    tally.add(Group::Runs, "with twins", u64::from(scenario.twins.contains(&2)));
+    tally.add(Group::Runs, "with a pruned log", u64::from(is_pruned));
+    tally.add(Group::Runs, "simulated seconds", env.schedule.now.as_secs());
+    tally.add(Group::Runs, "events", env.schedule.scheduled);
+    tally.add(Group::Checked, "committed entries", log.entry_count() as u64);
+    tally.add(Group::Checked, "sequenced submissions", log.submissions.len() as u64);
+}
+
+/// Any two runs that differ in an event differ in how they threw the dice from then on.
+fn digest(env: &mut Environment, nodes: &Nodes) -> u128 {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&env.dice.0.random::<[u8; 32]>()).update(&env.witness.log.head().chain);
+    hasher.update(format!("{:?} {:?}", env.now(), env.tally).as_bytes());
+    for disk in &env.witness.log.disks {
+        disk.0.borrow().contents().for_each(|file| _ = hasher.update(file));
+    }
+    for (key, value) in nodes.participants.iter().flat_map(|node| node.rows()) {
+        hasher.update(&key).update(&value);
+    }
+    u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("it has 32 bytes"))
+}

@@ -1,0 +1,16 @@
+//! What only a simulator can check, because it sees inside every process at once.
+
+mod ballots;
+mod canaries;
+mod log;
+mod reader;
+
+pub use self::ballots::Ballots;
+pub use self::canaries::search_for_canaries;
+pub use self::log::TrueLog;
+pub use self::reader::Reader;
+
+pub struct Witness {
+    pub log: TrueLog,
+    pub ballots: Ballots,
+}

@@ -1,0 +1,47 @@
+//! Whoever speaks twice on one request, from a twin or after any crash, says the same.
+
+use std::collections::BTreeMap;
+
+use commit::codec::decode;
+use commit::{Ballot, Keyring, Message, Vote};
+use stream::{MemberId, Submission, Timestamp};
+
+use crate::environment::{Breach, Checked, require};
+use crate::tally::{Group, Tally};
+
+pub struct Ballots {
+    mediator: Keyring,
+    votes: BTreeMap<(MemberId, Timestamp), Ballot>,
+    verdicts: BTreeMap<Timestamp, Submission>,
+}
+
+impl Ballots {
+    pub fn new(mediator: Keyring) -> Self {
+        Self { mediator, votes: BTreeMap::new(), verdicts: BTreeMap::new() }
+    }
+
+    pub fn vote(&mut self, voter: MemberId, submission: &Submission, tally: &mut Tally) -> Checked {
+        let delivery = submission.delivery_to(MemberId::MEDIATOR, voter, Timestamp::ZERO);
+        let Some(Ok(vote)) = delivery.map(|it| Vote::open(&it, &self.mediator)) else {
+            return Err(Breach(format!("the mediator cannot read a vote of {voter}")));
+        };
+        let Vote { requested_at, ballot } = vote;
+        if let Some(earlier) = self.votes.insert((voter, requested_at), ballot) {
+            tally.count(Group::Checked, "votes cast again");
+            require!(
+                earlier == ballot,
+                "{voter} voted {earlier:?}, then {ballot:?} on {requested_at}"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn verdict(&mut self, submission: &Submission) -> Checked {
+        let Ok(Message::Verdict(verdict)) = decode(&submission.common) else {
+            return Err(Breach("the mediator sent something other than a verdict".into()));
+        };
+        let first = self.verdicts.entry(verdict.requested_at).or_insert_with(|| submission.clone());
+        require!(first == submission, "two verdicts on {} differ", verdict.requested_at);
+        Ok(())
+    }
+}

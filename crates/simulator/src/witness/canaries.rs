@@ -1,0 +1,94 @@
+//! Privacy: every memo is a canary, and is searched for in all that each node holds or can decrypt.
+//!
+//! A search that decrypted nothing would find nothing. So it must also find each committed memo
+//! at the leg's stakeholders, both in what they were sent and in what they stored.
+
+use commit::Keyring;
+use commit::codec::decode;
+use envelope::Purpose;
+use participant::Notice;
+use seal::{Contents, View};
+use stream::{Delivery, MemberId};
+use workload::check::{Canaries, Findings};
+use workload::trace::{Trade, TradeIndex};
+
+use crate::consortium::member_of;
+use crate::environment::{Checked, Environment, require};
+use crate::nodes::Nodes;
+use crate::tally::Group;
+
+/// Spelt out again, as a curious member would: the production code that opens a view gives back
+/// only what the reader was meant to see.
+const VIEW: Purpose = "harbourline view";
+const BLIND_TREE: Purpose = "harbourline blind tree";
+const PARCEL: Purpose = "harbourline parcel";
+
+pub fn search_for_canaries(
+    env: &mut Environment,
+    nodes: &Nodes,
+    trades: &[&Trade],
+    is_committed: impl Fn(TradeIndex) -> bool + Sync,
+) -> Checked {
+    let (consortium, log) = (env.consortium, &env.witness.log);
+    let world = &consortium.world;
+    let (stored, sent) = (Canaries::new(world, trades), Canaries::new(world, trades));
+    let mut findings = Findings::default();
+    let mut search = |canaries: &Canaries, node: &str, place: &str, bytes: &[u8]| {
+        findings.merge(canaries.search(node, place, bytes).expect("memory does not fail"));
+    };
+
+    // The disks and the archive hold nothing that was not first in one of these.
+    let mut in_the_clear = Vec::new();
+    for submission in log.submissions.iter().map(|it| &it.submission) {
+        in_the_clear.extend_from_slice(&submission.common);
+        submission.parts.iter().for_each(|(_, part)| in_the_clear.extend_from_slice(part));
+    }
+    search(&sent, "sequencer", "the log", &in_the_clear);
+
+    for &member in consortium.registry.roster.members.keys() {
+        let participant = world.participant_ids().find(|id| member_of(*id) == member);
+        let name = participant.map_or("an outsider", |id| &world[id].name);
+        let (keyring, mut readable) = (consortium.keyring(member), Vec::new());
+        for it in &log.submissions {
+            let delivery = it.submission.delivery_to(member, it.sender, it.timestamp);
+            delivery.inspect(|delivery| decrypt(delivery, &keyring, &mut readable));
+        }
+        search(&sent, name, &format!("what {member} can decrypt"), &readable);
+    }
+    for node in &nodes.participants {
+        let name = &world[node.node.participant].name;
+        search(&stored, name, &format!("the store of {name}"), &node.all_written());
+    }
+
+    findings.merge(stored.unseen(&is_committed));
+    findings.merge(sent.unseen(&is_committed));
+    require!(findings.is_clean(), "{findings}");
+    env.tally.add(Group::Checked, "canaries", stored.searched() as u64);
+    Ok(())
+}
+
+/// Adds all the plaintext that `reader` can get out of a delivery.
+fn decrypt(delivery: &Delivery, reader: &Keyring, readable: &mut Vec<u8>) {
+    let mut parcels = Vec::new();
+    if let Ok(notices) = Notice::open(delivery, reader) {
+        readable.extend(commit::codec::encode(&notices));
+        for notice in notices {
+            if let Notice::Contribution(side) = notice {
+                parcels.extend(side.parcels.into_values().map(|it| (delivery.sender, it)));
+            }
+        }
+    } else if let Ok(commit::Message::Request { .. }) = decode(&delivery.common) {
+        let purposes =
+            if reader.me() == MemberId::MEDIATOR { [BLIND_TREE, VIEW] } else { [VIEW, BLIND_TREE] };
+        let opened =
+            purposes.into_iter().find_map(|it| reader.secret().open(it, &delivery.part).ok());
+        let opened = opened.unwrap_or_default();
+        if let Ok(View { contents: Contents::Parcels(placed), .. }) = decode(&opened) {
+            parcels.extend(placed.into_iter().map(|it| (it.author, it.ciphertext)));
+        }
+        readable.extend(opened);
+    }
+    for (author, parcel) in parcels {
+        readable.extend(reader.decrypt_from(author, PARCEL, &parcel).unwrap_or_default());
+    }
+}

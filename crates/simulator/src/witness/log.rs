@@ -1,0 +1,180 @@
+//! The one log that all replicas must agree on.
+//!
+//! Every entry that any replica writes is kept, in a tree by what it follows. The first replica to
+//! call an entry committed extends the true log, and from then on no replica, in any life, may call
+//! anything committed that is not on it.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use commit::Message;
+use commit::codec::decode;
+use ledger::{Code, Outcome, Update};
+use sequencer::{Entry, Sequenced};
+use stream::{MemberId, ONCE_WINDOW, OnceTag, Position, Timestamp};
+
+use crate::disk::SimulatedDisk;
+use crate::environment::{Breach, Checked, require};
+use crate::schedule::ProcessId;
+
+type Key = (Timestamp, [u8; 16]);
+
+fn key(position: Position) -> Key {
+    (position.offset, position.chain)
+}
+
+struct Proposed {
+    follows: Position,
+    submissions: Vec<Sequenced>,
+}
+
+pub struct TrueLog {
+    pub disks: Vec<SimulatedDisk>,
+    /// The replica whose disk has lost what it had synced, until it reports itself ready again.
+    pub damaged: Option<ProcessId>,
+    proposed: BTreeMap<Key, Proposed>,
+    /// The ends of the committed entries, after the beginning of the log.
+    positions: Vec<Position>,
+    pub submissions: Vec<Sequenced>,
+    tags: BTreeMap<(MemberId, OnceTag), Timestamp>,
+    /// When the mediator's first verdict on each request was sequenced.
+    verdicts: BTreeMap<Timestamp, Timestamp>,
+}
+
+impl TrueLog {
+    pub fn new(replica_count: usize) -> Self {
+        Self {
+            disks: (0..replica_count).map(|_| SimulatedDisk::default()).collect(),
+            damaged: None,
+            proposed: BTreeMap::new(),
+            positions: vec![Position::default()],
+            submissions: Vec::new(),
+            tags: BTreeMap::new(),
+            verdicts: BTreeMap::new(),
+        }
+    }
+
+    pub fn head(&self) -> Position {
+        self.positions[self.positions.len() - 1]
+    }
+
+    pub fn entry_count(&self) -> usize {
+        self.positions.len() - 1
+    }
+
+    pub fn contains(&self, position: Position) -> bool {
+        let found = self.positions.binary_search_by_key(&position.offset, |it| it.offset);
+        found.is_ok_and(|index| self.positions[index] == position)
+    }
+
+    /// Those later than `after`, and not than `through`.
+    pub fn between(&self, after: Timestamp, through: Timestamp) -> &[Sequenced] {
+        let up_to = |time| self.submissions.partition_point(|it| it.timestamp <= time);
+        &self.submissions[up_to(after)..up_to(through.max(after))]
+    }
+
+    /// A replica is about to write these.
+    pub fn proposed(&mut self, entries: &[Entry]) -> Checked {
+        for entry in entries {
+            let Some(position) = entry.stamp().map(|stamp| stamp.position) else { continue };
+            if self.proposed.contains_key(&key(position)) {
+                continue;
+            }
+            let earlier = self.proposed.range((Bound::Unbounded, Bound::Excluded(key(position))));
+            let earlier = earlier.rev().map(|(&(offset, chain), _)| Position { offset, chain });
+            let follows = earlier.chain([Position::default()]).find(|it| entry.follows(*it));
+            let Some((follows, records)) = follows.zip(entry.records()) else {
+                return Err(Breach(format!("entry {entry:?} follows no earlier one")));
+            };
+            let submissions = records.iter().map(|record| Sequenced {
+                timestamp: record.timestamp,
+                sender: record.origin.sender,
+                submission: record.submission(&entry.data),
+            });
+            let submissions = submissions.collect();
+            self.proposed.insert(key(position), Proposed { follows, submissions });
+        }
+        Ok(())
+    }
+
+    /// A replica holds the log to be committed up to `position`.
+    pub fn committed(&mut self, replica: ProcessId, position: Position) -> Checked {
+        let head = self.head();
+        if position == head || self.contains(position) {
+            return Ok(());
+        }
+        let (mut new, mut reached) = (Vec::new(), position);
+        while let Some(entry) = self.proposed.get(&key(reached))
+            && reached.offset > head.offset
+        {
+            new.push(reached);
+            reached = entry.follows;
+        }
+        require!(
+            reached == head && !new.is_empty(),
+            "sequencer-{replica} committed {}, which lacks what was committed through {}",
+            position.offset,
+            head.offset
+        );
+
+        // An entry holds its own hash, so this needs no knowledge of the files' format. A disk
+        // that was damaged may have had the entry when it said so.
+        let holders = self.disks.iter().enumerate().filter(|(replica, disk)| {
+            self.damaged == Some(*replica) || disk.0.borrow().has_synced(&position.chain)
+        });
+        let holders = holders.count();
+        require!(
+            2 * holders > self.disks.len(),
+            "sequencer-{replica} committed {}, which only {holders} disks have synced",
+            position.offset
+        );
+        new.into_iter().rev().try_for_each(|position| self.extend(position))
+    }
+
+    fn extend(&mut self, position: Position) -> Checked {
+        let mut latest = self.head().offset;
+        let entry = self.proposed.get_mut(&key(position)).expect("the caller has just found it");
+        for sequenced in entry.submissions.drain(..) {
+            let Sequenced { timestamp, sender, ref submission } = sequenced;
+            require!(
+                latest < timestamp && timestamp <= position.offset,
+                "the timestamp {timestamp} is out of order"
+            );
+            require!(timestamp <= submission.expires_at, "{sequenced:?} had expired");
+            require!(submission.check(sender).is_ok(), "{sequenced:?} should have been refused");
+            let earlier =
+                submission.once.and_then(|tag| self.tags.insert((sender, tag), timestamp));
+            require!(
+                earlier.is_none_or(|earlier| timestamp > earlier.plus(ONCE_WINDOW)),
+                "{sequenced:?} repeats a tag within its window"
+            );
+            if sender == MemberId::MEDIATOR
+                && let Ok(Message::Verdict(verdict)) = decode(&submission.common)
+            {
+                self.verdicts.entry(verdict.requested_at).or_insert(timestamp);
+            }
+            latest = timestamp;
+            self.submissions.push(sequenced);
+        }
+        self.positions.push(position);
+        Ok(())
+    }
+
+    /// An outcome is the first verdict in the log, at its timestamp, or else a timeout at the
+    /// deadline. No verdict exists for a request that timed out.
+    pub fn explains(&self, update: &Update, deadline: Timestamp) -> Checked {
+        let verdict = self.verdicts.get(&update.requested_at).copied();
+        let is_explained = match update.outcome {
+            Outcome::Aborted(Code::TimedOut) => verdict.is_none() && update.offset == deadline,
+            _ => verdict == Some(update.offset) && update.offset <= deadline,
+        };
+        require!(
+            is_explained && update.offset <= self.head().offset,
+            "{} is {:?} at {}, but its deadline is {deadline} and its verdict is at {verdict:?}",
+            update.trade_id,
+            update.outcome,
+            update.offset
+        );
+        Ok(())
+    }
+}

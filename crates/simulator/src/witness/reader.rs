@@ -1,0 +1,62 @@
+//! Holds all that a replica says on one connection against the true log.
+
+use std::time::Duration;
+
+use stream::wire::Reply;
+use stream::{Class, MemberId, Timestamp};
+
+use super::TrueLog;
+use crate::environment::{Checked, require};
+
+pub struct Reader {
+    member: MemberId,
+    /// What had been committed when it subscribed.
+    least_head: Timestamp,
+    recent: Option<Duration>,
+    /// Up to here it has asked for nothing but the registry.
+    skips_through: Timestamp,
+}
+
+impl Reader {
+    pub fn new(member: MemberId) -> Self {
+        Self { member, least_head: Timestamp::ZERO, recent: None, skips_through: Timestamp::ZERO }
+    }
+
+    pub fn subscribes(&mut self, recent: Option<Duration>, log: &TrueLog) {
+        (self.least_head, self.recent) = (log.head().offset, recent);
+    }
+
+    pub fn is_sent(&mut self, reply: &Reply, log: &TrueLog) -> Checked {
+        let member = self.member;
+        match reply {
+            Reply::Head(head) => {
+                require!(
+                    (self.least_head..=log.head().offset).contains(head),
+                    "{member} was told that the head is {head}, though it was {} when it asked",
+                    self.least_head
+                );
+                self.skips_through = self.recent.map_or(Timestamp::ZERO, |span| head.minus(span));
+            }
+            Reply::Batch { after, batch } => {
+                let (after, through) = (after.offset, batch.through.offset);
+                require!(log.contains(batch.through), "{member} was sent {through} uncommitted");
+                let owed = log.between(after, through).iter().filter(|it| {
+                    it.timestamp > self.skips_through || it.submission.class == Class::Registry
+                });
+                let owed = owed
+                    .filter_map(|it| it.submission.delivery_to(member, it.sender, it.timestamp));
+                let owed: Vec<_> = owed.collect();
+                require!(
+                    owed == batch.deliveries,
+                    "from {after} to {through}, {member} was sent {:?}, but the log has {owed:?}",
+                    batch.deliveries
+                );
+            }
+            Reply::Status(status) => {
+                require!(status.time <= log.head().offset, "{member} was told a time uncommitted");
+            }
+            Reply::Alive | Reply::Redirect(_) | Reply::Refused(_) | Reply::Broken(_) => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! The seeds that every change must pass. `harbourline simulate` runs many more.
+
+use std::num::NonZeroUsize;
+
+use harbourline_simulator::{Fault, Group, Sweep, sweep};
+
+fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
+    let threads = NonZeroUsize::new(threads).expect("at least one");
+    let sweep = sweep(&Vec::from_iter(seeds), threads, |_| {});
+    assert!(sweep.failures.is_empty(), "{:#?}", sweep.failures);
+    sweep
+}
+
+#[test]
+fn every_guarantee_holds_under_every_kind_of_fault() {
+    let tally = passing(0..400, 4).tally;
+    let faults = Fault::ALL.iter().map(|fault| (Group::Faults, fault.name()));
+    for (group, name) in faults.chain([
+        (Group::Runs, "with five sequencers"),
+        (Group::Runs, "with a pruned log"),
+        (Group::Faults, "torn write"),
+        (Group::Recovery, "sequencer disks repaired"),
+        (Group::Recovery, "segments read from the archive"),
+        (Group::Calls, "plain submissions"),
+        (Group::Calls, "sealed submissions"),
+        (Group::Calls, "coordinations"),
+        (Group::Calls, "conflicting ids"),
+        (Group::Outcomes, "refused"),
+        (Group::Outcomes, "TIMED_OUT"),
+        (Group::Outcomes, "INSUFFICIENT_FUNDS"),
+        (Group::Outcomes, "UNKNOWN_LOT"),
+        (Group::Checked, "votes cast again"),
+    ]) {
+        assert!(tally.get(group, name) > 0, "no run exercised: {name}");
+    }
+    assert!(tally.get(Group::Outcomes, "committed") > 5 * 400, "too little committed: {tally:?}");
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("failed-seeds.txt").lines();
+    let seeds = lines.filter_map(|line| line.split('#').next()?.split_whitespace().next());
+    passing(seeds.map(|seed| seed.parse().expect("a line begins with a seed")), 4);
+}
+
+#[test]
+fn a_seed_replays_exactly_whatever_ran_before_or_beside_it() {
+    let alone = passing(1000..1024, 1);
+    assert_eq!(alone, passing((1000..1024).rev(), 4));
+    assert_ne!(alone.digest, passing(1000..1023, 4).digest);
+}
