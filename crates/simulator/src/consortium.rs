@@ -20,7 +20,7 @@ pub struct Consortium {
     pub registry: Registry,
     pub governance: PublicKeys,
     pub founding: Vec<Submission>,
-    seeds: BTreeMap<MemberId, Seed>,
+    keys: BTreeMap<MemberId, SecretKeys>,
 }
 
 pub fn member_of(participant: ParticipantId) -> MemberId {
@@ -41,24 +41,25 @@ impl Consortium {
         }
 
         let members = world.participant_ids().map(member_of).chain([MemberId::MEDIATOR]);
-        let seeds: BTreeMap<_, _> = members.map(|id| (id, Seed::random(&mut dice.0))).collect();
-        let members = seeds.iter().map(|(id, seed)| {
-            (*id, Member { name: id.to_string(), keys: SecretKeys::derive(seed).public() })
-        });
+        let mut draw_keys = || SecretKeys::derive(&Seed::random(&mut dice.0));
+        let keys: BTreeMap<_, _> = members.map(|id| (id, draw_keys())).collect();
+        let members = keys
+            .iter()
+            .map(|(id, keys)| (*id, Member { name: id.to_string(), keys: keys.public() }));
         let roster =
             Roster { decision_timeout: scenario.decision_timeout, members: members.collect() };
         let registry = Registry { roster, directory };
-        let governance = SecretKeys::derive(&Seed::random(&mut dice.0));
+        let governance = draw_keys();
         let founding = registry.publish(&governance, &mut dice.0).expect("the keys are sound");
-        Self { world, names, registry, governance: governance.public(), founding, seeds }
+        Self { world, names, registry, governance: governance.public(), founding, keys }
     }
 
-    pub fn keys(&self, member: MemberId) -> SecretKeys {
-        SecretKeys::derive(&self.seeds[&member])
+    pub fn keys(&self, member: MemberId) -> &SecretKeys {
+        &self.keys[&member]
     }
 
     pub fn keyring(&self, member: MemberId) -> Keyring {
-        let keyring = Keyring::new(member, self.keys(member));
+        let keyring = Keyring::new(member, self.keys(member).clone());
         keyring.with_roster(self.registry.roster.clone()).expect("it is on the roster")
     }
 

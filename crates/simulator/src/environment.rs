@@ -7,7 +7,7 @@ use crate::dice::Dice;
 use crate::network::Network;
 use crate::objects::Objects;
 use crate::scenario::Scenario;
-use crate::schedule::Schedule;
+use crate::schedule::{ProcessId, Schedule};
 use crate::tally::Tally;
 use crate::witness::Witness;
 
@@ -29,6 +29,12 @@ impl Environment<'_> {
 
     pub fn is_calm(&self) -> bool {
         self.now() >= self.scenario.calm_at
+    }
+
+    /// A process drops its connections and all that it had under way, as if it had just started.
+    pub fn begin_again(&mut self, process: ProcessId) {
+        self.hang_up_for(self.schedule.life(process));
+        self.schedule.start(process);
     }
 
     /// From `least` to three times that.

@@ -5,6 +5,7 @@ mod link;
 mod mediator;
 mod participant;
 mod sequencer;
+mod store;
 
 use stream::Timestamp;
 use workload::check::Node;
@@ -45,12 +46,13 @@ pub struct Nodes {
     pub mediators: Vec<MediatorNode>,
     pub participants: Vec<ParticipantNode>,
     pub archive: Bucket,
+    pub backups: Bucket,
 }
 
 impl Nodes {
     pub fn found(env: &mut Environment) -> Checked<Self> {
         let (scenario, world) = (env.scenario, &env.consortium.world);
-        let archive = env.objects.bucket();
+        let (archive, backups) = (env.objects.bucket(), env.objects.bucket());
         let mut processes = 0..;
         let sequencers = processes.by_ref().take(scenario.sequencers);
         let sequencers = sequencers.map(|it| SequencerNode::found(env, it, archive.clone()));
@@ -60,8 +62,10 @@ impl Nodes {
         let twins = world.participant_ids().flat_map(|participant| {
             (0..world[participant].replicas).map(move |replica| Node { participant, replica })
         });
-        let participants = processes.zip(twins).map(|(it, node)| ParticipantNode::new(it, node));
-        Ok(Self { sequencers, mediators, participants: participants.collect(), archive })
+        let participants = processes
+            .zip(twins)
+            .map(|(it, node)| ParticipantNode::new(env, it, node, backups.clone()));
+        Ok(Self { sequencers, mediators, participants: participants.collect(), archive, backups })
     }
 
     pub fn get(&mut self, process: ProcessId) -> &mut dyn Process {

@@ -58,9 +58,13 @@ impl Bucket {
     /// A request on its way there, or an answer on its way back.
     async fn travel(&self) -> Result<()> {
         let mut has_waited = false;
-        let turn = |_: &mut Context| match std::mem::replace(&mut has_waited, true) {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
+        let turn = |context: &mut Context| {
+            if std::mem::replace(&mut has_waited, true) {
+                return Poll::Ready(());
+            }
+            // An errand with several requests under way polls only those that have asked.
+            context.waker().wake_by_ref();
+            Poll::Pending
         };
         std::future::poll_fn(turn).await;
         match self.is_away.load(Relaxed) {

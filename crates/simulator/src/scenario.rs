@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use backup::Limits;
 use sequencer::Retention;
 
 use crate::dice::{Dice, micros, millis};
@@ -20,6 +21,8 @@ pub struct Scenario {
     pub instruments: usize,
     pub decision_timeout: Duration,
     pub retention: Retention,
+    pub backup_interval: Duration,
+    pub backup_limits: Limits,
 
     /// The least that a packet, a sync and a turn of the processor take.
     pub network_delay: Duration,
@@ -62,6 +65,11 @@ impl Scenario {
                 local_bytes: segment_bytes * dice.pick(&[0, 1, 4]),
                 backlog_bytes: segment_bytes * dice.pick(&[8, 1024]),
                 archive_ms: dice.pick(&[6_000, 6_000, 60_000]),
+            },
+            backup_interval: millis(dice.pick(&[100, 700, 3_000])),
+            backup_limits: Limits {
+                piece_bytes: dice.pick(&[400, 2_000, 4 << 20]),
+                journal_bytes: dice.pick(&[2_000, 1 << 30]),
             },
             network_delay: dice.span(micros(40), millis(6)),
             disk_delay: dice.span(micros(100), millis(12)),

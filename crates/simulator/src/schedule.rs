@@ -44,6 +44,8 @@ pub enum Step {
         message: PeerMessage,
     },
     DiskDone,
+    /// It is time to take a backup, or to try to restore one.
+    Backups,
     /// The object store is ready for the next request of this errand.
     Objects(u64),
     Call(clients::CallId),

@@ -58,6 +58,11 @@ impl Link {
         Ok(())
     }
 
+    pub fn backed_up(&mut self, env: &mut Environment, through: Timestamp) {
+        self.outbox.backed_up(through);
+        self.pump(env);
+    }
+
     pub fn tick(&mut self, env: &mut Environment) {
         let now = env.schedule.uptime(self.process);
         self.outbox.tick(now);

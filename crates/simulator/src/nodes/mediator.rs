@@ -48,7 +48,7 @@ impl Process for MediatorNode {
     }
 
     fn start(&mut self, env: &mut Environment) -> Checked<bool> {
-        let keys = env.consortium.keys(MemberId::MEDIATOR);
+        let keys = env.consortium.keys(MemberId::MEDIATOR).clone();
         let link = Link::open(env, self.process, MemberId::MEDIATOR, Mediator::START);
         self.running = Some((Mediator::new(keys, env.consortium.governance), link));
         Ok(true)

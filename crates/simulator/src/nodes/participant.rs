@@ -1,64 +1,71 @@
-//! One process of a participant, and its store.
+//! One process of a participant, with its store and its backups.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
+use std::time::Duration;
 
+use backup::{Advanced, BackupError, Restored, Vault, Writer};
 use ledger::{Code, Problem};
 use participant::{Desk, DeskError, Participant, Topic};
-use store::{Changes, MemoryStore, Read, Row, Store, StoreError};
-use stream::{Batch, Event, Start, Submission, Timestamp};
+use store::{Row, Store};
+use stream::{Batch, Event, Start, StreamError, Submission, Timestamp};
 use workload::check::Node;
 
 use super::link::Link;
+use super::store::{ForgetfulStore, StoreDisk};
 use super::{Loss, Process};
 use crate::consortium::member_of;
-use crate::environment::{Breach, Checked, Environment, require};
+use crate::dice::millis;
+use crate::environment::{Breach, Checked, Environment, narrate, require};
+use crate::objects::{Bucket, Errands};
 use crate::schedule::{ProcessId, Step};
 use crate::tally::Group;
 
-/// A store that remembers its writes, so that a crash can leave any prefix of them.
-#[derive(Default)]
-struct ForgetfulStore {
-    rows: MemoryStore,
-    writes: Mutex<Vec<Changes>>,
+const RETRY_RESTORE: Duration = millis(300);
+
+enum Phase {
+    Down,
+    /// It needs a backup that reaches this far, and with zero it can do without one.
+    Restoring(Timestamp),
+    Reading(Box<Reading>),
 }
 
-impl ForgetfulStore {
-    fn writes(&self) -> MutexGuard<'_, Vec<Changes>> {
-        self.writes.lock().expect("a panic ends the run")
-    }
-
-    fn prefix(&self, length: usize) -> Self {
-        let store = Self::default();
-        for changes in &self.writes()[..length] {
-            store.write(changes).expect("memory does not fail");
-        }
-        store
-    }
+struct Reading {
+    core: Participant,
+    link: Link,
+    store: Arc<ForgetfulStore>,
+    /// `None` while it is at work.
+    writer: Option<Writer>,
 }
 
-impl Store for ForgetfulStore {
-    fn snapshot(&self) -> Box<dyn Read + '_> {
-        self.rows.snapshot()
-    }
-
-    fn write(&self, changes: &Changes) -> Result<(), StoreError> {
-        self.writes().push(changes.clone());
-        self.rows.write(changes)
-    }
+/// What comes back from the object store.
+enum Done {
+    Restore(Result<Restored<ForgetfulStore>, BackupError>),
+    Backup(Writer, Result<Advanced, BackupError>),
 }
 
 pub struct ParticipantNode {
     pub process: ProcessId,
     pub node: Node,
-    store: Arc<ForgetfulStore>,
-    running: Option<(Participant, Link)>,
+    pub disk: StoreDisk,
+    vault: Vault,
+    phase: Phase,
+    errands: Errands<Done>,
     /// For the clients to take.
     pub touched: Vec<Topic>,
 }
 
 impl ParticipantNode {
-    pub fn new(process: ProcessId, node: Node) -> Self {
-        Self { process, node, store: Arc::default(), running: None, touched: Vec::new() }
+    pub fn new(env: &Environment, process: ProcessId, node: Node, backups: Bucket) -> Self {
+        let member = member_of(node.participant);
+        Self {
+            process,
+            node,
+            disk: StoreDisk::default(),
+            vault: Vault::new(Arc::new(backups), member, node.replica, env.consortium.keys(member)),
+            phase: Phase::Down,
+            errands: Errands::new(process),
+            touched: Vec::new(),
+        }
     }
 
     /// The outer error is the node's failure, and the inner one is its answer.
@@ -66,11 +73,12 @@ impl ParticipantNode {
         &self,
         question: impl FnOnce(&Desk) -> Result<T, DeskError>,
     ) -> Checked<Result<T, Problem>> {
-        let Some((core, _)) = self.running.as_ref().filter(|(core, _)| core.has_caught_up()) else {
-            return Ok(Err(Code::NotReady.into()));
+        let reading = match &self.phase {
+            Phase::Reading(reading) if reading.core.has_caught_up() => reading,
+            _ => return Ok(Err(Code::NotReady.into())),
         };
-        let snapshot = self.store.snapshot();
-        match Desk::new(&*snapshot, core.context()).and_then(|desk| question(&desk)) {
+        let snapshot = reading.store.snapshot();
+        match Desk::new(&*snapshot, reading.core.context()).and_then(|desk| question(&desk)) {
             Ok(answer) => Ok(Ok(answer)),
             Err(DeskError::Problem(problem)) => Ok(Err(problem)),
             Err(DeskError::Store(error)) => Err(self.halted(error)),
@@ -78,31 +86,108 @@ impl ParticipantNode {
     }
 
     pub fn send(&mut self, env: &mut Environment, submission: Submission) -> Result<(), Problem> {
-        let (_, link) = self.running.as_mut().ok_or(Code::NotReady)?;
-        link.send(env, submission).map_err(|_| Code::Overloaded.into())
+        let Phase::Reading(reading) = &mut self.phase else { return Err(Code::NotReady.into()) };
+        reading.link.send(env, submission).map_err(|_| Code::Overloaded.into())
     }
 
+    /// Those that all of a member's replicas have alike at one position.
     pub fn rows(&self) -> Vec<Row> {
-        let rows = self.store.snapshot().scan(vec![]..vec![u8::MAX]).collect::<Result<_, _>>();
+        let Some(store) = &self.disk.store else { return Vec::new() };
+        let rows = store.snapshot().scan(vec![]..vec![backup::OWN_ROWS]).collect::<Result<_, _>>();
         rows.expect("memory does not fail")
-    }
-
-    /// Every value that this disk has held, those deleted since included.
-    pub fn all_written(&self) -> Vec<u8> {
-        let writes = self.store.writes();
-        let values = writes.iter().flat_map(|changes| changes.values().flatten());
-        values.map(Vec::as_slice).collect::<Vec<_>>().concat()
     }
 
     fn halted(&self, error: impl std::fmt::Display) -> Breach {
         Breach(format!("{} halted: {error}", self.name()))
     }
 
+    fn open(&mut self, env: &mut Environment) -> Checked {
+        let Some(store) = self.disk.store.clone() else {
+            self.restore(env, Timestamp::ZERO);
+            return Ok(());
+        };
+        let member = member_of(self.node.participant);
+        let (keys, governance) = (env.consortium.keys(member).clone(), env.consortium.governance);
+        let core = Participant::open(member, keys, governance, store.clone());
+        let core = core.map_err(|fault| self.halted(fault))?;
+        let link = Link::open(env, self.process, member, Start::After(core.position()));
+        let writer = Some(Writer::new(env.scenario.backup_limits));
+        self.phase = Phase::Reading(Reading { core, link, store, writer }.into());
+        self.wake_after(env, Duration::ZERO);
+        Ok(())
+    }
+
+    fn restore(&mut self, env: &mut Environment, at_least: Timestamp) {
+        self.phase = Phase::Restoring(at_least);
+        self.wake_after(env, Duration::ZERO);
+    }
+
+    fn wake_after(&self, env: &mut Environment, delay: Duration) {
+        env.schedule.step_after(delay, self.process, Step::Backups);
+    }
+
+    fn visit_backups(&mut self, env: &mut Environment) {
+        let vault = self.vault.clone();
+        match &mut self.phase {
+            &mut Phase::Restoring(at_least) => self.errands.start(env, async move {
+                let empty_store = || Ok(ForgetfulStore::default());
+                Done::Restore(backup::restore(&vault, at_least, empty_store).await)
+            }),
+            Phase::Reading(reading) => {
+                let mut writer = reading.writer.take().expect("backups are taken one at a time");
+                let store = reading.store.clone();
+                self.errands.start(env, async move {
+                    let advanced = writer.advance(&vault, &*store).await;
+                    Done::Backup(writer, advanced)
+                });
+            }
+            Phase::Down => {}
+        }
+    }
+
+    fn come_back(&mut self, env: &mut Environment, done: Done) -> Checked {
+        match (done, &mut self.phase) {
+            (Done::Restore(Err(BackupError::Store(error))), _)
+            | (Done::Backup(_, Err(BackupError::Store(error))), _) => {
+                return Err(self.halted(error));
+            }
+            (Done::Restore(Ok(Restored { backup: Some((store, offset)), .. })), _) => {
+                narrate!(env, "{} has restored a backup of {offset}", self.name());
+                env.tally.count(Group::Recovery, "backups restored");
+                self.disk.install(store);
+                self.open(env)?;
+            }
+            (Done::Restore(Ok(_)), Phase::Restoring(Timestamp::ZERO)) => {
+                self.disk.install(ForgetfulStore::default());
+                self.open(env)?;
+            }
+            (Done::Restore(_), _) => self.wake_after(env, RETRY_RESTORE),
+            (Done::Backup(writer, advanced), Phase::Reading(reading)) => {
+                reading.writer = Some(writer);
+                if let Ok(Advanced::BackedUp(through)) = advanced {
+                    reading.link.backed_up(env, through);
+                }
+                let is_partly = matches!(advanced, Ok(Advanced::Partly));
+                let pause = if is_partly { Duration::ZERO } else { env.scenario.backup_interval };
+                self.wake_after(env, pause);
+            }
+            (Done::Backup(..), _) => {}
+        }
+        Ok(())
+    }
+
     fn work(&mut self, env: &mut Environment) -> Checked {
-        let Some((core, link)) = &mut self.running else { return Ok(()) };
-        match link.next_event(env) {
-            Some(Event::Head(head)) => core.on_head(head),
+        let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
+        match reading.link.next_event(env) {
+            Some(Event::Head(head)) => reading.core.on_head(head),
             Some(Event::Batch(batch)) => self.apply(env, &batch)?,
+            Some(Event::Broken(StreamError::Pruned { through })) => {
+                narrate!(env, "{} finds the log pruned through {through}", self.name());
+                env.tally.count(Group::Recovery, "stores older than the log");
+                env.begin_again(self.process);
+                self.errands = Errands::new(self.process);
+                self.restore(env, through);
+            }
             Some(Event::Broken(error)) => return Err(self.halted(error)),
             Some(Event::Disconnected) | None => {}
         }
@@ -110,7 +195,8 @@ impl ParticipantNode {
     }
 
     fn apply(&mut self, env: &mut Environment, batch: &Batch) -> Checked {
-        let Some((core, link)) = &mut self.running else { return Ok(()) };
+        let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
+        let Reading { core, link, .. } = &mut **reading;
         let effects = match core.on_batch(batch) {
             Ok(effects) => effects,
             Err(fault) => return Err(self.halted(fault)),
@@ -136,45 +222,38 @@ impl Process for ParticipantNode {
     }
 
     fn start(&mut self, env: &mut Environment) -> Checked<bool> {
-        let member = member_of(self.node.participant);
-        let (keys, governance) = (env.consortium.keys(member), env.consortium.governance);
-        let core = Participant::open(member, keys, governance, self.store.clone());
-        let core = core.map_err(|fault| self.halted(fault))?;
-        let link = Link::open(env, self.process, member, Start::After(core.position()));
-        self.running = Some((core, link));
-        Ok(true)
+        self.open(env).map(|()| true)
     }
 
     fn step(&mut self, env: &mut Environment, step: Step) -> Checked {
-        let Some((_, link)) = &mut self.running else { return Ok(()) };
-        match step {
-            Step::Tick => link.tick(env),
-            Step::Packet(connection, packet) => link.receive(env, connection, packet),
+        match (step, &mut self.phase) {
+            (Step::Backups, _) => self.visit_backups(env),
+            (Step::Objects(errand), _) => {
+                if let Some(done) = self.errands.advance(env, errand) {
+                    self.come_back(env, done)?;
+                }
+            }
+            (Step::Tick, Phase::Reading(reading)) => reading.link.tick(env),
+            (Step::Packet(connection, packet), Phase::Reading(reading)) => {
+                reading.link.receive(env, connection, packet);
+            }
             _ => self.work(env)?,
         }
         Ok(())
     }
 
     fn crash(&mut self, env: &mut Environment, loss: Loss) {
-        self.running = None;
-        let written = self.store.writes().len();
-        let kept = match loss {
-            Loss::Nothing => return,
-            Loss::Unsynced => env.dice.between(written.saturating_sub(12), written),
-            Loss::Recent => env.dice.between(0, written),
-            // A store that fails a checksum is emptied.
-            Loss::Everything | Loss::OneBit => 0,
-        };
-        env.tally.add(Group::Recovery, "writes lost by participants", (written - kept) as u64);
-        self.store = self.store.prefix(kept).into();
+        (self.phase, self.errands) = (Phase::Down, Errands::new(self.process));
+        self.disk.suffer(loss, &mut env.dice);
     }
 
     fn health(&self, _: &Environment) -> Result<Timestamp, String> {
-        match &self.running {
-            None => Err("a start".into()),
-            Some((_, link)) if !link.is_connected => Err("a sequencer".into()),
-            Some((core, _)) if !core.has_caught_up() => Err("the head of the log".into()),
-            Some((core, _)) => Ok(core.position().offset),
+        match &self.phase {
+            Phase::Down => Err("a start".into()),
+            Phase::Restoring(at_least) => Err(format!("a backup that reaches {at_least}")),
+            Phase::Reading(it) if !it.link.is_connected => Err("a sequencer".into()),
+            Phase::Reading(it) if !it.core.has_caught_up() => Err("the head of the log".into()),
+            Phase::Reading(it) => Ok(it.core.position().offset),
         }
     }
 }

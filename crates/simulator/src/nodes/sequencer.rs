@@ -261,7 +261,7 @@ impl Process for SequencerNode {
                 self.watch_health(env);
                 return self.poll(env);
             }
-            Step::Work | Step::Call(_) => {
+            Step::Work | Step::Backups | Step::Call(_) => {
                 running.is_work_due = false;
                 return self.poll(env);
             }

@@ -45,6 +45,10 @@ pub fn search_for_canaries(
     }
     search(&sent, "sequencer", "the log", &in_the_clear);
 
+    for (name, object) in nodes.backups.objects() {
+        search(&stored, "the object store", &name, &object);
+    }
+
     for &member in consortium.registry.roster.members.keys() {
         let participant = world.participant_ids().find(|id| member_of(*id) == member);
         let name = participant.map_or("an outsider", |id| &world[id].name);
@@ -57,7 +61,7 @@ pub fn search_for_canaries(
     }
     for node in &nodes.participants {
         let name = &world[node.node.participant].name;
-        search(&stored, name, &format!("the store of {name}"), &node.all_written());
+        search(&stored, name, &format!("the store of {name}"), &node.disk.all_written());
     }
 
     findings.merge(stored.unseen(&is_committed));
