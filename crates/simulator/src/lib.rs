@@ -12,6 +12,8 @@
 //! | `clients` | trade, follow and read, and have [`workload::check`] judge what they saw |
 //! | `witness` | checks what no client can see: the log, the disks, the votes, the ciphertext |
 //! | `simulation` | one run, which must come to an end once the faults stop |
+//! | [`hostile`] | a member that cheats |
+//! | [`stage`] | the same cores over an ideal log, which a test steps by hand |
 
 mod clients;
 mod consortium;
@@ -19,12 +21,14 @@ mod dice;
 mod disk;
 mod environment;
 mod faults;
+pub mod hostile;
 mod network;
 mod nodes;
 mod objects;
 mod scenario;
 mod schedule;
 mod simulation;
+pub mod stage;
 mod sweep;
 mod tally;
 mod witness;

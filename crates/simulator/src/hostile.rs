@@ -1,0 +1,198 @@
+//! A member that cheats. It has its own keys and nobody else's, and can send whatever the sequencer
+//! takes: an [`Attack`] turns those keys, and what it has seen, into submissions.
+//!
+//! It approves every request that it can, its own above all, so that an attack fails only if an
+//! honest node stops it.
+
+mod forgeries;
+mod requests;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use commit::codec::{decode, encode};
+use commit::{Ballot, Keyring, Message, Root, TradeSecret, Vote};
+use envelope::{SecretKeys, Seed};
+use ledger::Trade;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use seal::{Draft, Registry};
+use stream::{Class, Delivery, MemberId, Submission, Timestamp};
+
+/// How many of the requests that it has met it keeps.
+const MEMORY: usize = 8;
+
+macro_rules! attacks {
+    ($($variant:ident $name:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Attack {
+            $(#[doc = $name] $variant,)*
+        }
+
+        impl Attack {
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+        }
+    };
+}
+
+attacks! {
+    AsItIs "a sound request, whoever agreed to it",
+    TwoTrees "two trees, the victim's signed",
+    TwoTreesMediatorsSigned "two trees, the mediator's signed",
+    ViewWithheld "a view withheld",
+    ViewGarbled "a view garbled",
+    ViewMisdirected "another's view for the victim",
+    ViewCopiedToOutsider "a view copied to an outsider",
+    LegHidden "a leg hidden from its stakeholder",
+    StakeholderLeftOff "a stakeholder left off its leaves",
+    TreeWithheld "the mediator left out",
+    TreeGarbled "the mediator's tree garbled",
+    ForgedSubmitter "a request in the victim's name",
+    ForgedParcels "instructed legs that nobody instructed",
+    Replay "requests replayed",
+    ForgedVotes "forged votes",
+    ForgedVerdicts "forged verdicts",
+    ForgedMandates "forged mandates",
+    ForgedInstructions "forged instructions",
+    ForgedRegistry "a forged roster and directory",
+    Garbage "garbage",
+}
+
+/// What an attack is for.
+#[derive(Clone)]
+pub struct Aim {
+    /// What the attacker wants to settle. Its submitter is one of the attacker's own parties.
+    pub trade: Trade,
+    /// The host of a stakeholder of that trade.
+    pub victim: MemberId,
+    pub expires_at: Timestamp,
+}
+
+/// A request in the log, and as much of it as the attacker could read.
+#[derive(Clone)]
+struct Known {
+    requested_at: Timestamp,
+    submission: Submission,
+    tree: Option<(Root, TradeSecret)>,
+}
+
+pub struct Hostile {
+    seed: Seed,
+    keyring: Keyring,
+    registry: Registry,
+    rng: ChaCha8Rng,
+    /// For its own requests on their way, by their common part: what the mediator wants to hear.
+    approvals: BTreeMap<Bytes, (Ballot, TradeSecret)>,
+    known: VecDeque<Known>,
+}
+
+impl Hostile {
+    pub fn new(me: MemberId, seed: Seed, registry: Registry, rng_seed: u64) -> Self {
+        let keyring = Keyring::new(me, SecretKeys::derive(&seed));
+        let keyring = keyring.with_roster(registry.roster.clone()).expect("it is a member");
+        let rng = ChaCha8Rng::seed_from_u64(rng_seed);
+        Self { seed, keyring, registry, rng, approvals: BTreeMap::new(), known: VecDeque::new() }
+    }
+
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
+    }
+
+    pub fn attack(&mut self, attack: Attack, aim: &Aim) -> Vec<Submission> {
+        match attack {
+            Attack::AsItIs => vec![self.as_it_is(aim)],
+            Attack::TwoTrees => vec![self.two_trees(aim, true)],
+            Attack::TwoTreesMediatorsSigned => vec![self.two_trees(aim, false)],
+            Attack::ViewWithheld => vec![self.without_part(aim, aim.victim)],
+            Attack::ViewGarbled => vec![self.with_garbled_part(aim, aim.victim)],
+            Attack::ViewMisdirected => vec![self.with_misdirected_view(aim)],
+            Attack::ViewCopiedToOutsider => vec![self.with_view_for_outsiders(aim)],
+            Attack::LegHidden => vec![self.with_hidden_leg(aim)],
+            Attack::StakeholderLeftOff => vec![self.without_stakeholder(aim)],
+            Attack::TreeWithheld => vec![self.without_part(aim, MemberId::MEDIATOR)],
+            Attack::TreeGarbled => vec![self.with_garbled_part(aim, MemberId::MEDIATOR)],
+            Attack::ForgedSubmitter => vec![self.in_victims_name(aim)],
+            Attack::ForgedParcels => vec![self.with_forged_parcels(aim)],
+            Attack::Replay => self.replays(aim),
+            Attack::ForgedVotes => self.forged_votes(aim),
+            Attack::ForgedVerdicts => self.forged_verdicts(aim),
+            Attack::ForgedMandates => self.forged_mandates(aim),
+            Attack::ForgedInstructions => self.forged_instructions(aim),
+            Attack::ForgedRegistry => self.forged_registry(),
+            Attack::Garbage => self.garbage(aim),
+        }
+    }
+
+    /// Shows it a submission in the log, with every recipient's ciphertext, as if a curious
+    /// sequencer were in league with it. Returns its approval, if this is a request to it.
+    pub fn see(
+        &mut self,
+        requested_at: Timestamp,
+        sender: MemberId,
+        submission: &Submission,
+    ) -> Option<Submission> {
+        let Ok(Message::Request { .. }) = decode(&submission.common) else { return None };
+        let delivery = submission.delivery_to(self.keyring.me(), sender, requested_at);
+        let approval = self.approvals.remove(&submission.common).or_else(|| self.open(&delivery?));
+        let tree = match approval {
+            Some((Ballot::Approve { root, .. }, secret)) => Some((root, secret)),
+            _ => None,
+        };
+        if self.known.len() == MEMORY {
+            self.known.pop_front();
+        }
+        self.known.push_back(Known { requested_at, submission: submission.clone(), tree });
+        approval.map(|(ballot, _)| self.vote(requested_at, ballot))
+    }
+
+    fn open(&self, request: &Delivery) -> Option<(Ballot, TradeSecret)> {
+        let view = seal::open(&request.part, &self.keyring, &self.registry.directory).ok()?;
+        Some((Ballot::Approve { root: view.root, leaves: view.leaves() }, view.secret))
+    }
+
+    pub fn vote(&self, requested_at: Timestamp, ballot: Ballot) -> Submission {
+        let vote = Vote { requested_at, ballot }.seal(Timestamp::MAX, &self.keyring);
+        vote.expect("the roster has a mediator")
+    }
+
+    /// The honest way to split the trade, for the caller to tamper with.
+    pub fn draft(&mut self, trade: &Trade, expires_at: Timestamp) -> Draft {
+        let directory = &self.registry.directory;
+        let draft = Draft::of_trade(trade, expires_at, directory, &self.seed, &mut self.rng);
+        draft.expect("an aim is a valid trade")
+    }
+
+    /// Signs the root of the draft's tree, whatever its views say.
+    pub fn request(&mut self, draft: &Draft) -> Submission {
+        self.request_signing(draft, draft.tree.root())
+    }
+
+    /// It has no tag and no expiry, so the sequencer stops nothing on the honest nodes' behalf.
+    fn request_signing(&mut self, draft: &Draft, root: Root) -> Submission {
+        let sealed = draft.encrypt(&self.registry.roster, &mut self.rng);
+        let signature = root.vouch(self.keyring.secret());
+        let common = Bytes::from(encode(&Message::Request { signature }));
+        let leaves = draft.tree.leaves_of(self.keyring.me());
+        let approval = Ballot::Approve { root: draft.tree.root(), leaves };
+        self.approvals.insert(common.clone(), (approval, draft.tree.secret));
+        let parts = sealed.expect("its views are for members").parts.into_iter().collect();
+        Submission { class: Class::Starts, expires_at: Timestamp::MAX, once: None, common, parts }
+    }
+
+    /// Its own keys under another member's name.
+    fn posing_as(&self, member: MemberId) -> Keyring {
+        let mut roster = self.registry.roster.clone();
+        let posed = roster.members.get_mut(&member).expect("it poses as a member");
+        posed.keys = self.keyring.secret().public();
+        let keyring = Keyring::new(member, SecretKeys::derive(&self.seed));
+        keyring.with_roster(roster).expect("the roster now has its keys")
+    }
+
+    fn members(&self) -> Vec<MemberId> {
+        self.registry.roster.members.keys().copied().collect()
+    }
+}

@@ -1,0 +1,120 @@
+//! Messages that only somebody else may send, and messages that nobody would.
+
+use bytes::Bytes;
+use commit::codec::encode;
+use commit::{Ballot, Decision, Message, Reason, Root, Verdict, Vote};
+use ledger::{Amount, Mandate, MandateTerms, Revocation};
+use participant::Notice;
+use rand::RngExt;
+use stream::{Class, MemberId, OnceTag, Submission, Timestamp};
+
+use super::requests::sides;
+use super::{Aim, Hostile};
+
+impl Hostile {
+    /// On every request that it knows: its own approval again, which is one that the mediator has
+    /// to count only once; the victim's approval; and a rejection where it has no say.
+    pub(super) fn forged_votes(&self, aim: &Aim) -> Vec<Submission> {
+        let victim = self.posing_as(aim.victim);
+        let mut votes = Vec::new();
+        for known in &self.known {
+            let requested_at = known.requested_at;
+            let root = known.tree.map_or(Root::default(), |(root, _)| root);
+            let leaves = (0..=aim.trade.legs.len()).collect();
+            let vote = Vote { requested_at, ballot: Ballot::Approve { root, leaves } };
+            votes.extend(vote.seal(Timestamp::MAX, &victim));
+            votes.push(match known.tree {
+                Some(_) => self.vote(requested_at, vote.ballot),
+                None => self.vote(requested_at, Ballot::Reject(Reason::InsufficientFunds)),
+            });
+        }
+        votes
+    }
+
+    /// A commit of every request that it knows, under the right key wherever it was a recipient.
+    pub(super) fn forged_verdicts(&self, aim: &Aim) -> Vec<Submission> {
+        let forged = self.known.iter().map(|known| {
+            let (root, secret) = known.tree.unzip();
+            let (requested_at, root) = (known.requested_at, root.unwrap_or_default());
+            let verdict = Verdict { requested_at, root, decision: Decision::Commit };
+            let sealed = verdict.seal(secret.as_ref(), self.keyring.secret());
+            Submission { once: None, ..sealed.submission(&self.members(), aim.expires_at) }
+        });
+        forged.collect()
+    }
+
+    /// Every side of the aim trusts the attacker without limit, and nobody else any longer.
+    pub(super) fn forged_mandates(&mut self, aim: &Aim) -> Vec<Submission> {
+        let directory = &self.registry.directory;
+        let everybody = directory.parties.keys().cloned();
+        let revoke = everybody.map(|grantee| Revocation { grantee, instruments: Vec::new() });
+        let revoke: Vec<_> = revoke.collect();
+        let mandate = Mandate {
+            grantee: aim.trade.key.submitter.clone(),
+            instruments: directory.instruments.keys().cloned().collect(),
+            terms: MandateTerms { limit: Amount::MAX, expires_at: Timestamp::MAX },
+        };
+        let grantors = sides(aim).into_iter();
+        let grantors = grantors.filter(|party| !directory.is_hosted_by(party, self.keyring.me()));
+        let notices = grantors.map(|grantor| {
+            let (revoke, grant) = (revoke.clone(), vec![mandate.clone()]);
+            Notice::Mandates { grantor, revoke, grant, receipt: OnceTag([0; 16]) }
+        });
+        self.tell_everybody(notices.collect(), aim)
+    }
+
+    pub(super) fn forged_instructions(&mut self, aim: &Aim) -> Vec<Submission> {
+        let notices = self.forged_sides(aim).into_iter().flat_map(|(instruction, side)| {
+            let expires_at = aim.expires_at;
+            [Notice::Instruction { instruction, expires_at }, Notice::Contribution(side)]
+        });
+        self.tell_everybody(notices.collect(), aim)
+    }
+
+    /// Each notice twice: as itself, and posing as the victim.
+    fn tell_everybody(&mut self, notices: Vec<Notice>, aim: &Aim) -> Vec<Submission> {
+        let (victim, members) = (self.posing_as(aim.victim), self.members());
+        let mut submissions = Vec::new();
+        for notice in notices {
+            for author in [&self.keyring, &victim] {
+                let copies = members.iter().map(|member| (*member, notice.clone()));
+                let once = OnceTag(self.rng.random());
+                submissions.extend(Notice::submission(copies, once, aim.expires_at, author));
+            }
+        }
+        submissions
+    }
+
+    /// It hosts every party, and every member has its keys, which would halt whoever believed it.
+    /// The sequencer takes no change to the registry from a member, so it calls this something else.
+    pub(super) fn forged_registry(&mut self) -> Vec<Submission> {
+        let (mut registry, keys) = (self.registry.clone(), self.keyring.secret());
+        registry.directory.parties.values_mut().for_each(|host| *host = self.keyring.me());
+        let mut forged =
+            registry.publish(keys, &mut self.rng).expect("the members' keys are sound");
+        registry.roster.members.values_mut().for_each(|member| member.keys = keys.public());
+        forged.push(registry.roster.publish(keys));
+        forged.into_iter().map(|it| Submission { class: Class::Finishes, ..it }).collect()
+    }
+
+    /// Random bytes under each kind of heading, to every member and to two that do not exist.
+    pub(super) fn garbage(&mut self, aim: &Aim) -> Vec<Submission> {
+        let signature = Root::default().vouch(self.keyring.secret());
+        let headings = [Message::Request { signature }, Message::Vote, Message::Notice];
+        let commons = headings.iter().map(|heading| encode(heading).into()).chain([self.noise()]);
+        let recipients =
+            [&[MemberId::GOVERNANCE], &*self.members(), &[MemberId(u16::MAX)]].concat();
+        let submissions = commons.map(|common| Submission {
+            class: if self.rng.random() { Class::Starts } else { Class::Finishes },
+            expires_at: aim.expires_at,
+            once: None,
+            common,
+            parts: recipients.iter().map(|member| (*member, self.noise())).collect(),
+        });
+        submissions.collect()
+    }
+
+    fn noise(&mut self) -> Bytes {
+        (0..self.rng.random_range(0..100)).map(|_| self.rng.random::<u8>()).collect()
+    }
+}

@@ -1,0 +1,336 @@
+//! The production cores over an ideal log that a test steps by hand.
+//!
+//! Nothing is lost, and nothing happens by itself: each submission takes the next microsecond, and
+//! time passes only when the test says so. Each node hosts one party, of the node's own name.
+//!
+//! | node | issues |
+//! | --- | --- |
+//! | `a`, `b`, `c` | |
+//! | `mint` | `EUR` |
+//! | `registrar` | `BOND` |
+//! | `mallory`, whose keys a [`Hostile`] has | `JUNK` |
+
+mod business;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use commit::codec::decode;
+use commit::{Ballot, Keyring, Member, Message, Roster, Vote};
+use envelope::{SecretKeys, Seed};
+use ledger::{Code, InstrumentKind, Party, Problem};
+use mediator::Mediator;
+use participant::{Desk, DeskError, Errand, Fault, Participant};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use seal::{Directory, Listing, Registry};
+use sequencer::Sequenced;
+use store::{MemoryStore, Store};
+use stream::{Batch, MemberId, ONCE_WINDOW, Position, Submission, Timestamp};
+
+pub use self::business::{key, legs, party, trade};
+use crate::hostile::Hostile;
+
+pub const NODES: [&str; 6] = ["a", "b", "c", "mint", "registrar", "mallory"];
+const INSTRUMENTS: [(&str, &str); 3] =
+    [("EUR", "mint"), ("BOND", "registrar"), ("JUNK", "mallory")];
+
+/// Of a node, or of the `mediator`.
+pub fn member(name: &str) -> MemberId {
+    match NODES.iter().position(|node| *node == name) {
+        Some(index) => MemberId(MemberId::FIRST_PARTICIPANT.0 + index as u16),
+        None if name == "mediator" => MemberId::MEDIATOR,
+        None => panic!("there is no node {name}"),
+    }
+}
+
+fn seed(member: MemberId) -> Seed {
+    Seed::random(&mut ChaCha8Rng::seed_from_u64(member.0.into()))
+}
+
+/// Everybody's keys are the same on every stage.
+pub fn keys(member: MemberId) -> SecretKeys {
+    SecretKeys::derive(&seed(member))
+}
+
+struct Node {
+    store: Arc<MemoryStore>,
+    /// Or why it halted.
+    core: Result<Participant, Fault>,
+}
+
+impl Node {
+    fn open(member: MemberId, store: MemoryStore) -> Self {
+        let (store, governance) = (Arc::new(store), keys(MemberId::GOVERNANCE).public());
+        Self { core: Participant::open(member, keys(member), governance, store.clone()), store }
+    }
+}
+
+pub struct Stage {
+    pub registry: Registry,
+    pub log: Vec<Sequenced>,
+    pub rng: ChaCha8Rng,
+    now: Timestamp,
+    nodes: BTreeMap<MemberId, Node>,
+    mediator: Mediator,
+    /// Members that read nothing for now.
+    paused: Vec<MemberId>,
+    /// What members have sent that is still on its way.
+    delayed: BTreeMap<MemberId, Vec<Submission>>,
+    /// Calls that a node sees through, until it restarts.
+    errands: Vec<(MemberId, Errand)>,
+    /// Once it has taken over, it votes in place of `mallory`'s core.
+    hostile: Option<Hostile>,
+}
+
+impl Default for Stage {
+    fn default() -> Self {
+        let members = NODES.into_iter().chain(["mediator"]).map(|name| {
+            (member(name), Member { name: name.into(), keys: keys(member(name)).public() })
+        });
+        let instruments = INSTRUMENTS.into_iter().map(|(name, issuer)| {
+            let listing = Listing { kind: InstrumentKind::Cash, issuer: party(issuer) };
+            (name.parse().expect("a valid name"), listing)
+        });
+        let parties = NODES.into_iter().map(|name| (party(name), member(name))).collect();
+        let mut stage = Self::empty(Registry {
+            roster: Roster { members: members.collect(), ..Roster::default() },
+            directory: Directory { parties, instruments: instruments.collect() },
+        });
+        NODES.into_iter().for_each(|name| stage.start(member(name), MemoryStore::default()));
+        stage.restart_mediator();
+        stage.publish_registry();
+        stage
+    }
+}
+
+impl Stage {
+    fn empty(registry: Registry) -> Self {
+        Self {
+            registry,
+            log: Vec::new(),
+            rng: ChaCha8Rng::seed_from_u64(0),
+            now: Timestamp(1_000_000),
+            nodes: BTreeMap::new(),
+            mediator: Mediator::new(keys(MemberId::MEDIATOR), keys(MemberId::GOVERNANCE).public()),
+            paused: Vec::new(),
+            delayed: BTreeMap::new(),
+            errands: Vec::new(),
+            hostile: None,
+        }
+    }
+
+    /// Another stage with copies of this one's log and disks, on which every node has restarted.
+    pub fn fork(&self) -> Self {
+        let (log, now) = (self.log.clone(), self.now);
+        let mut fork = Self { log, now, ..Self::empty(self.registry.clone()) };
+        for name in NODES {
+            fork.start(member(name), self.disk(name));
+        }
+        fork.restart_mediator();
+        fork.run();
+        fork
+    }
+
+    pub fn publish_registry(&mut self) {
+        let published = self.registry.publish(&keys(MemberId::GOVERNANCE), &mut self.rng);
+        for submission in published.expect("the keys are sound") {
+            self.send(MemberId::GOVERNANCE, submission);
+        }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.now
+    }
+
+    /// The next submission will be sequenced one microsecond after `time`.
+    pub fn pass_to(&mut self, time: Timestamp) {
+        self.now = self.now.max(time);
+        self.run();
+    }
+
+    /// Returns its timestamp, if it was sequenced, once everybody has done all that follows.
+    pub fn send(&mut self, sender: MemberId, submission: Submission) -> Option<Timestamp> {
+        let timestamp = self.sequence(sender, submission);
+        self.run();
+        timestamp
+    }
+
+    pub fn hostile(&mut self) -> &mut Hostile {
+        let (mallory, registry) = (member("mallory"), &self.registry);
+        self.hostile
+            .get_or_insert_with(|| Hostile::new(mallory, seed(mallory), registry.clone(), 0))
+    }
+
+    pub fn pause(&mut self, name: &str) {
+        self.paused.push(member(name));
+    }
+
+    pub fn wake(&mut self, name: &str) {
+        self.paused.retain(|paused| *paused != member(name));
+        self.run();
+    }
+
+    /// It goes on reading, but what it sends stays on its way.
+    pub fn delay(&mut self, name: &str) {
+        self.delayed.entry(member(name)).or_default();
+    }
+
+    pub fn let_through(&mut self, name: &str) {
+        for submission in self.delayed.remove(&member(name)).unwrap_or_default() {
+            self.sequence(member(name), submission);
+        }
+        self.run();
+    }
+
+    /// A copy of a node's disk as it is now.
+    pub fn disk(&self, name: &str) -> MemoryStore {
+        MemoryStore::clone(&self.nodes[&member(name)].store)
+    }
+
+    pub fn restart(&mut self, name: &str, disk: MemoryStore) {
+        self.start(member(name), disk);
+        self.run();
+    }
+
+    /// It has no disk, and reads the log again.
+    pub fn restart_mediator(&mut self) {
+        self.mediator =
+            Mediator::new(keys(MemberId::MEDIATOR), keys(MemberId::GOVERNANCE).public());
+        self.mediator.on_head(self.now);
+    }
+
+    fn start(&mut self, member: MemberId, disk: MemoryStore) {
+        let mut node = Node::open(member, disk);
+        node.core.iter_mut().for_each(|core| core.on_head(self.now));
+        self.nodes.insert(member, node);
+        self.errands.retain(|(owner, _)| *owner != member);
+    }
+
+    pub fn halted(&self, name: &str) -> Option<&Fault> {
+        self.nodes[&member(name)].core.as_ref().err()
+    }
+
+    /// Every vote of a node on one request that the log holds.
+    pub fn ballots(&self, name: &str, requested_at: Timestamp) -> Vec<Ballot> {
+        let mediator = self.keyring(MemberId::MEDIATOR);
+        let sent = self.log.iter().filter(|it| it.sender == member(name));
+        let votes = sent
+            .filter(|it| matches!(decode(&it.submission.common), Ok(Message::Vote)))
+            .filter_map(|it| it.submission.delivery_to(MemberId::MEDIATOR, it.sender, it.timestamp))
+            .filter_map(|delivery| Vote::open(&delivery, &mediator).ok());
+        votes.filter(|vote| vote.requested_at == requested_at).map(|vote| vote.ballot).collect()
+    }
+
+    pub fn keyring(&self, member: MemberId) -> Keyring {
+        let keyring = Keyring::new(member, keys(member));
+        keyring.with_roster(self.registry.roster.clone()).expect("it is on the roster")
+    }
+
+    /// Asks a party's node, as its shell would.
+    pub fn ask<T>(
+        &self,
+        party: &Party,
+        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+    ) -> Result<T, Problem> {
+        self.nodes[&member(party.as_str())].ask(question)
+    }
+
+    fn sequence(&mut self, sender: MemberId, submission: Submission) -> Option<Timestamp> {
+        if let Some(delayed) = self.delayed.get_mut(&sender) {
+            delayed.push(submission);
+            return None;
+        }
+        let timestamp = Timestamp(self.now.0 + 1);
+        let is_rival = |it: &Sequenced| {
+            (it.sender, it.submission.once) == (sender, submission.once)
+                && timestamp <= it.timestamp.plus(ONCE_WINDOW)
+        };
+        if submission.check(sender).is_err()
+            || timestamp > submission.expires_at
+            || (submission.once.is_some() && self.log.iter().any(is_rival))
+        {
+            return None;
+        }
+        self.now = timestamp;
+        let approval = self.hostile.as_mut().and_then(|it| it.see(timestamp, sender, &submission));
+        self.log.push(Sequenced { timestamp, sender, submission });
+        approval.and_then(|approval| self.sequence(member("mallory"), approval));
+        Some(timestamp)
+    }
+
+    /// Until nobody has anything left to read or to say.
+    fn run(&mut self) {
+        loop {
+            let before = self.now;
+            for name in NODES.into_iter().chain(["mediator"]) {
+                if !self.paused.contains(&member(name)) {
+                    self.read(name, self.now);
+                }
+            }
+            self.advance_errands();
+            if self.now == before {
+                return;
+            }
+        }
+    }
+
+    /// Gives a member one batch, even if it is paused, and sequences what it answers.
+    pub fn read(&mut self, name: &str, through: Timestamp) {
+        let reader = member(name);
+        let batch = |after: Timestamp| {
+            let unread = &self.log[self.log.partition_point(|it| it.timestamp <= after)..];
+            let deliveries = (unread.iter().take_while(|it| it.timestamp <= through))
+                .filter_map(|it| it.submission.delivery_to(reader, it.sender, it.timestamp));
+            let through = Position { offset: through, ..Position::default() };
+            Batch { deliveries: deliveries.collect(), through }
+        };
+        let answers = match self.nodes.get_mut(&reader) {
+            None => {
+                let verdicts = self.mediator.on_batch(&batch(self.mediator.offset()));
+                verdicts.expect("the mediator keeps its keys")
+            }
+            Some(node) => node.read(batch),
+        };
+        if name != "mallory" || self.hostile.is_none() {
+            answers.into_iter().for_each(|answer| _ = self.sequence(reader, answer));
+        }
+    }
+
+    fn advance_errands(&mut self) {
+        for (owner, mut errand) in std::mem::take(&mut self.errands) {
+            let progress = self.nodes[&owner].ask(|desk| desk.advance(&mut errand, &mut self.rng));
+            if let Ok(progress) = progress
+                && !progress.status.state.is_final()
+            {
+                progress.send.and_then(|submission| self.sequence(owner, submission));
+                self.errands.push((owner, errand));
+            }
+        }
+    }
+}
+
+impl Node {
+    fn read(&mut self, batch_after: impl Fn(Timestamp) -> Batch) -> Vec<Submission> {
+        let Ok(core) = &mut self.core else { return Vec::new() };
+        let effects = core.on_batch(&batch_after(core.position().offset));
+        effects.map(|effects| effects.votes).unwrap_or_else(|fault| {
+            self.core = Err(fault);
+            Vec::new()
+        })
+    }
+
+    fn ask<T>(&self, question: impl FnOnce(&Desk) -> Result<T, DeskError>) -> Result<T, Problem> {
+        let core = self.core.as_ref().map_err(|_| Code::Unavailable)?;
+        if !core.has_caught_up() {
+            return Err(Code::NotReady.into());
+        }
+        let snapshot = self.store.snapshot();
+        Desk::new(&*snapshot, core.context()).and_then(|desk| question(&desk)).map_err(|error| {
+            match error {
+                DeskError::Problem(problem) => problem,
+                DeskError::Store(error) => Problem::new(Code::Internal, error),
+            }
+        })
+    }
+}

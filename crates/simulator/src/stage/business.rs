@@ -1,0 +1,152 @@
+//! What clients do on the stage, in few words. A misspelt name is a panic.
+
+use std::fmt::Debug;
+use std::str::FromStr;
+
+use ledger::{
+    Amount, Coordination, Instruction, Leg, LegKind, Mandate, MandateTerms, Offset, Outcome, Party,
+    Problem, Revocation, Trade, TradeKey, TradeState, Update,
+};
+use participant::{Desk, DeskError, Errand, Holdings};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Stage, member};
+
+fn parse<T: FromStr<Err: Debug>>(text: &str) -> T {
+    text.parse().unwrap_or_else(|error| panic!("cannot read `{text}`: {error:?}"))
+}
+
+pub fn party(name: &str) -> Party {
+    parse(name)
+}
+
+/// As in `a/t1`: the submitter, and its id.
+pub fn key(text: &str) -> TradeKey {
+    let (submitter, id) = text.split_once('/').expect("a trade is named SUBMITTER/ID");
+    TradeKey { submitter: parse(submitter), id: parse(id) }
+}
+
+/// As in `a pays b 10 EUR, b pays a 5 BOND as L1, mint issues c 3 EUR`.
+pub fn legs(text: &str) -> Vec<Leg> {
+    let leg = |text: &str| {
+        let (text, lot) = text.split_once(" as ").map_or((text, None), |(a, b)| (a, Some(b)));
+        let [sender, verb, receiver, amount, instrument] = Vec::from_iter(text.split(' '))[..]
+        else {
+            panic!("`{text}` is not a leg");
+        };
+        let kind = match verb {
+            "pays" => LegKind::Transfer,
+            "issues" => LegKind::Issue { contracts: 1 },
+            _ => panic!("`{verb}` is not a kind of leg"),
+        };
+        let amount = Amount::new(parse(amount)).expect("a valid amount");
+        let leg = Leg::transfer(parse(sender), parse(receiver), parse(instrument), amount);
+        Leg { kind, lot: lot.map(parse), ..leg }
+    };
+    text.split(", ").map(leg).collect()
+}
+
+pub fn trade(name: &str, text: &str) -> Trade {
+    Trade { key: key(name), legs: legs(text) }
+}
+
+impl Stage {
+    /// Seals afresh, as the client library does, and hands the trade to its submitter's node.
+    /// Returns the node's first answer.
+    pub fn submit(&mut self, trade: &Trade) -> Result<TradeState, Problem> {
+        let (submitter, registry) = (&trade.key.submitter, self.registry.clone());
+        let sealing_key = super::seed(stream::MemberId(u16::MAX));
+        self.call(submitter, |desk, rng| {
+            let sealed = seal::seal(trade, desk.default_expiry(), &registry, &sealing_key, rng)?;
+            desk.submit_sealed(submitter, sealed)
+        })
+    }
+
+    pub fn instruct(&mut self, side: &str, trade: Trade) -> Result<TradeState, Problem> {
+        let instruction = Instruction { party: party(side), key: trade.key, legs: trade.legs };
+        self.call(&party(side), |desk, _| desk.instruct(instruction, desk.default_expiry()))
+    }
+
+    pub fn coordinate(&mut self, name: &str, sides: &[&str]) -> Result<TradeState, Problem> {
+        let sides = sides.iter().copied().map(party).collect();
+        let coordination = Coordination { key: key(name), sides };
+        self.call(&key(name).submitter, |desk, _| {
+            desk.coordinate(coordination, desk.default_expiry())
+        })
+    }
+
+    fn call(
+        &mut self,
+        party: &Party,
+        begin: impl FnOnce(&Desk, &mut ChaCha8Rng) -> Result<Errand, DeskError>,
+    ) -> Result<TradeState, Problem> {
+        let host = member(party.as_str());
+        let (errand, progress) = self.nodes[&host].ask(|desk| {
+            let mut errand = begin(desk, &mut self.rng)?;
+            let progress = desk.advance(&mut errand, &mut self.rng)?;
+            Ok((errand, progress))
+        })?;
+        self.errands.push((host, errand));
+        progress.send.and_then(|submission| self.sequence(host, submission));
+        self.run();
+        Ok(progress.status.state)
+    }
+
+    /// For every instrument, up to `limit` a trade, for ever.
+    pub fn trust(&mut self, grantor: &str, grantee: &str, limit: Amount) {
+        let instruments = self.registry.directory.instruments.keys().cloned().collect();
+        let terms = MandateTerms { limit, expires_at: Offset::MAX };
+        let mandate = Mandate { grantee: party(grantee), instruments, terms };
+        self.change_mandates(grantor, &[], &[mandate]);
+    }
+
+    pub fn revoke(&mut self, grantor: &str, grantee: &str) {
+        let all = Revocation { grantee: party(grantee), instruments: Vec::new() };
+        self.change_mandates(grantor, &[all], &[]);
+    }
+
+    fn change_mandates(&mut self, grantor: &str, revoke: &[Revocation], grant: &[Mandate]) {
+        let change = self.nodes[&member(grantor)]
+            .ask(|desk| desk.change_mandates(&party(grantor), revoke, grant, &mut self.rng));
+        self.send(member(grantor), change.expect("the node takes the change").submission);
+    }
+
+    /// Issues `what`, as in `100 EUR` or `5 BOND as L1`. The owner trusts the issuer from then on.
+    pub fn fund(&mut self, owner: &str, what: &str) {
+        let instrument = parse(what.split(' ').nth(1).expect("an amount and an instrument"));
+        let issuer = self.registry.directory.issuer(&instrument).expect("it is listed").clone();
+        self.trust(owner, issuer.as_str(), Amount::MAX);
+        let name = format!("{issuer}/issue-{}", self.log.len());
+        self.submit(&trade(&name, &format!("{issuer} issues {owner} {what}")))
+            .expect("it is taken");
+        assert_eq!(self.outcome(owner, &name), Some(Outcome::Committed), "{owner} is not funded");
+    }
+
+    pub fn state(&self, asker: &str, name: &str) -> Result<TradeState, Problem> {
+        let asker = party(asker);
+        self.ask(&asker, |desk| desk.status(&asker, &key(name), None)).map(|status| status.state)
+    }
+
+    /// `None` if the party shows none.
+    pub fn outcome(&self, asker: &str, name: &str) -> Option<Outcome> {
+        match self.state(asker, name).expect("the node answers") {
+            TradeState::Decided(update) => Some(update.outcome),
+            _ => None,
+        }
+    }
+
+    pub fn updates(&self, asker: &str, after: Offset) -> Vec<Update> {
+        let asker = party(asker);
+        self.ask(&asker, |desk| desk.updates(&asker, after)).expect("the node answers").0
+    }
+
+    /// Lots included, as `witness` has it: the owner or the issuer.
+    pub fn balance(&self, owner: &str, instrument: &str, witness: &str) -> u64 {
+        let (instrument, as_issuer) = (Some(parse(instrument)), witness != owner);
+        let holdings = Holdings { party: party(witness), instrument, as_issuer };
+        let balances = self.ask(&holdings.party, |desk| desk.balances(&holdings, desk.offset()));
+        let balances = balances.expect("the node answers").into_iter();
+        let owned = balances.filter(|balance| balance.owner == party(owner));
+        owned.map(|balance| balance.amount + balance.amount_in_lots).sum()
+    }
+}
