@@ -63,11 +63,17 @@ pub async fn run(
         archiver: Archiver::new(config.archive, inputs.clone()),
         disk: DiskThread::start(log, data_dir, inputs)?,
     };
-    let ended = shutdown.run_until_cancelled(node.serve(from_inside, from_members, &health)).await;
-    tasks.shutdown().await;
-    node.disk.stop().await;
-    health.send_replace(Health::waiting("a restart"));
-    ended.unwrap_or(Ok(()))
+    // As a task the core shares threads with its connections, which saves a wake-up each way.
+    let mut core = JoinSet::new();
+    core.spawn(async move {
+        let ended =
+            shutdown.run_until_cancelled(node.serve(from_inside, from_members, &health)).await;
+        tasks.shutdown().await;
+        node.disk.stop().await;
+        health.send_replace(Health::waiting("a restart"));
+        ended.unwrap_or(Ok(()))
+    });
+    core.join_all().await.remove(0)
 }
 
 struct Node {
