@@ -33,6 +33,7 @@ pub struct Retention {
     /// new work is refused, and beyond one and a quarter times it, all work.
     pub backlog_bytes: usize,
     /// The archive keeps this much of the past whatever backups cover, for [`stream::Start::Recent`].
+    /// It must be longer than a starting mediator looks back.
     pub archive_ms: u64,
 }
 

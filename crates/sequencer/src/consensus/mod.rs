@@ -8,6 +8,7 @@ mod entries;
 mod message;
 mod pace;
 mod restart;
+mod straggling;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use pace::Pace;
 use raft::eraftpb::ConfState;
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 use restart::Restart;
+use straggling::Straggling;
 
 use crate::entry::{Base, Entry, LogId};
 use crate::{Now, Output, Seat, Write};
@@ -33,8 +35,6 @@ const ELECTION_TICKS: usize = 30;
 const ELECTION_TICKS_PER_REPLICA: usize = 4;
 /// A leader that was heard this recently is worth sending members to.
 const FRESH_TICKS: usize = 12;
-/// A leader whose own write takes this long makes way for one with a working disk.
-const DISK_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 const MAX_UNSYNCED_ITEMS: usize = 4096;
 
@@ -46,7 +46,6 @@ fn raft_id(replica: u8) -> u64 {
 /// A write that the disk has yet to finish, and what waits for it.
 struct Unsynced {
     write: u64,
-    since: Duration,
     bytes: usize,
     last: LogId,
     /// The last of Raft's own numbers that this write covers.
@@ -70,6 +69,7 @@ pub struct Consensus {
     node: RawNode<Entries>,
     restart: Restart,
     pace: Pace,
+    straggling: Straggling,
     /// Tells this run's questions about the head from any other's.
     run: u64,
     heartbeat_at: Duration,
@@ -113,6 +113,7 @@ impl Consensus {
             run: restart.fresh(),
             restart,
             pace: Pace::default(),
+            straggling: Straggling::default(),
             heartbeat_at: Duration::ZERO,
             snapshot: None,
             written_term: term,
@@ -136,6 +137,11 @@ impl Consensus {
         self.seat.others().find(|other| is_fresh && raft_id(*other) == raft.leader_id)
     }
 
+    /// Whether its disk is such that the others should lead and serve readers instead.
+    pub fn stands_aside(&self) -> bool {
+        self.disk_problem.is_some() || self.straggling.stands_aside()
+    }
+
     pub fn last_index(&self) -> u64 {
         self.node.raft.raft_log.last_index()
     }
@@ -148,6 +154,8 @@ impl Consensus {
             Some(format!("{} to answer, as all must after a start", names.join(" and ")))
         } else if !self.restart.is_electable(self.synced) {
             Some("a leader to supply entries that other replicas have".to_owned())
+        } else if self.straggling.stands_aside() {
+            Some("its disk to keep up with the other replicas'".to_owned())
         } else if self.synced.index == 0 {
             Some("a founded log, which only `init` makes: no replica has one".to_owned())
         } else if self.node.raft.leader_id == INVALID_ID {
@@ -280,9 +288,9 @@ impl Consensus {
         if !self.pace.is_due(now.monotonic, self.node.raft.term, has_leader) {
             return;
         }
-        let patience = DISK_PATIENCE * self.pace.stretch();
-        let is_stuck = self.disk_problem.is_some()
-            || self.unsynced.front().is_some_and(|write| now.monotonic > write.since + patience);
+        let log = &self.node.raft.raft_log;
+        self.straggling.tick(log.committed, log.persisted);
+        let is_stuck = self.stands_aside();
         let (is_leader, may_campaign) = (self.leading().is_some(), self.may_campaign());
         let raft = &mut self.node.raft;
         if is_leader && is_stuck {
@@ -302,7 +310,7 @@ impl Consensus {
         let log = &self.node.raft.raft_log;
         self.synced.index > 0
             && self.restart.is_electable(self.synced)
-            && self.disk_problem.is_none()
+            && !self.stands_aside()
             && self.unsynced.is_empty()
             && log.persisted == log.last_index()
             && log.applied + 1 >= log.first_index()
@@ -327,7 +335,7 @@ impl Consensus {
             received: entries.last().filter(|_| self.leading().is_none()).cloned(),
             heads: ready.read_states().iter().filter_map(|state| self.head_in(state)).collect(),
         };
-        self.write(now, snapshot, entries);
+        self.write(snapshot, entries);
 
         let mut messages = ready.take_messages();
         messages.append(&mut ready.take_persisted_messages());
@@ -360,7 +368,7 @@ impl Consensus {
         progress
     }
 
-    fn write(&mut self, now: Now, snapshot: Option<Base>, entries: Vec<Entry>) {
+    fn write(&mut self, snapshot: Option<Base>, entries: Vec<Entry>) {
         let term = self.node.raft.term;
         let term = (std::mem::replace(&mut self.written_term, term) != term).then_some(term);
         if term.is_none() && snapshot.is_none() && entries.is_empty() {
@@ -372,7 +380,6 @@ impl Consensus {
         self.writes += 1;
         self.unsynced.push_back(Unsynced {
             write: self.writes,
-            since: now.monotonic,
             bytes: entries.iter().map(|entry| entry.data.len()).sum(),
             last: store.last(),
             ready: 0,

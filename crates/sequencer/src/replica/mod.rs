@@ -297,6 +297,9 @@ impl Replica {
                 connections.close_with(connection, Reply::Redirect(leader));
             }
         }
+        if self.consensus.stands_aside() {
+            self.readers.dismiss(connections);
+        }
         self.readers.admit(self.heads.reached(), &self.history, connections);
         if is_moving && now >= self.heartbeat_at {
             self.heartbeat_at = now + TICK / 2;

@@ -67,6 +67,13 @@ impl Readers {
         self.readers.remove(&connection);
     }
 
+    /// They go on at another replica.
+    pub fn dismiss(&mut self, connections: &mut Connections) {
+        self.arrivals.keys().chain(self.readers.keys()).for_each(|it| connections.close(*it));
+        self.arrivals.clear();
+        self.readers.clear();
+    }
+
     pub fn wake(&mut self, connections: impl IntoIterator<Item = ConnectionId>) {
         self.due.extend(connections.into_iter().filter(|it| self.readers.contains_key(it)));
     }

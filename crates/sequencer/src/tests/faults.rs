@@ -60,6 +60,25 @@ fn every_member_is_served_within_a_second_of_any_replica_failing() {
 }
 
 #[test]
+fn one_slow_disk_soon_slows_nobody() {
+    for victim in 0..3 {
+        let (mut world, ..) = running(3);
+        (0..3).for_each(|first| _ = world.join_from_the_beginning(3, first));
+        world.run_ms(3000);
+        world.machines[victim].sync_ms = 450;
+        world.run_ms(2000);
+        for round in 0..50 {
+            let text = format!("{round}");
+            world.send(0, submission(Class::Starts, text.clone(), &[2, 3]));
+            let wait =
+                world.until("all read it", |it| it.members.iter().all(|m| m.has_read(&text)));
+            assert!(wait < Duration::from_millis(20), "{wait:?} with {victim} slow");
+            world.run_ms(200);
+        }
+    }
+}
+
+#[test]
 fn a_machine_too_slow_for_the_usual_timeouts_still_elects_and_orders() {
     let mut world = World::new(3, SMALL, 0);
     world.max_delay_ms = 400;
