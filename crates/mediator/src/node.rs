@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
 use shell::{Health, NodeError, TlsFiles};
-use stream::Event;
+use stream::{Event, StreamError};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -25,8 +25,21 @@ pub async fn run(
     health: watch::Sender<Health>,
     shutdown: CancellationToken,
 ) -> Result<(), NodeError> {
+    while !shutdown.is_cancelled() {
+        mediate(&config, &health, &shutdown).await?;
+    }
+    Ok(())
+}
+
+/// Also returns if the log is pruned past this replica. It then begins again, as after a crash.
+async fn mediate(
+    config: &Config,
+    health: &watch::Sender<Health>,
+    shutdown: &CancellationToken,
+) -> Result<(), NodeError> {
     let mut mediator = Mediator::new(commit::read_keys(&config.seed)?, config.governance);
-    let (sender, mut events) = stream::connect(config.sequencers, &config.tls, Mediator::START)?;
+    let (sender, mut events) =
+        stream::connect(config.sequencers.clone(), &config.tls, Mediator::START)?;
     let mut is_connected = false;
     loop {
         let offset = mediator.offset().0;
@@ -50,6 +63,10 @@ pub async fn run(
                 }
             }
             Event::Disconnected => is_connected = false,
+            Event::Broken(StreamError::Pruned { through }) => {
+                tracing::warn!(%through, "the log has been pruned past this replica: starting afresh");
+                return Ok(());
+            }
             Event::Broken(error) => return Err(error.into()),
         }
     }

@@ -232,6 +232,7 @@ pub enum Start {
     /// Everything after a position. The default position is the beginning of the log.
     After(Position),
     /// The reader's [`Class::Registry`] deliveries since the beginning, and all its others since
-    /// this long before the head. It serves a reader that keeps no disk.
+    /// this long before the head, or as far back as the log still goes. It serves a reader that keeps
+    /// no disk.
     Recent(Duration),
 }

@@ -30,6 +30,8 @@ struct Reader {
     position: Position,
     /// Between `position` and here, it gets only changes to the registry.
     from: Timestamp,
+    /// It asked only for the recent past and has had none of it, so it can as well begin later.
+    may_begin_later: bool,
     /// Whether the position that it came with is known to be on this log.
     is_checked: bool,
     is_fetching: bool,
@@ -97,6 +99,7 @@ impl Readers {
                 member,
                 position: after,
                 from: recent.map_or(after.offset, |span| after.offset.max(head.minus(span))),
+                may_begin_later: recent.is_some(),
                 is_checked: is_on_log.is_some(),
                 is_fetching: false,
                 fetched: VecDeque::new(),
@@ -134,6 +137,9 @@ impl Readers {
         match stretch {
             Ok(Stretch::Batches(batches)) => reader.fetched = batches.into(),
             Ok(Stretch::NothingLost { through }) => reader.from = through,
+            Ok(Stretch::Broken(StreamError::Pruned { through })) if reader.may_begin_later => {
+                reader.from = through;
+            }
             Ok(Stretch::Broken(error)) => connections.close_with(connection, Reply::Broken(error)),
             // Another replica may still have it, or be able to reach the store.
             Err(_) => connections.close(connection),
@@ -145,6 +151,7 @@ impl Readers {
             let Some(reader) = self.readers.get_mut(&connection) else { continue };
             while connections.has_room(connection) && !reader.is_fetching {
                 if let Some(batch) = reader.next_batch(history) {
+                    reader.may_begin_later &= batch.through.offset <= reader.from;
                     let after = std::mem::replace(&mut reader.position, batch.through);
                     (reader.from, reader.sent_at) = (reader.from.max(batch.through.offset), now);
                     connections.send(connection, Reply::Batch { after, batch });
