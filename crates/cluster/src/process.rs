@@ -1,5 +1,6 @@
 //! One node's process, as its parent sees it.
 
+use std::collections::BTreeMap;
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::process::CommandExt;
@@ -30,6 +31,7 @@ type Order = (Command, mpsc::SyncSender<io::Result<Child>>);
 pub(crate) struct Launcher {
     binary: PathBuf,
     lifetime: Lifetime,
+    pub(crate) environment: BTreeMap<String, String>,
     orders: mpsc::SyncSender<Order>,
 }
 
@@ -42,7 +44,7 @@ impl Launcher {
                 let _ = reply.send(command.spawn());
             }
         });
-        Self { binary: binary.to_owned(), lifetime, orders }
+        Self { binary: binary.to_owned(), lifetime, environment: BTreeMap::new(), orders }
     }
 
     pub(crate) fn launch(&self, cluster: &Cluster, node: &str) -> Result<Process, ClusterError> {
@@ -52,7 +54,7 @@ impl Launcher {
         let log_start = log.metadata().map_err(no_log)?.len();
 
         let mut command = Command::new(&self.binary);
-        command.args(["--json", "node"]).arg(cluster.node_file(node));
+        command.args(["--json", "node"]).arg(cluster.node_file(node)).envs(&self.environment);
         if self.lifetime == Lifetime::Owned {
             command.arg("--owner").arg(std::process::id().to_string());
         }

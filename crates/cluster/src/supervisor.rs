@@ -45,6 +45,12 @@ impl Supervisor {
         Self { cluster, launcher: Launcher::new(binary, lifetime), processes: Mutex::default() }
     }
 
+    /// For the nodes that are started from now on, such as an object store's credentials.
+    pub fn set_environment<'a>(&mut self, variables: impl IntoIterator<Item = (&'a str, &'a str)>) {
+        let owned = |(name, value): (&str, &str)| (name.to_owned(), value.to_owned());
+        self.launcher.environment = variables.into_iter().map(owned).collect();
+    }
+
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }

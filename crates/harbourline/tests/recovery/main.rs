@@ -1,0 +1,11 @@
+//! Nodes come back without an operator from lost, old, damaged and full disks, under load.
+#![allow(clippy::unwrap_used)]
+
+mod business;
+mod disks;
+mod mediators;
+mod participants;
+mod s3;
+mod space;
+#[path = "../support/mod.rs"]
+mod support;

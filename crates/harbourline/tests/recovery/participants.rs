@@ -1,0 +1,209 @@
+//! A participant whose disk is lost, old or damaged, after the log has been pruned.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use cluster::Consortium;
+use ledger::Offset;
+
+use crate::business::{Books, Business, CANARY, Objects, consortium, eager};
+use crate::disks::{copy, files, flip_a_bit, limit_files, spoil_each, wipe};
+use crate::support;
+
+const NODE: &str = "bank-a";
+const RESTORED: &str = "restored a backup";
+
+/// Runs each scenario against a directory and against S3.
+macro_rules! with_each_object_store {
+    ($($scenario:ident),* $(,)?) => {$(
+        mod $scenario {
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn in_a_directory() {
+                super::$scenario(super::Objects::Directory).await;
+            }
+
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn on_s3() {
+                super::$scenario(super::Objects::S3).await;
+            }
+        }
+    )*};
+}
+
+with_each_object_store![
+    a_wiped_node_comes_back_the_same,
+    a_disk_older_than_the_log_comes_back_the_same,
+    a_damaged_disk_comes_back_the_same,
+    an_absent_store_stops_no_trade_and_is_not_taken_for_an_empty_one,
+    a_damaged_backup_is_reported_and_never_restored,
+    a_replica_that_lags_behind_its_twin_restores_the_twins_backup,
+];
+
+/// Returns the node's books at an offset, once the log has nothing left up to there.
+async fn until_pruned(business: &Business) -> (Offset, Books) {
+    let at = business.more_commits(20).await;
+    let books = business.books(NODE, at).await;
+    business.pruned_past(at).await;
+    (at, books)
+}
+
+fn backups_of_node(business: &Business) -> Vec<PathBuf> {
+    files(&business.objects_folder().join("backups/member-4"))
+}
+
+async fn a_wiped_node_comes_back_the_same(objects: Objects) {
+    let business = Business::open(objects, consortium()).await;
+    for times in 1..=2 {
+        let (at, books) = until_pruned(&business).await;
+        business.test.nodes.kill(NODE).unwrap();
+        wipe(&business.cluster().data_dir(NODE));
+        business.start(NODE).await;
+        assert_eq!(business.times_logged(NODE, RESTORED), times);
+        assert_eq!(business.books(NODE, at).await, books);
+    }
+
+    assert!(!backups_of_node(&business).is_empty());
+    for file in files(&business.objects_folder()) {
+        let name = file.strip_prefix(business.objects_folder()).unwrap().display().to_string();
+        let text = name + &String::from_utf8_lossy(&fs::read(&file).unwrap_or_default());
+        // The archive holds the roster, which names participants in the clear. None is called bank-b.
+        for secret in [CANARY, "bank-b", "XS0001"] {
+            assert!(!text.contains(secret), "{} shows {secret}", file.display());
+        }
+    }
+    business.close().await;
+}
+
+async fn a_disk_older_than_the_log_comes_back_the_same(objects: Objects) {
+    let business = Business::open(objects, consortium()).await;
+    let (disk, old) = (business.cluster().data_dir(NODE), business.test.dir().join("old-disk"));
+    business.more_commits(5).await;
+    business.test.nodes.kill(NODE).unwrap();
+    copy(&disk, &old);
+    business.start(NODE).await;
+
+    let (at, books) = until_pruned(&business).await;
+    business.test.nodes.kill(NODE).unwrap();
+    wipe(&disk);
+    copy(&old, &disk);
+    business.start(NODE).await;
+    assert_eq!(business.times_logged(NODE, "LOG_PRUNED"), 1);
+    assert_eq!(business.times_logged(NODE, RESTORED), 1);
+    assert_eq!(business.books(NODE, at).await, books);
+    business.close().await;
+}
+
+async fn a_damaged_disk_comes_back_the_same(objects: Objects) {
+    type Harm = fn(&Path);
+    let harms: [(&str, Harm); 6] = [
+        // These two show only when a block is read: the registry's by the core, history by a client.
+        (".sst", |file| flip_a_bit(file, 0.01)),
+        (".sst", |file| spoil_each(file, CANARY)),
+        (".sst", |file| fs::remove_file(file).unwrap()),
+        ("MANIFEST", |file| flip_a_bit(file, 0.1)),
+        ("MANIFEST", |file| fs::remove_file(file).unwrap()),
+        ("CURRENT", |file| fs::write(file, "nonsense").unwrap()),
+    ];
+    let business = Business::open(objects, consortium()).await;
+    let (disk, (at, books)) = (business.cluster().data_dir(NODE), until_pruned(&business).await);
+    // A start moves what was written so far into a table file.
+    business.test.nodes.kill(NODE).unwrap();
+    business.start(NODE).await;
+    for (times, (name, harm)) in (1..).zip(harms) {
+        business.more_commits(5).await;
+        business.test.nodes.kill(NODE).unwrap();
+        let victims = files(&disk.join("store")).into_iter();
+        victims.filter(|file| file.to_str().unwrap().contains(name)).for_each(|file| harm(&file));
+        business.start(NODE).await;
+        assert_eq!(business.books(NODE, at).await, books);
+        assert_eq!(business.times_logged(NODE, "STORE_DAMAGED"), times, "{name}");
+        assert_eq!(business.times_logged(NODE, RESTORED), times);
+        assert!(disk.join("damaged").is_dir());
+    }
+    business.close().await;
+}
+
+async fn an_absent_store_stops_no_trade_and_is_not_taken_for_an_empty_one(objects: Objects) {
+    let business = Business::open(objects, consortium()).await;
+    until_pruned(&business).await;
+    business.set_backups_away(true);
+    let warned = business.health_when(NODE, "it warns", |health| health.warning.is_some()).await;
+    business.test.nodes.kill(NODE).unwrap();
+    business.start(NODE).await;
+    let at = business.more_commits(50).await;
+    let books = business.books(NODE, at).await;
+    assert!(warned.backed_up < at.0 && business.pruned_through() < at);
+
+    business.test.nodes.kill(NODE).unwrap();
+    wipe(&business.cluster().data_dir(NODE));
+    business.test.nodes.start_node(NODE).unwrap();
+    business.waits_for(NODE, "the object store").await;
+    business.set_backups_away(false);
+    assert_eq!(business.books(NODE, at).await, books);
+    assert_eq!(business.times_logged(NODE, RESTORED), 1);
+    assert_eq!(business.times_logged(NODE, "LOG_PRUNED"), 0);
+    business.pruned_past(at).await;
+    business.close().await;
+}
+
+async fn a_damaged_backup_is_reported_and_never_restored(objects: Objects) {
+    let business = Business::open(objects, consortium()).await;
+    let (at, books) = until_pruned(&business).await;
+    business.test.nodes.kill(NODE).unwrap();
+    wipe(&business.cluster().data_dir(NODE));
+    let no_parent = format!("-{}.", "0".repeat(40));
+    let mut roots = backups_of_node(&business);
+    roots.retain(|file| file.to_str().unwrap().contains(&no_parent));
+    roots.iter().for_each(|file| flip_a_bit(file, 0.5));
+    business.test.nodes.start_node(NODE).unwrap();
+    business.waits_for(NODE, "BACKUP_DAMAGED").await;
+    assert_eq!(business.times_logged(NODE, RESTORED), 0);
+
+    // As an operator would put the object back, from a versioned bucket or a copy.
+    roots.iter().for_each(|file| flip_a_bit(file, 0.5));
+    assert_eq!(business.books(NODE, at).await, books);
+    business.close().await;
+}
+
+async fn a_replica_that_lags_behind_its_twin_restores_the_twins_backup(objects: Objects) {
+    const TWIN: &str = "bank-a-1";
+    let mut participants = support::participants();
+    participants.iter_mut().find(|it| it.name == NODE).unwrap().replicas = 2;
+    let consortium = Consortium::local(3, participants, support::instruments()).unwrap();
+    let business = Business::open(objects, eager(consortium)).await;
+    business.more_commits(5).await;
+    business.test.nodes.kill(TWIN).unwrap();
+    let (at, books) = until_pruned(&business).await;
+    business.start(TWIN).await;
+    assert_eq!(business.times_logged(TWIN, RESTORED), 1);
+
+    business.test.nodes.kill(NODE).unwrap();
+    assert_eq!(business.books(NODE, at).await, books);
+    let (at, books) = until_pruned(&business).await;
+    business.start(NODE).await;
+    assert_eq!(business.times_logged(NODE, RESTORED), 1);
+    business.test.nodes.kill(TWIN).unwrap();
+    assert_eq!(business.books(NODE, at).await, books);
+    business.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_is_cut_short_leaves_no_store_and_begins_again() {
+    let business = Business::open(Objects::Directory, consortium()).await;
+    let (disk, (at, books)) = (business.cluster().data_dir(NODE), until_pruned(&business).await);
+    business.test.nodes.kill(NODE).unwrap();
+    wipe(&disk);
+
+    // A limit on file size lets the store be made, and ends the restore among its first rows.
+    business.set_backups_away(true);
+    business.test.nodes.start_node(NODE).unwrap();
+    limit_files(business.test.nodes.pid(NODE).unwrap(), Some(64 << 10));
+    business.set_backups_away(false);
+    business.waits_for(NODE, "its disk").await;
+    business.test.nodes.kill(NODE).unwrap();
+    assert!(disk.join("restoring").exists() && !disk.join("store").exists());
+
+    business.start(NODE).await;
+    assert_eq!(business.books(NODE, at).await, books);
+    business.close().await;
+}

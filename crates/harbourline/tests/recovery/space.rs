@@ -1,0 +1,123 @@
+//! Disks stay bounded, and running out of room costs time but nothing else.
+
+use client::Wait;
+use cluster::{Consortium, Retention, Role};
+use ledger::{Code, Offset, Outcome, Problem};
+
+use crate::business::{Business, Objects, consortium};
+use crate::disks::{bytes_in, limit_files};
+use crate::support::eventually;
+use crate::support::trading::{leg, trade};
+
+fn sequencers(business: &Business) -> Vec<String> {
+    business.cluster().nodes_with(Role::Sequencer).map(|node| node.name.clone()).collect()
+}
+
+fn set_full(business: &Business, node: &str, is_full: bool) {
+    limit_files(business.test.nodes.pid(node).unwrap(), is_full.then_some(0));
+}
+
+/// Offers trades that could never commit, until the party's node turns one away.
+async fn refusal(business: &Business, party: &str) -> Problem {
+    let (client, mut number) = (business.test.client(party).await, 0);
+    let problem = eventually("new work is refused", async || {
+        number += 1;
+        let legs = vec![leg(party, "central-bank", "EUR", 1 << 60)];
+        let offer = trade(party, &format!("offer-{number}"), legs);
+        let sent = async { client.submit_sealed(&offer, client.expiry().await?, Wait::No).await };
+        sent.await.err()
+    })
+    .await;
+    assert!(problem.retryable(), "{problem}");
+    problem
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_serves_it_later() {
+    let business = Business::open(Objects::Directory, consortium()).await;
+    business.test.nodes.kill("bank-c").unwrap();
+    // It cannot be paid for, so this ends at once, and leaves bank-c an envelope that no backup covers.
+    let gift = trade("bank-b", "gift", vec![leg("bank-b", "bank-c", "XS0001", 1 << 60)]);
+    let giver = business.test.client("bank-b").await;
+    giver.settle(gift).await.unwrap();
+    let missed = business.more_commits(1).await;
+
+    let mut largest_disk = 0;
+    eventually("the archive holds thrice what any disk ever did", async || {
+        let disks = sequencers(&business).into_iter().map(|it| business.cluster().data_dir(&it));
+        largest_disk = disks.map(|disk| bytes_in(&disk)).fold(largest_disk, u64::max);
+        (bytes_in(&business.objects_folder().join("archive")) > 3 * largest_disk).then_some(())
+    })
+    .await;
+    assert!(business.pruned_through() < missed);
+
+    business.start("bank-c").await;
+    let at = business.more_commits(1).await;
+    let history = business.books("bank-c", at).await.history;
+    assert!(matches!(&history[..], [gift] if matches!(gift.outcome, Outcome::Aborted(_))));
+    assert_eq!(business.times_logged("bank-c", "LOG_PRUNED"), 0);
+    // From here on it is idle, and must not hold pruning back.
+    business.pruned_past(at).await;
+    business.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_participant_with_a_full_disk_refuses_work_loses_nothing_and_carries_on() {
+    let business = Business::open(Objects::Directory, consortium()).await;
+    for (node, party) in [("bank-a", "bank-a"), ("custodian", "bank-b")] {
+        let at: Offset = business.more_commits(20).await;
+        let books = business.books(party, at).await;
+        set_full(&business, node, true);
+        business.waits_for(node, "its disk").await;
+        assert_eq!(refusal(&business, party).await.code, Code::NotReady);
+
+        set_full(&business, node, false);
+        assert_eq!(business.books(party, at).await, books);
+        assert_eq!(business.times_logged(node, "STORE_DAMAGED"), 0);
+    }
+    business.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sequencers_with_full_disks_refuse_work_lose_nothing_and_carry_on() {
+    let business = Business::open(Objects::Directory, consortium()).await;
+    let sequencers = sequencers(&business);
+    for node in &sequencers {
+        set_full(&business, node, true);
+        business.waits_for(node, "disk").await;
+        business.more_commits(10).await;
+        set_full(&business, node, false);
+        business.health_when(node, "it is ready", |health| health.ready).await;
+    }
+
+    sequencers.iter().for_each(|node| set_full(&business, node, true));
+    for node in &sequencers {
+        business.health_when(node, "it is not ready", |health| !health.ready).await;
+    }
+    refusal(&business, "bank-b").await;
+    sequencers.iter().for_each(|node| set_full(&business, node, false));
+    business.more_commits(10).await;
+
+    // What was acknowledged around the failed writes must really be on the disks.
+    business.test.nodes.kill_all();
+    business.test.nodes.start_all().await.unwrap();
+    business.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_s3_away_for_long_the_sequencer_refuses_work_loses_nothing_and_carries_on() {
+    let eager = consortium();
+    let retention = Retention { backlog_bytes: 128 << 10, ..eager.retention };
+    let business = Business::open(Objects::S3, Consortium { retention, ..eager }).await;
+    business.more_commits(20).await;
+    business.set_backups_away(true);
+    for node in sequencers(&business) {
+        business.waits_for(&node, "the object store").await;
+    }
+    assert_eq!(refusal(&business, "bank-b").await.code, Code::Overloaded);
+
+    business.set_backups_away(false);
+    let at = business.more_commits(10).await;
+    business.pruned_past(at).await;
+    business.close().await;
+}
