@@ -68,7 +68,7 @@ repeats any confirmer's reason. So a hostile confirmer could cry duplicate on an
 and every other party went from pending to never having heard of it. The rule buys nothing. An honest host never gets
 a second request sequenced, and a hostile one can reject its own with another reason first. The model treats that
 verdict as any other abort, and keeps the first behaviour as the weakening `TrustDuplicate`. The participant
-itself still has it as this is written, which is the one place where code and model are known to differ.
+was changed to match.
 
 **One outcome everywhere needs an honest host.** A hostile host can use one id with two sets of recipients, and if no
 honest member is in both, nobody can know. For its ids the promise, and what the model checks, is one outcome at each

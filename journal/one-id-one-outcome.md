@@ -32,8 +32,11 @@ handing in a trade is a pure function of a snapshot, and safe on any replica.
 
 The same tag makes a change of mandates happen at most once, and drops the second mediator's copy of each verdict.
 
-Recipients still reject an id that they have met, and forget a request that was aborted as a duplicate. Those now guard
-only against a hostile submitter's node.
+Recipients still reject an id that they have met, which now guards only against a hostile submitter's node.
+
+**A wrong guess.** At first a recipient also forgot a request whose verdict said "duplicate", as a second line of
+defence. The model showed that any hostile confirmer could then make an honest trade vanish from its parties' view, and
+free its id at the issuer's node for another round of locking. It was removed.
 
 ## Telling a retry from a conflict
 
@@ -50,5 +53,5 @@ that were not.
 
 - *Refused* is final only for the expiry that the client gave. A client that later sends the same id with a later expiry
   can still have it commit, because a refused request left nothing in the log to remember.
-- A hostile node can use one of its own ids for two trades among disjoint sets of participants. Each is still atomic.
-  Stopping that would need some node to see every id.
+- A hostile node can use one of its own ids for two requests. A participant that is in the second alone shows that
+  one's outcome under the id. Each is still atomic, and no node ever shows two outcomes for one id. Stopping that would need some node to see every id.

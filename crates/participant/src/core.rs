@@ -36,7 +36,7 @@ use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission};
 pub use self::flights::Flight;
 use self::flights::Flights;
 use crate::Context;
-use crate::schema::{DIRECTORY, FLIGHTS, POSITION, ROSTER, TRADES};
+use crate::schema::{DIRECTORY, FLIGHTS, POSITION, ROSTER};
 
 /// After any of these, the [`Participant`] must be dropped. Its store is as of the last whole batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -228,13 +228,6 @@ impl Step<'_> {
                 self.commit(&trade, plan, requested_at, at)?;
             }
             (Decision::Commit, ..) => return Err(Fault::UnapprovedCommit(requested_at)),
-            // Another node has met this id before, so this request must not pass for its outcome.
-            // The submitter's own node knows better, and has its client to answer.
-            (Decision::Abort(Reason::Duplicate), Some(trade), _)
-                if !self.context.hosts(&trade.key.submitter) =>
-            {
-                TRADES.delete(&mut self.db, &trade.key);
-            }
             (Decision::Abort(reason), Some(trade), _) => {
                 self.abort(&trade, code(reason), requested_at, at);
             }
