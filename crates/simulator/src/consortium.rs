@@ -10,6 +10,7 @@ use workload::driver::names::Names;
 use workload::trace::{self, ParticipantId, PartyId, World};
 
 use crate::dice::Dice;
+use crate::nodes::HostileNode;
 use crate::scenario::Scenario;
 
 pub struct Consortium {
@@ -40,7 +41,11 @@ impl Consortium {
             directory.instruments.insert(names.instrument(id), Listing { kind, issuer });
         }
 
-        let members = world.participant_ids().map(member_of).chain([MemberId::MEDIATOR]);
+        let hostile = scenario.has_hostile_member().then_some(HostileNode::MEMBER);
+        directory.parties.extend(hostile.map(|member| (HostileNode::party(), member)));
+
+        let members =
+            world.participant_ids().map(member_of).chain([MemberId::MEDIATOR]).chain(hostile);
         let mut draw_keys = || SecretKeys::derive(&Seed::random(&mut dice.0));
         let keys: BTreeMap<_, _> = members.map(|id| (id, draw_keys())).collect();
         let members = keys

@@ -81,7 +81,6 @@ struct Known {
 }
 
 pub struct Hostile {
-    seed: Seed,
     keyring: Keyring,
     registry: Registry,
     rng: ChaCha8Rng,
@@ -91,11 +90,11 @@ pub struct Hostile {
 }
 
 impl Hostile {
-    pub fn new(me: MemberId, seed: Seed, registry: Registry, rng_seed: u64) -> Self {
-        let keyring = Keyring::new(me, SecretKeys::derive(&seed));
+    pub fn new(me: MemberId, keys: SecretKeys, registry: Registry, seed: u64) -> Self {
+        let keyring = Keyring::new(me, keys);
         let keyring = keyring.with_roster(registry.roster.clone()).expect("it is a member");
-        let rng = ChaCha8Rng::seed_from_u64(rng_seed);
-        Self { seed, keyring, registry, rng, approvals: BTreeMap::new(), known: VecDeque::new() }
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        Self { keyring, registry, rng, approvals: BTreeMap::new(), known: VecDeque::new() }
     }
 
     pub fn keyring(&self) -> &Keyring {
@@ -161,8 +160,8 @@ impl Hostile {
 
     /// The honest way to split the trade, for the caller to tamper with.
     pub fn draft(&mut self, trade: &Trade, expires_at: Timestamp) -> Draft {
-        let directory = &self.registry.directory;
-        let draft = Draft::of_trade(trade, expires_at, directory, &self.seed, &mut self.rng);
+        let (directory, key) = (&self.registry.directory, Seed::random(&mut self.rng));
+        let draft = Draft::of_trade(trade, expires_at, directory, &key, &mut self.rng);
         draft.expect("an aim is a valid trade")
     }
 
@@ -188,7 +187,7 @@ impl Hostile {
         let mut roster = self.registry.roster.clone();
         let posed = roster.members.get_mut(&member).expect("it poses as a member");
         posed.keys = self.keyring.secret().public();
-        let keyring = Keyring::new(member, SecretKeys::derive(&self.seed));
+        let keyring = Keyring::new(member, self.keyring.secret().clone());
         keyring.with_roster(roster).expect("the roster now has its keys")
     }
 

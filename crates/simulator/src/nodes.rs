@@ -1,6 +1,7 @@
 //! The simulator's shells. Each does for a production core what that role's `run` does, with
 //! events in place of sockets and threads, and shows the witness what the core says.
 
+mod hostile;
 mod link;
 mod mediator;
 mod participant;
@@ -11,6 +12,7 @@ use stream::Timestamp;
 use workload::check::Node;
 use workload::trace::ParticipantId;
 
+pub use self::hostile::HostileNode;
 pub use self::mediator::MediatorNode;
 pub use self::participant::ParticipantNode;
 pub use self::sequencer::{EPOCH, SequencerNode};
@@ -45,6 +47,7 @@ pub struct Nodes {
     pub sequencers: Vec<SequencerNode>,
     pub mediators: Vec<MediatorNode>,
     pub participants: Vec<ParticipantNode>,
+    pub hostile: Option<HostileNode>,
     pub archive: Bucket,
     pub backups: Bucket,
 }
@@ -65,7 +68,10 @@ impl Nodes {
         let participants = processes
             .zip(twins)
             .map(|(it, node)| ParticipantNode::new(env, it, node, backups.clone()));
-        Ok(Self { sequencers, mediators, participants: participants.collect(), archive, backups })
+        let participants = participants.collect();
+        let last = env.schedule.process_count() - 1;
+        let hostile = scenario.has_hostile_member().then(|| HostileNode::new(env, last));
+        Ok(Self { sequencers, mediators, participants, hostile, archive, backups })
     }
 
     pub fn get(&mut self, process: ProcessId) -> &mut dyn Process {
@@ -73,7 +79,10 @@ impl Nodes {
         match process.checked_sub(sequencers) {
             None => &mut self.sequencers[process],
             Some(member) if member < mediators => &mut self.mediators[member],
-            Some(member) => &mut self.participants[member - mediators],
+            Some(member) => match self.participants.get_mut(member - mediators) {
+                Some(participant) => participant,
+                None => self.hostile.as_mut().expect("it is the last process"),
+            },
         }
     }
 

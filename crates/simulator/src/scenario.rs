@@ -10,6 +10,7 @@ use sequencer::Retention;
 
 use crate::dice::{Dice, micros, millis};
 use crate::faults::Fault;
+use crate::hostile::Attack;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -33,6 +34,8 @@ pub struct Scenario {
     pub clock_skew: Duration,
 
     pub faults: Vec<Fault>,
+    /// Those that the hostile member makes. Without any, there is none.
+    pub attacks: Vec<Attack>,
     pub fault_count: usize,
     /// How many of the faults that need a victim choose a sequencer.
     pub sequencer_percent: u32,
@@ -43,6 +46,10 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    pub fn has_hostile_member(&self) -> bool {
+        !self.attacks.is_empty()
+    }
+
     pub fn draw(dice: &mut Dice) -> Self {
         let participants = dice.between(2, 5);
         let twin_percent = dice.pick(&[0, 25, 60]);
@@ -50,6 +57,8 @@ impl Scenario {
         let mut faults = Fault::ALL.to_vec();
         faults.retain(|_| dice.chance(fault_percent));
         faults.push(dice.pick(Fault::ALL));
+        let (mut attacks, attack_percent) = (Attack::ALL.to_vec(), dice.pick(&[0, 0, 0, 25, 100]));
+        attacks.retain(|_| dice.chance(attack_percent));
         // Only a run that outlasts the sequencer's window for tags discards segments from disk.
         let calm_at = millis(dice.pick(&[2_500, 4_000, 4_000, 7_000, 7_000, 14_000, 24_000]));
         let segment_bytes = dice.pick(&[1 << 10, 3 << 10, 8 << 10, 8 << 10, 8 << 20]);
@@ -77,6 +86,7 @@ impl Scenario {
             noise_percent: dice.pick(&[0, 0, 1, 4]),
             clock_skew: millis(dice.pick(&[0, 200, 3_600_000])),
             faults,
+            attacks,
             fault_count: dice.between(2, 6 + calm_at.as_secs() as usize),
             sequencer_percent: dice.pick(&[15, 50, 90]),
             longest_fault: calm_at / dice.pick(&[2, 4, 12]),

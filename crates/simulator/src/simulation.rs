@@ -41,7 +41,10 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     let scenario = Scenario::draw(&mut dice);
     let consortium = Consortium::draw(&scenario, &mut dice);
     let participants: usize = scenario.twins.iter().copied().map(usize::from).sum();
-    let process_count = scenario.sequencers + scenario.mediators + participants;
+    let process_count = scenario.sequencers
+        + scenario.mediators
+        + participants
+        + usize::from(scenario.has_hostile_member());
     let mut env = Environment {
         scenario: &scenario,
         consortium: &consortium,

@@ -159,7 +159,7 @@ impl Stage {
     pub fn hostile(&mut self) -> &mut Hostile {
         let (mallory, registry) = (member("mallory"), &self.registry);
         self.hostile
-            .get_or_insert_with(|| Hostile::new(mallory, seed(mallory), registry.clone(), 0))
+            .get_or_insert_with(|| Hostile::new(mallory, keys(mallory), registry.clone(), 0))
     }
 
     pub fn pause(&mut self, name: &str) {

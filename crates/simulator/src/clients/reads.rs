@@ -9,7 +9,7 @@ use workload::trace::{PartyId, TradeIndex};
 use super::orders::{now_us, said};
 use super::{Clients, is_running, pick_node};
 use crate::environment::{Breach, Checked, Environment, require};
-use crate::nodes::{Nodes, ParticipantNode};
+use crate::nodes::{HostileNode, Nodes, ParticipantNode};
 
 fn stranger(what: Stranger) -> Breach {
     Breach(format!("a node showed {what}, which no client knows"))
@@ -118,7 +118,11 @@ impl Clients {
         for update in shown {
             let deadline = update.requested_at.plus(env.scenario.decision_timeout);
             env.witness.log.explains(&update, deadline)?;
-            updates.push(self.describe(env, update).map_err(stranger)?);
+            if update.submitter == HostileNode::party() {
+                HostileNode::check(&update)?;
+            } else {
+                updates.push(self.describe(env, update).map_err(stranger)?);
+            }
         }
         let (node, received_us) = (Some(node.node), now_us(env));
         Ok(Some(Batch { node, received_us, offset: through.0, updates: updates.into() }))

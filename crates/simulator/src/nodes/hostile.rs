@@ -1,0 +1,132 @@
+//! A member that attacks at random until the faults stop.
+//!
+//! Its one party holds nothing and has nobody's mandate. So none of its trades may commit, or be
+//! told anything about funds, and the honest trades around them are judged as in any other run.
+
+use ledger::{Amount, Code, Leg, Outcome, Party, Trade, TradeKey, Update};
+use rand::RngExt;
+use stream::{MemberId, Start, Timestamp};
+use workload::trace::PartyId;
+
+use super::link::Link;
+use super::{Loss, Process};
+use crate::consortium::member_of;
+use crate::dice::millis;
+use crate::environment::{Checked, Environment, narrate, require};
+use crate::hostile::{Aim, Hostile};
+use crate::schedule::{ProcessId, Step};
+use crate::tally::Group;
+
+/// For each tick.
+const ATTACK_PERCENT: u32 = 15;
+
+pub struct HostileNode {
+    process: ProcessId,
+    hostile: Hostile,
+    link: Option<Link>,
+    /// How many of the log's submissions it has seen.
+    seen: usize,
+}
+
+impl HostileNode {
+    pub const MEMBER: MemberId = MemberId(100);
+
+    pub fn party() -> Party {
+        "mallory".parse().expect("a valid name")
+    }
+
+    pub fn new(env: &mut Environment, process: ProcessId) -> Self {
+        let (keys, registry) =
+            (env.consortium.keys(Self::MEMBER).clone(), &env.consortium.registry);
+        let hostile = Hostile::new(Self::MEMBER, keys, registry.clone(), env.dice.0.random());
+        Self { process, hostile, link: None, seen: 0 }
+    }
+
+    /// Judges what an honest party shows of one of its trades.
+    pub fn check(update: &Update) -> Checked {
+        use Code::{InstructionMismatch, Malformed, NoMandate, TimedOut};
+        require!(
+            matches!(
+                update.outcome,
+                Outcome::Aborted(NoMandate | InstructionMismatch | Malformed | TimedOut)
+            ),
+            "the hostile member's {} is {:?}",
+            update.trade_id,
+            update.outcome
+        );
+        Ok(())
+    }
+
+    fn act(&mut self, env: &mut Environment) {
+        let Some(link) = &mut self.link else { return };
+        let (log, mut submissions) = (&env.witness.log, Vec::new());
+        for it in &log.submissions[self.seen..] {
+            submissions.extend(self.hostile.see(it.timestamp, it.sender, &it.submission));
+        }
+        let now = log.head().offset;
+        self.seen = log.submissions.len();
+        if env.dice.chance(ATTACK_PERCENT) {
+            let attack = env.dice.pick(&env.scenario.attacks);
+            narrate!(env, "attack: {}", attack.name());
+            env.tally.count(Group::Attacks, attack.name());
+            submissions.extend(self.hostile.attack(attack, &aim(env, now)));
+        }
+        submissions.into_iter().for_each(|submission| _ = link.send(env, submission));
+    }
+}
+
+/// Two payments by one party, under an id that an honest client is apt to use too.
+fn aim(env: &mut Environment, now: Timestamp) -> Aim {
+    let consortium = env.consortium;
+    let victim = PartyId(env.dice.below(env.scenario.parties) as u32);
+    let instruments = Vec::from_iter(consortium.registry.directory.instruments.keys().cloned());
+    let legs = [(); 2].map(|()| {
+        let amount = Amount::new(env.dice.pick(&[1, 100, Amount::MAX.get()])).expect("in range");
+        let (payer, instrument) = (consortium.names.party(victim), env.dice.pick(&instruments));
+        Leg::transfer(payer, HostileNode::party(), instrument, amount)
+    });
+    let id = format!("t{}", env.dice.below(2 * env.scenario.trade_count));
+    let key = TradeKey { submitter: HostileNode::party(), id: id.parse().expect("a valid id") };
+    Aim {
+        trade: Trade { key, legs: legs.into() },
+        victim: member_of(consortium.host(victim)),
+        expires_at: now.plus(millis(5_000)),
+    }
+}
+
+impl Process for HostileNode {
+    fn name(&self) -> String {
+        "the hostile member".into()
+    }
+
+    fn start(&mut self, env: &mut Environment) -> Checked<bool> {
+        self.link = Some(Link::open(env, self.process, Self::MEMBER, Start::Recent(millis(0))));
+        Ok(true)
+    }
+
+    fn step(&mut self, env: &mut Environment, step: Step) -> Checked {
+        let Some(link) = &mut self.link else { return Ok(()) };
+        match step {
+            Step::Tick => {
+                link.tick(env);
+                // Or no run with a hostile member would ever prune its log.
+                link.backed_up(env, env.witness.log.head().offset);
+                if !env.is_calm() {
+                    self.act(env);
+                }
+            }
+            Step::Packet(connection, packet) => link.receive(env, connection, packet),
+            _ => drop(link.next_event(env)),
+        }
+        Ok(())
+    }
+
+    fn crash(&mut self, _: &mut Environment, _: Loss) {
+        self.link = None;
+    }
+
+    /// Nobody waits for it.
+    fn health(&self, _: &Environment) -> Result<Timestamp, String> {
+        Ok(Timestamp::MAX)
+    }
+}
