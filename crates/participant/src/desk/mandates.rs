@@ -29,6 +29,8 @@ impl Desk<'_> {
         rng: &mut impl CryptoRng,
     ) -> Answer<MandateChange> {
         self.check_hosts(grantor)?;
+        let revoke = revoke.iter().map(|revocation| self.spell_out(grantor, revocation));
+        let revoke = &revoke.collect::<Answer<Vec<_>>>()?;
         if count_changes(revoke, grant) > MAX_MANDATE_CHANGES {
             let what = "One call changes at most 10,000 pairs of grantee and instrument";
             return Err(Problem::new(Code::TooLarge, what).into());
@@ -36,15 +38,6 @@ impl Desk<'_> {
         let mut shares = BTreeMap::<MemberId, (Vec<Revocation>, Vec<Mandate>)>::new();
         shares.entry(self.context.me()).or_default();
         for Revocation { grantee, instruments } in revoke {
-            if instruments.is_empty() {
-                let on_file = self.mandates(grantor, Some(grantee))?;
-                let on_file: Vec<_> = on_file.into_iter().flat_map(|it| it.instruments).collect();
-                let hosts = self.split_by_host(grantee, &on_file)?.into_keys();
-                for host in hosts.chain([self.context.me()]).collect::<BTreeSet<_>>() {
-                    let all = Revocation { grantee: grantee.clone(), instruments: Vec::new() };
-                    shares.entry(host).or_default().0.push(all);
-                }
-            }
             for (host, instruments) in self.split_by_host(grantee, instruments)? {
                 let share = Revocation { grantee: grantee.clone(), instruments };
                 shares.entry(host).or_default().0.push(share);
@@ -69,6 +62,17 @@ impl Desk<'_> {
         let expires_at = self.send_by(Offset::MAX);
         let submission = Notice::submission(notices, receipt, expires_at, &self.context.keyring);
         Ok(MandateChange { submission: check_size(submission.map_err(missing_key)?)?, receipt })
+    }
+
+    /// "All" means those on file now. If it also meant a grant that is still on its way, that would
+    /// vanish here and stay at its issuer's node, which is not told of this revocation.
+    fn spell_out(&self, grantor: &Party, revocation: &Revocation) -> Answer<Revocation> {
+        let mut revocation = revocation.clone();
+        if revocation.instruments.is_empty() {
+            let on_file = self.mandates(grantor, Some(&revocation.grantee))?;
+            revocation.instruments.extend(on_file.into_iter().flat_map(|it| it.instruments));
+        }
+        Ok(revocation)
     }
 
     /// Those that have not been revoked or expired.
