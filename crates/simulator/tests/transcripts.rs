@@ -1,0 +1,234 @@
+//! The protocol, told in the short transcripts of `transcripts/`, which run on the [`Stage`].
+//!
+//! Each line either does something or says what must be so, and after each, every node that is not
+//! paused does all that it can. A trade is named `SUBMITTER/ID`. [`Play::line`] is the whole language.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use commit::codec::decode;
+use commit::{Ballot, BlindTree, Decision, Message, Verdict};
+use harbourline_simulator::stage::{Stage, key, keys, legs, member, party, trade};
+use ledger::{Amount, Offset, Outcome, Problem, TradeState};
+use sequencer::Sequenced;
+use store::MemoryStore;
+use stream::MemberId;
+
+macro_rules! transcripts {
+    ($($name:ident,)*) => {
+        $(#[test]
+        fn $name() {
+            play(include_str!(concat!("transcripts/", stringify!($name), ".txt")));
+        })*
+
+        #[test]
+        fn every_transcript_is_played() {
+            let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/transcripts"));
+            assert_eq!(files.unwrap().count(), [$(stringify!($name)),*].len());
+        }
+    };
+}
+
+transcripts! {
+    commit,
+    reject,
+    timeout,
+    verdict_at_the_deadline,
+    verdict_after_the_deadline,
+    restart_repeats_its_votes,
+    no_vote_before_catching_up,
+    mediator_restarts,
+    mandate_revoked_in_flight,
+    mandate_revoked_as_it_is_granted,
+    retry,
+    conflict,
+    instructed_trade,
+    instructions_that_differ,
+    halt_on_unapproved_commit,
+    halt_on_missing_key,
+    // The only one whose outcome depends on what happens when a lock is taken.
+    contested_lot,
+}
+
+fn play(transcript: &str) {
+    let mut play = Play::default();
+    for line in transcript.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
+        // Shown if the test fails, so that the last line printed is the one at fault.
+        println!("{line}");
+        play.line(line);
+    }
+}
+
+#[derive(Default)]
+struct Play {
+    stage: Stage,
+    /// The first request that the log holds for each trade.
+    requests: BTreeMap<String, Sequenced>,
+    disks: BTreeMap<String, MemoryStore>,
+    /// To the last call.
+    answer: String,
+}
+
+impl Play {
+    fn line(&mut self, line: &str) {
+        let (head, tail) = line.split_once(": ").unwrap_or((line, ""));
+        let head = head.trim_start_matches("the ").replace(", ", ",");
+        let stage = &mut self.stage;
+        let since = stage.now();
+        match Vec::from_iter(head.split(' '))[..] {
+            [owner, "is", "issued", ref what @ ..] => stage.fund(owner, &what.join(" ")),
+            [grantors, "trust" | "trusts", grantee] => {
+                grantors.split(',').for_each(|grantor| stage.trust(grantor, grantee, Amount::MAX));
+            }
+            [grantor, "revokes", "all", "mandates", "of", grantee] => {
+                stage.revoke(grantor, grantee)
+            }
+            [submitter, "submits", name] => {
+                assert_eq!(key(name).submitter.as_str(), submitter);
+                self.answer = describe(stage.submit(&trade(name, tail)));
+                self.note_request(name, since);
+            }
+            [side, "instructs", name] => {
+                self.answer = describe(stage.instruct(side, trade(name, tail)));
+                self.note_request(name, since);
+            }
+            [_, "coordinates", name] => {
+                self.answer = describe(stage.coordinate(name, &Vec::from_iter(tail.split(", "))));
+                self.note_request(name, since);
+            }
+
+            [node, "pauses"] => stage.pause(node),
+            [node, "wakes"] => stage.wake(node),
+            [node, "reads", "only", "as", "far", "as", name] => {
+                stage.read(node, self.requests[name].timestamp);
+            }
+            ["what", node, "sends", "is", "delayed"] => stage.delay(node),
+            ["what", node, "sent", "arrives"] => stage.let_through(node),
+            ["mediator", "restarts"] => {
+                stage.restart_mediator();
+                stage.pass_to(since);
+            }
+            [node, "restarts"] => stage.restart(node, stage.disk(node)),
+            [node, "copies", "its", "disk"] => _ = self.disks.insert(node.into(), stage.disk(node)),
+            [node, "restarts", "from", "the", "copy"] => {
+                stage.restart(node, self.disks[node].clone())
+            }
+            [node, "restarts", "with", "an", "empty", "disk"] => {
+                stage.restart(node, MemoryStore::default());
+            }
+            ["time", "stops", "just", "short", "of", "the", "deadline", "of", name] => {
+                self.stage.pass_to(self.deadline(name).minus(Duration::from_micros(1)));
+            }
+            ["time", "reaches", "the", "deadline", "of", name] => {
+                self.stage.pass_to(self.deadline(name));
+            }
+            ["mediator", "wrongly", "commits", name] => self.commit_regardless(name),
+            ["governance", "announces", "other", "keys", "for", node] => {
+                let announced = stage.registry.roster.members.get_mut(&member(node));
+                announced.expect("a member").keys = keys(MemberId(999)).public();
+                stage.publish_registry();
+            }
+
+            ["call", "answers"] => assert_eq!(self.answer, tail),
+            [parties, "show" | "shows", name] => {
+                for party in parties.split(',') {
+                    assert_eq!(describe(stage.state(party, name)), tail, "at {party}");
+                }
+            }
+            [parties, "date" | "dates", name, "at", "its", "deadline"] => {
+                for party in parties.split(',') {
+                    let Ok(TradeState::Decided(update)) = self.stage.state(party, name) else {
+                        panic!("{party} shows no outcome");
+                    };
+                    assert_eq!(update.offset, self.deadline(name), "at {party}");
+                }
+            }
+            [party, "sees", "of", name] => {
+                let Ok(TradeState::Decided(update)) = stage.state(party, name) else {
+                    panic!("{party} shows no outcome");
+                };
+                assert_eq!(update.legs, if tail == "nothing" { Vec::new() } else { legs(tail) });
+            }
+            [owner, "holds", amount, instrument] => {
+                let listed = stage.registry.directory.issuer(&instrument.parse().expect("a name"));
+                for witness in [owner, listed.expect("it is listed").as_str()] {
+                    let balance = stage.balance(owner, instrument, witness);
+                    assert_eq!(balance.to_string(), amount, "says {witness}");
+                }
+            }
+            [node, "has", "voted", "on", name] => {
+                let ballots = stage.ballots(node, self.requests[name].timestamp);
+                assert!(ballots.windows(2).all(|pair| pair[0] == pair[1]), "{ballots:?}");
+                let said = ballots.iter().map(|ballot| match ballot {
+                    Ballot::Approve { .. } => "approve".into(),
+                    Ballot::Reject(reason) => format!("reject {reason:?}"),
+                });
+                assert_eq!(Vec::from_iter(said).join(", "), tail.trim_start_matches("nothing"));
+            }
+            [node, "lists", "mandates", "for"] => {
+                let grantor = party(node);
+                let mandates = stage.ask(&grantor, |desk| desk.mandates(&grantor, None));
+                let grantees = mandates.expect("it answers").into_iter().map(|it| it.grantee);
+                assert_eq!(Vec::from_iter(grantees.map(|it| it.to_string())).join(", "), tail);
+            }
+            ["log", "has", "no", "verdict", "on", name] => {
+                let is_verdict = |it: &Sequenced| {
+                    matches!(decode(&it.submission.common), Ok(Message::Verdict(verdict))
+                        if verdict.requested_at == self.requests[name].timestamp)
+                };
+                assert!(!stage.log.iter().any(is_verdict));
+            }
+            ["log", "has", count, "request" | "requests", "from", node] => {
+                let sent = stage.log.iter().filter(|it| it.sender == member(node));
+                assert_eq!(sent.filter(|it| is_request(it)).count().to_string(), count);
+            }
+            [node, "has", "halted"] => {
+                let fault = stage.halted(node).expect("it has halted").to_string();
+                assert!(fault.contains(tail), "{fault}");
+            }
+            _ => panic!("this line means nothing"),
+        }
+    }
+
+    fn note_request(&mut self, name: &str, since: Offset) {
+        let request = self.stage.log.iter().find(|it| it.timestamp > since && is_request(it));
+        if let Some(request) = request {
+            self.requests.entry(name.into()).or_insert_with(|| request.clone());
+        }
+    }
+
+    fn deadline(&self, name: &str) -> Offset {
+        self.stage.registry.roster.deadline(self.requests[name].timestamp)
+    }
+
+    /// What a mediator with a bug, or a thief with its keys, could do.
+    fn commit_regardless(&mut self, name: &str) {
+        let (request, mediator) = (&self.requests[name], keys(MemberId::MEDIATOR));
+        let tree = BlindTree::open(&request.submission.parts[0].1, &mediator).expect("it opens");
+        let verdict = Verdict {
+            requested_at: request.timestamp,
+            root: tree.root(),
+            decision: Decision::Commit,
+        };
+        let recipients = Vec::from_iter(tree.confirmers());
+        let sealed = verdict.seal(Some(&tree.secret), &mediator);
+        self.stage.send(MemberId::MEDIATOR, sealed.submission(&recipients, self.deadline(name)));
+    }
+}
+
+fn is_request(sequenced: &Sequenced) -> bool {
+    matches!(decode(&sequenced.submission.common), Ok(Message::Request { .. }))
+}
+
+fn describe(answer: Result<TradeState, Problem>) -> String {
+    match answer {
+        Err(problem) => problem.code.to_string(),
+        Ok(TradeState::Unknown) => "unknown".into(),
+        Ok(TradeState::Pending) => "pending".into(),
+        Ok(TradeState::Refused) => "refused".into(),
+        Ok(TradeState::Decided(update)) => match update.outcome {
+            Outcome::Committed => "committed".into(),
+            Outcome::Aborted(code) => format!("aborted, {code}"),
+        },
+    }
+}
