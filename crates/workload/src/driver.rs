@@ -50,7 +50,7 @@ use crate::trace::{Trace, Trade, TradeIndex};
 #[derive(Clone, Debug)]
 pub enum Venue {
     /// A new cluster in the replay's own folder, whose nodes are this program.
-    Own { binary: PathBuf },
+    Own { binary: PathBuf, sequencers: usize },
     /// The running cluster that this file describes. Nobody else may use it meanwhile.
     Running { file: PathBuf },
 }
@@ -77,7 +77,7 @@ pub async fn replay(mut trace: Trace, dir: PathBuf, venue: Venue) -> Result<Repl
     allow_many_sockets();
     let starting = progress::spinner("starting");
     let site = match &venue {
-        Venue::Own { binary } => Site::found(&trace.world, &dir, binary)?,
+        Venue::Own { binary, sequencers } => Site::found(&trace.world, *sequencers, &dir, binary)?,
         Venue::Running { file } => Site::borrow(&trace.world, file).await?,
     };
     earlier::widen(&mut trace.world, &site.cluster);

@@ -3,14 +3,18 @@
 //! Faults overlap, so each node has a count of those that hold it frozen, dead or cut off, and is
 //! released when the count is back at zero. A node that is started again while a pause lasts is
 //! frozen at once.
+//!
+//! The log survives one damaged disk at a time. So a fault that would damage a sequencer's disk
+//! waits until the last replica to lose one is ready again, and then lasts as long as it should.
 
 mod disk;
+mod probes;
 mod relay;
 mod roles;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use cluster::{Role, START_PATIENCE, Supervisor};
 use futures::future::{join_all, try_join_all};
@@ -21,6 +25,7 @@ use serde::Serialize;
 use tempfile::TempDir;
 use tokio::time::sleep_until;
 
+use self::probes::Probes;
 use self::relay::{Cable, Relays};
 use self::roles::Roles;
 use crate::driver::ReplayError;
@@ -38,6 +43,15 @@ pub struct Struck {
     /// The processes that this stood for.
     pub nodes: Vec<String>,
     pub for_ms: f64,
+    /// When it really began: on the trace's clock, and on that of the nodes' logs.
+    pub began_ms: f64,
+    pub began_at: String,
+    /// The calls that had handed in a trade by then, and had no answer yet.
+    pub trades_in_flight: usize,
+    /// How many bytes of their data disks the processes lost.
+    pub lost_bytes: u64,
+    /// What every node's health check said while it lasted.
+    pub health: Probes,
     /// From the fault's end until all of them were ready, and had read something sequenced
     /// since. `None` if that never happened.
     pub ready_after_ms: Option<f64>,
@@ -55,7 +69,7 @@ impl Holds {
     fn by(&mut self, action: Action) -> &mut u32 {
         match action {
             Action::Pause => &mut self.frozen,
-            Action::Kill | Action::Wipe | Action::Rollback => &mut self.dead,
+            Action::Kill | Action::Wipe | Action::Rollback | Action::Corrupt => &mut self.dead,
             Action::Cut => &mut self.cut_off,
         }
     }
@@ -77,6 +91,8 @@ pub(crate) struct Faults<'a> {
     old_disks: Option<TempDir>,
     /// Held while a disk is being replaced, as two faults may want the same one.
     disks: tokio::sync::Mutex<()>,
+    /// Held from the damage to a sequencer's disk until that replica is ready.
+    repair: tokio::sync::Mutex<()>,
 }
 
 impl<'a> Faults<'a> {
@@ -97,6 +113,7 @@ impl<'a> Faults<'a> {
             relays: None,
             old_disks: None,
             disks: tokio::sync::Mutex::default(),
+            repair: tokio::sync::Mutex::default(),
         };
         if site.supervisor().is_none() {
             faults.plans.iter().try_for_each(|plan| faults.allow_on_borrowed(plan))?;
@@ -183,11 +200,17 @@ impl<'a> Faults<'a> {
         let fault = plan.fault;
         let moment = |at_ms: f64| (start + Duration::from_secs_f64(at_ms / 1e3)).into();
         sleep_until(moment(fault.at_ms)).await;
+        let is_sequencer =
+            |&node: &NodeIndex| self.site.cluster.nodes[node].role == Role::Sequencer;
+        let damages_log = fault.action.damages_disk() && plan.candidates.iter().any(is_sequencer);
+        let _repair = if damages_log { Some(self.repair.lock().await) } else { None };
+
+        let (began_ms, began_at) = (start.elapsed().as_secs_f64() * 1e3, SystemTime::now());
         let is_struck = |node| self.is_struck(node);
         let nodes = self.roles.resolve(fault.target, plan.candidates.clone(), is_struck);
-        self.strike(fault.action, &nodes).await?;
+        let lost_bytes = self.strike(fault.action, &nodes).await?;
+        let health = Probes::until(self.site, moment(began_ms + fault.for_ms)).await;
 
-        sleep_until(moment(fault.at_ms + fault.for_ms)).await;
         let (ended, head) = (Instant::now(), self.roles.head());
         nodes.iter().try_for_each(|&node| self.release(fault.action, node))?;
         let recovered = join_all(nodes.iter().map(|&node| self.recovery(node, head))).await;
@@ -198,11 +221,17 @@ impl<'a> Faults<'a> {
             node: plan.target_name.clone(),
             nodes: nodes.iter().map(|&node| self.site.name(node).to_owned()).collect(),
             for_ms: fault.for_ms,
+            began_ms: (began_ms * 1e3).round() / 1e3,
+            began_at: humantime::format_rfc3339_micros(began_at).to_string(),
+            trades_in_flight: 0,
+            lost_bytes,
+            health,
             ready_after_ms: recovered.into_iter().all(|ready| ready).then_some(ready_after_ms),
         })
     }
 
-    async fn strike(&self, action: Action, nodes: &[NodeIndex]) -> Result<(), ReplayError> {
+    /// Returns how many bytes the nodes lost.
+    async fn strike(&self, action: Action, nodes: &[NodeIndex]) -> Result<u64, ReplayError> {
         for &node in nodes {
             *self.holds.lock()[node].by(action) += 1;
             match action {
@@ -212,18 +241,23 @@ impl<'a> Faults<'a> {
             }
         }
         if matches!(action, Action::Pause | Action::Cut) {
-            return Ok(());
+            return Ok(0);
         }
         for &node in nodes {
             self.site.sample_usage(node);
             self.supervisor().kill(self.site.name(node))?;
         }
+        let mut lost_bytes = 0;
         for &node in nodes.iter().filter(|_| action.damages_disk()) {
             let _alone = self.disks.lock().await;
-            let source = (action == Action::Rollback).then(|| self.old_disk(node));
-            disk::replace(self.site.cluster.data_dir(self.site.name(node)), source).await?;
+            let folder = self.site.cluster.data_dir(self.site.name(node));
+            lost_bytes += match action {
+                Action::Corrupt => disk::corrupt(folder).await?,
+                Action::Rollback => disk::replace(folder, Some(self.old_disk(node))).await?,
+                _ => disk::replace(folder, None).await?,
+            };
         }
-        Ok(())
+        Ok(lost_bytes)
     }
 
     fn release(&self, action: Action, node: NodeIndex) -> Result<(), ReplayError> {
@@ -233,7 +267,7 @@ impl<'a> Faults<'a> {
             _ if *holds.by(action) > 0 => {}
             Action::Pause => self.signal(node, Signal::SIGCONT),
             Action::Cut => self.cables[node].set_plugged_in(true),
-            Action::Kill | Action::Wipe | Action::Rollback => {
+            Action::Kill | Action::Wipe | Action::Rollback | Action::Corrupt => {
                 self.supervisor().start_node(self.site.name(node))?;
                 if holds.frozen > 0 {
                     self.signal(node, Signal::SIGSTOP);

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use tempfile::TempDir;
 use workload::trace::Peak;
 
-use super::replay::{COULD_NOT_RUN, replay};
+use super::replay::{COULD_NOT_RUN, Setting, replay};
 use crate::failure::Failure;
 use crate::output::Output;
 
@@ -15,17 +15,16 @@ pub struct Arguments {
     /// Where to leave the nodes and the results [default: a temporary folder, which is removed]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Use the running cluster that this cluster.toml describes, rather than a new one
-    #[arg(long, value_name = "FILE")]
-    cluster: Option<PathBuf>,
+    #[command(flatten)]
+    setting: Setting,
     #[command(flatten)]
     peak: Peak,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { dir, cluster, mut peak } = arguments;
+    let Arguments { dir, setting, mut peak } = arguments;
     let trace = super::trace::generate(&mut peak)?;
-    let replay = |dir| replay(trace, peak.seed, dir, cluster, output);
+    let replay = |dir| replay(trace, peak.seed, dir, setting, output);
     match dir {
         Some(dir) => replay(dir),
         None => {

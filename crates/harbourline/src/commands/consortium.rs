@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use workload::driver;
 use workload::trace::Trace;
 
+use super::replay::SEQUENCERS;
 use crate::failure::Failure;
 use crate::output::Output;
 
@@ -17,7 +18,7 @@ pub struct Arguments {
 
 /// The addresses are free ones on this machine. For other machines, edit them before `init`.
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let consortium = driver::consortium(&Trace::load(&arguments.trace)?.world)?;
+    let consortium = driver::consortium(&Trace::load(&arguments.trace)?.world, SEQUENCERS)?;
     let text = toml::to_string(&consortium).expect("a consortium is plain data");
     output.print(text, serde_json::to_value(&consortium).expect("a consortium is plain data"))?;
     Ok(ExitCode::SUCCESS)

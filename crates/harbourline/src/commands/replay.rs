@@ -12,6 +12,7 @@ use crate::output::Output;
 
 /// As against 1, which says that a guarantee broke.
 pub const COULD_NOT_RUN: u8 = 2;
+pub const SEQUENCERS: usize = 3;
 /// The driver shares its machine with the nodes, and idle threads cost them time too.
 const MAX_THREADS: usize = 16;
 
@@ -22,14 +23,24 @@ pub struct Arguments {
     /// Where to leave the nodes, outcomes.jsonl, balances.jsonl and report.json
     #[arg(long)]
     dir: PathBuf,
+    #[command(flatten)]
+    setting: Setting,
+}
+
+/// The options that `replay` and `bench` share.
+#[derive(clap::Args)]
+pub struct Setting {
     /// Use the running cluster that this cluster.toml describes, rather than a new one
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
+    /// Sequencer replicas of the new cluster: 3 or 5
+    #[arg(long, default_value_t = SEQUENCERS, conflicts_with = "cluster")]
+    sequencers: usize,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { trace, dir, cluster } = arguments;
-    replay(Trace::load(&trace)?, None, dir, cluster, output)
+    let Arguments { trace, dir, setting } = arguments;
+    replay(Trace::load(&trace)?, None, dir, setting, output)
 }
 
 /// `seed` is only noted in the report.
@@ -37,13 +48,13 @@ pub fn replay(
     trace: Trace,
     seed: Option<u64>,
     dir: PathBuf,
-    cluster: Option<PathBuf>,
+    Setting { cluster, sequencers }: Setting,
     output: Output,
 ) -> Result<ExitCode, Failure> {
     let replay = || {
         let venue = match cluster {
             Some(file) => Venue::Running { file },
-            None => Venue::Own { binary: super::this_binary()? },
+            None => Venue::Own { binary: super::this_binary()?, sequencers },
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();

@@ -14,7 +14,6 @@ use super::ReplayError;
 use super::usage::Usage;
 use crate::trace::{InstrumentKind, World};
 
-const SEQUENCERS: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A node may take as long as it needs to catch up, but not to stand still.
 pub const STALL_PATIENCE: Duration = Duration::from_secs(60);
@@ -23,7 +22,7 @@ pub const STALL_PATIENCE: Duration = Duration::from_secs(60);
 pub type NodeIndex = usize;
 
 /// A cluster on this machine with the members, parties and instruments of a trace.
-pub fn consortium(world: &World) -> Result<Consortium, ReplayError> {
+pub fn consortium(world: &World, sequencers: usize) -> Result<Consortium, ReplayError> {
     let mut participants: Vec<_> = (world.participants().iter())
         .map(|participant| LocalParticipant {
             name: participant.name.clone(),
@@ -42,7 +41,7 @@ pub fn consortium(world: &World) -> Result<Consortium, ReplayError> {
         };
         InstrumentPlan::new(&instrument.name, kind, &world[instrument.issuer].name)
     });
-    Ok(Consortium::local(SEQUENCERS, participants, instruments)?)
+    Ok(Consortium::local(sequencers, participants, instruments)?)
 }
 
 pub struct Site {
@@ -60,8 +59,13 @@ enum Keeper {
 
 impl Site {
     /// Makes a cluster in `dir`, and does not start it yet.
-    pub fn found(world: &World, dir: &Path, binary: &Path) -> Result<Self, ReplayError> {
-        let cluster = cluster::init(&consortium(world)?, dir)?;
+    pub fn found(
+        world: &World,
+        sequencers: usize,
+        dir: &Path,
+        binary: &Path,
+    ) -> Result<Self, ReplayError> {
+        let cluster = cluster::init(&consortium(world, sequencers)?, dir)?;
         Ok(Self::new(cluster.clone(), Keeper::Driver(Supervisor::new(binary, cluster))))
     }
 

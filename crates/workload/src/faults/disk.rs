@@ -1,21 +1,62 @@
-//! Losing a node's data disk, or putting back an old copy of it.
+//! Losing a node's data disk, putting back an old copy of it, or damaging it.
+//! No process may be using the disk meanwhile.
 
-use std::fs;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::driver::ReplayError;
 
-/// Leaves in `folder` what is in `source`, or nothing. No process may be using either.
-pub async fn replace(folder: PathBuf, source: Option<PathBuf>) -> Result<(), ReplayError> {
-    let work = move || {
-        let replaced = empty(&folder).and_then(|()| match source {
-            Some(source) => copy(&source, &folder),
-            None => Ok(()),
-        });
-        replaced.map_err(ReplayError::io("replace", &folder))
-    };
-    tokio::task::spawn_blocking(work).await.expect("copying files does not panic")
+/// Leaves in `folder` what is in `source`, or nothing. Returns by how many bytes its files shrank.
+pub async fn replace(folder: PathBuf, source: Option<PathBuf>) -> Result<u64, ReplayError> {
+    change(folder, move |folder| {
+        let before = lengths(folder)?;
+        empty(folder)?;
+        source.map_or(Ok(()), |source| copy(&source, folder))?;
+        let after = lengths(folder)?;
+        let left = |path| after.get(path).copied().unwrap_or(0);
+        Ok(before.iter().map(|(path, length)| length.saturating_sub(left(path))).sum())
+    })
+    .await
+}
+
+/// Inverts the byte in the middle of the largest file. Returns 1, or 0 if the disk holds nothing.
+pub async fn corrupt(folder: PathBuf) -> Result<u64, ReplayError> {
+    change(folder, |folder| {
+        let largest = lengths(folder)?.into_iter().max_by_key(|(_, length)| *length);
+        let Some((path, length @ 1..)) = largest else { return Ok(0) };
+        let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+        file.read_exact_at(&mut byte, length / 2)?;
+        file.write_all_at(&[!byte[0]], length / 2)?;
+        Ok(1)
+    })
+    .await
+}
+
+async fn change(
+    folder: PathBuf,
+    work: impl FnOnce(&Path) -> io::Result<u64> + Send + 'static,
+) -> Result<u64, ReplayError> {
+    let work = move || work(&folder).map_err(ReplayError::io("change", &folder));
+    tokio::task::spawn_blocking(work).await.expect("changing files does not panic")
+}
+
+fn lengths(folder: &Path) -> io::Result<BTreeMap<PathBuf, u64>> {
+    let mut found = BTreeMap::new();
+    if !folder.exists() {
+        return Ok(found);
+    }
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            found.append(&mut lengths(&entry.path())?);
+        } else {
+            found.insert(entry.path(), entry.metadata()?.len());
+        }
+    }
+    Ok(found)
 }
 
 fn empty(folder: &Path) -> io::Result<()> {
@@ -57,7 +98,7 @@ mod tests {
         fs::write(disk.join("store/a"), "new").unwrap();
         fs::write(disk.join("b"), "new").unwrap();
 
-        replace(disk.clone(), Some(old)).await.unwrap();
+        assert_eq!(replace(disk.clone(), Some(old)).await.unwrap(), 3);
         assert_eq!(fs::read_to_string(disk.join("store/a")).unwrap(), "old");
         assert!(!disk.join("b").exists());
 

@@ -8,7 +8,8 @@ use rustc_hash::FxHashMap;
 use super::fates::{Fates, Status};
 use super::waits::{Percentiles, Window};
 use super::{Classes, Counts, Driver, Hot, Report, Run};
-use crate::check::{Breach, Violation};
+use crate::check::{Answer, Breach, Request, Violation};
+use crate::faults::Struck;
 use crate::trace::{Funding, InstrumentId, PartyId, Trace, Trade};
 
 /// A trade counts towards goodput if it has committed within this.
@@ -91,7 +92,7 @@ pub fn report(run: &Run, fates: &Fates) -> Report {
             reads_checked: run.record.reads.len() + run.record.closing.len(),
             canaries_searched: run.canaries_searched,
         },
-        faults: run.timed.faults.clone(),
+        faults: run.timed.faults.par_iter().map(|fault| with_flights(run, fault)).collect(),
         violations: violations(run),
         violation_counts: run.findings.counts().clone(),
         trades,
@@ -124,6 +125,14 @@ fn hottest(trace: &Trace) -> Option<Position> {
     let mut counts = FxHashMap::<Position, u64>::default();
     trace.trades.iter().flat_map(debits).for_each(|debit| *counts.entry(debit).or_default() += 1);
     counts.into_iter().max_by_key(|&(position, count)| (count, position)).map(|most| most.0)
+}
+
+fn with_flights(run: &Run, fault: &Struck) -> Struck {
+    let began_us = run.timed.start_us + (fault.began_ms * 1e3) as u64;
+    let in_flight = run.record.answers.iter().filter(|Answer { request, call, .. }| {
+        *request == Request::Submit && (call.began_us..call.ended_us).contains(&began_us)
+    });
+    Struck { trades_in_flight: in_flight.count(), ..fault.clone() }
 }
 
 fn by_reason(run: &Run, rows: &[Row], status: Status) -> BTreeMap<&'static str, usize> {

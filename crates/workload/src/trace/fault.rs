@@ -20,7 +20,7 @@ impl Fault {
     ) -> Result<Self, TraceError> {
         let Some(action) = Action::ALL.into_iter().find(|known| known.as_str() == action) else {
             return Err(bad_fault(format!(
-                "`{action}` is no fault. Use pause, kill, cut, wipe or rollback."
+                "`{action}` is no fault. Use pause, kill, cut, wipe, rollback or corrupt."
             )));
         };
         let target = Target::parse(node, world)?;
@@ -52,10 +52,13 @@ pub enum Action {
     Wipe,
     /// Killed, and back with its data disk as it was before the clock started.
     Rollback,
+    /// Killed, and back with one byte changed in the largest file of its data disk.
+    Corrupt,
 }
 
 impl Action {
-    pub const ALL: [Self; 5] = [Self::Pause, Self::Kill, Self::Cut, Self::Wipe, Self::Rollback];
+    pub const ALL: [Self; 6] =
+        [Self::Pause, Self::Kill, Self::Cut, Self::Wipe, Self::Rollback, Self::Corrupt];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -64,11 +67,12 @@ impl Action {
             Self::Cut => "cut",
             Self::Wipe => "wipe",
             Self::Rollback => "rollback",
+            Self::Corrupt => "corrupt",
         }
     }
 
     pub fn damages_disk(self) -> bool {
-        matches!(self, Self::Wipe | Self::Rollback)
+        matches!(self, Self::Wipe | Self::Rollback | Self::Corrupt)
     }
 }
 

@@ -10,10 +10,6 @@ use crate::trace::{Action, Fault, ParticipantId, Target, TraceError, World};
 const GAP_MS: std::ops::Range<f64> = 2_000.0..6_000.0;
 /// From a hiccup to several decision timeouts.
 const LENGTH_MS: (f64, f64) = (200.0, 10_000.0);
-/// The log survives one damaged sequencer disk at a time, and a disk stays damaged until it has
-/// caught up. It needs both other replicas for that, so they are left alone for a while too.
-const NO_SECOND_DAMAGE_MS: f64 = 30_000.0;
-const NO_SEQUENCER_FAULT_MS: f64 = 10_000.0;
 
 const CASH_ISSUER: ParticipantId = ParticipantId(0);
 
@@ -53,12 +49,7 @@ fn add_random(faults: &mut Vec<Fault>, world: &World, length_ms: f64, mut rng: C
             deck = shuffled_deck(world, &mut rng);
         }
         let for_ms = log_uniform(LENGTH_MS, &mut rng).round();
-        let timed = |(action, target)| Fault { at_ms, action, target, for_ms };
-        let allowed = deck.iter().position(|&card| {
-            let new = timed(card);
-            !faults.iter().any(|other| hinders_repair(&new, other) || hinders_repair(other, &new))
-        });
-        faults.extend(allowed.map(|place| timed(deck.remove(place))));
+        faults.extend(deck.pop().map(|(action, target)| Fault { at_ms, action, target, for_ms }));
         at_ms += rng.random_range(GAP_MS).round();
     }
 }
@@ -68,7 +59,8 @@ fn shuffled_deck(world: &World, rng: &mut ChaCha8Rng) -> Vec<(Action, Target)> {
     let participant_rank = zipf(world.participants().len() as u32);
     let replicas = world[CASH_ISSUER].replicas;
     let mut deck = Vec::new();
-    for action in Action::ALL {
+    // A store finds a bad byte only when it next reads it, and until then the canary search cannot.
+    for action in Action::ALL.into_iter().filter(|action| *action != Action::Corrupt) {
         let participant = ParticipantId(rng.sample(participant_rank) as u32 - 1);
         deck.push((action, Target::Participant(participant)));
         if replicas > 1 {
@@ -79,19 +71,4 @@ fn shuffled_deck(world: &World, rng: &mut ChaCha8Rng) -> Vec<(Action, Target)> {
     deck.retain(|(action, target)| !(target.is_group() && action.damages_disk()));
     deck.shuffle(rng);
     deck
-}
-
-/// Whether `damage` harms a sequencer's disk, and `other` would get in the way of its repair.
-fn hinders_repair(damage: &Fault, other: &Fault) -> bool {
-    let hits_sequencer = |fault: &Fault| {
-        use Target::{All, SequencerFollower, SequencerLeader, Sequencers};
-        matches!(fault.target, SequencerLeader | SequencerFollower | Sequencers | All)
-    };
-    let calm_ms =
-        if other.action.damages_disk() { NO_SECOND_DAMAGE_MS } else { NO_SEQUENCER_FAULT_MS };
-    hits_sequencer(damage)
-        && damage.action.damages_disk()
-        && hits_sequencer(other)
-        && other.at_ms < damage.at_ms + damage.for_ms + calm_ms
-        && damage.at_ms < other.at_ms + other.for_ms
 }

@@ -250,20 +250,13 @@ fn faults_that_were_asked_for_come_in_order_of_time() {
 }
 
 #[test]
-fn random_faults_cover_every_kind_and_role_and_damage_one_sequencer_disk_at_a_time() {
+fn random_faults_cover_every_kind_and_role_and_overlap() {
     for seed in (0..5).map(Some) {
         let long = Peak { seconds: 1_800.0, rate: Some(0.1), replicas: 2, seed, ..small() };
         let faults = generate(Peak { random_faults: true, ..long }).faults;
         let pairs = faults.iter().map(|it| (it.action, std::mem::discriminant(&it.target)));
         assert_eq!(pairs.collect::<HashSet<_>>().len(), 5 * 5 + 3 * 3);
         assert!(faults.windows(2).any(|pair| pair[1].at_ms < pair[0].at_ms + pair[0].for_ms));
-
-        let sequencers = [Target::SequencerLeader, Target::SequencerFollower];
-        let damage = faults.iter().filter(|it| sequencers.contains(&it.target));
-        let damage: Vec<_> = damage.filter(|it| it.action.damages_disk()).collect();
-        for pair in damage.windows(2) {
-            assert!(pair[1].at_ms >= pair[0].at_ms + pair[0].for_ms + 30_000.0);
-        }
     }
 }
 

@@ -1,0 +1,76 @@
+//! A steady load for traces with faults, and a limit on how many clusters bear one at a time.
+
+use std::sync::{Condvar, Mutex};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use serde_json::{Value, json};
+
+/// `mint` issues everything. Each party has a node, `p-NAME`, and `p-twin` has two replicas.
+pub const BANKS: [&str; 3] = ["solo", "twin", "other"];
+
+const STEADY_GAP_MS: usize = 20;
+/// Around the start of a fault a trade is due every millisecond, so some are at each step.
+const BURST_MS: (u64, u64) = (40, 60);
+const CORES_PER_CLUSTER: usize = 4;
+
+/// A fault as `(at_ms, do, node, for_ms)`.
+pub type Fault<'a> = (u64, &'a str, &'a str, u64);
+
+/// Cash against bonds between the banks. All pay out of the same few holdings, every third trade is
+/// blind, and each leg has a canary.
+pub fn trace(length_ms: u64, faults: &[Fault]) -> Vec<Value> {
+    let names = || ["mint"].into_iter().chain(BANKS);
+    let mut lines = Vec::from_iter(names().map(|name| {
+        let replicas = if name == "twin" { 2 } else { 1 };
+        json!({"type": "participant", "name": format!("p-{name}"), "replicas": replicas})
+    }));
+    lines.extend(
+        names().map(|it| json!({"type": "party", "name": it, "participant": format!("p-{it}")})),
+    );
+    for (name, kind) in [("EUR", "cash"), ("BOND", "bond")] {
+        lines.push(json!({"type": "instrument", "name": name, "kind": kind, "issuer": "mint"}));
+        lines.extend(BANKS.map(|owner| json!({"type": "holding", "owner": owner, "instrument": name, "amount": 1_000_000, "contracts": 50})));
+    }
+
+    let bursts = faults.iter().flat_map(|(at_ms, ..)| at_ms - BURST_MS.0..at_ms + BURST_MS.1);
+    let times_ms = (0..length_ms).step_by(STEADY_GAP_MS).chain(bursts);
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut events = Vec::from_iter(times_ms.enumerate().map(|(number, at_ms)| {
+        let buyer = rng.random_range(0..3);
+        let (buyer, seller) = (BANKS[buyer], BANKS[(buyer + rng.random_range(1..3)) % 3]);
+        let legs = [(buyer, seller, "EUR"), (seller, buyer, "BOND")].map(|(from, to, instrument)| {
+            let (amount, memo) = (rng.random_range(1..500), format!("canary-{:032x}", rng.random::<u128>()));
+            json!({"from": from, "to": to, "instrument": instrument, "amount": amount, "memo": memo})
+        });
+        let (id, blind) = (format!("t{number}"), number % 3 == 0);
+        json!({"type": "trade", "at_ms": at_ms, "id": id, "submitter": buyer, "blind": blind, "legs": legs})
+    }));
+    events.extend(faults.iter().map(|(at_ms, action, node, for_ms)| {
+        json!({"type": "fault", "at_ms": at_ms, "do": action, "node": node, "for_ms": for_ms})
+    }));
+    events.sort_by_key(|event| event["at_ms"].as_u64());
+    [lines, events].concat()
+}
+
+static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+/// The right to run a cluster under load. The test harness allows a test for each core, and a
+/// cluster is ten processes.
+pub struct Turn(());
+
+impl Turn {
+    pub fn wait() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let is_full = |running: &mut usize| *running >= cores.div_ceil(CORES_PER_CLUSTER);
+        let running = RUNNING.0.lock().expect("counting does not panic");
+        *RUNNING.1.wait_while(running, is_full).expect("counting does not panic") += 1;
+        Self(())
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.0.lock().expect("counting does not panic") -= 1;
+        RUNNING.1.notify_one();
+    }
+}
