@@ -43,6 +43,21 @@ impl Vault {
         Self { objects, member, replica, key: keys.own_key("harbourline backup") }
     }
 
+    /// For an audit: the plaintext of each of this replica's pieces, whether or not a restore needs it.
+    pub async fn for_each_piece(
+        &self,
+        mut visit: impl FnMut(Result<Vec<u8>, Damage>),
+    ) -> Result<(), Error> {
+        for name in self.list().await?.names().filter(|name| name.replica == self.replica) {
+            match self.get(&name).await? {
+                // The replica has made a better chain meanwhile.
+                Err(Damage::Missing(_)) => {}
+                piece => visit(piece),
+            }
+        }
+        Ok(())
+    }
+
     /// Objects with other names are none of ours, and are left alone.
     pub(crate) async fn list(&self) -> Result<Listing, Error> {
         let (folder, mut listing) = (format!("{}/", self.member), Listing::default());

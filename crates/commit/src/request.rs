@@ -104,8 +104,12 @@ impl BlindTree {
         mediator.seal(BLIND_TREE, &encode(self), rng)
     }
 
+    pub fn decrypt(part: &[u8], mediator: &SecretKeys) -> Result<Vec<u8>, Malformed> {
+        Ok(mediator.open(BLIND_TREE, part)?)
+    }
+
     pub fn open(part: &[u8], mediator: &SecretKeys) -> Result<Self, Malformed> {
-        let tree: Self = decode(&mediator.open(BLIND_TREE, part)?)?;
+        let tree: Self = decode(&Self::decrypt(part, mediator)?)?;
         require((2..=MAX_LEAVES).contains(&tree.leaves.len()))?;
         Ok(tree)
     }

@@ -63,6 +63,10 @@ impl Vote {
 
     /// Succeeds only if the delivery's sender wrote the vote.
     pub fn open(delivery: &Delivery, mediator: &Keyring) -> Result<Self, Malformed> {
-        decode(&mediator.decrypt_from(delivery.sender, PURPOSE, &delivery.part)?)
+        decode(&Self::decrypt(delivery, mediator)?)
+    }
+
+    pub fn decrypt(delivery: &Delivery, mediator: &Keyring) -> Result<Vec<u8>, Malformed> {
+        mediator.decrypt_from(delivery.sender, PURPOSE, &delivery.part)
     }
 }

@@ -26,6 +26,7 @@ mod streams;
 mod tests;
 
 pub use canaries::Canaries;
+pub(crate) use canaries::Searched;
 pub use findings::{Breach, Findings, Violation};
 use rayon::prelude::*;
 pub use record::{

@@ -6,7 +6,6 @@
 //! Its own delays count against the ledger and never for it: a wait runs from when the trade was
 //! due, not sent, to when the driver had read the last party's update.
 
-mod audit;
 mod close;
 mod desk;
 mod earlier;
@@ -41,6 +40,7 @@ use self::play::Start;
 use self::site::Site;
 pub use self::site::consortium;
 use self::usage::Usage;
+use crate::audit::{self, Audit, Source};
 use crate::check::{self, Answer, Call, Canaries, Read, Record, Request, Said, Stream};
 use crate::faults::Faults;
 use crate::report::{Costs, Fates, Report, Run, Status, Timed};
@@ -53,6 +53,17 @@ pub enum Venue {
     Own { binary: PathBuf, sequencers: usize },
     /// The running cluster that this file describes. Nobody else may use it meanwhile.
     Running { file: PathBuf },
+}
+
+impl Venue {
+    /// Somebody else's nodes do not dial through the driver, and may be on other machines.
+    fn audited_sources(&self) -> &'static [Source] {
+        use Source::{Health, Memory, ToMediators, ToParticipants, ToSequencers};
+        match self {
+            Self::Own { .. } => &[Health, Memory, ToSequencers, ToMediators, ToParticipants],
+            Self::Running { .. } => &[Health],
+        }
+    }
 }
 
 /// A replay that has ended, and has yet to be judged. Its own nodes have stopped.
@@ -68,19 +79,28 @@ pub struct Replayed {
     closing: Vec<Read>,
     failures: Vec<String>,
     timed: Timed,
+    /// With the sources that it must have seen something of.
+    audit: Option<(Audit, &'static [Source])>,
 }
 
 /// Dropping the future kills the nodes that it started, and wakes those that it paused.
-pub async fn replay(mut trace: Trace, dir: PathBuf, venue: Venue) -> Result<Replayed, ReplayError> {
+pub async fn replay(
+    mut trace: Trace,
+    dir: PathBuf,
+    venue: Venue,
+    audit: bool,
+) -> Result<Replayed, ReplayError> {
     let began = Instant::now();
     fs::create_dir_all(&dir).map_err(ReplayError::io("create", &dir))?;
     allow_many_sockets();
     let starting = progress::spinner("starting");
-    let site = match &venue {
+    let mut site = match &venue {
         Venue::Own { binary, sequencers } => Site::found(&trace.world, *sequencers, &dir, binary)?,
         Venue::Running { file } => Site::borrow(&trace.world, file).await?,
     };
     earlier::widen(&mut trace.world, &site.cluster);
+    let audit = audit.then(|| (Audit::start(&trace), venue.audited_sources()));
+    site.auditor = audit.as_ref().map(|(audit, _)| audit.auditor.clone());
     let mut faults = Faults::prepare(&site, &trace).await?;
     if let Some(supervisor) = site.supervisor() {
         supervisor.start_all().await?;
@@ -95,7 +115,7 @@ pub async fn replay(mut trace: Trace, dir: PathBuf, venue: Venue) -> Result<Repl
     // No trace can have guessed it, so no id that starts with it is taken.
     let tag = format!("{:016x}", rand::random::<u64>());
     let own_ids = earlier.was_used.then(|| earlier::rename(&mut trace, &tag));
-    let desk = Arc::new(Desk::new(trace, hosts));
+    let desk = Arc::new(Desk::new(trace, hosts, site.auditor.clone()));
     let mut others = earlier.commits;
     note_as_sent(&desk, &others);
     let set_up = setup::run(&desk, &tag, &mut others).await;
@@ -127,11 +147,15 @@ pub async fn replay(mut trace: Trace, dir: PathBuf, venue: Venue) -> Result<Repl
         costs: after.since(&before, &site).await,
         faults: struck,
     };
+    site.audit_memory(&site.select(|_| true)).await;
     if let Some(supervisor) = site.supervisor() {
         supervisor.stop_all().await;
     }
+    if let Some(auditor) = &site.auditor {
+        auditor.objects(&site.cluster).await;
+    }
     let (cluster, closing) = (site.cluster.clone(), closing.balances);
-    Ok(Replayed { desk, dir, cluster, own_ids, others, streams, closing, failures, timed })
+    Ok(Replayed { desk, dir, cluster, own_ids, others, streams, closing, failures, timed, audit })
 }
 
 /// The usual soft limit of 1,024 is too few for a hundred nodes. If it stays, a later error says so.
@@ -218,12 +242,15 @@ impl Replayed {
         let fates = Fates::gather(&record);
         let is_committed = |trade: TradeIndex| fates.status(trade.index()) == Status::Committed;
         let mut failures = self.failures;
-        match audit::search(&self.cluster, &canaries, is_committed) {
-            Ok(leaks) => findings.merge(leaks),
+        let mut tally =
+            self.audit.map(|(audit, sources)| audit.finish(sources)).unwrap_or_default();
+        match audit::search_disks(&self.cluster, &canaries, is_committed) {
+            Ok(disks) => tally.merge(disks),
             Err(error) if failures.is_empty() => return Err(error),
             // A node that never came back may have left no store, and that must still be reported.
             Err(error) => failures.push(error.message),
         }
+        findings.merge(tally.findings);
 
         let run = Run {
             seed,
@@ -235,6 +262,7 @@ impl Replayed {
             findings,
             failures,
             canaries_searched: canaries.searched(),
+            audit: tally.sources,
         };
         run.write(&fates, &self.dir)
     }

@@ -28,6 +28,7 @@ use tokio::time::sleep_until;
 use self::probes::Probes;
 use self::relay::{Cable, Relays};
 use self::roles::Roles;
+use crate::audit::Wiretap;
 use crate::driver::ReplayError;
 use crate::driver::site::{NodeIndex, Site};
 use crate::trace::{Action, Fault, Trace};
@@ -89,14 +90,14 @@ pub(crate) struct Faults<'a> {
     cables: Vec<Cable>,
     relays: Option<Relays>,
     old_disks: Option<TempDir>,
-    /// Held while a disk is being replaced, as two faults may want the same one.
+    /// Held while nodes are being killed and their disks changed, as two faults may want the same.
     disks: tokio::sync::Mutex<()>,
     /// Held from the damage to a sequencer's disk until that replica is ready.
     repair: tokio::sync::Mutex<()>,
 }
 
 impl<'a> Faults<'a> {
-    /// Call this before the cluster starts, as a cut changes where its nodes dial.
+    /// Call this before the cluster starts, as a cut or an audit changes where its nodes dial.
     pub async fn prepare(site: &'a Site, trace: &Trace) -> Result<Self, ReplayError> {
         let plan = |&fault: &Fault| Plan {
             fault,
@@ -118,7 +119,8 @@ impl<'a> Faults<'a> {
         if site.supervisor().is_none() {
             faults.plans.iter().try_for_each(|plan| faults.allow_on_borrowed(plan))?;
         }
-        if trace.faults.iter().any(|fault| fault.action == Action::Cut) {
+        let is_tapped = site.auditor.is_some() && site.supervisor().is_some();
+        if is_tapped || trace.faults.iter().any(|fault| fault.action == Action::Cut) {
             faults.lay_relays().await?;
         }
         Ok(faults)
@@ -142,12 +144,21 @@ impl<'a> Faults<'a> {
     async fn lay_relays(&mut self) -> Result<(), ReplayError> {
         let cluster = &self.site.cluster;
         let sequencers = self.site.with_role(Role::Sequencer);
+        let tap_all = |auditor| {
+            cluster
+                .nodes
+                .iter()
+                .map(|node| Wiretap::new(auditor, cluster, node))
+                .collect::<Result<Vec<_>, _>>()
+        };
+        let taps = self.site.auditor.as_ref().map(tap_all).transpose()?;
         let relays = self.relays.insert(Relays::default());
         for (caller, node) in cluster.nodes.iter().enumerate() {
             let mut route = sequencer_addresses(self.site);
             for (&callee, address) in sequencers.iter().zip(&mut route) {
                 let ends = [&self.cables[caller], &self.cables[callee]];
-                let relay = relays.add(address.clone(), ends).await.map_err(|error| {
+                let taps = taps.as_ref().map(|taps| [taps[caller].clone(), taps[callee].clone()]);
+                let relay = relays.add(address.clone(), ends, taps).await.map_err(|error| {
                     let message = format!("cannot relay: {error}. Raise the limit on open files.");
                     ReplayError::new("OUT_OF_RESOURCES", message)
                 })?;
@@ -243,13 +254,14 @@ impl<'a> Faults<'a> {
         if matches!(action, Action::Pause | Action::Cut) {
             return Ok(0);
         }
+        let _alone = self.disks.lock().await;
+        self.site.audit_memory(nodes).await;
         for &node in nodes {
             self.site.sample_usage(node);
             self.supervisor().kill(self.site.name(node))?;
         }
         let mut lost_bytes = 0;
         for &node in nodes.iter().filter(|_| action.damages_disk()) {
-            let _alone = self.disks.lock().await;
             let folder = self.site.cluster.data_dir(self.site.name(node));
             lost_bytes += match action {
                 Action::Corrupt => disk::corrupt(folder).await?,

@@ -1,5 +1,6 @@
 //! Traces, the driver that replays them, and the checker that judges the result.
 
+pub mod audit;
 pub mod check;
 pub mod driver;
 pub mod faults;

@@ -17,6 +17,7 @@ use smol_str::SmolStr;
 
 pub(crate) use self::fates::{Fates, Status};
 pub use self::waits::{Percentiles, Window};
+use crate::audit::{self, Count, Source};
 use crate::check::{Breach, Findings, Record, Violation};
 use crate::driver::ReplayError;
 use crate::faults::Struck;
@@ -54,6 +55,8 @@ pub struct Report {
     pub rss_mib_max: BTreeMap<String, u64>,
     pub driver: Driver,
     pub faults: Vec<Struck>,
+    /// Where canaries were searched for.
+    pub audit: BTreeMap<Source, Count>,
     /// The first few of each kind.
     pub violations: Vec<Violation>,
     pub violation_counts: BTreeMap<Breach, u64>,
@@ -131,6 +134,7 @@ pub(crate) struct Run<'a> {
     /// What kept the books from being closed.
     pub failures: Vec<String>,
     pub canaries_searched: usize,
+    pub audit: BTreeMap<Source, Count>,
 }
 
 impl Run<'_> {
@@ -183,6 +187,9 @@ impl fmt::Display for Report {
         for Struck { action, node, at_ms, ready_after_ms, .. } in &self.faults {
             let after_ms = ready_after_ms.unwrap_or(f64::INFINITY);
             writeln!(f, "{action} {node} at {at_ms:.0} ms: ready {after_ms:.0} ms after its end")?;
+        }
+        if self.audit.contains_key(&Source::Health) {
+            f.write_str(&audit::describe(&self.audit))?;
         }
         if self.violations.is_empty() {
             writeln!(f, "every guarantee held")?;

@@ -36,6 +36,9 @@ pub struct Setting {
     /// Sequencer replicas of the new cluster: 3 or 5
     #[arg(long, default_value_t = SEQUENCERS, conflicts_with = "cluster")]
     sequencers: usize,
+    /// Also search memory, traffic, backups, health checks and errors for canaries. This is slower
+    #[arg(long)]
+    audit: bool,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
@@ -48,7 +51,7 @@ pub fn replay(
     trace: Trace,
     seed: Option<u64>,
     dir: PathBuf,
-    Setting { cluster, sequencers }: Setting,
+    Setting { cluster, sequencers, audit }: Setting,
     output: Output,
 ) -> Result<ExitCode, Failure> {
     let replay = || {
@@ -61,7 +64,7 @@ pub fn replay(
         let runtime = runtime.worker_threads(threads).enable_all().build();
         let runtime = runtime.map_err(Failure::no_runtime)?;
         let report = runtime.block_on(unless_interrupted(async {
-            let replayed = driver::replay(trace, dir, venue).await?;
+            let replayed = driver::replay(trace, dir, venue, audit).await?;
             let judging = tokio::task::spawn_blocking(move || replayed.judge(seed));
             Ok(judging.await.expect("the checker does not panic")?)
         }));

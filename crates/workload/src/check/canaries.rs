@@ -33,6 +33,23 @@ pub struct Canaries<'a> {
     seen: Vec<AtomicU8>,
 }
 
+/// What a search found, and how much it had to look at.
+#[derive(Default)]
+pub(crate) struct Searched {
+    pub findings: Findings,
+    pub bytes: u64,
+    /// Sightings of a canary where it may be.
+    pub at_stakeholders: u64,
+}
+
+impl Searched {
+    pub fn merge(&mut self, other: Self) {
+        self.findings.merge(other.findings);
+        self.bytes += other.bytes;
+        self.at_stakeholders += other.at_stakeholders;
+    }
+}
+
 impl<'a> Canaries<'a> {
     /// `trades` as in the [`Record`](super::Record): all that were sent, committed or not.
     pub fn new(world: &'a World, trades: &'a [&'a Trade]) -> Self {
@@ -54,6 +71,10 @@ impl<'a> Canaries<'a> {
 
     /// Searches every file under `nodes/NAME`, for every `NAME`. The nodes may be running.
     pub fn search_nodes(&self, nodes: &Path) -> io::Result<Findings> {
+        self.examine_nodes(nodes).map(|searched| searched.findings)
+    }
+
+    pub(crate) fn examine_nodes(&self, nodes: &Path) -> io::Result<Searched> {
         let mut files = Vec::new();
         list_files(nodes, &mut files)?;
         files.sort();
@@ -61,28 +82,37 @@ impl<'a> Canaries<'a> {
             let place = path.strip_prefix(nodes).unwrap_or(path);
             let node = place.iter().next().unwrap_or_default().to_string_lossy();
             match unless_deleted(fs::File::open(path))? {
-                Some(file) => self.search(&node, &place.to_string_lossy(), file),
-                None => Ok(Findings::default()),
+                Some(file) => self.examine(&node, &place.to_string_lossy(), file),
+                None => Ok(Searched::default()),
             }
         };
-        files.par_iter().with_max_len(1).map(search_file).collect()
+        let searched: io::Result<Vec<_>> =
+            files.par_iter().with_max_len(1).map(search_file).collect();
+        let mut all = Searched::default();
+        searched?.into_iter().for_each(|file| all.merge(file));
+        Ok(all)
     }
 
     /// Searches anything else that the node named `node` holds or has received, such as its
     /// decoded store. `place` says in messages what that is. A name that is no participant's, nor
     /// one of its replicas', may hold no canary at all.
-    pub fn search(
+    pub fn search(&self, node: &str, place: &str, source: impl io::Read) -> io::Result<Findings> {
+        self.examine(node, place, source).map(|searched| searched.findings)
+    }
+
+    pub(crate) fn examine(
         &self,
         node: &str,
         place: &str,
         mut source: impl io::Read,
-    ) -> io::Result<Findings> {
+    ) -> io::Result<Searched> {
         let mut search = Search {
             canaries: self,
             host: self.host(node),
             place,
             verdicts: FxHashMap::default(),
             own_until: 0,
+            own_count: 0,
             findings: Findings::default(),
         };
         let mut buffer = Vec::new();
@@ -96,7 +126,12 @@ impl<'a> Canaries<'a> {
                 search.judge(buffer_start + start, matches);
             });
             if is_last {
-                return Ok(search.findings);
+                let bytes = (buffer_start + buffer.len()) as u64;
+                return Ok(Searched {
+                    findings: search.findings,
+                    bytes,
+                    at_stakeholders: search.own_count,
+                });
             }
             buffer.drain(..starts);
             buffer_start += starts;
@@ -106,12 +141,23 @@ impl<'a> Canaries<'a> {
     /// Tests the search itself: by now it must have seen each canary of a committed trade at each
     /// of its stakeholders' hosts. That holds only if it was given their stores decoded.
     pub fn unseen(&self, is_committed: impl Fn(TradeIndex) -> bool + Sync) -> Findings {
+        self.unseen_at(|_| true, is_committed)
+    }
+
+    /// As [`Self::unseen`], for the participants whose stores were at hand.
+    pub(crate) fn unseen_at(
+        &self,
+        was_searched: impl Fn(ParticipantId) -> bool + Sync,
+        is_committed: impl Fn(TradeIndex) -> bool + Sync,
+    ) -> Findings {
         let check = |(place, used): (usize, &Use)| {
             let mut findings = Findings::default();
             // A sighting of a memo that several legs share cannot be put down to one of them.
             if is_committed(used.trade) && self.index.is_only_use(place) {
                 let seen = self.seen[place].load(Relaxed);
-                if let Some(role) = (0..3).find(|role| seen & (1 << role) == 0) {
+                let is_missed =
+                    |&role: &usize| seen & (1 << role) == 0 && was_searched(self.hosts(used)[role]);
+                if let Some(role) = (0..3).find(is_missed) {
                     let (leg, host) =
                         (self.describe(used), &self.world[self.hosts(used)[role]].name);
                     report!(findings, CanaryNotFound, "the memo of {leg} was not found on {host}");
@@ -122,7 +168,7 @@ impl<'a> Canaries<'a> {
         self.index.uses().par_iter().enumerate().map(check).collect()
     }
 
-    fn host(&self, node: &str) -> Option<ParticipantId> {
+    pub(crate) fn host(&self, node: &str) -> Option<ParticipantId> {
         self.world.participant_id(node).or_else(|| {
             let (name, replica) = node.rsplit_once('-')?;
             let id = self.world.participant_id(name)?;
@@ -149,6 +195,7 @@ struct Search<'a> {
     verdicts: FxHashMap<usize, bool>,
     /// Where the node's own memos end, so far. Another memo within one of those is no leak.
     own_until: usize,
+    own_count: u64,
     findings: Findings,
 }
 
@@ -158,6 +205,7 @@ impl Search<'_> {
         for &(first_use, length) in matches {
             if self.may_hold(first_use) {
                 self.own_until = self.own_until.max(start + length + CHANCE_BYTES);
+                self.own_count += 1;
             }
         }
         for &(first_use, _) in matches.iter().filter(|it| start + it.1 > self.own_until) {

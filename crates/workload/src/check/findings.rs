@@ -39,7 +39,8 @@ pub enum Breach {
     WrongView,
     /// A memo is on a node that hosts none of its stakeholders.
     LeakedCanary,
-    /// The search did not find a memo where it must be, so it may have missed leaks too.
+    /// The search did not find a memo where it must be, or could not read something, so
+    /// it may have missed leaks too.
     CanaryNotFound,
     /// The record lacks a stream or a closing balance, so it cannot show that all was well.
     IncompleteRecord,
@@ -89,7 +90,7 @@ impl Findings {
         }
     }
 
-    pub(super) fn add(&mut self, kind: Breach, message: fmt::Arguments) {
+    pub(crate) fn add(&mut self, kind: Breach, message: fmt::Arguments) {
         *self.counts.entry(kind).or_default() += 1;
         let examples = self.examples.entry(kind).or_default();
         if examples.len() < EXAMPLES_PER_BREACH {

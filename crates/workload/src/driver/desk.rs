@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use super::ReplayError;
 use super::names::{Ids, Names, Stranger};
 use super::pile::Pile;
+use crate::audit::Auditor;
 use crate::check::{Answer, Call, Node, Read};
 use crate::trace::{PartyId, Trace, TradeIndex, World};
 
@@ -69,12 +70,13 @@ pub struct Desk {
     pub strangers: Mutex<Vec<Stranger>>,
     /// For each of the trace's trades, the first word on why it will never commit.
     pub reasons: Box<[OnceLock<Code>]>,
+    auditor: Option<Auditor>,
     epoch: Instant,
     head: AtomicU64,
 }
 
 impl Desk {
-    pub fn new(trace: Trace, hosts: Vec<Host>) -> Self {
+    pub fn new(trace: Trace, hosts: Vec<Host>, auditor: Option<Auditor>) -> Self {
         Self {
             names: Names::of(&trace.world),
             hosts,
@@ -82,6 +84,7 @@ impl Desk {
             reads: Mutex::default(),
             strangers: Mutex::default(),
             reasons: trace.trades.iter().map(|_| OnceLock::new()).collect(),
+            auditor,
             epoch: Instant::now(),
             head: AtomicU64::new(0),
             trace,
@@ -122,6 +125,10 @@ impl Desk {
         if let Some(reason) = self.reasons.get(trade.index()) {
             reason.get_or_init(|| code);
         }
+    }
+
+    pub fn note_error(&self, problem: &Problem) {
+        self.auditor.iter().for_each(|auditor| auditor.error(problem));
     }
 
     pub fn note_stranger(&self, party: PartyId, stranger: &str) {

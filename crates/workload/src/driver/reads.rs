@@ -39,14 +39,16 @@ pub async fn throughout(desk: &Desk, start: Instant) {
     let read = |_| async move {
         let Some((query, line)) = draw(desk, start) else { return };
         // Availability is not among the guarantees, so a read that fails is just left out.
-        let _ = timeout(READ_PATIENCE, async {
+        let read = timeout(READ_PATIENCE, async {
             if query.instrument.is_some() && rand::random_bool(0.3) {
                 contracts(desk, line, query).await
             } else {
                 balances(desk, line, query).await.map(|read| desk.reads.lock().push(read))
             }
-        })
-        .await;
+        });
+        if let Ok(Err(problem)) = read.await {
+            desk.note_error(&problem);
+        }
     };
     ticks.for_each_concurrent(READS_AT_ONCE, read).await;
 }

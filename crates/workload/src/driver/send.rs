@@ -112,6 +112,9 @@ pub fn note(
     began: Instant,
     answer: &Result<TradeStatus, Problem>,
 ) -> Said {
+    if let Err(problem) = answer {
+        desk.note_error(problem);
+    }
     let offset = answer.as_ref().ok().map(|status| status.offset);
     let call = desk.call(&desk.host(party).any, began, offset);
     let said = match answer.as_ref().map(|status| &status.state) {

@@ -12,6 +12,7 @@ use shell::{Health, health};
 
 use super::ReplayError;
 use super::usage::Usage;
+use crate::audit::Auditor;
 use crate::trace::{InstrumentKind, World};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -46,6 +47,8 @@ pub fn consortium(world: &World, sequencers: usize) -> Result<Consortium, Replay
 
 pub struct Site {
     pub cluster: Cluster,
+    /// Is shown whatever the nodes show the driver.
+    pub auditor: Option<Auditor>,
     keeper: Keeper,
     usage: Mutex<Vec<Usage>>,
 }
@@ -92,7 +95,7 @@ impl Site {
 
     fn new(cluster: Cluster, keeper: Keeper) -> Self {
         let usage = Mutex::new(vec![Usage::default(); cluster.nodes.len()]);
-        Self { cluster, keeper, usage }
+        Self { cluster, auditor: None, keeper, usage }
     }
 
     /// `None` if the cluster is somebody else's.
@@ -136,7 +139,16 @@ impl Site {
     }
 
     pub async fn health(&self, node: NodeIndex) -> Option<Health> {
-        health::probe(&self.cluster.nodes[node].health).await.ok()
+        let health = health::probe(&self.cluster.nodes[node].health).await.ok()?;
+        self.auditor.iter().for_each(|auditor| auditor.health(self.name(node), &health));
+        Some(health)
+    }
+
+    /// Call this before a process ends, as its memory goes with it.
+    pub async fn audit_memory(&self, nodes: &[NodeIndex]) {
+        let Some(auditor) = &self.auditor else { return };
+        let running = nodes.iter().filter_map(|&node| Some((self.name(node), self.pid(node)?)));
+        join_all(running.map(|(name, pid)| auditor.memory(name, pid))).await;
     }
 
     /// The size of the log, from the replica that knows of most.

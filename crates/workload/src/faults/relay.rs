@@ -2,15 +2,18 @@
 //!
 //! A cut holds bytes back instead of closing connections, as a real partition does: neither end is
 //! told, each must find out by its own timeouts, and what was in flight may arrive after the heal.
+//!
+//! For an audit, a relay also takes TLS off what passes, and puts it back on.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+
+use crate::audit::{Listener, Wiretap};
 
 const BUFFER_BYTES: usize = 64 * 1024;
 
@@ -45,8 +48,14 @@ impl Route {
 pub struct Relays(JoinSet<()>);
 
 impl Relays {
-    /// Returns an address that leads to `target` while both cables are plugged in.
-    pub async fn add(&mut self, target: String, ends: [&Cable; 2]) -> io::Result<SocketAddr> {
+    /// Returns an address that leads to `target` while both cables are plugged in. Both arrays
+    /// have the caller first.
+    pub async fn add(
+        &mut self,
+        target: String,
+        ends: [&Cable; 2],
+        taps: Option<[Wiretap; 2]>,
+    ) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let address = listener.local_addr()?;
         let route = Route(ends.map(|cable| cable.0.subscribe()));
@@ -56,7 +65,7 @@ impl Relays {
                 tokio::select! {
                     // A failed accept is one lost connection, which its node dials again.
                     accepted = listener.accept() => if let Ok((caller, _)) = accepted {
-                        connections.spawn(relay(caller, target.clone(), route.clone()));
+                        connections.spawn(relay(caller, target.clone(), route.clone(), taps.clone()));
                     },
                     Some(_) = connections.join_next() => {}
                 }
@@ -66,34 +75,53 @@ impl Relays {
     }
 }
 
-async fn relay(caller: TcpStream, target: String, mut route: Route) -> io::Result<()> {
+async fn relay(
+    caller: TcpStream,
+    target: String,
+    mut route: Route,
+    taps: Option<[Wiretap; 2]>,
+) -> io::Result<()> {
     route.until_open().await?;
-    let callee = TcpStream::connect(target).await?;
-    caller.set_nodelay(true)?;
-    callee.set_nodelay(true)?;
-    let (from_caller, to_caller) = caller.into_split();
-    let (from_callee, to_callee) = callee.into_split();
+    if let Some(taps) = taps {
+        let ends = taps[0].intercept(caller, &taps[1], &target).await?;
+        return splice(ends, route, taps.map(|tap| Some(tap.listener()))).await;
+    }
+    let ends = [caller, TcpStream::connect(target).await?];
+    ends.iter().try_for_each(|end| end.set_nodelay(true))?;
+    splice(ends, route, [None, None]).await
+}
+
+async fn splice(
+    ends: [impl AsyncRead + AsyncWrite; 2],
+    route: Route,
+    [at_caller, at_callee]: [Option<Listener>; 2],
+) -> io::Result<()> {
+    let [(from_caller, to_caller), (from_callee, to_callee)] = ends.map(split);
     tokio::try_join!(
-        forward(from_caller, to_callee, route.clone()),
-        forward(from_callee, to_caller, route)
+        forward(from_caller, to_callee, route.clone(), at_callee),
+        forward(from_callee, to_caller, route, at_caller)
     )?;
     Ok(())
 }
 
 async fn forward(
-    mut from: OwnedReadHalf,
-    mut to: OwnedWriteHalf,
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
     mut route: Route,
+    mut listener: Option<Listener>,
 ) -> io::Result<()> {
     let mut buffer = vec![0; BUFFER_BYTES];
     loop {
         let read = from.read(&mut buffer).await;
         // Word that the other end has gone cannot cross a cut either.
         route.until_open().await?;
-        match read? {
-            0 => return to.shutdown().await,
-            length => to.write_all(&buffer[..length]).await?,
+        let bytes = &buffer[..read?];
+        if bytes.is_empty() {
+            return to.shutdown().await;
         }
+        listener.iter_mut().for_each(|listener| listener.hear(bytes));
+        to.write_all(bytes).await?;
+        to.flush().await?;
     }
 }
 
@@ -109,7 +137,7 @@ mod tests {
         let cables = [Cable::plugged_in(), Cable::plugged_in()];
         let mut relays = Relays::default();
         let target = server.local_addr().unwrap().to_string();
-        let address = relays.add(target, [&cables[0], &cables[1]]).await.unwrap();
+        let address = relays.add(target, [&cables[0], &cables[1]], None).await.unwrap();
         let mut caller = TcpStream::connect(address).await.unwrap();
         let (mut callee, _) = server.accept().await.unwrap();
 

@@ -93,6 +93,7 @@ pub fn report(run: &Run, fates: &Fates) -> Report {
             canaries_searched: run.canaries_searched,
         },
         faults: run.timed.faults.par_iter().map(|fault| with_flights(run, fault)).collect(),
+        audit: run.audit.clone(),
         violations: violations(run),
         violation_counts: run.findings.counts().clone(),
         trades,

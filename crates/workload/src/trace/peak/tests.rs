@@ -9,7 +9,7 @@ use super::{
     Peak,
     market::{CENTRAL_BANK, MAIN_CURRENCY},
 };
-use crate::trace::{Funding, InstrumentKind, Leg, Target, Trace, TraceCode, Trade};
+use crate::trace::{Funding, InstrumentKind, Leg, Trace, TraceCode, Trade};
 
 fn generate(mut options: Peak) -> Trace {
     options.seed.get_or_insert(1);

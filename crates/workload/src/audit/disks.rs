@@ -6,8 +6,9 @@ use std::path::Path;
 use cluster::{Cluster, Node, Role};
 use rayon::prelude::*;
 
-use super::ReplayError;
-use crate::check::{Canaries, Findings};
+use super::{Source, Tally};
+use crate::check::{Canaries, Searched};
+use crate::driver::ReplayError;
 use crate::trace::TradeIndex;
 
 const CHUNK_BYTES: usize = 512 << 10;
@@ -16,38 +17,42 @@ const OPEN_ATTEMPTS: usize = 5;
 
 /// Searches every file as it is, and each participant's store again decompressed.
 ///
-/// With every store at hand, the search must also find each committed canary at its stakeholders.
+/// The search must also find each committed canary in the store of each stakeholder that is here.
 /// Otherwise a search that can see nothing would pass.
-pub fn search(
+pub fn search_disks(
     cluster: &Cluster,
     canaries: &Canaries,
     is_committed: impl Fn(TradeIndex) -> bool + Sync,
-) -> Result<Findings, ReplayError> {
+) -> Result<Tally, ReplayError> {
     let nodes = cluster.dir().join("nodes");
-    let mut findings = canaries.search_nodes(&nodes).map_err(ReplayError::io("search", &nodes))?;
+    let mut tally = Tally::default();
 
     let has_store_here = |node: &&Node| {
         cluster.data_dir(&node.name).read_dir().is_ok_and(|mut entries| entries.next().is_some())
     };
-    let (here, elsewhere): (Vec<_>, Vec<_>) =
-        cluster.nodes_with(Role::Participant).partition(has_store_here);
-    let stores = here.into_par_iter().with_max_len(1).map(|node| {
+    let here: Vec<_> = cluster.nodes_with(Role::Participant).filter(has_store_here).collect();
+    let stores = here.par_iter().with_max_len(1).map(|node| {
         let data_dir = cluster.data_dir(&node.name);
         search_store(canaries, &node.name, &data_dir).map_err(ReplayError::io("search", &data_dir))
     });
-    findings.merge(stores.collect::<Result<_, _>>()?);
-    if elsewhere.is_empty() {
-        findings.merge(canaries.unseen(is_committed));
+    for store in stores.collect::<Result<Vec<_>, _>>()? {
+        tally.add(Source::Stores, store);
     }
-    Ok(findings)
+    // Before the files, so that a memo in some other file cannot stand in for one in the store.
+    let hosts: Vec<_> = here.iter().filter_map(|node| canaries.host(&node.name)).collect();
+    tally.findings.merge(canaries.unseen_at(|host| hosts.contains(&host), is_committed));
+
+    let files = canaries.examine_nodes(&nodes).map_err(ReplayError::io("search", &nodes))?;
+    tally.add(Source::Files, files);
+    Ok(tally)
 }
 
-fn search_store(canaries: &Canaries, node: &str, data_dir: &Path) -> io::Result<Findings> {
+fn search_store(canaries: &Canaries, node: &str, data_dir: &Path) -> io::Result<Searched> {
     let open = || participant::inspect(data_dir);
     let store = (1..OPEN_ATTEMPTS).fold(open(), |store, _| store.or_else(|_| open()));
     let (mut chunk, mut results) = (Vec::new(), Vec::new());
     let mut search = |chunk: &mut Vec<u8>| {
-        results.push(canaries.search(node, &format!("{node}'s store"), &chunk[..]));
+        results.push(canaries.examine(node, &format!("{node}'s store"), &chunk[..]));
         chunk.clear();
     };
     let scanned = store.and_then(|store| {
@@ -61,5 +66,7 @@ fn search_store(canaries: &Canaries, node: &str, data_dir: &Path) -> io::Result<
     });
     scanned.map_err(io::Error::other)?;
     search(&mut chunk);
-    results.into_iter().collect()
+    let mut all = Searched::default();
+    results.into_iter().try_for_each(|chunk| chunk.map(|chunk| all.merge(chunk)))?;
+    Ok(all)
 }

@@ -1,0 +1,221 @@
+//! The canary audit: looks for memos wherever a node could keep or show one, from outside the node.
+//!
+//! Every replay searches the disks. An [`Audit`] adds what can only be caught as it goes by, or
+//! needs the nodes' keys. It searches at once and keeps nothing, so it leaves no copy of a secret.
+//!
+//! A search that sees nothing finds no leak. So whatever cannot be read is a finding, each committed
+//! canary must turn up on its stakeholders' disks, and a [`Tally`] says how much each source held.
+
+mod disks;
+mod memory;
+mod objects;
+mod wire;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use cluster::{Cluster, NodeStatus};
+use parking_lot::{Mutex, RwLock};
+use rayon::prelude::*;
+use serde::Serialize;
+use shell::Health;
+use tokio::sync::oneshot;
+
+pub(crate) use self::disks::search_disks;
+pub(crate) use self::wire::{Listener, Wiretap};
+use crate::check::{Breach, Canaries, Findings, Searched};
+use crate::driver::ReplayError;
+use crate::trace::{Trace, TradeIndex};
+
+const SEARCHERS: usize = 4;
+/// Beyond this, whoever has more to search waits, which slows the run and misses nothing.
+const WAITING_SEARCHES: usize = 256;
+/// The name of no node, so no canary is allowed.
+const NOBODY: &str = "";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    /// All in a node's folder, logs included, as it is.
+    Files,
+    /// A participant's rows, decompressed.
+    Stores,
+    Health,
+    /// What clients were told when a call failed.
+    Errors,
+    /// Backups and archived segments, as the object store has them.
+    Objects,
+    /// Opened with their participant's key.
+    Backups,
+    Memory,
+    /// The next three are what each role received, with TLS taken off.
+    ToSequencers,
+    ToMediators,
+    ToParticipants,
+    /// What the mediator's keys make of its envelopes.
+    OpenedByMediators,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Count {
+    pub bytes: u64,
+    /// Sightings of a canary where it may be.
+    pub at_stakeholders: u64,
+    pub leaks: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Tally {
+    pub findings: Findings,
+    pub sources: BTreeMap<Source, Count>,
+}
+
+impl Tally {
+    fn add(&mut self, source: Source, searched: Searched) {
+        let count = self.sources.entry(source).or_default();
+        count.bytes += searched.bytes;
+        count.at_stakeholders += searched.at_stakeholders;
+        count.leaks += searched.findings.counts().get(&Breach::LeakedCanary).unwrap_or(&0);
+        self.findings.merge(searched.findings);
+    }
+
+    fn could_not_search(&mut self, place: &str, why: &dyn fmt::Display) {
+        self.findings.add(Breach::CanaryNotFound, format_args!("cannot search {place}: {why}"));
+    }
+
+    /// `other` is of other sources.
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.findings.merge(other.findings);
+        self.sources.extend(other.sources);
+    }
+}
+
+type Search = Box<dyn FnOnce(&Canaries, &Mutex<Tally>) + Send>;
+
+/// Takes things to search, from any task. What comes after its [`Audit`] has finished is dropped.
+#[derive(Clone)]
+pub(crate) struct Auditor(Arc<RwLock<Option<mpsc::SyncSender<Search>>>>);
+
+pub(crate) struct Audit {
+    pub auditor: Auditor,
+    searchers: JoinHandle<Tally>,
+}
+
+impl Audit {
+    pub fn start(trace: &Trace) -> Self {
+        let (world, trades) = (trace.world.clone(), trace.trades.clone());
+        let (searches, queue) = mpsc::sync_channel::<Search>(WAITING_SEARCHES);
+        let searchers = thread::spawn(move || {
+            let trades = Vec::from_iter(&trades);
+            let canaries = Canaries::new(&world, &trades);
+            let (queue, tally) = (Mutex::new(queue), Mutex::default());
+            let next = || queue.lock().recv().ok();
+            thread::scope(|threads| {
+                for _ in 0..SEARCHERS {
+                    threads.spawn(|| std::iter::from_fn(next).for_each(|it| it(&canaries, &tally)));
+                }
+            });
+            tally.into_inner()
+        });
+        Self { auditor: Auditor(Arc::new(RwLock::new(Some(searches)))), searchers }
+    }
+
+    /// Blocks until all that was handed in has been searched. Each of `expected` must have had bytes.
+    pub fn finish(self, expected: &[Source]) -> Tally {
+        self.auditor.0.write().take();
+        let mut tally = self.searchers.join().expect("searching does not panic");
+        for source in expected {
+            if tally.sources.get(source).is_none_or(|count| count.bytes == 0) {
+                tally.could_not_search(&format!("{source:?}"), &"nothing of it was seen");
+            }
+        }
+        tally
+    }
+}
+
+impl Auditor {
+    fn hand_in(&self, search: impl FnOnce(&Canaries, &Mutex<Tally>) + Send + 'static) {
+        if let Some(searches) = &*self.0.read() {
+            searches.send(Box::new(search)).expect("the searchers outlive their queue");
+        }
+    }
+
+    /// Searches bytes that may hold only the canaries of the node `owner`.
+    fn owned_by(&self, owner: &str, source: Source, place: String, bytes: Vec<u8>) {
+        let owner = owner.to_owned();
+        self.hand_in(move |canaries, tally| {
+            let searched = canaries.examine(&owner, &place, &bytes[..]);
+            tally.lock().add(source, searched.expect("reading a slice does not fail"));
+        });
+    }
+
+    /// Searches bytes that may hold no canary at all.
+    fn public(&self, source: Source, place: String, bytes: Vec<u8>) {
+        self.owned_by(NOBODY, source, place, bytes);
+    }
+
+    fn could_not_search(&self, place: String, why: impl fmt::Display) {
+        let why = why.to_string();
+        self.hand_in(move |_, tally| tally.lock().could_not_search(&place, &why));
+    }
+
+    pub fn health(&self, node: &str, health: &Health) {
+        let json = serde_json::to_vec(health).expect("health is plain data");
+        self.public(Source::Health, format!("{node}'s health check"), json);
+    }
+
+    /// Applications log their errors, so not even a stakeholder's may quote a memo.
+    pub fn error(&self, problem: &ledger::Problem) {
+        let place = format!("a client's error {}", problem.code);
+        self.public(Source::Errors, place, problem.message.clone().into_bytes());
+    }
+
+    /// Returns once the search is over, so that the process may then be ended.
+    pub async fn memory(&self, node: &str, pid: u32) {
+        let (node, (over, is_over)) = (node.to_owned(), oneshot::channel::<()>());
+        self.hand_in(move |canaries, tally| {
+            let (_over, place) = (over, format!("{node}'s memory"));
+            match memory::search(canaries, &node, &place, pid) {
+                Ok(searched) => tally.lock().add(Source::Memory, searched),
+                Err(error) => tally.lock().could_not_search(&place, &error),
+            }
+        });
+        let _ = is_over.await;
+    }
+}
+
+/// Audits the nodes of a cluster that are on this machine, as they are now. They need not be running.
+pub async fn audit_machine(
+    cluster: &Cluster,
+    trace: &Trace,
+    is_committed: impl Fn(TradeIndex) -> bool + Sync,
+) -> Result<Tally, ReplayError> {
+    let audit = Audit::start(trace);
+    for NodeStatus { node, pid, health } in cluster::status(cluster).await? {
+        if let Some(pid) = pid {
+            audit.auditor.memory(&node.name, pid).await;
+        }
+        health.inspect(|health| audit.auditor.health(&node.name, health));
+    }
+    audit.auditor.objects(cluster).await;
+    let mut tally = audit.finish(&[]);
+
+    let trades: Vec<_> = trace.trades.par_iter().collect();
+    tally.merge(search_disks(cluster, &Canaries::new(&trace.world, &trades), is_committed)?);
+    if tally.sources[&Source::Files].bytes == 0 {
+        tally.could_not_search("any node", &"none has its folder on this machine");
+    }
+    Ok(tally)
+}
+
+/// A line for each source.
+pub fn describe(sources: &BTreeMap<Source, Count>) -> String {
+    let line = |(source, Count { bytes, at_stakeholders, leaks }): (_, &Count)| {
+        format!(
+            "{source:?}: {bytes} bytes, {at_stakeholders} canaries at stakeholders, {leaks} leaks\n"
+        )
+    };
+    sources.iter().map(line).collect()
+}
