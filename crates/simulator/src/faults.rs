@@ -71,6 +71,9 @@ pub fn plan(env: &mut Environment) -> Vec<Duration> {
         if let Some(left) = scenario.calm_at.checked_sub(begins) {
             let least = millis(env.dice.pick(&[1, 100]));
             let lasts = env.dice.span(least, scenario.longest_fault).min(left);
+            // Now and then one outlasts what the log keeps.
+            let lasts =
+                if env.dice.chance(scenario.lingering_percent) { left - lasts / 2 } else { lasts };
             let strike = Event::Strike(env.dice.pick(&scenario.faults), lasts);
             env.schedule.at(begins, schedule::Event::Fault(strike));
             moments.extend([begins, begins + lasts]);

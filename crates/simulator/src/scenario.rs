@@ -40,6 +40,8 @@ pub struct Scenario {
     /// How many of the faults that need a victim choose a sequencer.
     pub sequencer_percent: u32,
     pub longest_fault: Duration,
+    /// How many faults last nearly until the calm even so.
+    pub lingering_percent: u32,
     pub trade_count: usize,
     /// When the last fault ends, and the last trade has been thought of.
     pub calm_at: Duration,
@@ -73,7 +75,8 @@ impl Scenario {
                 segment_bytes,
                 local_bytes: segment_bytes * dice.pick(&[0, 1, 4]),
                 backlog_bytes: segment_bytes * dice.pick(&[8, 1024]),
-                archive_ms: dice.pick(&[6_000, 6_000, 60_000]),
+                // The least is just more than a mediator looks back.
+                archive_ms: dice.pick(&[5_200, 5_200, 5_200, 60_000]),
             },
             backup_interval: millis(dice.pick(&[100, 700, 3_000])),
             backup_limits: Limits {
@@ -90,6 +93,7 @@ impl Scenario {
             fault_count: dice.between(2, 6 + calm_at.as_secs() as usize),
             sequencer_percent: dice.pick(&[15, 50, 90]),
             longest_fault: calm_at / dice.pick(&[2, 4, 12]),
+            lingering_percent: dice.pick(&[0, 0, 8, 25]),
             trade_count: dice.between(8, 32),
             calm_at,
         }
