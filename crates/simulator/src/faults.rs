@@ -35,7 +35,8 @@ faults! {
     Pause "pause",
     Partition "partition",
     OneWayPartition "one-way partition",
-    BrokenConnections "connections broken",
+    Jam "messages between replicas held back",
+BrokenConnections "connections broken",
     BadWeather "spell of loss, delay and repeats",
     ClockJump "clock jump",
     WipedDisk "disk wiped",
@@ -147,6 +148,15 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
         }
         Fault::Pause => {}
         Fault::Partition | Fault::OneWayPartition => partition(env, victim, fault, until),
+        Fault::Jam => {
+            for other in 0..nodes.sequencers.len() {
+                match env.dice.below(4) {
+                    0 => env.network.jam(sequencer, other, until),
+                    1 => env.network.jam(other, sequencer, until),
+                    _ => {}
+                }
+            }
+        }
         Fault::BrokenConnections => env.break_connections(victim),
         Fault::BadWeather => env.network.bad_weather_until = until,
         Fault::ClockJump => {

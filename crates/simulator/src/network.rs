@@ -54,17 +54,24 @@ pub struct Network {
     connections: Vec<[Socket; 2]>,
     /// By sender, then by receiver.
     cut_until: Vec<Vec<Duration>>,
+    /// The same for paths that keep what is sent on them, and deliver it all when they open.
+    jammed_until: Vec<Vec<Duration>>,
     pub bad_weather_until: Duration,
 }
 
 impl Network {
     pub fn new(process_count: usize) -> Self {
         let cut_until = vec![vec![Duration::ZERO; process_count]; process_count];
-        Self { connections: Vec::new(), cut_until, bad_weather_until: Duration::ZERO }
+        let jammed_until = cut_until.clone();
+        Self { connections: Vec::new(), cut_until, jammed_until, bad_weather_until: Duration::ZERO }
     }
 
     pub fn cut(&mut self, from: ProcessId, to: ProcessId, until: Duration) {
         self.cut_until[from][to] = until.max(self.cut_until[from][to]);
+    }
+
+    pub fn jam(&mut self, from: ProcessId, to: ProcessId, until: Duration) {
+        self.jammed_until[from][to] = until.max(self.jammed_until[from][to]);
     }
 
     fn socket(&mut self, connection: ConnectionId, end: End) -> &mut Socket {
@@ -95,7 +102,8 @@ impl Environment<'_> {
     }
 
     pub fn send_datagram(&mut self, from: ProcessId, to: ProcessId, message: PeerMessage) {
-        let mut delay = self.jitter(self.scenario.network_delay);
+        let jam = self.network.jammed_until[from][to].saturating_sub(self.now());
+        let mut delay = jam + self.jitter(self.scenario.network_delay);
         if self.has_mishap() {
             let late = delay + self.dice.span(self.scenario.network_delay, LONGEST_DELAY);
             let mishap = match self.dice.below(3) {

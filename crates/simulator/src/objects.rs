@@ -11,7 +11,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::executor::block_on;
 use futures::future::LocalBoxFuture;
-use futures::stream::{self, BoxStream};
+use futures::stream::{BoxStream, once};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -19,6 +19,7 @@ use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use stream::Timestamp;
 
 use crate::dice::millis;
 use crate::environment::Environment;
@@ -33,6 +34,11 @@ pub struct Objects {
 }
 
 impl Objects {
+    /// Call it before any request, since a bucket has no clock.
+    pub fn set_time(&self, now: Duration) {
+        self.is_away.store(now < self.away_until, Relaxed);
+    }
+
     pub fn bucket(&self) -> Bucket {
         Bucket { contents: Arc::default(), is_away: self.is_away.clone() }
     }
@@ -53,6 +59,13 @@ impl Bucket {
             Ok((object.location.to_string(), bytes.into()))
         });
         block_on(read.try_collect()).expect("memory does not fail")
+    }
+
+    /// The greatest of the times that name the objects in a folder.
+    pub fn latest(&self, folder: &str) -> Option<Timestamp> {
+        let objects = block_on(self.contents.list(Some(&folder.into())).try_collect::<Vec<_>>());
+        let objects = objects.expect("memory does not fail");
+        objects.iter().filter_map(|it| it.location.filename()?.parse().ok()).max().map(Timestamp)
     }
 
     /// A request on its way there, or an answer on its way back.
@@ -120,7 +133,7 @@ impl ObjectStore for Bucket {
         let (bucket, prefix) = (self.clone(), prefix.cloned());
         let listing =
             async move { bucket.travel().await.map(|()| bucket.contents.list(prefix.as_ref())) };
-        stream::once(listing).try_flatten().boxed()
+        once(listing).try_flatten().boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
@@ -154,7 +167,7 @@ impl<T> Errands<T> {
 
     /// For [`Step::Objects`].
     pub fn advance(&mut self, env: &mut Environment, number: u64) -> Option<T> {
-        env.objects.is_away.store(env.now() < env.objects.away_until, Relaxed);
+        env.objects.set_time(env.now());
         let errand = self.running.get_mut(&number)?;
         if let Poll::Ready(outcome) = errand.poll_unpin(&mut Context::from_waker(Waker::noop())) {
             self.running.remove(&number);

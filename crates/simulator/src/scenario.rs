@@ -64,7 +64,7 @@ impl Scenario {
         // Only a run that outlasts the sequencer's window for tags discards segments from disk.
         let calm_at = millis(dice.pick(&[2_500, 4_000, 4_000, 7_000, 7_000, 14_000, 24_000]));
         let segment_bytes = dice.pick(&[1 << 10, 3 << 10, 8 << 10, 8 << 10, 8 << 20]);
-        Self {
+        let scenario = Self {
             sequencers: dice.pick(&[3, 3, 5]),
             mediators: dice.between(1, 2),
             twins: (0..participants).map(|_| 1 + u8::from(dice.chance(twin_percent))).collect(),
@@ -96,6 +96,27 @@ impl Scenario {
             lingering_percent: dice.pick(&[0, 0, 8, 25]),
             trade_count: dice.between(8, 32),
             calm_at,
+        };
+        if dice.chance(25) { scenario.besiege_the_sequencers(dice) } else { scenario }
+    }
+
+    /// The restart rule is put to the test only by a lost disk, an election and late messages all at
+    /// once, which faults spread over every node would seldom bring about.
+    fn besiege_the_sequencers(mut self, dice: &mut Dice) -> Self {
+        self.faults.extend([
+            Fault::WipedDisk,
+            Fault::OldDisk,
+            Fault::Jam,
+            Fault::Partition,
+            Fault::OneWayPartition,
+        ]);
+        Self {
+            fault_count: self.calm_at.as_secs() as usize * dice.between(2, 8),
+            sequencer_percent: 100,
+            longest_fault: millis(dice.pick(&[500, 1_500])),
+            lingering_percent: 0,
+            trade_count: dice.between(4, 12),
+            ..self
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::objects::Objects;
 use crate::scenario::Scenario;
 use crate::schedule::{Event, Life, Schedule, Step};
 use crate::tally::{Group, Tally};
+use crate::witness::stores::rows;
 use crate::witness::{Ballots, TrueLog, Witness};
 
 /// After the last fault. It covers the longest expiry of a trade, and the slowest election.
@@ -55,6 +56,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
         witness: Witness {
             log: TrueLog::new(scenario.sequencers),
             ballots: Ballots::new(consortium.keyring(MemberId::MEDIATOR)),
+            promises: Default::default(),
         },
         tally: Tally::default(),
     };
@@ -73,6 +75,10 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     narrate!(env, "the run is over");
     ended?;
     clients.close(&mut env, &mut nodes)?;
+    // Reading a stream afresh is the dearest check, so each run makes it of one process.
+    let chosen = env.dice.below(nodes.participants.len());
+    env.objects.set_time(env.now());
+    nodes.participants[chosen].audit(&env)?;
     count_the_run(&mut env, &nodes);
     Ok(Run { digest: digest(&mut env, &nodes), tally: env.tally })
 }
@@ -157,7 +163,7 @@ impl Simulation<'_> {
 
 fn count_the_run(env: &mut Environment, nodes: &Nodes) {
     let (scenario, log, tally) = (env.scenario, &env.witness.log, &mut env.tally);
-    let is_pruned = nodes.archive.objects().iter().any(|(name, _)| name.starts_with("pruned"));
+    let is_pruned = nodes.archive.latest("pruned").is_some();
     tally.add(Group::Runs, "with five sequencers", u64::from(scenario.sequencers == 5));
     tally.add(Group::Runs, "with twins", u64::from(scenario.twins.contains(&2)));
     tally.add(Group::Runs, "with a pruned log", u64::from(is_pruned));
@@ -175,7 +181,9 @@ fn digest(env: &mut Environment, nodes: &Nodes) -> u128 {
     for disk in &env.witness.log.disks {
         disk.0.borrow().contents().for_each(|file| _ = hasher.update(file));
     }
-    for (key, value) in nodes.participants.iter().flat_map(|node| node.rows()) {
+    for (key, value) in
+        nodes.participants.iter().flat_map(|node| &node.disk.store).flat_map(|it| rows(&**it))
+    {
         hasher.update(&key).update(&value);
     }
     u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("it has 32 bytes"))

@@ -4,6 +4,7 @@ mod ballots;
 mod canaries;
 mod log;
 mod reader;
+pub mod stores;
 
 pub use self::ballots::Ballots;
 pub use self::canaries::search_for_canaries;
@@ -13,4 +14,5 @@ pub use self::reader::Reader;
 pub struct Witness {
     pub log: TrueLog,
     pub ballots: Ballots,
+    pub promises: stores::Promises,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use backup::{Advanced, BackupError, Restored, Vault, Writer};
 use ledger::{Code, Problem};
 use participant::{Desk, DeskError, Participant, Topic};
-use store::{Row, Store};
+use store::Store;
 use stream::{Batch, Event, Start, StreamError, Submission, Timestamp};
 use workload::check::Node;
 
@@ -19,6 +19,7 @@ use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::objects::{Bucket, Errands};
 use crate::schedule::{ProcessId, Step};
 use crate::tally::Group;
+use crate::witness::stores::check_state;
 
 const RETRY_RESTORE: Duration = millis(300);
 
@@ -90,11 +91,12 @@ impl ParticipantNode {
         reading.link.send(env, submission).map_err(|_| Code::Overloaded.into())
     }
 
-    /// Those that all of a member's replicas have alike at one position.
-    pub fn rows(&self) -> Vec<Row> {
-        let Some(store) = &self.disk.store else { return Vec::new() };
-        let rows = store.snapshot().scan(vec![]..vec![backup::OWN_ROWS]).collect::<Result<_, _>>();
-        rows.expect("memory does not fail")
+    /// For the end of a run.
+    pub fn audit(&self, env: &Environment) -> Checked {
+        let Phase::Reading(reading) = &self.phase else { return Err(self.halted("it is down")) };
+        let member = member_of(self.node.participant);
+        check_state(env, member, &*reading.store, reading.core.position())?;
+        env.witness.promises.check_kept(member, &self.vault)
     }
 
     fn halted(&self, error: impl std::fmt::Display) -> Breach {
@@ -165,6 +167,7 @@ impl ParticipantNode {
             (Done::Backup(writer, advanced), Phase::Reading(reading)) => {
                 reading.writer = Some(writer);
                 if let Ok(Advanced::BackedUp(through)) = advanced {
+                    env.witness.promises.backed_up(member_of(self.node.participant), through);
                     reading.link.backed_up(env, through);
                 }
                 let is_partly = matches!(advanced, Ok(Advanced::Partly));

@@ -274,6 +274,11 @@ impl Process for SequencerNode {
             }),
         };
         let Some(input) = input else { return Ok(()) };
+        if let Input::Archive(Outcome::Pruned) = input
+            && let Some(through) = self.archive.latest("pruned")
+        {
+            env.witness.promises.check_pruned(through, &env.witness.log)?;
+        }
         running.replica.handle(now, input);
         // Otherwise it shares a poll with whatever comes next.
         if !running.is_work_due && env.dice.chance(75) {

@@ -33,6 +33,8 @@ pub struct TrueLog {
     /// The replica whose disk has lost what it had synced, until it reports itself ready again.
     pub damaged: Option<ProcessId>,
     proposed: BTreeMap<Key, Proposed>,
+    /// By term and index.
+    named: BTreeMap<(u64, u64), Position>,
     /// The ends of the committed entries, after the beginning of the log.
     positions: Vec<Position>,
     pub submissions: Vec<Sequenced>,
@@ -47,6 +49,7 @@ impl TrueLog {
             disks: (0..replica_count).map(|_| SimulatedDisk::default()).collect(),
             damaged: None,
             proposed: BTreeMap::new(),
+            named: BTreeMap::new(),
             positions: vec![Position::default()],
             submissions: Vec::new(),
             tags: BTreeMap::new(),
@@ -77,6 +80,10 @@ impl TrueLog {
     pub fn proposed(&mut self, entries: &[Entry]) -> Checked {
         for entry in entries {
             let Some(position) = entry.stamp().map(|stamp| stamp.position) else { continue };
+            require!(
+                *self.named.entry((entry.id.term, entry.id.index)).or_insert(position) == position,
+                "two leaders have made an entry {entry:?}"
+            );
             if self.proposed.contains_key(&key(position)) {
                 continue;
             }
