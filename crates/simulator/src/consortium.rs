@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use commit::{Keyring, Member, Roster};
-use envelope::{PublicKeys, SecretKeys, Seed};
+use envelope::{SecretKeys, Seed};
 use seal::{Directory, Listing, Registry};
 use stream::{MemberId, Submission};
 use workload::driver::names::Names;
@@ -19,7 +19,7 @@ pub struct Consortium {
     pub names: Names,
     /// As the nodes know it.
     pub registry: Registry,
-    pub governance: PublicKeys,
+    pub governance: SecretKeys,
     pub founding: Vec<Submission>,
     keys: BTreeMap<MemberId, SecretKeys>,
 }
@@ -56,7 +56,7 @@ impl Consortium {
         let registry = Registry { roster, directory };
         let governance = draw_keys();
         let founding = registry.publish(&governance, &mut dice.0).expect("the keys are sound");
-        Self { world, names, registry, governance: governance.public(), founding, keys }
+        Self { world, names, registry, governance, founding, keys }
     }
 
     pub fn keys(&self, member: MemberId) -> &SecretKeys {

@@ -115,7 +115,10 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
     let sequencer = pick_sequencer(env, nodes);
     let mut victim = match env.dice.chance(env.scenario.sequencer_percent) {
         true => sequencer,
-        false => env.dice.between(nodes.sequencers.len(), env.schedule.process_count() - 1),
+        false => {
+            nodes.sequencers.len()
+                + env.dice.below(nodes.mediators.len() + nodes.participants.len())
+        }
     };
     narrate!(env, "fault: {}, for {lasts:?}", fault.name());
     env.tally.count(Group::Faults, fault.name());

@@ -1,6 +1,7 @@
 //! The simulator's shells. Each does for a production core what that role's `run` does, with
 //! events in place of sockets and threads, and shows the witness what the core says.
 
+mod governance;
 mod hostile;
 mod link;
 mod mediator;
@@ -12,6 +13,7 @@ use stream::Timestamp;
 use workload::check::Node;
 use workload::trace::ParticipantId;
 
+use self::governance::GovernanceNode;
 pub use self::hostile::HostileNode;
 pub use self::mediator::MediatorNode;
 pub use self::participant::ParticipantNode;
@@ -47,6 +49,7 @@ pub struct Nodes {
     pub sequencers: Vec<SequencerNode>,
     pub mediators: Vec<MediatorNode>,
     pub participants: Vec<ParticipantNode>,
+    governance: GovernanceNode,
     pub hostile: Option<HostileNode>,
     pub archive: Bucket,
     pub backups: Bucket,
@@ -68,21 +71,23 @@ impl Nodes {
         let participants = processes
             .zip(twins)
             .map(|(it, node)| ParticipantNode::new(env, it, node, backups.clone()));
-        let participants = participants.collect();
-        let last = env.schedule.process_count() - 1;
-        let hostile = scenario.has_hostile_member().then(|| HostileNode::new(env, last));
-        Ok(Self { sequencers, mediators, participants, hostile, archive, backups })
+        let participants: Vec<_> = participants.collect();
+        let next = scenario.sequencers + scenario.mediators + participants.len();
+        let governance = GovernanceNode::new(env, next);
+        let hostile = scenario.has_hostile_member().then(|| HostileNode::new(env, next + 1));
+        Ok(Self { sequencers, mediators, participants, governance, hostile, archive, backups })
     }
 
     pub fn get(&mut self, process: ProcessId) -> &mut dyn Process {
-        let (sequencers, mediators) = (self.sequencers.len(), self.mediators.len());
-        match process.checked_sub(sequencers) {
-            None => &mut self.sequencers[process],
-            Some(member) if member < mediators => &mut self.mediators[member],
-            Some(member) => match self.participants.get_mut(member - mediators) {
-                Some(participant) => participant,
-                None => self.hostile.as_mut().expect("it is the last process"),
-            },
+        let first_mediator = self.sequencers.len();
+        let first_participant = first_mediator + self.mediators.len();
+        let governance = first_participant + self.participants.len();
+        match process {
+            _ if process < first_mediator => &mut self.sequencers[process],
+            _ if process < first_participant => &mut self.mediators[process - first_mediator],
+            _ if process < governance => &mut self.participants[process - first_participant],
+            _ if process == governance => &mut self.governance,
+            _ => self.hostile.as_mut().expect("it is the last process"),
         }
     }
 

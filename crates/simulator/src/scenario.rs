@@ -12,6 +12,8 @@ use crate::dice::{Dice, micros, millis};
 use crate::faults::Fault;
 use crate::hostile::Attack;
 
+pub const DECISION_TIMEOUTS: [Duration; 3] = [millis(400), millis(2_000), millis(2_000)];
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub sequencers: usize,
@@ -21,6 +23,8 @@ pub struct Scenario {
     pub parties: usize,
     pub instruments: usize,
     pub decision_timeout: Duration,
+    /// How often governance changes it.
+    pub amendments: usize,
     pub retention: Retention,
     pub backup_interval: Duration,
     pub backup_limits: Limits,
@@ -48,6 +52,16 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    pub fn process_count(&self) -> usize {
+        let participants: usize = self.twins.iter().copied().map(usize::from).sum();
+        let governance = 1;
+        self.sequencers
+            + self.mediators
+            + participants
+            + governance
+            + usize::from(self.has_hostile_member())
+    }
+
     pub fn has_hostile_member(&self) -> bool {
         !self.attacks.is_empty()
     }
@@ -70,13 +84,13 @@ impl Scenario {
             twins: (0..participants).map(|_| 1 + u8::from(dice.chance(twin_percent))).collect(),
             parties: participants + dice.between(1, 3),
             instruments: dice.between(1, 3),
-            decision_timeout: millis(dice.pick(&[400, 2_000, 2_000])),
+            decision_timeout: dice.pick(&DECISION_TIMEOUTS),
+            amendments: dice.pick(&[0, 0, 0, 1, 3]),
             retention: Retention {
                 segment_bytes,
                 local_bytes: segment_bytes * dice.pick(&[0, 1, 4]),
                 backlog_bytes: segment_bytes * dice.pick(&[8, 1024]),
-                // The least is just more than a mediator looks back.
-                archive_ms: dice.pick(&[5_200, 5_200, 5_200, 60_000]),
+                archive_ms: dice.pick(&[0, 1_000, 6_000, 60_000]),
             },
             backup_interval: millis(dice.pick(&[100, 700, 3_000])),
             backup_limits: Limits {

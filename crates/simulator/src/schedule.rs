@@ -9,8 +9,8 @@ use sequencer::{ConnectionId, PeerMessage};
 use crate::network::{End, Packet};
 use crate::{clients, faults};
 
-/// The sequencers come first, in replica order, then the mediators, then the participants, and
-/// last the hostile member if there is one.
+/// The sequencers come first, in replica order, then the mediators, the participants, governance
+/// and the hostile member.
 pub type ProcessId = usize;
 
 /// One life of a process, from a start to a crash.

@@ -41,11 +41,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     let mut dice = Dice::new(seed);
     let scenario = Scenario::draw(&mut dice);
     let consortium = Consortium::draw(&scenario, &mut dice);
-    let participants: usize = scenario.twins.iter().copied().map(usize::from).sum();
-    let process_count = scenario.sequencers
-        + scenario.mediators
-        + participants
-        + usize::from(scenario.has_hostile_member());
+    let process_count = scenario.process_count();
     let mut env = Environment {
         scenario: &scenario,
         consortium: &consortium,

@@ -116,8 +116,7 @@ impl Clients {
         };
         let mut updates = Vec::new();
         for update in shown {
-            let deadline = update.requested_at.plus(env.scenario.decision_timeout);
-            env.witness.log.explains(&update, deadline)?;
+            env.witness.log.explains(&update)?;
             if update.submitter == HostileNode::party() {
                 HostileNode::check(&update)?;
             } else {

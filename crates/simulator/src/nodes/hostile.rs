@@ -110,7 +110,9 @@ impl Process for HostileNode {
             Step::Tick => {
                 link.tick(env);
                 // Or no run with a hostile member would ever prune its log.
-                link.backed_up(env, env.witness.log.head().offset);
+                let head = env.witness.log.head().offset;
+                env.witness.promises.backed_up(Self::MEMBER, head);
+                link.backed_up(env, head);
                 if !env.is_calm() {
                     self.act(env);
                 }

@@ -1,12 +1,13 @@
 //! One replica of the mediator.
 
 use mediator::Mediator;
-use stream::{Event, MemberId, Timestamp};
+use stream::{Event, MemberId, StreamError, Timestamp};
 
 use super::link::Link;
 use super::{Loss, Process};
 use crate::environment::{Breach, Checked, Environment, require};
 use crate::schedule::{ProcessId, Step};
+use crate::tally::Group;
 
 pub struct MediatorNode {
     process: ProcessId,
@@ -33,6 +34,11 @@ impl MediatorNode {
                     let _ = link.send(env, verdict);
                 }
             }
+            Some(Event::Broken(StreamError::Pruned { .. })) => {
+                env.tally.count(Group::Recovery, "mediators left behind by pruning");
+                env.begin_again(self.process);
+                self.start(env)?;
+            }
             Some(Event::Broken(error)) => {
                 return Err(Breach(format!("a mediator halted: {error}")));
             }
@@ -50,7 +56,7 @@ impl Process for MediatorNode {
     fn start(&mut self, env: &mut Environment) -> Checked<bool> {
         let keys = env.consortium.keys(MemberId::MEDIATOR).clone();
         let link = Link::open(env, self.process, MemberId::MEDIATOR, Mediator::START);
-        self.running = Some((Mediator::new(keys, env.consortium.governance), link));
+        self.running = Some((Mediator::new(keys, env.consortium.governance.public()), link));
         Ok(true)
     }
 

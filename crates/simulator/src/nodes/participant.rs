@@ -109,7 +109,8 @@ impl ParticipantNode {
             return Ok(());
         };
         let member = member_of(self.node.participant);
-        let (keys, governance) = (env.consortium.keys(member).clone(), env.consortium.governance);
+        let (keys, governance) =
+            (env.consortium.keys(member).clone(), env.consortium.governance.public());
         let core = Participant::open(member, keys, governance, store.clone());
         let core = core.map_err(|fault| self.halted(fault))?;
         let link = Link::open(env, self.process, member, Start::After(core.position()));

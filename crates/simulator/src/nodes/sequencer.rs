@@ -116,7 +116,7 @@ impl SequencerNode {
             match output {
                 Output::Reply { connection, reply, weight } => {
                     if let Some(reader) = running.readers.get_mut(&connection) {
-                        reader.is_sent(&reply, &env.witness.log)?;
+                        reader.is_sent(&reply, &env.witness.log, &self.archive)?;
                     }
                     env.send(connection, End::Replica, Packet::Reply(reply, weight));
                 }

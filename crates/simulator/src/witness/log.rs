@@ -6,9 +6,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::time::Duration;
 
-use commit::Message;
 use commit::codec::decode;
+use commit::{Message, Roster};
 use ledger::{Code, Outcome, Update};
 use sequencer::{Entry, Sequenced};
 use stream::{MemberId, ONCE_WINDOW, OnceTag, Position, Timestamp};
@@ -41,6 +42,8 @@ pub struct TrueLog {
     tags: BTreeMap<(MemberId, OnceTag), Timestamp>,
     /// When the mediator's first verdict on each request was sequenced.
     verdicts: BTreeMap<Timestamp, Timestamp>,
+    /// Each from when it was sequenced.
+    decision_timeouts: BTreeMap<Timestamp, Duration>,
 }
 
 impl TrueLog {
@@ -54,6 +57,7 @@ impl TrueLog {
             submissions: Vec::new(),
             tags: BTreeMap::new(),
             verdicts: BTreeMap::new(),
+            decision_timeouts: BTreeMap::new(),
         }
     }
 
@@ -155,10 +159,15 @@ impl TrueLog {
                 earlier.is_none_or(|earlier| timestamp > earlier.plus(ONCE_WINDOW)),
                 "{sequenced:?} repeats a tag within its window"
             );
-            if sender == MemberId::MEDIATOR
-                && let Ok(Message::Verdict(verdict)) = decode(&submission.common)
-            {
-                self.verdicts.entry(verdict.requested_at).or_insert(timestamp);
+            match (sender, decode(&submission.common)) {
+                (MemberId::MEDIATOR, Ok(Message::Verdict(verdict))) => {
+                    self.verdicts.entry(verdict.requested_at).or_insert(timestamp);
+                }
+                (MemberId::GOVERNANCE, Ok(Message::Roster { roster, .. })) => {
+                    let roster: Roster = decode(&roster).expect("governance is honest");
+                    self.decision_timeouts.insert(timestamp, roster.decision_timeout);
+                }
+                _ => {}
             }
             latest = timestamp;
             self.submissions.push(sequenced);
@@ -169,7 +178,9 @@ impl TrueLog {
 
     /// An outcome is the first verdict in the log, at its timestamp, or else a timeout at the
     /// deadline. No verdict exists for a request that timed out.
-    pub fn explains(&self, update: &Update, deadline: Timestamp) -> Checked {
+    pub fn explains(&self, update: &Update) -> Checked {
+        let timeout = self.decision_timeouts.range(..update.requested_at).next_back();
+        let deadline = update.requested_at.plus(timeout.map_or(Duration::ZERO, |(_, it)| *it));
         let verdict = self.verdicts.get(&update.requested_at).copied();
         let is_explained = match update.outcome {
             Outcome::Aborted(Code::TimedOut) => verdict.is_none() && update.offset == deadline,

@@ -7,6 +7,7 @@ use stream::{Class, MemberId, Timestamp};
 
 use super::TrueLog;
 use crate::environment::{Checked, require};
+use crate::objects::Bucket;
 
 pub struct Reader {
     member: MemberId,
@@ -15,18 +16,27 @@ pub struct Reader {
     recent: Option<Duration>,
     /// Up to here it has asked for nothing but the registry.
     skips_through: Timestamp,
+    /// Until it has had any of the recent past, it can do without what has been pruned of that.
+    may_begin_later: bool,
 }
 
 impl Reader {
     pub fn new(member: MemberId) -> Self {
-        Self { member, least_head: Timestamp::ZERO, recent: None, skips_through: Timestamp::ZERO }
+        Self {
+            member,
+            least_head: Timestamp::ZERO,
+            recent: None,
+            skips_through: Timestamp::ZERO,
+            may_begin_later: false,
+        }
     }
 
     pub fn subscribes(&mut self, recent: Option<Duration>, log: &TrueLog) {
         (self.least_head, self.recent) = (log.head().offset, recent);
+        self.may_begin_later = recent.is_some();
     }
 
-    pub fn is_sent(&mut self, reply: &Reply, log: &TrueLog) -> Checked {
+    pub fn is_sent(&mut self, reply: &Reply, log: &TrueLog, archive: &Bucket) -> Checked {
         let member = self.member;
         match reply {
             Reply::Head(head) => {
@@ -40,12 +50,26 @@ impl Reader {
             Reply::Batch { after, batch } => {
                 let (after, through) = (after.offset, batch.through.offset);
                 require!(log.contains(batch.through), "{member} was sent {through} uncommitted");
-                let owed = log.between(after, through).iter().filter(|it| {
-                    it.timestamp > self.skips_through || it.submission.class == Class::Registry
-                });
-                let owed = owed
-                    .filter_map(|it| it.submission.delivery_to(member, it.sender, it.timestamp));
-                let owed: Vec<_> = owed.collect();
+                let pruned = self.may_begin_later.then(|| archive.latest("pruned")).flatten();
+                let mut owed = Vec::new();
+                for it in log.between(after, through) {
+                    let Some(delivery) = it.submission.delivery_to(member, it.sender, it.timestamp)
+                    else {
+                        continue;
+                    };
+                    if it.submission.class != Class::Registry {
+                        let is_gone = self.may_begin_later
+                            && Some(it.timestamp) <= pruned
+                            && !batch.deliveries.contains(&delivery);
+                        if it.timestamp <= self.skips_through || is_gone {
+                            continue;
+                        }
+                        self.may_begin_later = false;
+                    }
+                    owed.push(delivery);
+                }
+                self.may_begin_later &=
+                    through <= self.skips_through.max(pruned.unwrap_or_default());
                 require!(
                     owed == batch.deliveries,
                     "from {after} to {through}, {member} was sent {:?}, but the log has {owed:?}",

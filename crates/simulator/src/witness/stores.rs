@@ -29,7 +29,7 @@ pub fn check_state(
     let stream = env.witness.log.between(Timestamp::ZERO, at.offset).iter();
     let stream = stream.filter_map(|it| it.submission.delivery_to(member, it.sender, it.timestamp));
     let (keys, fresh) = (env.consortium.keys(member).clone(), Arc::new(MemoryStore::default()));
-    Participant::open(member, keys, env.consortium.governance, fresh.clone())
+    Participant::open(member, keys, env.consortium.governance.public(), fresh.clone())
         .and_then(|mut core| core.on_batch(&Batch { deliveries: stream.collect(), through: at }))
         .map_err(|fault| {
             Breach(format!("{member} halts if it reads its stream afresh: {fault}"))
