@@ -83,6 +83,12 @@ pub struct ContractRun {
     pub lot: Option<LotName>,
 }
 
+impl From<Contract> for ContractRun {
+    fn from(Contract { id, owner, instrument, amount, lot }: Contract) -> Self {
+        Self { owner, instrument, first: id, count: 1, amount: amount.get(), lot }
+    }
+}
+
 /// What one party holds of one instrument.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balance {

@@ -61,7 +61,7 @@ codes! {
     UnknownLot "UNKNOWN_LOT" false "The sender does not hold a lot of that name and size. List its contracts, then submit under a new id.",
     LotLabelTaken "LOT_LABEL_TAKEN" false "This instrument has had a lot with that label. Choose another, and submit under a new id.",
     BalanceOverflow "BALANCE_OVERFLOW" false "A receiver's balance would reach 2^63. Move less, under a new id.",
-    Contended "CONTENDED" false "Another undecided trade had locked a contract that this one needs. Submit it under a new id.",
+    Contended "CONTENDED" false "Earlier trades had reserved what this one needs, and stayed undecided for too long. Submit it under a new id.",
     TimedOut "TIMED_OUT" false "No verdict came within the decision timeout. Submit it under a new id, once all of its nodes are up.",
     Malformed "MALFORMED" false "A node could not verify its view of the trade. Seal it with a current registry, under a new id.",
 }

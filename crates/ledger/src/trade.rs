@@ -83,6 +83,10 @@ impl Leg {
         Self { kind, sender, receiver, instrument, amount, lot, memo }
     }
 
+    pub fn is_issue(&self) -> bool {
+        matches!(self.kind, LegKind::Issue { .. })
+    }
+
     pub fn has_side(&self, party: &Party) -> bool {
         self.sender == *party || self.receiver == *party
     }

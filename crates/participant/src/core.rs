@@ -2,16 +2,17 @@
 //!
 //! **Time** is the sequencer's, and nothing else. A request is *in flight* from its timestamp until
 //! the first authentic verdict on it, or until its deadline if none has come by then. A contract is
-//! *live* from the commit that creates it until the commit that consumes it, and *locked* while a
-//! request that this node approved, and that would consume it, is in flight.
+//! *live* from the commit that creates it until the commit that consumes it. A flight *reserves*
+//! the amounts and lots that it would take, until it ends or this node rejects it.
 //!
 //! **Invariant:** the stored state and every vote are a function of the stream up to the stored
 //! position, and of this node's keys. It holds because nothing here reads a clock, a configuration
 //! or a random number, and because state and position are one atomic write. So the store need not
 //! be synced: a node that lost writes reads them again, and repeats its old votes.
 //!
-//! **Why no contract is consumed twice:** a commit needs the approval of the nodes that store its
-//! inputs, and a node approves only inputs that are live and not locked.
+//! **Why no contract is consumed twice:** a commit consumes contracts that are live at that moment.
+//! There are enough, because it needs the approval of the nodes that store them, and a node approves
+//! only what committed state covers together with all earlier reservations.
 //!
 //! **Why a trade is final everywhere or nowhere:** all of its recipients read the same verdict at
 //! the same timestamp, or all read past the same deadline without one.
@@ -20,9 +21,13 @@ mod apply;
 mod authority;
 mod confirm;
 mod flights;
-mod funds;
+mod needs;
 mod notices;
+mod pool;
+mod queues;
+mod reserve;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use commit::codec::decode;
@@ -34,7 +39,9 @@ use store::{Changes, Store, StoreError, Transaction};
 use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission};
 
 pub use self::flights::Flight;
-use self::flights::Flights;
+use self::flights::{Flights, Stance};
+use self::needs::Resource;
+use self::queues::Queues;
 use crate::Context;
 use crate::schema::{DIRECTORY, FLIGHTS, POSITION, ROSTER};
 
@@ -74,11 +81,10 @@ pub struct Participant {
     context: Context,
     position: Position,
     flights: Flights,
+    queues: Queues,
     /// The head of the log when the link last connected.
     head: Option<Offset>,
     has_caught_up: bool,
-    /// Votes on requests up to here have been handed to the link since it last connected.
-    voted_through: Offset,
 }
 
 /// The work of one batch, which is written as a whole or not at all.
@@ -86,6 +92,9 @@ struct Step<'a> {
     db: Transaction<'a>,
     context: &'a mut Context,
     flights: &'a mut Flights,
+    queues: &'a mut Queues,
+    /// Resources whose waiters are due another look.
+    changed: BTreeSet<Resource>,
     touched: Vec<Topic>,
 }
 
@@ -107,9 +116,13 @@ impl Participant {
             keyring = keyring.with_roster(roster)?;
         }
         let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();
-        let mut flights = Flights::default();
+        let (mut flights, mut queues) = (Flights::default(), Queues::default());
         for row in FLIGHTS.with_prefix(&*db, &()) {
-            flights.insert(row?.1);
+            let (requested_at, flight) = row?;
+            for (resource, need) in &flight.needs {
+                queues.join(resource, requested_at, *need, resource.supply(&*db)?);
+            }
+            flights.insert(flight);
         }
         drop(db);
         Ok(Self {
@@ -118,9 +131,9 @@ impl Participant {
             context: Context { keyring: keyring.into(), directory: directory.into() },
             position,
             flights,
+            queues,
             head: None,
             has_caught_up: false,
-            voted_through: Offset::ZERO,
         })
     }
 
@@ -142,7 +155,7 @@ impl Participant {
     /// The link has connected, and a quorum has confirmed that the log reaches this far.
     pub fn on_head(&mut self, head: Offset) {
         self.head = Some(head);
-        self.voted_through = Offset::ZERO;
+        self.flights.mark_all_unsent();
     }
 
     pub fn on_batch(&mut self, batch: &Batch) -> Result<Effects, Fault> {
@@ -150,14 +163,16 @@ impl Participant {
             db: Transaction::new(self.store.snapshot()),
             context: &mut self.context,
             flights: &mut self.flights,
+            queues: &mut self.queues,
+            changed: BTreeSet::new(),
             touched: Vec::new(),
         };
         for delivery in &batch.deliveries {
             // A verdict at the very deadline is in time.
-            step.time_out(|deadline| deadline < delivery.timestamp);
+            step.pass_time(|alarm| alarm < delivery.timestamp)?;
             step.read(delivery, &self.governance)?;
         }
-        step.time_out(|deadline| deadline <= batch.through.offset);
+        step.pass_time(|alarm| alarm <= batch.through.offset)?;
         let (changes, touched) = step.finish(batch);
         self.store.write(&changes)?;
         self.position = batch.through;
@@ -170,13 +185,11 @@ impl Participant {
             return Vec::new();
         }
         self.has_caught_up = true;
-        let unsent = self.flights.after(self.voted_through).filter_map(|flight| {
-            let vote = Vote { requested_at: flight.requested_at, ballot: flight.ballot };
+        let votes = self.flights.take_unsent().filter_map(|flight| {
+            let vote = Vote { requested_at: flight.requested_at, ballot: flight.ballot()? };
             vote.seal(flight.deadline, &self.context.keyring).ok()
         });
-        let votes = unsent.collect();
-        self.voted_through = self.position.offset;
-        votes
+        votes.collect()
     }
 }
 
@@ -187,8 +200,7 @@ impl Step<'_> {
         match decode(&delivery.common) {
             Ok(Message::Request { signature }) => {
                 let flight = self.confirm(delivery, &signature)?;
-                FLIGHTS.put(&mut self.db, &flight.requested_at, &flight);
-                self.flights.insert(flight);
+                self.keep(flight);
             }
             Ok(Message::Verdict(verdict)) => self.on_verdict(delivery, &verdict)?,
             Ok(Message::Notice) => self.on_notices(delivery)?,
@@ -212,7 +224,7 @@ impl Step<'_> {
     }
 
     fn on_verdict(&mut self, delivery: &Delivery, verdict: &SealedVerdict) -> Result<(), Fault> {
-        if !self.flights.contains(verdict.requested_at)
+        if self.flights.get(verdict.requested_at).is_none()
             || verdict.authenticate(delivery.sender, &self.context.keyring).is_err()
         {
             return Ok(());
@@ -223,9 +235,9 @@ impl Step<'_> {
             None => Decision::Abort(Reason::Malformed),
         };
         let (requested_at, at) = (flight.requested_at, delivery.timestamp);
-        match (decision, flight.trade, flight.plan) {
-            (Decision::Commit, Some(trade), Some(plan)) => {
-                self.commit(&trade, plan, requested_at, at)?;
+        match (decision, flight.trade, flight.stance) {
+            (Decision::Commit, Some(trade), Stance::Approved) => {
+                self.commit(&trade, requested_at, at)?;
             }
             (Decision::Commit, ..) => return Err(Fault::UnapprovedCommit(requested_at)),
             (Decision::Abort(reason), Some(trade), _) => {
@@ -233,17 +245,22 @@ impl Step<'_> {
             }
             (Decision::Abort(_), None, _) => {}
         }
-        Ok(())
+        Ok(self.review()?)
     }
 
-    fn time_out(&mut self, has_passed: impl Fn(Offset) -> bool) {
-        while let Some((deadline, requested_at)) = self.flights.next_deadline()
-            && has_passed(deadline)
+    fn pass_time(&mut self, has_passed: impl Fn(Offset) -> bool) -> Result<(), StoreError> {
+        while let Some((alarm, flight)) = self.flights.next_alarm()
+            && has_passed(alarm)
         {
-            if let Some(trade) = self.land(requested_at).trade {
-                self.abort(&trade, Code::TimedOut, requested_at, deadline);
+            let requested_at = flight.requested_at;
+            if flight.stance == Stance::Waiting {
+                self.end_wait(requested_at, Stance::Rejected(Reason::Contended));
+            } else if let Some(trade) = self.land(requested_at).trade {
+                self.abort(&trade, Code::TimedOut, requested_at, alarm);
             }
+            self.review()?;
         }
+        Ok(())
     }
 
     fn finish(mut self, batch: &Batch) -> (Changes, Vec<Topic>) {
@@ -257,10 +274,12 @@ impl Step<'_> {
         (changes, self.touched)
     }
 
-    /// Ends a flight, and so releases its locks.
+    /// Ends a flight, and with it its reservations.
     fn land(&mut self, requested_at: Offset) -> Flight {
         FLIGHTS.delete(&mut self.db, &requested_at);
-        self.flights.remove(requested_at)
+        let mut flight = self.flights.remove(requested_at);
+        self.release(&mut flight);
+        flight
     }
 }
 

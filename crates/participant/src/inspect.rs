@@ -5,7 +5,7 @@ use std::path::Path;
 use ledger::{Contract, Party, Update};
 use store::{RocksStore, Row, Store, StoreError};
 
-use crate::schema::{CONTRACTS, UPDATES};
+use crate::schema::{CONTRACTS, HOLDINGS, LOTS, UPDATES};
 
 /// The store as it was when [`inspect`] opened it. Its node may be running.
 pub struct Inspection(RocksStore);
@@ -24,8 +24,17 @@ impl Inspection {
 
     pub fn contracts(&self) -> Result<Vec<Contract>, StoreError> {
         let db = self.0.snapshot();
-        let rows = CONTRACTS.with_prefix(&*db, &());
-        rows.map(|row| row.map(|((account, slot), it)| it.contract(&account, &slot))).collect()
+        let mut live = Vec::new();
+        for row in HOLDINGS.with_prefix(&*db, &()) {
+            let (account, holding) = row?;
+            for row in CONTRACTS.between(&*db, &(account.clone(), holding.front), &account) {
+                live.push(row.map(|((_, id), pooled)| pooled.contract(&account, id))?);
+            }
+            for row in LOTS.with_prefix(&*db, &account) {
+                live.push(row.map(|((_, name), lot)| lot.contract(&account, &name))?);
+            }
+        }
+        Ok(live)
     }
 
     /// Every row of every table, decompressed, so that a search for a memo cannot miss it.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use stream::{MemberId, Position};
 
 use crate::core::Flight;
-use crate::table::{Key, Table};
+use crate::table::Table;
 
 /// Whose store this is, and how far into that member's stream the rest of it reflects.
 pub const POSITION: Table<(), (MemberId, Position)> = Table::new(b'P');
@@ -29,9 +29,11 @@ pub const UPDATES: Table<(Party, Offset, Offset), Update> = Table::new(b'u');
 pub const HOLDINGS: Table<Account, Holding> = Table::new(b'h');
 /// The keys of [`HOLDINGS`] the other way round, for issuers.
 pub const HOLDERS: Table<(Instrument, Party), ()> = Table::new(b'H');
-/// Live contracts.
-pub const CONTRACTS: Table<(Account, Slot), Stored> = Table::new(b'c');
-/// What each commit took from a holding, so that a read can go back to before it.
+/// Contracts that pay for legs by amount, oldest first. Those from [`Holding::front`] on are live.
+pub const CONTRACTS: Table<(Account, ContractId), Pooled> = Table::new(b'c');
+/// Live contracts that move only when a leg names them.
+pub const LOTS: Table<(Account, LotName), Lot> = Table::new(b'L');
+/// A holding as each commit found it, so that a read can go back to before that commit.
 pub const UNDO: Table<(Account, Offset), Undo> = Table::new(b'b');
 /// Every label ever issued, at the issuer's node.
 pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
@@ -65,16 +67,13 @@ pub type Account = (Party, Instrument);
 /// Sums up an account's contracts. It stays, at zero, when the last of them is gone.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Holding {
-    pub totals: Totals,
-    pub changed_at: Offset,
-    /// No pooled contract is older. Scans start here, and so skip the store's tombstones.
-    pub oldest: ContractId,
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Totals {
     pub pooled: Total,
     pub lots: Total,
+    pub changed_at: Offset,
+    /// Pooled contracts with lower ids have been consumed, and no others.
+    pub front: ContractId,
+    /// The sum of those.
+    pub spent: u128,
 }
 
 /// Wide enough that not even a hostile owner's node, by approving too much, can overflow it.
@@ -84,76 +83,36 @@ pub struct Total {
     pub contracts: u64,
 }
 
-impl Totals {
-    pub fn of(&mut self, slot: &Slot) -> &mut Total {
-        match slot {
-            Slot::Pooled(_) => &mut self.pooled,
-            Slot::Lot(_) => &mut self.lots,
-        }
-    }
-}
-
-/// How a leg finds a contract within its account.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Slot {
-    /// Pays for legs by amount. These come first, oldest to newest.
-    Pooled(ContractId),
-    /// Moves only when a leg names it.
-    Lot(LotName),
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Stored {
+#[derive(Serialize, Deserialize)]
+pub struct Pooled {
     pub amount: Amount,
-    /// For a lot. A pooled contract's id is its slot.
-    pub id: Option<ContractId>,
+    /// The sum of this contract and all that the account had before it.
+    pub through: u128,
 }
 
-impl Stored {
-    pub fn id(&self, slot: &Slot) -> ContractId {
-        match slot {
-            Slot::Pooled(id) => *id,
-            Slot::Lot(_) => self.id.unwrap_or_default(),
-        }
+impl Pooled {
+    pub fn contract(&self, account: &Account, id: ContractId) -> Contract {
+        let (owner, instrument) = account.clone();
+        Contract { id, owner, instrument, amount: self.amount, lot: None }
     }
+}
 
-    pub fn contract(&self, (owner, instrument): &Account, slot: &Slot) -> Contract {
-        let (owner, instrument) = (owner.clone(), instrument.clone());
-        Contract { id: self.id(slot), owner, instrument, amount: self.amount, lot: slot.lot() }
+#[derive(Serialize, Deserialize)]
+pub struct Lot {
+    pub id: ContractId,
+    pub amount: Amount,
+}
+
+impl Lot {
+    pub fn contract(&self, account: &Account, name: &LotName) -> Contract {
+        let (owner, instrument) = account.clone();
+        Contract { id: self.id, owner, instrument, amount: self.amount, lot: Some(name.clone()) }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Undo {
-    pub before: Totals,
-    pub consumed: Vec<(Slot, Stored)>,
-}
-
-impl Slot {
-    pub const POOLED: u8 = 0;
-    pub const LOT: u8 = 1;
-
-    pub fn lot(&self) -> Option<LotName> {
-        match self {
-            Self::Pooled(_) => None,
-            Self::Lot(name) => Some(name.clone()),
-        }
-    }
-}
-
-impl Key for Slot {
-    fn write(&self, bytes: &mut Vec<u8>) {
-        match self {
-            Self::Pooled(id) => (Self::POOLED, *id).write(bytes),
-            Self::Lot(name) => (Self::LOT, name.clone()).write(bytes),
-        }
-    }
-
-    fn read(bytes: &mut &[u8]) -> Option<Self> {
-        match u8::read(bytes)? {
-            Self::POOLED => Key::read(bytes).map(Self::Pooled),
-            Self::LOT => Key::read(bytes).map(Self::Lot),
-            _ => None,
-        }
-    }
+    pub before: Holding,
+    /// The lots that the commit consumed.
+    pub lots: Vec<(LotName, Lot)>,
 }

@@ -48,14 +48,32 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         first: &F,
         last: &L,
     ) -> impl Iterator<Item = Result<(K, V), StoreError>> + use<'a, K, V, F, L> {
+        self.scan(db, self.encode(first)..just_after(self.encode(last)))
+    }
+
+    /// The rows whose keys begin with `prefix`, from `first` on if it is given.
+    pub fn resume<'a, P: Key>(
+        &self,
+        db: &'a dyn Read,
+        prefix: &P,
+        first: Option<&K>,
+    ) -> impl Iterator<Item = Result<(K, V), StoreError>> + use<'a, K, V, P> {
+        let prefix = self.encode(prefix);
+        let start = first.map(|first| self.encode(first)).unwrap_or_default().max(prefix.clone());
+        self.scan(db, start..just_after(prefix))
+    }
+
+    fn scan<'a>(
+        &self,
+        db: &'a dyn Read,
+        keys: Range<Vec<u8>>,
+    ) -> impl Iterator<Item = Result<(K, V), StoreError>> + use<'a, K, V> {
         let table = Self::new(self.tag);
-        db.scan(Range { start: self.encode(first), end: just_after(self.encode(last)) }).map(
-            move |row| {
-                let (key, value) = row?;
-                let key = key.get(1..).and_then(|mut bytes| K::read(&mut bytes));
-                key.zip(decode(&value).ok()).ok_or_else(|| table.damaged())
-            },
-        )
+        db.scan(keys).map(move |row| {
+            let (key, value) = row?;
+            let key = key.get(1..).and_then(|mut bytes| K::read(&mut bytes));
+            key.zip(decode(&value).ok()).ok_or_else(|| table.damaged())
+        })
     }
 
     /// Deletes the rows whose keys begin with `prefix`.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use commit::codec::{Malformed, decode, encode, require};
-use commit::{BlindLeaf, Confirmers, Keyring, LeafSet, MAX_LEAVES, Root, TradeSecret};
+use commit::{BlindLeaf, Confirmers, Keyring, MAX_LEAVES, Root, TradeSecret};
 use envelope::Purpose;
 use ledger::{Leg, Offset, TradeKey};
 use rand::{CryptoRng, RngExt};
@@ -88,12 +88,6 @@ pub struct Opened {
     pub terms: Option<Terms>,
     /// The header's expiry, or that of a sender's instruction if it is earlier.
     pub expires_at: Offset,
-}
-
-impl Opened {
-    pub fn leaves(&self) -> LeafSet {
-        self.legs.iter().map(|(index, _)| usize::from(*index)).chain([0]).collect()
-    }
 }
 
 /// Decrypts a participant's part of a request, and rebuilds the root from it.

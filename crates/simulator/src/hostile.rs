@@ -150,7 +150,8 @@ impl Hostile {
 
     fn open(&self, request: &Delivery) -> Option<(Ballot, TradeSecret)> {
         let view = seal::open(&request.part, &self.keyring, &self.registry.directory).ok()?;
-        Some((Ballot::Approve { root: view.root, leaves: view.leaves() }, view.secret))
+        let leaves = view.legs.iter().map(|(index, _)| usize::from(*index)).chain([0]).collect();
+        Some((Ballot::Approve { root: view.root, leaves }, view.secret))
     }
 
     pub fn vote(&self, requested_at: Timestamp, ballot: Ballot) -> Submission {

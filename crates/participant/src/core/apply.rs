@@ -2,16 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{Amount, Code, ContractId, ContractRun, Leg, LegKind, Offset, Outcome, Party, Update};
+use ledger::{
+    Code, ContractId, ContractRun, Leg, LegKind, LotName, Offset, Outcome, Party, Update,
+};
 use seal::Authority;
 use store::StoreError;
 
 use super::flights::Part;
-use super::funds::{Claim, Plan};
-use super::{Step, Topic};
+use super::needs::{Movement, Resource, labels, movements};
+use super::{Step, Topic, pool};
 use crate::schema::{
-    Account, CONTRACTS, HOLDERS, HOLDINGS, Holding, INSTRUCTIONS, LOT_LABELS, Slot, Stored, TRADES,
-    TradeRecord, UNDO, UPDATES, Undo,
+    Account, HOLDERS, HOLDINGS, Holding, INSTRUCTIONS, LOT_LABELS, LOTS, Lot, TRADES, TradeRecord,
+    UNDO, UPDATES, Undo,
 };
 
 /// The contracts of a trade that this node stores.
@@ -25,16 +27,24 @@ impl Step<'_> {
     pub(super) fn commit(
         &mut self,
         trade: &Part,
-        plan: Plan,
         requested_at: Offset,
         at: Offset,
     ) -> Result<(), StoreError> {
         let mut moves = Moves::default();
-        for (account, claim) in plan.claims {
-            self.move_contracts(trade, &account, claim, at, &mut moves)?;
+        for (account, movement) in movements(trade, self.context) {
+            let before = HOLDINGS.get(&self.db, &account)?.unwrap_or_else(|| {
+                HOLDERS.put(&mut self.db, &(account.1.clone(), account.0.clone()), &());
+                Holding::default()
+            });
+            let mut holding = Holding { changed_at: at, ..before };
+            self.move_pooled(&account, &movement, &mut holding, &mut moves)?;
+            let lots = self.move_lots(&account, &movement, &mut holding, &mut moves)?;
+            HOLDINGS.put(&mut self.db, &account, &holding);
+            UNDO.put(&mut self.db, &(account.clone(), at), &Undo { before, lots });
+            self.changed.extend([Resource::Funds(account.clone()), Resource::Room(account)]);
         }
-        for label in &plan.labels {
-            LOT_LABELS.put(&mut self.db, label, &());
+        for label in labels(trade, self.context) {
+            LOT_LABELS.put(&mut self.db, &label, &());
         }
         if trade.authority == Authority::Instructions {
             for party in self.hosted_parties(trade) {
@@ -49,48 +59,65 @@ impl Step<'_> {
         self.publish(trade, Outcome::Aborted(code), &Moves::default(), requested_at, at);
     }
 
-    fn move_contracts(
+    fn move_pooled(
         &mut self,
-        trade: &Part,
         account: &Account,
-        claim: Claim,
-        at: Offset,
+        movement: &Movement,
+        holding: &mut Holding,
         moves: &mut Moves,
     ) -> Result<(), StoreError> {
-        let mut holding = HOLDINGS.get(&self.db, account)?.unwrap_or_else(|| {
-            HOLDERS.put(&mut self.db, &(account.1.clone(), account.0.clone()), &());
-            Holding::default()
-        });
-        let undo = Undo { before: holding.totals, consumed: claim.inputs.into_iter().collect() };
-        for (slot, stored) in &undo.consumed {
-            CONTRACTS.delete(&mut self.db, &(account.clone(), slot.clone()));
-            let total = holding.totals.of(slot);
-            total.amount -= u128::from(stored.amount);
-            total.contracts -= 1;
-            add_to_runs(&mut moves.consumed, account, slot, stored);
+        let id = |leg, serial| ContractId { offset: holding.changed_at, leg, serial };
+        let by_amount = |(_, leg): &&(u8, &Leg)| leg.lot.is_none();
+        let mut outputs =
+            Vec::from_iter(movement.receives.iter().filter(by_amount).map(|(index, leg)| {
+                let count = if let LegKind::Issue { contracts } = leg.kind { contracts } else { 1 };
+                (id(*index, 0), count, leg.amount)
+            }));
+        if let Some((first_paying_leg, _)) = movement.sends.iter().find(by_amount) {
+            let change_id = id(*first_paying_leg, 1);
+            let (consumed, change) = pool::consume(&self.db, account, holding, movement.paid())?;
+            moves.consumed.extend(consumed);
+            outputs.extend(change.map(|change| (change_id, 1, change)));
         }
-
-        let received = trade.legs.iter().filter(|(_, leg)| {
-            leg.kind != LegKind::Redeem && leg.receiver == account.0 && leg.instrument == account.1
-        });
-        let change = claim.change.map(|(leg, amount)| {
-            (Slot::Pooled(ContractId { offset: at, leg, serial: 1 }), Stored { amount, id: None })
-        });
-        for (slot, stored) in
-            received.flat_map(|(index, leg)| outputs(*index, leg, at)).chain(change)
-        {
-            CONTRACTS.put(&mut self.db, &(account.clone(), slot.clone()), &stored);
-            let total = holding.totals.of(&slot);
-            total.amount += u128::from(stored.amount);
-            total.contracts += 1;
-            add_to_runs(&mut moves.created, account, &slot, &stored);
+        outputs.sort();
+        for (first, count, amount) in outputs {
+            let ids = (first.serial..).map(|serial| ContractId { serial, ..first });
+            pool::append(&mut self.db, account, holding, ids.zip(amount.split(count)));
+            let ((owner, instrument), amount) = (account.clone(), amount.get());
+            moves.created.push(ContractRun { owner, instrument, first, count, amount, lot: None });
         }
-
-        holding.changed_at = at;
-        holding.oldest = holding.oldest.max(claim.oldest.unwrap_or_default());
-        HOLDINGS.put(&mut self.db, account, &holding);
-        UNDO.put(&mut self.db, &(account.clone(), at), &undo);
         Ok(())
+    }
+
+    /// Returns the lots that were consumed.
+    fn move_lots(
+        &mut self,
+        account: &Account,
+        movement: &Movement,
+        holding: &mut Holding,
+        moves: &mut Moves,
+    ) -> Result<Vec<(LotName, Lot)>, StoreError> {
+        let mut consumed = Vec::new();
+        for name in movement.sends.iter().filter_map(|(_, leg)| leg.lot.clone()) {
+            let key = (account.clone(), name);
+            let lost = || StoreError::Damaged("a reserved lot is gone".into());
+            let lot = LOTS.get(&self.db, &key)?.ok_or_else(lost)?;
+            LOTS.delete(&mut self.db, &key);
+            holding.lots.amount -= u128::from(lot.amount);
+            holding.lots.contracts -= 1;
+            moves.consumed.push(lot.contract(account, &key.1).into());
+            consumed.push((key.1, lot));
+        }
+        for (index, leg) in &movement.receives {
+            let Some(name) = leg.lot_received() else { continue };
+            let id = ContractId { offset: holding.changed_at, leg: *index, serial: 0 };
+            let lot = Lot { id, amount: leg.amount };
+            holding.lots.amount += u128::from(lot.amount);
+            holding.lots.contracts += 1;
+            moves.created.push(lot.contract(account, &name).into());
+            LOTS.put(&mut self.db, &(account.clone(), name), &lot);
+        }
+        Ok(consumed)
     }
 
     /// Gives each party its own update. Sharing a node shows a party nothing of its neighbours.
@@ -136,35 +163,5 @@ impl Step<'_> {
         let stakeholders = trade.legs().flat_map(|leg| self.context.stakeholders(leg));
         let parties = stakeholders.chain([&trade.key.submitter]);
         parties.filter(|party| self.context.hosts(party)).cloned().collect()
-    }
-}
-
-/// The contracts that a leg gives its receiver.
-fn outputs(index: u8, leg: &Leg, at: Offset) -> impl Iterator<Item = (Slot, Stored)> {
-    let count = if let LegKind::Issue { contracts } = leg.kind { contracts } else { 1 };
-    let lot = leg.lot_received();
-    (0..).zip(leg.amount.split(count)).map(move |(serial, amount): (u32, Amount)| {
-        let id = ContractId { offset: at, leg: index, serial };
-        match &lot {
-            Some(name) => (Slot::Lot(name.clone()), Stored { amount, id: Some(id) }),
-            None => (Slot::Pooled(id), Stored { amount, id: None }),
-        }
-    })
-}
-
-/// Extends the last run if this contract is the next of the same issue.
-fn add_to_runs(runs: &mut Vec<ContractRun>, account: &Account, slot: &Slot, stored: &Stored) {
-    let id = stored.id(slot);
-    if let Some(run) = runs.last_mut()
-        && id == (ContractId { serial: run.first.serial + run.count, ..run.first })
-        && (&run.owner, &run.instrument) == (&account.0, &account.1)
-        && let Some(amount) = run.amount.checked_add(stored.amount.get())
-    {
-        run.count += 1;
-        run.amount = amount;
-    } else {
-        let (owner, instrument) = account.clone();
-        let (amount, lot) = (stored.amount.get(), slot.lot());
-        runs.push(ContractRun { owner, instrument, first: id, count: 1, amount, lot });
     }
 }

@@ -1,16 +1,17 @@
 //! Step 3 of the commit: check a view, and approve or reject it.
 //!
 //! The order of the checks is a rule. A request that its submitter's host did not send leaves no
-//! trace, and nothing is locked or said about funds until the parties are known to have agreed.
+//! trace, and nothing is reserved or said about funds until the parties are known to have agreed.
 
-use commit::{Ballot, Reason};
+use commit::Reason;
 use envelope::Signature;
 use seal::Opened;
 use store::StoreError;
 use stream::Delivery;
 
-use super::flights::Part;
-use super::{Flight, Step, Topic, authority, funds};
+use super::flights::{Part, Stance};
+use super::needs::{Needs, needs};
+use super::{Flight, Step, Topic, authority};
 use crate::schema::{CONTRIBUTIONS, TRADES, TradeRecord};
 
 /// Why a check did not pass.
@@ -41,14 +42,14 @@ impl Step<'_> {
         let mut flight = Flight {
             requested_at: request.timestamp,
             deadline: self.context.keyring.roster().deadline(request.timestamp),
-            ballot: Ballot::Reject(Reason::Malformed),
             tree: None,
             trade: None,
-            plan: None,
+            stance: Stance::Waiting,
+            needs: Needs::new(),
         };
-        flight.ballot = match self.check(request, signature, &mut flight) {
-            Ok(approval) => approval,
-            Err(Objection::Reject(reason)) => Ballot::Reject(reason),
+        flight.stance = match self.check(request, signature, &mut flight) {
+            Ok(stance) => stance,
+            Err(Objection::Reject(reason)) => Stance::Rejected(reason),
             Err(Objection::Store(error)) => return Err(error),
         };
         Ok(flight)
@@ -60,25 +61,22 @@ impl Step<'_> {
         request: &Delivery,
         signature: &Signature,
         flight: &mut Flight,
-    ) -> Result<Ballot, Objection> {
+    ) -> Result<Stance, Objection> {
         let opened = seal::open(&request.part, &self.context.keyring, &self.context.directory);
         let view = opened.map_err(Reason::from)?;
         flight.tree = Some((view.root, view.secret));
         self.check_is_new_trade(&view, request, signature)?;
 
-        let approval = Ballot::Approve { root: view.root, leaves: view.leaves() };
         let Opened { header, terms, legs, .. } = view;
         let trade = Part { key: header.key, authority: header.authority, terms, legs };
         let trade = flight.trade.insert(trade);
         self.take_id(trade, request)?;
 
         authority::check(trade, request.timestamp, self.context, &self.db)?;
-        let plan = funds::plan(trade, request.timestamp, self.context, self.flights, &self.db)?;
-        if self.flights.block(&plan) {
-            return Err(Reason::Contended.into());
-        }
-        flight.plan = Some(plan);
-        Ok(approval)
+        let needs = needs(trade, self.context);
+        let stance = self.reserve(request.timestamp, &needs)?;
+        flight.needs = needs;
+        Ok(stance)
     }
 
     fn check_is_new_trade(

@@ -1,27 +1,34 @@
-//! Requests in flight, and the locks that they hold. A lock exists exactly as long as its flight.
+//! Requests in flight: where this node stands on each, and when time alone will change that.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 
-use commit::{Ballot, Root, TradeSecret};
-use ledger::{Instrument, Leg, LotLabel, Offset, TradeKey};
+use commit::{Ballot, Reason, Root, TradeSecret};
+use ledger::{Leg, Offset, TradeKey};
 use seal::{Authority, Terms};
 use serde::{Deserialize, Serialize};
 
-use super::funds::Plan;
-use crate::schema::{Account, Slot};
+use super::needs::Needs;
 
 #[derive(Serialize, Deserialize)]
 pub struct Flight {
     pub(super) requested_at: Offset,
     pub(super) deadline: Offset,
-    pub(super) ballot: Ballot,
     /// What it takes to read the verdict. `None` if the view could not be opened.
     pub(super) tree: Option<(Root, TradeSecret)>,
     /// `None` if the request is no trade at all: forged, late, or for an id that is taken.
     pub(super) trade: Option<Part>,
-    /// `None` unless this node approved.
-    pub(super) plan: Option<Plan>,
+    pub(super) stance: Stance,
+    /// The queues that it stands in. A rejected flight stands in none.
+    pub(super) needs: Needs,
+}
+
+/// Only `Waiting` ever changes.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stance {
+    /// All is in order, but earlier flights have reserved what this one needs, and may yet abort.
+    Waiting,
+    Approved,
+    Rejected(Reason),
 }
 
 /// This node's part of a trade.
@@ -40,80 +47,62 @@ impl Part {
     }
 }
 
-#[derive(Default)]
-pub struct Flights {
-    by_request: BTreeMap<Offset, Flight>,
-    /// With the request's timestamp. The two orders differ once the timeout has been changed.
-    deadlines: BTreeSet<(Offset, Offset)>,
-    accounts: BTreeMap<Account, Held>,
-    labels: BTreeSet<(Instrument, LotLabel)>,
+impl Flight {
+    pub(super) fn ballot(&self) -> Option<Ballot> {
+        match self.stance {
+            Stance::Waiting => None,
+            Stance::Rejected(reason) => Some(Ballot::Reject(reason)),
+            Stance::Approved => {
+                let legs = self.trade.as_ref()?.legs.iter().map(|(index, _)| usize::from(*index));
+                Some(Ballot::Approve { root: self.tree?.0, leaves: legs.chain([0]).collect() })
+            }
+        }
+    }
+
+    /// A flight waits for half of its time at most. Or one that is stuck behind a paused node would
+    /// pass the wait on to others, and they to others still.
+    fn alarm(&self) -> (Offset, Offset) {
+        let halfway = Offset(self.requested_at.0.midpoint(self.deadline.0));
+        (if self.stance == Stance::Waiting { halfway } else { self.deadline }, self.requested_at)
+    }
 }
 
 #[derive(Default)]
-struct Held {
-    locked: BTreeSet<Slot>,
-    incoming: u128,
+pub struct Flights {
+    by_request: BTreeMap<Offset, Flight>,
+    alarms: BTreeSet<(Offset, Offset)>,
+    /// Those that have changed since their votes were last handed to the link.
+    unsent: BTreeSet<Offset>,
 }
 
 impl Flights {
     pub fn insert(&mut self, flight: Flight) {
-        if let Some(plan) = &flight.plan {
-            for (account, claim) in &plan.claims {
-                let held = self.accounts.entry(account.clone()).or_default();
-                held.incoming += claim.incoming;
-                held.locked.extend(claim.locks().cloned());
-            }
-            self.labels.extend(plan.labels.iter().cloned());
-        }
-        self.deadlines.insert((flight.deadline, flight.requested_at));
+        self.alarms.insert(flight.alarm());
+        self.unsent.insert(flight.requested_at);
         self.by_request.insert(flight.requested_at, flight);
     }
 
     pub fn remove(&mut self, requested_at: Offset) -> Flight {
         let flight = self.by_request.remove(&requested_at).expect("the caller has just seen it");
-        self.deadlines.remove(&(flight.deadline, requested_at));
-        if let Some(plan) = &flight.plan {
-            for (account, claim) in &plan.claims {
-                let mut held = self.accounts.remove(account).unwrap_or_default();
-                held.incoming -= claim.incoming;
-                for slot in claim.locks() {
-                    held.locked.remove(slot);
-                }
-                if held.incoming > 0 || !held.locked.is_empty() {
-                    self.accounts.insert(account.clone(), held);
-                }
-            }
-            for label in &plan.labels {
-                self.labels.remove(label);
-            }
-        }
+        self.alarms.remove(&flight.alarm());
+        self.unsent.remove(&requested_at);
         flight
     }
 
-    pub fn contains(&self, requested_at: Offset) -> bool {
-        self.by_request.contains_key(&requested_at)
+    pub fn get(&self, requested_at: Offset) -> Option<&Flight> {
+        self.by_request.get(&requested_at)
     }
 
-    pub fn after(&self, offset: Offset) -> impl Iterator<Item = &Flight> {
-        self.by_request.range((Bound::Excluded(offset), Bound::Unbounded)).map(|(_, flight)| flight)
+    /// The flight that time will change first, and when.
+    pub fn next_alarm(&self) -> Option<(Offset, &Flight)> {
+        self.alarms.first().map(|(at, requested_at)| (*at, &self.by_request[requested_at]))
     }
 
-    /// The earliest deadline, and the timestamp of its request.
-    pub fn next_deadline(&self) -> Option<(Offset, Offset)> {
-        self.deadlines.first().copied()
+    pub fn mark_all_unsent(&mut self) {
+        self.unsent.extend(self.by_request.keys());
     }
 
-    /// Whether a flight holds anything that this plan needs.
-    pub fn block(&self, plan: &Plan) -> bool {
-        let needs_locked_contract = plan.claims.iter().any(|(account, claim)| {
-            let held = self.accounts.get(account);
-            held.is_some_and(|held| claim.locks().any(|slot| held.locked.contains(slot)))
-        });
-        needs_locked_contract || !self.labels.is_disjoint(&plan.labels)
-    }
-
-    /// The most by which the flights can raise an account's balance.
-    pub fn incoming(&self, account: &Account) -> u128 {
-        self.accounts.get(account).map_or(0, |held| held.incoming)
+    pub fn take_unsent(&mut self) -> impl Iterator<Item = &Flight> {
+        std::mem::take(&mut self.unsent).into_iter().map(|at| &self.by_request[&at])
     }
 }

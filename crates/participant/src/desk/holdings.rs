@@ -1,16 +1,16 @@
 //! Balances and contracts, as of any offset that the node has reached.
 //!
-//! The store holds the present. The past is the present less what has been created since, plus what
-//! has been consumed since, so a read costs more the further back it goes.
+//! An account's past is in the undo record of its next change, and its pooled contracts are never
+//! deleted. Only for lots does a read cost more the further back it goes.
 
 use std::collections::BTreeMap;
 
-use ledger::{Balance, Code, Contract, ContractId, Instrument, Offset, Party, Problem};
+use ledger::{Balance, Code, Contract, ContractId, Instrument, LotName, Offset, Party, Problem};
 use serde::{Deserialize, Serialize};
 use store::StoreError;
 
 use super::{Answer, Desk};
-use crate::schema::{Account, CONTRACTS, HOLDERS, HOLDINGS, Holding, Slot, Stored, UNDO, Undo};
+use crate::schema::{Account, CONTRACTS, HOLDERS, HOLDINGS, Holding, LOTS, UNDO, Undo};
 
 /// Which accounts a party asks about.
 pub struct Holdings {
@@ -25,7 +25,20 @@ pub struct Holdings {
 pub struct Cursor {
     pub offset: Offset,
     account: Account,
-    slot: Slot,
+    place: Place,
+}
+
+/// Within an account, pooled contracts are listed by age, and then lots by name.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Place {
+    Pooled(ContractId),
+    Lot(LotName),
+}
+
+impl Place {
+    fn of(contract: &Contract) -> Self {
+        contract.lot.clone().map_or(Self::Pooled(contract.id), Self::Lot)
+    }
 }
 
 pub struct Page {
@@ -40,8 +53,7 @@ impl Desk<'_> {
         let mut balances = Vec::new();
         for row in self.accounts(holdings, None, at)? {
             let (account, holding) = row?;
-            let next_change = self.changes_after(&account, &holding, at).next().transpose()?;
-            let totals = next_change.map_or(holding.totals, |undo| undo.before);
+            let totals = self.holding_at(&account, holding, at)?;
             if totals.pooled.contracts + totals.lots.contracts > 0 {
                 let narrow = |amount| u64::try_from(amount).unwrap_or(u64::MAX);
                 balances.push(Balance {
@@ -67,15 +79,16 @@ impl Desk<'_> {
         let (mut contracts, mut last) = (Vec::new(), None);
         for row in self.accounts(holdings, after.map(|cursor| &cursor.account), at)? {
             let (account, holding) = row?;
-            let after = after.filter(|cursor| cursor.account == account).map(|cursor| &cursor.slot);
+            let after =
+                after.filter(|cursor| cursor.account == account).map(|cursor| &cursor.place);
             // One more than fits shows whether there is another page.
             let wanted = page_size - contracts.len() + 1;
-            for (slot, stored) in self.live_at(&account, &holding, at, after, wanted)? {
+            for (place, contract) in self.live_at(&account, holding, at, after, wanted)? {
                 if contracts.len() == page_size {
                     return Ok(Page { contracts, next: last });
                 }
-                contracts.push(stored.contract(&account, &slot));
-                last = Some(Cursor { offset: at, account: account.clone(), slot });
+                contracts.push(contract);
+                last = Some(Cursor { offset: at, account: account.clone(), place });
             }
         }
         Ok(Page { contracts, next: None })
@@ -97,14 +110,14 @@ impl Desk<'_> {
             self.context.directory.issuer(instrument)?;
         }
         if !as_issuer {
-            return Ok(match (instrument, first) {
-                (Some(only), _) => {
+            return Ok(match instrument {
+                Some(only) => {
                     Box::new(HOLDINGS.with_prefix(self.db, &(party.clone(), only.clone())))
                 }
-                (None, Some((_, first))) => {
-                    Box::new(HOLDINGS.between(self.db, &(party.clone(), first.clone()), party))
+                None => {
+                    let first = first.map(|(_, instrument)| (party.clone(), instrument.clone()));
+                    Box::new(HOLDINGS.resume(self.db, party, first.as_ref()))
                 }
-                (None, None) => Box::new(HOLDINGS.with_prefix(self.db, party)),
             });
         }
         let issued = self.context.directory.instruments.iter().filter(move |(name, listing)| {
@@ -112,13 +125,13 @@ impl Desk<'_> {
                 && instrument.as_ref().is_none_or(|only| only == *name)
                 && first.is_none_or(|(_, first)| *name >= first)
         });
-        let holders = issued.flat_map(move |(name, _)| -> Box<dyn Iterator<Item = _>> {
-            match first.filter(|(_, first)| first == name) {
-                Some((owner, _)) => {
-                    Box::new(HOLDERS.between(self.db, &(name.clone(), owner.clone()), name))
-                }
-                None => Box::new(HOLDERS.with_prefix(self.db, name)),
-            }
+        let holders = issued.flat_map(move |(name, _)| {
+            let first = first.filter(|(_, first)| first == name);
+            HOLDERS.resume(
+                self.db,
+                name,
+                first.map(|(owner, _)| (name.clone(), owner.clone())).as_ref(),
+            )
         });
         Ok(Box::new(holders.map(|row| {
             let ((instrument, owner), ()) = row?;
@@ -132,41 +145,61 @@ impl Desk<'_> {
     fn live_at(
         &self,
         account: &Account,
-        holding: &Holding,
+        now: Holding,
         at: Offset,
-        after: Option<&Slot>,
+        after: Option<&Place>,
         wanted: usize,
-    ) -> Result<BTreeMap<Slot, Stored>, StoreError> {
-        let belongs = |slot: &Slot, stored: &Stored| {
-            stored.id(slot).offset <= at && after.is_none_or(|after| slot > after)
-        };
-        let key = |slot: &Slot| (account.clone(), slot.clone());
-        let oldest = Slot::Pooled(holding.oldest);
-        let newest = Slot::Pooled(ContractId { offset: at, leg: u8::MAX, serial: u32::MAX });
-        let pooled =
-            CONTRACTS.between(self.db, &key(after.unwrap_or(&oldest).max(&oldest)), &key(&newest));
-        let lots = (holding.totals.lots.contracts > 0).then(|| {
-            let first = after.unwrap_or(&newest).max(&newest);
-            CONTRACTS.between(self.db, &key(first), account)
-        });
-
+    ) -> Result<BTreeMap<Place, Contract>, StoreError> {
+        let then = self.holding_at(account, now, at)?;
         let mut found = BTreeMap::new();
-        for row in pooled.chain(lots.into_iter().flatten()) {
-            let ((_, slot), stored) = row?;
-            if belongs(&slot, &stored) {
-                found.insert(slot, stored);
+        // Keeps the first that are wanted, and says whether there are enough.
+        let mut offer = |contract: Contract| {
+            let place = Place::of(&contract);
+            if contract.id.offset <= at && after.is_none_or(|after| place > *after) {
+                found.insert(place, contract);
             }
-            if found.len() == wanted {
+            if found.len() > wanted {
+                found.pop_last();
+            }
+            found.len() == wanted
+        };
+
+        let newest = ContractId { offset: at, leg: u8::MAX, serial: u32::MAX };
+        let (first, lots) = match after {
+            None => (then.front, None),
+            Some(Place::Pooled(id)) => (then.front.max(*id), None),
+            Some(Place::Lot(name)) => (newest, Some((account.clone(), name.clone()))),
+        };
+        for row in CONTRACTS.between(self.db, &(account.clone(), first), &(account.clone(), newest))
+        {
+            if offer(row.map(|((_, id), pooled)| pooled.contract(account, id))?) {
+                return Ok(found);
+            }
+        }
+        if then.lots.contracts == 0 {
+            return Ok(found);
+        }
+        for row in LOTS.resume(self.db, account, lots.as_ref()) {
+            if offer(row.map(|((_, name), lot)| lot.contract(account, &name))?) {
                 break;
             }
         }
-        for undo in self.changes_after(account, holding, at) {
-            found.extend(undo?.consumed.into_iter().filter(|(slot, stored)| belongs(slot, stored)));
-            while found.len() > wanted {
-                found.pop_last();
+        for undo in self.changes_after(account, &now, at) {
+            for (name, lot) in undo?.lots {
+                offer(lot.contract(account, &name));
             }
         }
         Ok(found)
+    }
+
+    fn holding_at(
+        &self,
+        account: &Account,
+        now: Holding,
+        at: Offset,
+    ) -> Result<Holding, StoreError> {
+        let next_change = self.changes_after(account, &now, at).next().transpose()?;
+        Ok(next_change.map_or(now, |undo| undo.before))
     }
 
     fn changes_after(

@@ -1,0 +1,129 @@
+//! What a trade does to the accounts that this node stores, and what it must reserve to do so.
+//!
+//! A leg by amount reserves that amount, and no contract. Any number of trades can be in flight
+//! against one contract, for as long as it covers them all. This is O'Neil's escrow method.
+
+use std::collections::BTreeMap;
+
+use commit::Reason;
+use ledger::{Amount, Instrument, Leg, LegKind, LotLabel, LotName};
+use serde::{Deserialize, Serialize};
+use store::{Read, StoreError};
+
+use super::flights::Part;
+use crate::Context;
+use crate::schema::{Account, HOLDINGS, LOT_LABELS, LOTS};
+
+/// One account's share of a trade. Legs come with their places in the trade.
+#[derive(Default)]
+pub struct Movement<'a> {
+    pub sends: Vec<(u8, &'a Leg)>,
+    pub receives: Vec<(u8, &'a Leg)>,
+}
+
+impl Movement<'_> {
+    pub fn paid(&self) -> u128 {
+        sum_by_amount(&self.sends)
+    }
+}
+
+fn sum_by_amount(legs: &[(u8, &Leg)]) -> u128 {
+    legs.iter().filter(|(_, leg)| leg.lot.is_none()).map(|(_, leg)| u128::from(leg.amount)).sum()
+}
+
+pub fn movements<'a>(trade: &'a Part, context: &Context) -> BTreeMap<Account, Movement<'a>> {
+    let mut movements = BTreeMap::<Account, Movement>::new();
+    for (index, leg) in &trade.legs {
+        if !leg.is_issue() && context.stores(&leg.sender, &leg.instrument) {
+            let account = (leg.sender.clone(), leg.instrument.clone());
+            movements.entry(account).or_default().sends.push((*index, leg));
+        }
+        if leg.kind != LegKind::Redeem && context.stores(&leg.receiver, &leg.instrument) {
+            let account = (leg.receiver.clone(), leg.instrument.clone());
+            movements.entry(account).or_default().receives.push((*index, leg));
+        }
+    }
+    movements
+}
+
+/// The lots that a trade issues, if this is their issuer's node.
+pub fn labels(trade: &Part, context: &Context) -> Vec<(Instrument, LotLabel)> {
+    let issues = trade.legs().filter(|leg| leg.is_issue() && context.hosts(&leg.sender));
+    issues.filter_map(|leg| Some((leg.instrument.clone(), leg.lot.clone()?.label))).collect()
+}
+
+/// Something of which committed state has only so much.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Resource {
+    /// An account's balance. A credit counts only once it has committed, so one leg cannot spend
+    /// what another brings.
+    Funds(Account),
+    /// A lot of this name and size: one, or none.
+    Lot(Account, LotName, Amount),
+    /// A label that its instrument has never had.
+    FreshLabel((Instrument, LotLabel)),
+    /// A name under which the account holds no lot. An honest issuer never lets a name recur, but
+    /// a hostile one could otherwise overwrite one lot with another.
+    FreeName(Account, LotName),
+    /// What a balance can still take before it reaches 2^63.
+    Room(Account),
+}
+
+pub type Needs = BTreeMap<Resource, u128>;
+
+impl Resource {
+    pub fn supply(&self, db: &dyn Read) -> Result<u128, StoreError> {
+        let balance = |account| Ok(HOLDINGS.get(db, account)?.unwrap_or_default().pooled.amount);
+        let lot =
+            |account: &Account, name: &LotName| LOTS.get(db, &(account.clone(), name.clone()));
+        match self {
+            Self::Funds(account) => balance(account),
+            Self::Lot(account, name, size) => {
+                Ok(lot(account, name)?.is_some_and(|lot| lot.amount == *size).into())
+            }
+            Self::FreshLabel(label) => Ok(LOT_LABELS.get(db, label)?.is_none().into()),
+            Self::FreeName(account, name) => Ok(lot(account, name)?.is_none().into()),
+            Self::Room(account) => Ok(u128::from(Amount::MAX).saturating_sub(balance(account)?)),
+        }
+    }
+
+    /// Why a trade is rejected that needs more than there is.
+    pub fn shortage(&self) -> Reason {
+        match self {
+            Self::Funds(_) => Reason::InsufficientFunds,
+            Self::FreeName(_, name) if name.transfers == 0 => Reason::LotLabelTaken,
+            Self::Lot(..) | Self::FreeName(..) => Reason::UnknownLot,
+            Self::FreshLabel(_) => Reason::LotLabelTaken,
+            Self::Room(_) => Reason::BalanceOverflow,
+        }
+    }
+}
+
+pub fn needs(trade: &Part, context: &Context) -> Needs {
+    let mut needs = Needs::new();
+    let mut need = |resource, quantity| {
+        if quantity > 0 {
+            *needs.entry(resource).or_default() += quantity;
+        }
+    };
+    for (account, movement) in movements(trade, context) {
+        need(Resource::Funds(account.clone()), movement.paid());
+        for (_, leg) in &movement.sends {
+            if let Some(name) = &leg.lot {
+                need(Resource::Lot(account.clone(), name.clone(), leg.amount), 1);
+            }
+        }
+        // Only the owner's node, which knows that the owner agreed, may say what it can receive.
+        if context.hosts(&account.0) {
+            for name in movement.receives.iter().filter_map(|(_, leg)| leg.lot_received()) {
+                need(Resource::FreeName(account.clone(), name), 1);
+            }
+            let gain = sum_by_amount(&movement.receives).saturating_sub(movement.paid());
+            need(Resource::Room(account), gain);
+        }
+    }
+    for label in labels(trade, context) {
+        need(Resource::FreshLabel(label), 1);
+    }
+    needs
+}
