@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use api::v1::ledger_client::LedgerClient;
 use ledger::{Code, Offset, Problem};
 use prost::Message;
-use seal::{Registry, SealingKey};
+use seal::{Channels, Registry, SealingKey};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
@@ -50,6 +50,7 @@ pub(crate) struct Shared {
     highest_offset: AtomicU64,
     pub patience: Duration,
     pub sealing_key: SealingKey,
+    pub channels: Channels,
     pub clock: Cached<Reading>,
     pub registry: Cached<(Arc<Registry>, Instant)>,
 }
@@ -84,6 +85,7 @@ impl Client {
             highest_offset: AtomicU64::new(0),
             patience,
             sealing_key: profile.sealing_key.clone(),
+            channels: Channels::default(),
             clock: Cached::default(),
             registry: Cached::default(),
         };

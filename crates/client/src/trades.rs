@@ -197,9 +197,10 @@ impl Client {
 
     /// Encrypts each recipient's view. Nothing is sent, except perhaps for a newer registry.
     pub async fn seal(&self, trade: &Trade, expires_at: Offset) -> Result<Bytes, Problem> {
-        let key = &self.shared.sealing_key;
+        let (key, channels) = (&self.shared.sealing_key, &self.shared.channels);
         let seal = |registry: &Registry| {
-            seal::seal(trade, expires_at, registry, key, &mut rand::rng()).map(|it| it.encode())
+            seal::seal(trade, expires_at, registry, key, channels, &mut rand::rng())
+                .map(|it| it.encode())
         };
         let sealed = match seal(&*self.registry().await?) {
             Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. }) => {

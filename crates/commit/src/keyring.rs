@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use envelope::{PublicKeys, Purpose, SecretKeys, Signature, SymmetricKey, Verifier};
+use envelope::{Channels, PublicKeys, Purpose, SecretKeys, Signature, SymmetricKey, Verifier};
 use shell::NodeError;
 use stream::MemberId;
 
@@ -35,6 +35,7 @@ pub fn read_keys(seed_file: &Path) -> Result<SecretKeys, NodeError> {
 pub struct Keyring {
     me: MemberId,
     secret: Arc<SecretKeys>,
+    channels: Channels,
     roster: Roster,
     peers: BTreeMap<MemberId, Peer>,
 }
@@ -49,7 +50,8 @@ struct Peer {
 impl Keyring {
     /// Knows no members until it is given a roster.
     pub fn new(me: MemberId, secret: SecretKeys) -> Self {
-        Self { me, secret: Arc::new(secret), roster: Roster::default(), peers: BTreeMap::new() }
+        let (channels, roster, peers) = Default::default();
+        Self { me, secret: Arc::new(secret), channels, roster, peers }
     }
 
     pub fn with_roster(&self, roster: Roster) -> Result<Self, MissingKey> {
@@ -58,7 +60,8 @@ impl Keyring {
         }
         let peer = |keys| Peer { keys, verifier: OnceLock::new(), pair_key: OnceLock::new() };
         let peers = roster.members.iter().map(|(id, member)| (*id, peer(member.keys))).collect();
-        Ok(Self { me: self.me, secret: Arc::clone(&self.secret), roster, peers })
+        let secret = Arc::clone(&self.secret);
+        Ok(Self { me: self.me, secret, channels: Channels::default(), roster, peers })
     }
 
     pub fn me(&self) -> MemberId {
@@ -67,6 +70,11 @@ impl Keyring {
 
     pub fn secret(&self) -> &SecretKeys {
         &self.secret
+    }
+
+    /// For the requests that this node seals itself.
+    pub fn channels(&self) -> &Channels {
+        &self.channels
     }
 
     pub fn roster(&self) -> &Roster {

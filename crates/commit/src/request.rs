@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use envelope::{CryptoError, PublicKeys, Purpose, SecretKeys, Signature};
+use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, Signature};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
@@ -99,9 +99,10 @@ impl BlindTree {
     pub fn seal(
         &self,
         mediator: &PublicKeys,
+        channels: &Channels,
         rng: &mut impl CryptoRng,
     ) -> Result<Vec<u8>, CryptoError> {
-        mediator.seal(BLIND_TREE, &encode(self), rng)
+        channels.seal(mediator, BLIND_TREE, &encode(self), rng)
     }
 
     pub fn decrypt(part: &[u8], mediator: &SecretKeys) -> Result<Vec<u8>, Malformed> {

@@ -4,17 +4,14 @@ use std::fmt;
 use std::str::FromStr;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
-use hpke::aead::AesGcm128;
-use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256 as Kem;
-use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
+use hpke::{Kem as _, Serializable};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use x25519_dalek::StaticSecret;
 
+use crate::channel::Inbox;
 use crate::{CryptoError, Purpose, SymmetricKey};
-
-const ENCAPSULATION_BYTES: usize = 32;
 
 /// The one secret that a member must keep safe, and apart from its data disk.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +53,7 @@ impl fmt::Debug for Seed {
 pub struct SecretKeys {
     seed: Seed,
     signing: SigningKey,
-    sealing: <Kem as hpke::Kem>::PrivateKey,
+    sealing: Inbox,
     pairing: StaticSecret,
     public: PublicKeys,
 }
@@ -72,7 +69,7 @@ impl SecretKeys {
             sealing: sealing_public.to_bytes().into(),
             pairing: x25519_dalek::PublicKey::from(&pairing).to_bytes(),
         };
-        Self { seed: seed.clone(), signing, sealing, pairing, public }
+        Self { seed: seed.clone(), signing, sealing: Inbox::new(sealing), pairing, public }
     }
 
     pub fn public(&self) -> PublicKeys {
@@ -89,22 +86,9 @@ impl SecretKeys {
         Signature(*signature.r_bytes(), *signature.s_bytes())
     }
 
-    /// Opens what [`PublicKeys::seal`] made. That proves nothing about who made it.
+    /// Opens what [`Channels::seal`](crate::Channels::seal) made. That proves nothing about who made it.
     pub fn open(&self, purpose: Purpose, sealed: &[u8]) -> Result<Vec<u8>, CryptoError> {
-        let (encapsulation, ciphertext) =
-            sealed.split_at_checked(ENCAPSULATION_BYTES).ok_or(CryptoError::NotAuthentic)?;
-        Deserializable::from_bytes(encapsulation)
-            .and_then(|encapsulation| {
-                hpke::single_shot_open::<AesGcm128, HkdfSha256, Kem>(
-                    &OpModeR::Base,
-                    &self.sealing,
-                    &encapsulation,
-                    purpose.as_bytes(),
-                    ciphertext,
-                    &[],
-                )
-            })
-            .map_err(|_| CryptoError::NotAuthentic)
+        self.sealing.open(purpose, sealed)
     }
 
     /// The key that this member shares with `other` and nobody else. Both derive the same one.
@@ -128,28 +112,6 @@ pub struct PublicKeys {
 }
 
 impl PublicKeys {
-    /// Encrypts under a fresh key, and puts that key in front, wrapped for this member.
-    pub fn seal(
-        &self,
-        purpose: Purpose,
-        plaintext: &[u8],
-        rng: &mut impl CryptoRng,
-    ) -> Result<Vec<u8>, CryptoError> {
-        let (encapsulation, ciphertext) = Deserializable::from_bytes(&self.sealing)
-            .and_then(|recipient| {
-                hpke::single_shot_seal_with_rng::<AesGcm128, HkdfSha256, Kem>(
-                    &OpModeS::Base,
-                    &recipient,
-                    purpose.as_bytes(),
-                    plaintext,
-                    &[],
-                    rng,
-                )
-            })
-            .map_err(|_| CryptoError::BadPublicKey)?;
-        Ok([encapsulation.to_bytes().as_slice(), &ciphertext].concat())
-    }
-
     /// Decompresses the signing key, which is worth doing only once.
     pub fn verifier(&self) -> Verifier {
         Verifier(VerifyingKey::from_bytes(&self.signing).ok())
@@ -184,16 +146,6 @@ mod tests {
 
     fn keys() -> SecretKeys {
         SecretKeys::derive(&Seed::random(&mut rand::rng()))
-    }
-
-    #[test]
-    fn only_the_recipient_opens_an_envelope_and_only_for_its_purpose() {
-        let (recipient, other) = (keys(), keys());
-        let sealed = recipient.public().seal("view", b"100 EUR", &mut rand::rng()).unwrap();
-        assert_eq!(recipient.open("view", &sealed).unwrap(), b"100 EUR");
-        assert!(recipient.open("vote", &sealed).is_err());
-        assert!(recipient.open("view", &sealed[..20]).is_err());
-        assert!(other.open("view", &sealed).is_err());
     }
 
     #[test]

@@ -2,16 +2,18 @@
 //!
 //! | need | primitive |
 //! | --- | --- |
-//! | encrypt to a member, as anyone | HPKE (RFC 9180): X25519, HKDF-SHA256, AES-128-GCM |
+//! | agree on a key with a member, as anyone | HPKE (RFC 9180), export only: X25519, HKDF-SHA256 |
 //! | encrypt under a shared key | AES-256-GCM-SIV (RFC 8452) |
 //! | sign | Ed25519, verified strictly |
 //! | derive keys | BLAKE3 |
 //!
 //! Each use names its [`Purpose`], so that bytes made for one cannot be replayed as another.
 
+mod channel;
 mod keys;
 mod symmetric;
 
+pub use channel::Channels;
 pub use keys::{PublicKeys, SecretKeys, Seed, Signature, Verifier};
 pub use symmetric::SymmetricKey;
 

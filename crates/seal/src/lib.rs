@@ -12,6 +12,7 @@ mod registry;
 mod sealed;
 mod view;
 
+pub use envelope::Channels;
 pub use instructed::{Contribution, assemble, coordination_terms};
 pub use registry::{Directory, Listing, Registry};
 pub use sealed::{Draft, Sealed, SealingKey, seal};

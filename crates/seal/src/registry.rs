@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use commit::codec::{Malformed, decode, encode, require};
 use commit::{Confirmers, Message, Roster};
-use envelope::{CryptoError, PublicKeys, Purpose, SecretKeys, Seed, Signature};
+use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, Seed, Signature};
 use ledger::{Code, Instrument, InstrumentKind, Leg, Party, Problem};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -45,8 +45,11 @@ impl Registry {
         let ciphertext = Bytes::from(seed.key(KEY).encrypt(&[], &encode(&self.directory)));
         let signature = governance.sign(SIGNATURE, &ciphertext);
         let participants = self.roster.members.range(MemberId::FIRST_PARTICIPANT..);
+        let channels = Channels::default();
         let parts = participants
-            .map(|(id, member)| Ok((*id, member.keys.seal(KEY, &encode(&seed), rng)?.into())))
+            .map(|(id, member)| {
+                Ok((*id, channels.seal(&member.keys, KEY, &encode(&seed), rng)?.into()))
+            })
             .collect::<Result<_, _>>()?;
         let directory = Submission {
             class: Class::Registry,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use commit::codec::{decode, encode};
 use commit::{BlindLeaf, BlindTree, LeafSet, Roster, TradeSecret};
-use envelope::Seed;
+use envelope::{Channels, Seed};
 use ledger::{Code, Offset, Problem, Trade};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -26,10 +26,14 @@ pub fn seal(
     expires_at: Offset,
     registry: &Registry,
     key: &SealingKey,
+    channels: &Channels,
     rng: &mut impl CryptoRng,
 ) -> Result<Sealed, Problem> {
-    Draft::of_trade(trade, expires_at, &registry.directory, key, rng)?
-        .encrypt(&registry.roster, rng)
+    Draft::of_trade(trade, expires_at, &registry.directory, key, rng)?.encrypt(
+        &registry.roster,
+        channels,
+        rng,
+    )
 }
 
 /// A request before encryption: what the mediator will see, and what each participant will.
@@ -97,8 +101,12 @@ impl Draft {
         Self { tree, views }
     }
 
-    /// Wraps a fresh key for each recipient.
-    pub fn encrypt(&self, roster: &Roster, rng: &mut impl CryptoRng) -> Result<Sealed, Problem> {
+    pub fn encrypt(
+        &self,
+        roster: &Roster,
+        channels: &Channels,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Sealed, Problem> {
         let no_key = |member| {
             Problem::new(
                 Code::InvalidRequest,
@@ -106,12 +114,13 @@ impl Draft {
             )
         };
         let mediator = roster.keys(MemberId::MEDIATOR);
-        let tree = mediator.and_then(|keys| self.tree.seal(keys, rng).ok());
+        let tree = mediator.and_then(|keys| self.tree.seal(keys, channels, rng).ok());
         let tree = tree.ok_or_else(|| no_key(MemberId::MEDIATOR))?;
         let mut parts = BTreeMap::from([(MemberId::MEDIATOR, tree.into())]);
         for (member, view) in &self.views {
             let keys = roster.keys(*member);
-            let part = keys.and_then(|keys| keys.seal(view::PURPOSE, &encode(view), rng).ok());
+            let part =
+                keys.and_then(|keys| channels.seal(keys, view::PURPOSE, &encode(view), rng).ok());
             parts.insert(*member, part.ok_or_else(|| no_key(*member))?.into());
         }
         Ok(Sealed { parts })

@@ -173,7 +173,7 @@ impl Hostile {
 
     /// It has no tag and no expiry, so the sequencer stops nothing on the honest nodes' behalf.
     fn request_signing(&mut self, draft: &Draft, root: Root) -> Submission {
-        let sealed = draft.encrypt(&self.registry.roster, &mut self.rng);
+        let sealed = draft.encrypt(&self.registry.roster, self.keyring.channels(), &mut self.rng);
         let signature = root.vouch(self.keyring.secret());
         let common = Bytes::from(encode(&Message::Request { signature }));
         let leaves = draft.tree.leaves_of(self.keyring.me());

@@ -81,7 +81,7 @@ impl Desk<'_> {
         }
         // No leg is hidden from this node, so the sealing key goes unused.
         let draft = Draft::of_trade(trade, expires_at, directory, &Seed::random(rng), rng)?;
-        self.submit_sealed(&trade.key.submitter, draft.encrypt(self.context.keyring.roster(), rng)?)
+        self.submit_sealed(&trade.key.submitter, self.encrypt(&draft, rng)?)
     }
 
     /// The node opens only its own view, and vouches for the root if the header names `submitter`.
@@ -219,8 +219,12 @@ impl Desk<'_> {
             sides.push(side);
         }
         let draft = seal::assemble(coordination, &sides, expires_at, &self.context.directory, rng)?;
-        let (request, _) = self.vouch(draft.encrypt(self.context.keyring.roster(), rng)?)?;
+        let (request, _) = self.vouch(self.encrypt(&draft, rng)?)?;
         Ok(Some(request))
+    }
+
+    fn encrypt(&self, draft: &Draft, rng: &mut impl CryptoRng) -> Result<Sealed, Problem> {
+        draft.encrypt(self.context.keyring.roster(), self.context.keyring.channels(), rng)
     }
 
     /// A node sends only what it will itself recognise when it comes back.

@@ -193,7 +193,14 @@ impl Clients {
                 }
                 Kind::Whole(trade) => {
                     let (registry, key) = (&env.consortium.registry, &self.sealing_key);
-                    let sealed = seal::seal(trade, expires_at, registry, key, &mut env.dice.0)?;
+                    let sealed = seal::seal(
+                        trade,
+                        expires_at,
+                        registry,
+                        key,
+                        &self.channels,
+                        &mut env.dice.0,
+                    )?;
                     ("sealed submissions", desk.submit_sealed(&trade.key.submitter, sealed))
                 }
             };

@@ -57,7 +57,14 @@ impl Stage {
         let (submitter, registry) = (&trade.key.submitter, self.registry.clone());
         let sealing_key = super::seed(stream::MemberId(u16::MAX));
         self.call(submitter, |desk, rng| {
-            let sealed = seal::seal(trade, desk.default_expiry(), &registry, &sealing_key, rng)?;
+            let sealed = seal::seal(
+                trade,
+                desk.default_expiry(),
+                &registry,
+                &sealing_key,
+                &Default::default(),
+                rng,
+            )?;
             desk.submit_sealed(submitter, sealed)
         })
     }
