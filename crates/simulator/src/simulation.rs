@@ -83,6 +83,14 @@ impl Simulation<'_> {
     fn run_to_the_end(&mut self) -> Checked {
         self.run_until(self.env.scenario.calm_at)?;
         narrate!(self.env, "the faults are over");
+        self.wait_for(|it| it.node_behind(Timestamp::ZERO))?;
+        let readiness = match (self.env.now() - self.env.scenario.calm_at).as_secs() {
+            0 => "all ready after the last fault in 0-1 s",
+            1..3 => "all ready after the last fault in 1-3 s",
+            3..6 => "all ready after the last fault in 3-6 s",
+            _ => "all ready after the last fault in 6 s or more",
+        };
+        self.env.tally.count(Group::Runs, readiness);
         self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
         // A node can look ready for a moment on a connection that is already dead.
         loop {
