@@ -40,6 +40,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Those that the hostile member makes. Without any, there is none.
     pub attacks: Vec<Attack>,
+    /// Whether it also floods the sequencer.
+    pub has_flood: bool,
     pub fault_count: usize,
     /// How many of the faults that need a victim choose a sequencer.
     pub sequencer_percent: u32,
@@ -104,6 +106,7 @@ impl Scenario {
             clock_skew: millis(dice.pick(&[0, 200, 3_600_000])),
             faults,
             attacks,
+            has_flood: dice.chance(15),
             fault_count: dice.between(2, 6 + calm_at.as_secs() as usize),
             sequencer_percent: dice.pick(&[15, 50, 90]),
             longest_fault: calm_at / dice.pick(&[2, 4, 12]),

@@ -3,9 +3,11 @@
 //! Its one party holds nothing and has nobody's mandate. So none of its trades may commit, or be
 //! told anything about funds, and the honest trades around them are judged as in any other run.
 
+use std::time::Duration;
+
 use ledger::{Amount, Code, Leg, Outcome, Party, Trade, TradeKey, Update};
 use rand::RngExt;
-use stream::{MemberId, Start, Timestamp};
+use stream::{Class, MemberId, Start, Submission, Timestamp};
 use workload::trace::PartyId;
 
 use super::link::Link;
@@ -19,6 +21,7 @@ use crate::tally::Group;
 
 /// For each tick.
 const ATTACK_PERCENT: u32 = 15;
+const FLOOD_BYTES: usize = 1_500_000;
 
 pub struct HostileNode {
     process: ProcessId,
@@ -26,6 +29,7 @@ pub struct HostileNode {
     link: Option<Link>,
     /// How many of the log's submissions it has seen.
     seen: usize,
+    floods_at: Option<Duration>,
 }
 
 impl HostileNode {
@@ -39,7 +43,8 @@ impl HostileNode {
         let (keys, registry) =
             (env.consortium.keys(Self::MEMBER).clone(), &env.consortium.registry);
         let hostile = Hostile::new(Self::MEMBER, keys, registry.clone(), env.dice.0.random());
-        Self { process, hostile, link: None, seen: 0 }
+        let floods_at = env.scenario.has_flood.then(|| env.dice.up_to(env.scenario.calm_at));
+        Self { process, hostile, link: None, seen: 0, floods_at }
     }
 
     /// Judges what an honest party shows of one of its trades.
@@ -71,8 +76,33 @@ impl HostileNode {
             env.tally.count(Group::Attacks, attack.name());
             submissions.extend(self.hostile.attack(attack, &aim(env, now)));
         }
+        if self.floods_at.take_if(|at| *at <= env.now()).is_some() {
+            narrate!(env, "attack: a flood");
+            env.tally.count(Group::Attacks, "a flood");
+            submissions.extend(flood(env, now));
+        }
         submissions.into_iter().for_each(|submission| _ = link.send(env, submission));
     }
+}
+
+/// More than a window, a batch or a connection's buffer holds, so that each has to be waited for.
+fn flood(env: &mut Environment, now: Timestamp) -> Vec<Submission> {
+    let bytes = env.dice.pick(&[20 << 10, 200 << 10, 700 << 10]);
+    let junk = Submission {
+        class: env.dice.pick(&[Class::Starts, Class::Finishes]),
+        expires_at: now.plus(millis(5_000)),
+        once: None,
+        common: vec![u8::MAX; bytes].into(),
+        parts: env
+            .consortium
+            .registry
+            .roster
+            .members
+            .keys()
+            .map(|it| (*it, Default::default()))
+            .collect(),
+    };
+    vec![junk; FLOOD_BYTES.div_ceil(bytes)]
 }
 
 /// Two payments by one party, under an id that an honest client is apt to use too.
