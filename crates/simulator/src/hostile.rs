@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use commit::codec::{decode, encode};
-use commit::{Ballot, Keyring, Message, Root, TradeSecret, Vote};
+use commit::{Ballot, Keyring, LeafSet, MAX_LEAVES, Message, Root, TradeSecret, Vote};
 use envelope::{SecretKeys, Seed};
 use ledger::Trade;
 use rand::SeedableRng;
@@ -175,7 +175,10 @@ impl Hostile {
         let sealed = draft.encrypt(&self.registry.roster, &mut self.rng);
         let signature = root.vouch(self.keyring.secret());
         let common = Bytes::from(encode(&Message::Request { signature }));
-        let leaves = draft.tree.leaves_of(self.keyring.me());
+        // No vote can name the leaves of a tree that is too large.
+        let fits = draft.tree.leaves.len() <= MAX_LEAVES;
+        let leaves =
+            if fits { draft.tree.leaves_of(self.keyring.me()) } else { LeafSet::default() };
         let approval = Ballot::Approve { root: draft.tree.root(), leaves };
         self.approvals.insert(common.clone(), (approval, draft.tree.secret));
         let parts = sealed.expect("its views are for members").parts.into_iter().collect();
