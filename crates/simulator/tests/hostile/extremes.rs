@@ -55,7 +55,11 @@ fn an_issuer_survives_a_holder_that_accepts_more_than_any_balance() {
     let mut scene = Scene::new();
     scene.stage.trust("mint", "mallory", Amount::MAX);
     for id in 0..3 {
-        scene.attack(Attack::AsItIs, &format!("mallory/i{id}"), &format!("mint issues mallory {MAX} EUR"));
+        scene.attack(
+            Attack::AsItIs,
+            &format!("mallory/i{id}"),
+            &format!("mint issues mallory {MAX} EUR"),
+        );
     }
     let to_itself = vec![format!("mallory pays mallory {MAX} EUR"); 3].join(", ");
     scene.began = scene.stage.now();

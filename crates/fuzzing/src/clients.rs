@@ -1,0 +1,152 @@
+//! What crosses the public API, in either direction.
+
+use participant::Holdings;
+use simulator::stage::party;
+
+use crate::members::stage;
+
+/// Protobuf has no types on the wire, so the same bytes are read as every message.
+pub mod api_messages {
+    use api::{convert_all, v1};
+    use ledger::{
+        Balance, Contract, Coordination, Instruction, Mandate, Offset, Problem, Revocation, Trade,
+        TradeState, TradeStatus,
+    };
+    use prost::Message;
+    use seal::{Registry, Sealed};
+    use simulator::stage::{legs, member};
+
+    use super::*;
+
+    fn read<M: Message + Default, T: TryFrom<M>>(input: &[u8]) -> Option<T> {
+        M::decode(input).ok()?.try_into().ok()
+    }
+
+    pub fn run(input: &[u8]) -> bool {
+        let (mut stage, host) = (stage(), party("a"));
+        let mut rng = stage.rng.clone();
+        let begun = [
+            read::<v1::SubmitRequest, Trade>(input)
+                .map(|it| stage.ask(&host, |desk| desk.submit(&it, Offset::MAX, &mut rng))),
+            read::<v1::InstructRequest, Instruction>(input)
+                .map(|it| stage.ask(&host, |desk| desk.instruct(it, Offset::MAX))),
+            read::<v1::CoordinateRequest, Coordination>(input)
+                .map(|it| stage.ask(&host, |desk| desk.coordinate(it, Offset::MAX))),
+            (Sealed::decode(input).ok())
+                .map(|it| stage.ask(&host, |desk| desk.submit_sealed(&host, it))),
+        ];
+        let is_call = begun.iter().any(Option::is_some);
+        for mut errand in begun.into_iter().flatten().flatten() {
+            let progress = stage.ask(&host, |desk| desk.advance(&mut errand, &mut rng));
+            progress.ok().and_then(|it| stage.send(member("a"), it.send?));
+            assert_eq!(stage.halted("a"), None);
+        }
+
+        let grant = Vec::from_iter(read::<v1::Mandate, Mandate>(input));
+        let revoke = Vec::from_iter(read::<v1::Revocation, Revocation>(input));
+        let _ = stage.ask(&host, |desk| desk.change_mandates(&host, &revoke, &grant, &mut rng));
+        let _ = read::<v1::Problem, Problem>(input);
+        is_call
+            | !grant.is_empty()
+            | read::<v1::TradeStatus, TradeStatus>(input).is_some()
+            | read::<v1::Contract, Contract>(input).is_some()
+            | read::<v1::Balance, Balance>(input).is_some()
+            | read::<v1::GetRegistryResponse, Registry>(input).is_some()
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let (mut stage, a) = (stage(), party("a"));
+        let text = "a pays a 70 EUR, a pays a 5 BOND as L1";
+        let submit = v1::SubmitRequest {
+            submitter: "a".into(),
+            trade_id: "t1".into(),
+            legs: convert_all(legs(text)),
+            ..Default::default()
+        };
+        let instruct = v1::InstructRequest {
+            party: "a".into(),
+            coordinator: "c".into(),
+            trade_id: "t1".into(),
+            legs: convert_all(legs(text)),
+            ..Default::default()
+        };
+        let state = TradeState::Decided(stage.updates("a", Offset::ZERO).remove(2));
+        let mandate = stage.ask(&a, |desk| desk.mandates(&a, None)).expect("it answers").remove(0);
+        let registry = v1::GetRegistryResponse::new(&stage.registry, stage.now(), member("a"));
+        let draft = stage.hostile().draft(&simulator::stage::trade("a/t1", text), Offset::MAX);
+        let sealed = draft.encrypt(&stage.registry.roster, &mut stage.rng).expect("it has keys");
+        vec![
+            submit.encode_to_vec(),
+            instruct.encode_to_vec(),
+            v1::TradeStatus::from(TradeStatus { offset: stage.now(), state }).encode_to_vec(),
+            v1::Mandate::from(mandate).encode_to_vec(),
+            registry.encode_to_vec(),
+            sealed.encode(),
+        ]
+    }
+}
+
+/// A header and claims, a line each: signed with the node's key, signed with another, and raw.
+pub mod tokens {
+    use api::token::TokenKey;
+    use aws_lc_rs::hmac;
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+
+    const SECRET: [u8; 32] = [7; 32];
+
+    fn signed(input: &[u8], secret: &[u8]) -> String {
+        let lines = input.splitn(2, |byte| *byte == b'\n');
+        let text = Vec::from_iter(lines.map(|line| BASE64.encode(line))).join(".");
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), text.as_bytes());
+        format!("{text}.{}", BASE64.encode(tag))
+    }
+
+    pub fn run(input: &[u8]) -> bool {
+        let key: TokenKey = hex::encode(SECRET).parse().expect("it is hexadecimal");
+        assert!(key.verify(&String::from_utf8_lossy(input)).is_err());
+        assert!(key.verify(&signed(input, &[8; 32])).is_err());
+        key.verify(&signed(input, &SECRET)).is_ok()
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let token = r#"{"alg":"HS256","typ":"JWT"}
+{"iss":"harbourline","aud":"harbourline.v1.Ledger","read":"all","act":["a"],"nbf":1,"exp":18446744073709551615}"#;
+        vec![token.into()]
+    }
+}
+
+/// Whatever a page token says, a page holds nothing but the asker's own.
+pub mod page_tokens {
+    use commit::codec::{decode, encode};
+    use participant::Cursor;
+
+    use super::*;
+
+    pub fn run(input: &[u8]) -> bool {
+        let Ok(cursor) = decode::<Cursor>(input) else { return false };
+        let stage = stage();
+        for (asker, as_issuer) in
+            [("a", false), ("mint", true), ("mint", false), ("registrar", true)]
+        {
+            let holdings = Holdings { party: party(asker), instrument: None, as_issuer };
+            let page = stage.ask(&holdings.party, |it| {
+                it.contracts(&holdings, cursor.offset, Some(&cursor), 2)
+            });
+            for contract in page.into_iter().flat_map(|page| page.contracts) {
+                let issuer = stage.registry.directory.issuer(&contract.instrument).expect("listed");
+                assert_eq!(holdings.party, *if as_issuer { issuer } else { &contract.owner });
+            }
+        }
+        true
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let holdings = Holdings { party: party("a"), instrument: None, as_issuer: false };
+        let cursor_after = |count| {
+            let page = stage()
+                .ask(&holdings.party, |it| it.contracts(&holdings, it.offset(), None, count));
+            encode(&page.expect("it answers").next.expect("there is more"))
+        };
+        vec![cursor_after(1), cursor_after(2)]
+    }
+}

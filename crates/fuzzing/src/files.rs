@@ -1,0 +1,158 @@
+//! What a participant reads back from its store and its backups, and the files that people write.
+
+use store::{MemoryStore, Row, Store};
+
+fn rows(store: &MemoryStore) -> Vec<Row> {
+    let rows = store.snapshot().scan(vec![]..vec![u8::MAX]).collect::<Result<_, _>>();
+    rows.expect("memory does not fail")
+}
+
+/// One row, put into a store on which a node then starts and is asked all that it knows. It may
+/// call the store damaged.
+pub mod store_rows {
+    use std::sync::Arc;
+
+    use commit::codec::{decode, encode};
+    use ledger::Offset;
+    use participant::{Desk, DeskError, Holdings, Participant};
+    use simulator::stage::{key, keys, member, party, trade};
+    use stream::MemberId;
+
+    use super::*;
+
+    thread_local! {
+        static DISK: MemoryStore = {
+            let mut stage = crate::members::stage();
+            stage.submit(&trade("a/t1", "a pays a 70 EUR")).expect("it is taken");
+            stage.instruct("a", trade("a/t3", "a pays b 1 EUR")).expect("it is taken");
+            stage.pause("mediator");
+            stage.submit(&trade("a/t2", "a pays a 5 BOND as L1, a pays a 1 EUR")).expect("taken");
+            stage.disk("a")
+        };
+    }
+
+    pub fn run(input: &[u8]) -> bool {
+        let Ok((row_key, value)) = decode::<Row>(input) else { return false };
+        let store = Arc::new(DISK.with(MemoryStore::clone));
+        store.write(&[(row_key, Some(value))].into()).expect("memory does not fail");
+        let governance = keys(MemberId::GOVERNANCE).public();
+        let opened = Participant::open(member("a"), keys(member("a")), governance, store.clone());
+        let snapshot = store.snapshot();
+        opened.is_ok_and(|node| Desk::new(&*snapshot, node.context()).and_then(ask).is_ok())
+    }
+
+    fn ask(desk: Desk) -> Result<(), DeskError> {
+        let holdings = Holdings { party: party("a"), instrument: None, as_issuer: false };
+        for at in [Offset::ZERO, desk.offset()] {
+            desk.balances(&holdings, at)?;
+            desk.contracts(&holdings, at, None, 100)?;
+        }
+        desk.updates(&holdings.party, Offset::ZERO)?;
+        desk.mandates(&holdings.party, None)?;
+        desk.status(&holdings.party, &key("a/t1"), None).map(drop)
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        DISK.with(rows).iter().map(encode).collect()
+    }
+}
+
+/// The rows of a piece, encrypted and named as the node would. The input is also tried as a name.
+pub mod backups {
+    use std::sync::Arc;
+
+    use backup::{Advanced, Limits, Vault, Writer};
+    use commit::codec::encode;
+    use futures::TryStreamExt;
+    use futures::executor::block_on;
+    use object_store::memory::InMemory;
+    use object_store::path::Path;
+    use object_store::{ObjectStore, ObjectStoreExt};
+    use simulator::stage::{keys, member};
+    use stream::Timestamp;
+
+    use super::*;
+
+    const KEY: &str = "harbourline backup";
+
+    fn vault() -> (Arc<InMemory>, Vault) {
+        let objects = Arc::new(InMemory::new());
+        (objects.clone(), Vault::new(objects, member("a"), 0, &keys(member("a"))))
+    }
+
+    /// Of the first piece of a chain.
+    fn context(offset: u64) -> Vec<u8> {
+        encode(&(member("a"), 0u8, Timestamp(offset), [0u8; 20], true))
+    }
+
+    pub fn run(input: &[u8]) -> bool {
+        let ciphertext = keys(member("a")).own_key(KEY).encrypt(&context(1), input);
+        let hash = hex::encode(&blake3::hash(&ciphertext).as_bytes()[..20]);
+        let name = format!("replica-0/{:020}-{hash}-{:040}.backup", 1, 0);
+        let (objects, vault) = vault();
+        for name in [name, String::from_utf8_lossy(input).into()] {
+            let path = Path::from(format!("{}/{name}", member("a")));
+            block_on(objects.put(&path, ciphertext.clone().into())).expect("it is memory");
+        }
+        let empty = || Ok(MemoryStore::default());
+        let restored = block_on(backup::restore(&vault, Timestamp::ZERO, empty));
+        restored.expect("memory does not fail").backup.is_some()
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let ((objects, vault), disk) = (vault(), crate::members::stage().disk("a"));
+        let mut writer = Writer::new(Limits::default());
+        block_on(async {
+            let through = loop {
+                if let Advanced::BackedUp(through) = writer.advance(&vault, &disk).await.ok()? {
+                    break through;
+                }
+            };
+            let piece = objects.list(None).try_next().await.ok()??.location;
+            let piece = objects.get(&piece).await.ok()?.bytes().await.ok()?;
+            keys(member("a")).own_key(KEY).decrypt(&context(through.0), &piece).ok()
+        })
+        .into_iter()
+        .collect()
+    }
+}
+
+pub mod traces {
+    pub fn run(input: &[u8]) -> bool {
+        workload::trace::Trace::read(input).is_ok()
+    }
+
+    /// The examples of the documentation, which together are a trace.
+    pub fn samples() -> Vec<Vec<u8>> {
+        let lines = include_str!("../../../docs/traces.md").lines();
+        let examples = lines.filter(|line| line.starts_with(r#"{"type""#));
+        vec![Vec::from_iter(examples).join("\n").into()]
+    }
+}
+
+/// The same bytes as a consortium file, a node's file, a cluster's and a client's profile.
+pub mod configuration {
+    use cluster::{Cluster, Consortium, NodeFile};
+
+    pub fn run(input: &[u8]) -> bool {
+        let file = tempfile::NamedTempFile::new().expect("a temporary file");
+        std::fs::write(&file, input).expect("there is room");
+        Consortium::load(file.path()).is_ok()
+            | NodeFile::load(file.path()).is_ok()
+            | Cluster::load(file.path()).is_ok()
+            | client::Profile::load(file.path()).is_ok()
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let example = include_str!("../../../examples/consortium.toml");
+        let dir = tempfile::tempdir().expect("a temporary folder");
+        let consortium = toml::from_str(example).expect("the example is sound");
+        let cluster = cluster::init(&consortium, dir.path()).expect("init succeeds");
+        let nodes = cluster.nodes.iter().step_by(3).map(|node| cluster.node_file(&node.name));
+        let profile = cluster.participant_profile(&cluster.participants[0].name);
+        let made = nodes.chain([profile, dir.path().join("cluster.toml")]);
+        made.map(|path| std::fs::read(path).expect("init wrote it"))
+            .chain([example.into()])
+            .collect()
+    }
+}

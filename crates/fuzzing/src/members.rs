@@ -1,0 +1,255 @@
+//! What one member can send another. The input is the plaintext, which `mallory` encrypts and signs.
+
+use commit::codec::{decode, encode};
+use commit::{Ballot, BlindTree, Decision, Message, Root, Verdict};
+use ledger::{Amount, Offset};
+use seal::Draft;
+use simulator::stage::{NODES, Stage, keys, member, trade};
+use stream::{Class, MemberId, Submission};
+
+/// Spelt out again, as an attacker would. If one changes, its target's samples stop getting through.
+const VIEW: &str = "harbourline view";
+const PARCEL: &str = "harbourline parcel";
+const BLIND_TREE: &str = "harbourline blind tree";
+const VOTE: &str = "harbourline vote";
+const NOTICE: &str = "harbourline notice";
+
+const TRADES: [&str; 3] = [
+    "a pays mallory 70 EUR, mallory pays a 1 JUNK as L1",
+    "a pays a 5 BOND as L1, a pays a 1 EUR",
+    "mallory issues a 9 JUNK, mallory issues a 2 JUNK as L2",
+];
+
+thread_local! {
+    static STAGE: Stage = {
+        let mut stage = Stage::default();
+        ["60 EUR", "40 EUR", "5 BOND as L1"].into_iter().for_each(|what| stage.fund("a", what));
+        stage.trust("a", "mallory", Amount::MAX);
+        stage
+    };
+}
+
+/// On it `a` has cash and a lot, and trusts `mallory`, so that a request can get all the way.
+pub fn stage() -> Stage {
+    STAGE.with(Stage::fork)
+}
+
+fn drafts() -> impl Iterator<Item = Draft> {
+    let draft = |legs| stage().hostile().draft(&trade("mallory/t1", legs), Offset::MAX);
+    TRADES.into_iter().map(draft)
+}
+
+fn send(stage: &mut Stage, common: Vec<u8>, parts: Vec<(MemberId, Vec<u8>)>) -> Option<Offset> {
+    let mut parts = Vec::from_iter(parts.into_iter().map(|(to, part)| (to, part.into())));
+    parts.sort();
+    let (class, expires_at, common) = (Class::Starts, Offset::MAX, common.into());
+    stage.send(member("mallory"), Submission { class, expires_at, once: None, common, parts })
+}
+
+fn heading(root: Root) -> Vec<u8> {
+    encode(&Message::Request { signature: root.vouch(&keys(member("mallory"))) })
+}
+
+fn seal_for(stage: &mut Stage, to: MemberId, purpose: &'static str, plaintext: &[u8]) -> Vec<u8> {
+    let sealed = stage.registry.roster.members[&to].keys.seal(purpose, plaintext, &mut stage.rng);
+    sealed.expect("the key is sound")
+}
+
+fn encrypt_for(stage: &Stage, to: MemberId, purpose: &'static str, plaintext: &[u8]) -> Vec<u8> {
+    stage.keyring(member("mallory")).encrypt_for(to, purpose, plaintext).expect("it is a member")
+}
+
+/// Whatever is in flight ends, and every honest node is still up, also after reading its disk again.
+fn assert_survived(mut stage: Stage) {
+    stage.restart("a", stage.disk("a"));
+    stage.pass_to(stage.registry.roster.deadline(stage.now()));
+    for node in NODES.into_iter().filter(|node| *node != "mallory") {
+        assert_eq!(stage.halted(node), None, "{node}");
+    }
+    stage.updates("a", Offset::ZERO);
+}
+
+/// Shows `a` the view under a good signature, and commits whatever it approves.
+fn show(mut stage: Stage, view: &[u8]) -> bool {
+    let victim = member("a");
+    let part = seal_for(&mut stage, victim, VIEW, view);
+    let Ok(opened) = seal::open(&part, &stage.keyring(victim), &stage.registry.directory) else {
+        return false;
+    };
+    let requested_at = send(&mut stage, heading(opened.root), vec![(victim, part)]).expect("taken");
+    if let [Ballot::Approve { root, .. }] = stage.ballots("a", requested_at)[..] {
+        let verdict = Verdict { requested_at, root, decision: Decision::Commit };
+        let verdict = verdict.seal(Some(&opened.secret), &keys(MemberId::MEDIATOR));
+        stage.send(MemberId::MEDIATOR, verdict.submission(&[victim], Offset::MAX));
+    }
+    assert_survived(stage);
+    true
+}
+
+/// A submission's common part and one recipient's, as they are, for everybody.
+pub mod messages {
+    use super::*;
+
+    pub fn run(input: &[u8]) -> bool {
+        let Ok((common, part)) = decode::<(Vec<u8>, Vec<u8>)>(input) else { return false };
+        let (mut stage, is_message) = (stage(), decode::<Message>(&common).is_ok());
+        let parts = stage.registry.roster.members.keys().map(|to| (*to, part.clone())).collect();
+        send(&mut stage, common, parts);
+        assert_survived(stage);
+        is_message
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let log = stage().log.into_iter().map(|it| it.submission).take(8);
+        log.map(|it| encode(&(&it.common, &it.parts[0].1))).collect()
+    }
+}
+
+pub mod views {
+    use super::*;
+
+    pub fn run(input: &[u8]) -> bool {
+        decode::<seal::View>(input).is_ok() && show(stage(), input)
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        drafts().map(|draft| encode(&draft.views[&member("a")])).collect()
+    }
+}
+
+/// The parcel inside the view of an instructed trade, which `a` has instructed too.
+pub mod parcels {
+    use ledger::{Coordination, Instruction};
+    use seal::Contribution;
+    use simulator::stage::party;
+
+    use super::*;
+
+    const LEGS: &str = "mallory issues a 9 JUNK, mallory pays a 1 JUNK as L1";
+
+    fn side(stage: &mut Stage) -> Contribution {
+        let ledger::Trade { key, legs } = trade("mallory/t1", LEGS);
+        let instruction = Instruction { party: party("mallory"), key, legs };
+        let (host, directory) = (stage.keyring(member("mallory")), &stage.registry.directory);
+        let side = Contribution::new(&instruction, Offset::MAX, &host, directory, &mut stage.rng);
+        Contribution { receives: 2, ..side.expect("the legs are valid") }
+    }
+
+    pub fn run(input: &[u8]) -> bool {
+        let (mut stage, victim) = (stage(), member("a"));
+        let mut side = side(&mut stage);
+        stage.instruct("a", trade("mallory/t1", LEGS)).expect("it is taken");
+        side.parcels.insert(victim, encrypt_for(&stage, victim, PARCEL, input).into());
+        let coordination = Coordination { key: side.key.clone(), sides: Default::default() };
+        let directory = &stage.registry.directory;
+        let draft = seal::assemble(&coordination, &[side], Offset::MAX, directory, &mut stage.rng);
+        show(stage, &encode(&draft.expect("the side is whole").views[&victim]))
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let (mut stage, victim) = (stage(), member("a"));
+        let parcel = &side(&mut stage).parcels[&victim];
+        vec![
+            stage
+                .keyring(victim)
+                .decrypt_from(member("mallory"), PARCEL, parcel)
+                .expect("it opens"),
+        ]
+    }
+}
+
+/// The mediator's part, with recipients and a signature to match.
+pub mod trees {
+    use super::*;
+
+    pub fn run(input: &[u8]) -> bool {
+        let mut stage = stage();
+        let part = seal_for(&mut stage, MemberId::MEDIATOR, BLIND_TREE, input);
+        let Ok(tree) = BlindTree::open(&part, &keys(MemberId::MEDIATOR)) else { return false };
+        let confirmers = tree.confirmers().into_iter().map(|confirmer| (confirmer, Vec::new()));
+        let parts = confirmers.chain([(MemberId::MEDIATOR, part)]).collect();
+        send(&mut stage, heading(tree.root()), parts);
+        assert_survived(stage);
+        true
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        drafts().map(|draft| encode(&draft.tree)).collect()
+    }
+}
+
+/// The last vote that a request is waiting for.
+pub mod votes {
+    use commit::{Reason, Vote};
+
+    use super::*;
+
+    fn waiting() -> (Stage, Vote) {
+        let mut stage = stage();
+        stage.pause("mallory");
+        stage.delay("mediator");
+        let draft = drafts().next().expect("there are some");
+        let request = stage.fork().hostile().request(&draft);
+        let requested_at = stage.send(member("mallory"), request).expect("it is taken");
+        let leaves = draft.tree.leaves_of(member("mallory"));
+        (stage, Vote { requested_at, ballot: Ballot::Approve { root: draft.tree.root(), leaves } })
+    }
+
+    pub fn run(input: &[u8]) -> bool {
+        if decode::<Vote>(input).is_err() {
+            return false;
+        }
+        let (mut stage, vote) = waiting();
+        let part = encrypt_for(&stage, MemberId::MEDIATOR, VOTE, input);
+        send(&mut stage, encode(&Message::Vote), vec![(MemberId::MEDIATOR, part)]);
+        stage.let_through("mediator");
+        let is_counted = !stage.ballots("mallory", vote.requested_at).is_empty();
+        assert_survived(stage);
+        is_counted
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let (_, vote) = waiting();
+        vec![encode(&vote), encode(&Vote { ballot: Ballot::Reject(Reason::Duplicate), ..vote })]
+    }
+}
+
+/// Sent to every node, while `c` waits for `mallory`'s side to assemble a trade.
+pub mod notices {
+    use participant::Notice;
+
+    use super::*;
+
+    const LEGS: &str = "a pays mallory 70 EUR, mallory issues a 1 JUNK";
+
+    pub fn run(input: &[u8]) -> bool {
+        if decode::<Vec<Notice>>(input).is_err() {
+            return false;
+        }
+        let mut stage = stage();
+        stage.instruct("a", trade("c/t1", LEGS)).expect("it is taken");
+        stage.coordinate("c/t1", &["a", "mallory"]).expect("it is taken");
+        let parts = NODES.map(|to| (member(to), encrypt_for(&stage, member(to), NOTICE, input)));
+        let (at, victim) = (stage.log.len(), member("a"));
+        let sent = send(&mut stage, encode(&Message::Notice), parts.into()).expect("it is taken");
+        let delivery = stage.log[at].submission.delivery_to(victim, member("mallory"), sent);
+        let opens = delivery.is_some_and(|it| Notice::open(&it, &stage.keyring(victim)).is_ok());
+        assert_survived(stage);
+        opens
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let mut stage = stage();
+        let before = stage.log.len();
+        stage.trust("mallory", "a", Amount::MAX);
+        stage.revoke("mallory", "a");
+        stage.instruct("mallory", trade("c/t1", LEGS)).expect("it is taken");
+        let opened = stage.log[before..].iter().flat_map(|it| {
+            NODES.map(member).map(|to| {
+                let delivery = it.submission.delivery_to(to, it.sender, it.timestamp)?;
+                Notice::open(&delivery, &stage.keyring(to)).ok()
+            })
+        });
+        opened.flatten().map(|notices| encode(&notices)).collect()
+    }
+}
