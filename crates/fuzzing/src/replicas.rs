@@ -61,6 +61,7 @@ pub mod requests {
             submit(1, Class::Starts),
             submit(u64::MAX, Class::Finishes),
             Request::BackedUp(Timestamp::MAX),
+            Request::HasRead(Timestamp::MAX),
         ];
         let reading = |recent| Request::Subscribe { after: Default::default(), recent };
         vec![framed(&writing), framed(&[reading(None)]), framed(&[reading(Some(Duration::MAX))])]

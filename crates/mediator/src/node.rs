@@ -61,6 +61,7 @@ async fn mediate(
                     // A verdict that cannot be sent costs its trade a timeout, and nothing more.
                     let _ = sender.send(verdict);
                 }
+                sender.has_read(&batch);
             }
             Event::Disconnected => is_connected = false,
             Event::Broken(StreamError::Pruned { through }) => {

@@ -43,6 +43,7 @@ async fn participant(
 ) {
     while let Some(event) = events.recv().await {
         let Event::Batch(batch) = event else { continue };
+        sender.has_read(&batch);
         sender.backed_up(Timestamp(batch.through.offset.0 / 1_000_000 * 1_000_000));
         for mut delivery in batch.deliveries {
             let trade = delivery.common.get_u64();
@@ -59,6 +60,7 @@ async fn mediator(sender: Sender, mut events: Receiver) {
     let mut open = HashMap::new();
     while let Some(event) = events.recv().await {
         let Event::Batch(batch) = event else { continue };
+        sender.has_read(&batch);
         for mut delivery in batch.deliveries {
             let trade = delivery.common.get_u64();
             let (recipients, heard) = open.entry(trade).or_insert((delivery.recipients, 0));

@@ -12,7 +12,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
-    Busy, Event, MemberId, Outbox, Route, Start, Submission, Subscription, TICK, Timestamp,
+    Batch, Busy, Event, MemberId, Outbox, Route, Start, Submission, Subscription, TICK, Timestamp,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.
@@ -92,6 +92,14 @@ impl Sender {
         self.link.outbox().send(submission)?;
         self.link.has_requests.notify_one();
         Ok(())
+    }
+
+    /// Call it once a batch has been dealt with. The sequencer lets no sender get far ahead of a
+    /// reader, so a member that never calls it gets only a few hundred envelopes a second from each.
+    pub fn has_read(&self, batch: &Batch) {
+        if self.link.outbox().has_read(batch) {
+            self.link.has_requests.notify_one();
+        }
     }
 
     /// Promises that this member can be restored up to `through` from a fully stored backup, which

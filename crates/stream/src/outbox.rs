@@ -9,8 +9,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::wire::{Lane, Reply, Request, Status, WINDOW_WEIGHT};
-use crate::{Route, Submission, Timestamp};
+use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
+use crate::{Batch, Route, Submission, Timestamp};
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
 const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
@@ -57,6 +57,8 @@ pub struct Outbox {
     leaderless_for: Duration,
     backed_up: Timestamp,
     backup_reported: Timestamp,
+    read_through: Timestamp,
+    unreported_deliveries: usize,
 }
 
 impl Outbox {
@@ -72,6 +74,8 @@ impl Outbox {
             leaderless_for: Duration::ZERO,
             backed_up: Timestamp::ZERO,
             backup_reported: Timestamp::ZERO,
+            read_through: Timestamp::ZERO,
+            unreported_deliveries: 0,
         }
     }
 
@@ -94,6 +98,13 @@ impl Outbox {
 
     pub fn backed_up(&mut self, through: Timestamp) {
         self.backed_up = self.backed_up.max(through);
+    }
+
+    /// Returns whether a report is due.
+    pub fn has_read(&mut self, batch: &Batch) -> bool {
+        self.read_through = batch.through.offset;
+        self.unreported_deliveries += batch.deliveries.len();
+        self.unreported_deliveries >= REPORT_READ_EVERY
     }
 
     pub fn is_empty(&self) -> bool {
@@ -134,6 +145,10 @@ impl Outbox {
             Stage::Welcomed if self.backup_reported < self.backed_up => {
                 self.backup_reported = self.backed_up;
                 Some(Request::BackedUp(self.backed_up))
+            }
+            Stage::Welcomed if self.unreported_deliveries >= REPORT_READ_EVERY => {
+                self.unreported_deliveries = 0;
+                Some(Request::HasRead(self.read_through))
             }
             Stage::Welcomed => self.queues.iter_mut().find_map(Queue::next),
         }

@@ -16,6 +16,9 @@ pub const MAX_REPLY_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
 /// A connection may submit in a [`Lane`] while less than this weight of it is unsettled.
 pub const WINDOW_WEIGHT: usize = 1 << 20;
 
+/// A member tells the leader how far it has read after this many deliveries.
+pub const REPORT_READ_EVERY: usize = 64;
+
 /// Submissions keep their order within a lane, and neither lane waits for the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
@@ -45,6 +48,8 @@ pub enum Request {
     Submit { number: u64, submission: Submission },
     /// The member can restore itself up to here without the log.
     BackedUp(Timestamp),
+    /// The member has dealt with its stream up to here, and has room for more.
+    HasRead(Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

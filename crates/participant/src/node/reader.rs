@@ -183,6 +183,7 @@ fn apply(
         // A vote that cannot be sent costs its trade a timeout, and nothing more.
         let _ = serving.link.send(vote);
     }
+    serving.link.has_read(batch);
     *serving.context.write() = core.context().clone();
     if core.has_caught_up() && !had_caught_up {
         shared.set_serving(Some(serving.clone()));

@@ -41,6 +41,8 @@ struct Turns {
     /// Never empty, each with the turn of its first.
     queues: BTreeMap<MemberId, (u64, VecDeque<Waiting>)>,
     order: BTreeSet<(u64, MemberId)>,
+    /// Members with a queue, and for now no turn.
+    held: BTreeSet<MemberId>,
 }
 
 impl Turns {
@@ -60,6 +62,22 @@ impl Turns {
         let waiting = queue.pop_front();
         self.requeue(member, queue);
         waiting
+    }
+
+    fn hold(&mut self, waiting: Waiting) {
+        let member = waiting.origin.sender;
+        let (turn, queue) = self.queues.entry(member).or_default();
+        self.order.remove(&(*turn, member));
+        queue.push_front(waiting);
+        self.held.insert(member);
+    }
+
+    fn release(&mut self) {
+        while let Some(member) = self.held.pop_first() {
+            if let Some((_, queue)) = self.queues.remove(&member) {
+                self.requeue(member, queue);
+            }
+        }
     }
 
     fn requeue(&mut self, member: MemberId, queue: VecDeque<Waiting>) {
@@ -102,6 +120,15 @@ impl FairQueue {
         Some(waiting)
     }
 
+    /// Puts back what was just popped. Its sender has no turn in that lane until [`Self::release`].
+    pub fn hold(&mut self, waiting: Waiting) {
+        self.lanes[Lane::from(waiting.submission.class) as usize].hold(waiting);
+    }
+
+    pub fn release(&mut self) {
+        self.lanes.iter_mut().for_each(Turns::release);
+    }
+
     /// When `member`'s oldest waiting Starts arrived.
     pub fn oldest_starts(&self, member: MemberId) -> Option<Duration> {
         let (_, queue) = self.lanes[Lane::Starts as usize].queues.get(&member)?;
@@ -112,6 +139,7 @@ impl FairQueue {
         for lane in &mut self.lanes {
             if let Some((turn, mut queue)) = lane.queues.remove(&member) {
                 lane.order.remove(&(turn, member));
+                lane.held.remove(&member);
                 queue.retain(|waiting| waiting.connection != connection);
                 lane.requeue(member, queue);
             }

@@ -19,6 +19,7 @@ use super::fair::{FairQueue, Waiting};
 use super::history::History;
 use super::once::OnceTags;
 use super::resends::Resends;
+use super::unread::Unread;
 use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
 
 /// What arrives while this many entries are uncommitted shares the next one. No timer is involved.
@@ -47,6 +48,7 @@ pub struct Leader {
     pub term: u64,
     inlets: BTreeMap<ConnectionId, Inlet>,
     queue: FairQueue,
+    unread: Unread,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
     /// Including what is in flight.
@@ -65,6 +67,7 @@ impl Leader {
             term,
             inlets: BTreeMap::new(),
             queue: FairQueue::default(),
+            unread: Unread::default(),
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
             resends: history.resends.clone(),
@@ -132,6 +135,11 @@ impl Leader {
         Ok(())
     }
 
+    pub fn has_read(&mut self, reader: MemberId, through: Timestamp) {
+        self.unread.has_read(reader, through);
+        self.queue.release();
+    }
+
     pub fn wants_entry(&mut self, now: Duration, backlog: Backlog) -> bool {
         self.backlog = backlog;
         let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Finishes))
@@ -151,6 +159,8 @@ impl Leader {
         index: u64,
         history: &History,
     ) -> Vec<u8> {
+        // Time alone may have made room.
+        self.queue.release();
         let (mut draft, mut settles, mut taken_weight) =
             (Draft::new(self.tip, time), Vec::new(), 0);
         while self.backlog < Backlog::Full
@@ -158,6 +168,14 @@ impl Leader {
             && !draft.is_ended()
             && let Some(waiting) = self.queue.pop(self.backlog == Backlog::Clear)
         {
+            if !self.unread.admit(
+                draft.next_timestamp(),
+                waiting.origin.sender,
+                &waiting.submission,
+            ) {
+                self.queue.hold(waiting);
+                continue;
+            }
             let Waiting { connection, origin, submission, .. } = waiting;
             settles.push((connection, submission.class.into(), submission.weight()));
             taken_weight += submission.weight();

@@ -19,6 +19,7 @@ mod leader;
 mod once;
 mod readers;
 mod resends;
+mod unread;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -185,6 +186,9 @@ impl Replica {
         match (request, self.leader.as_mut().filter(|leader| leader.has(connection))) {
             (Request::Submit { number, submission }, Some(leader)) => {
                 leader.submit(now.monotonic, connection, number, submission)?;
+            }
+            (Request::HasRead(through), Some(leader)) => {
+                leader.has_read(member, through.min(self.history.offset()));
             }
             (Request::BackedUp(through), Some(_)) => {
                 self.archiving.backed_up(member, through.min(self.history.offset()));

@@ -1,0 +1,186 @@
+//! The certificate says who a caller is, and nothing that it sends can say otherwise.
+
+use std::io;
+
+use rand::{Rng, SeedableRng};
+use shell::tls::{Connection, Tls};
+use shell::{Authority, Identity, TlsFiles, frame};
+use stream::wire::{MAX_REPLY_BYTES, Refusal, Reply, Request};
+use stream::{Class, Delivery, Event, MemberId, Position, Start, Submission, Timestamp};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::support::{PATIENCE, TestCluster, eventually};
+use crate::{credentials, market, member, pay, sequencers};
+
+async fn dial(market: &TestCluster, files: &TlsFiles, replica: u8) -> io::Result<Connection> {
+    let (tls, addresses) = (Tls::load(files).unwrap(), sequencers(market));
+    tls.connect(&addresses[usize::from(replica)], Identity::Sequencer(replica)).await
+}
+
+fn framed(message: &impl serde::Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::put(&mut bytes, message);
+    bytes
+}
+
+/// Says `bytes`, and returns the first byte of the answer. `None` if the replica just hangs up.
+async fn first_byte(market: &TestCluster, files: &TlsFiles, bytes: &[u8]) -> Option<u8> {
+    let exchange = async {
+        let mut socket = dial(market, files, 0).await?;
+        socket.write_all(bytes).await?;
+        socket.flush().await?;
+        socket.read_u8().await
+    };
+    timeout(PATIENCE, exchange).await.expect("the replica answers or hangs up").ok()
+}
+
+/// All of a node's stream up to `through`.
+async fn stream_of(market: &TestCluster, node: &str, through: Timestamp) -> Vec<Delivery> {
+    let (tls, start) = (credentials(market, node), Start::After(Position::default()));
+    let (_sender, mut events) = stream::connect(sequencers(market), &tls, start).unwrap();
+    let mut deliveries = Vec::new();
+    loop {
+        if let Event::Batch(batch) = timeout(PATIENCE, events.recv()).await.unwrap().unwrap() {
+            deliveries.extend(batch.deliveries);
+            if batch.through.offset >= through {
+                return deliveries;
+            }
+        }
+    }
+}
+
+fn note(class: Class, recipients: [MemberId; 2]) -> Submission {
+    let mut parts = Vec::from(recipients.map(|member| (member, member.to_string().into())));
+    parts.sort();
+    Submission { class, expires_at: Timestamp::MAX, once: None, common: "note".into(), parts }
+}
+
+#[tokio::test]
+async fn a_member_reads_only_its_own_stream() {
+    let market = market().await;
+    let update = pay(&market, "t1").await;
+    let victims = stream_of(&market, "bank-a", update.offset).await;
+    assert!(victims.iter().any(|delivery| delivery.timestamp == update.requested_at));
+    assert!(victims.iter().all(|delivery| delivery.recipients.is_empty()));
+
+    let own = stream_of(&market, "bank-c", update.offset).await;
+    let senders = Vec::from_iter(own.iter().map(|delivery| delivery.sender));
+    assert_eq!(senders, [MemberId::GOVERNANCE; 2], "it gets the registry, and nothing else");
+}
+
+#[tokio::test]
+async fn what_a_member_sends_arrives_as_its_own_and_each_recipient_gets_one_part() {
+    let market = market().await;
+    let (attacker, victim) = (member(&market, "bank-c"), member(&market, "bank-a"));
+    let (tls, start) = (credentials(&market, "bank-c"), Start::After(Position::default()));
+    let (sender, mut events) = stream::connect(sequencers(&market), &tls, start).unwrap();
+    let send = async || sender.send(note(Class::Finishes, [attacker, victim])).ok();
+    eventually("the link takes the note", send).await;
+    let own = loop {
+        if let Event::Batch(batch) = timeout(PATIENCE, events.recv()).await.unwrap().unwrap()
+            && let Some(own) = batch.deliveries.into_iter().find(|it| it.common == "note")
+        {
+            break own;
+        }
+    };
+    let theirs = stream_of(&market, "bank-a", own.timestamp).await.pop().unwrap();
+    assert_eq!((own.sender, own.part), (attacker, attacker.to_string().into()));
+    assert_eq!((theirs.sender, theirs.part), (attacker, victim.to_string().into()));
+    pay(&market, "t1").await;
+}
+
+#[tokio::test]
+async fn a_member_cannot_send_as_governance() {
+    let market = market().await;
+    let files = credentials(&market, "bank-c");
+    let submission = note(Class::Registry, [MemberId::MEDIATOR, member(&market, "bank-a")]);
+    let submit = framed(&Request::Submit { number: 1, submission });
+    let mut replicas = (0..3).cycle();
+    let refusal = eventually("the leader answers", async || {
+        let socket = dial(&market, &files, replicas.next()?).await.ok()?;
+        let (reader, mut writer) = tokio::io::split(socket);
+        let mut replies = frame::Reader::new(reader, MAX_REPLY_BYTES);
+        frame::flush(&mut writer, &mut framed(&Request::OpenOutbox { outbox: 0 })).await.ok()?;
+        let Reply::Status(_) = replies.next().await.ok()? else { return None };
+        frame::flush(&mut writer, &mut submit.clone()).await.ok()?;
+        loop {
+            match replies.next().await.ok()? {
+                Reply::Status(status) => assert_eq!(status.settled, [0, 0], "it was taken"),
+                Reply::Refused(refusal) => return Some(refusal),
+                _ => return None,
+            }
+        }
+    });
+    assert_eq!(refusal.await, Refusal::NotGovernance);
+    let through = pay(&market, "t1").await.offset;
+    assert!(stream_of(&market, "bank-a", through).await.iter().all(|it| it.common != "note"));
+}
+
+/// A replica answers another's call with a pulse, so that byte shows who is heard as a replica.
+#[tokio::test]
+async fn a_member_is_not_heard_as_a_replica() {
+    let market = market().await;
+    assert_eq!(first_byte(&market, &credentials(&market, "sequencer-1"), &[]).await, Some(0));
+    // Two passes and a clock, then Raft's heartbeat from a leader of the last possible term.
+    let heartbeat = framed(&(u64::MAX, u64::MAX, u64::MAX, 3u8, u64::MAX, 4u8, u64::MAX, ""));
+    for node in ["bank-c", "mediator-0"] {
+        assert_eq!(first_byte(&market, &credentials(&market, node), &heartbeat).await, None);
+    }
+    pay(&market, "t1").await;
+}
+
+#[tokio::test]
+async fn a_certificate_from_another_authority_gets_no_answer() {
+    let market = market().await;
+    let genuine = credentials(&market, "bank-a");
+    let subscribe = framed(&Request::Subscribe { after: Position::default(), recent: None });
+    assert!(first_byte(&market, &genuine, &subscribe).await.is_some());
+
+    let victim = Identity::Member(member(&market, "bank-a").0);
+    for identity in [victim, Identity::Member(MemberId::GOVERNANCE.0), Identity::Sequencer(1)] {
+        let dir = tempfile::tempdir().unwrap();
+        let forged = Authority::generate().unwrap().issue_files(identity, dir.path()).unwrap();
+        let forged = TlsFiles { authority: genuine.authority.clone(), ..forged };
+        assert_eq!(first_byte(&market, &forged, &subscribe).await, None, "{identity}");
+    }
+    pay(&market, "t1").await;
+}
+
+#[tokio::test]
+async fn garbage_on_every_port_harms_no_node() {
+    let market = market().await;
+    let mut noise = vec![0; 64 << 10];
+    rand::rngs::StdRng::seed_from_u64(1).fill_bytes(&mut noise);
+    let framed_noise = [&(noise.len() as u32).to_le_bytes(), &noise[..]].concat();
+    let garbage: [&[u8]; 7] = [
+        b"",
+        b"GET /healthz HTTP/1.1\r\nHost: ",
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\xff\xff\xff",
+        b"\x16\x03\x01\xff\xff\x01",
+        &[0xff; 8],
+        &noise,
+        &framed_noise,
+    ];
+    // Every connection stays open, so that none of them may be waited for.
+    let (mut plain, mut authenticated) = (Vec::new(), Vec::new());
+    for bytes in garbage {
+        for node in &market.cluster().nodes {
+            for address in node.address.iter().chain([&node.health]) {
+                let mut socket = TcpStream::connect(address).await.unwrap();
+                let _ = socket.write_all(bytes).await;
+                plain.push(socket);
+            }
+        }
+        for replica in 0..3 {
+            let mut socket = dial(&market, &credentials(&market, "bank-c"), replica).await.unwrap();
+            let _ = frame::flush(&mut socket, &mut bytes.to_vec()).await;
+            authenticated.push(socket);
+        }
+    }
+    pay(&market, "t1").await;
+    for node in &market.cluster().nodes {
+        market.nodes.wait_ready(&node.name, PATIENCE).await.unwrap();
+    }
+}

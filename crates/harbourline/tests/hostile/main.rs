@@ -1,0 +1,56 @@
+//! A member that cheats, against real processes. It has `bank-c`'s certificate, and a socket.
+
+mod flood;
+mod identity;
+#[path = "../support/mod.rs"]
+mod support;
+
+use cluster::{NodeFile, Role, RoleConfig};
+use shell::TlsFiles;
+use stream::MemberId;
+use support::TestCluster;
+use support::trading::{commit, fund, leg, trade, trust};
+
+/// A cluster in which `bank-a` can pay `bank-b`.
+async fn market() -> TestCluster {
+    let market = TestCluster::start().await;
+    fund(market.cluster(), "bank-a", "EUR", 1_000_000).await;
+    trust(market.cluster(), "bank-b", "bank-a", &["EUR"]).await;
+    market
+}
+
+/// Fails unless the payment commits, and no node has ended.
+async fn pay(market: &TestCluster, id: &str) -> ledger::Update {
+    let update =
+        commit(market.cluster(), trade("bank-a", id, vec![leg("bank-a", "bank-b", "EUR", 1)]))
+            .await;
+    market.nodes.check().expect("every node is running");
+    update
+}
+
+fn sequencers(market: &TestCluster) -> Vec<String> {
+    market.cluster().nodes_with(Role::Sequencer).flat_map(|node| node.address.clone()).collect()
+}
+
+fn role(market: &TestCluster, node: &str) -> RoleConfig {
+    NodeFile::load(&market.cluster().node_file(node)).expect("init wrote it").role
+}
+
+fn member(market: &TestCluster, node: &str) -> MemberId {
+    let RoleConfig::Participant(config) = role(market, node) else { panic!("not a participant") };
+    config.member
+}
+
+fn credentials(market: &TestCluster, node: &str) -> TlsFiles {
+    let TlsFiles { authority, certificate, key } = match role(market, node) {
+        RoleConfig::Sequencer(config) => config.tls,
+        RoleConfig::Mediator(config) => config.tls,
+        RoleConfig::Participant(config) => config.tls,
+    };
+    let dir = market.cluster().node_dir(node);
+    TlsFiles {
+        authority: dir.join(authority),
+        certificate: dir.join(certificate),
+        key: dir.join(key),
+    }
+}
