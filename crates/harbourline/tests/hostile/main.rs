@@ -1,5 +1,8 @@
 //! A member that cheats, against real processes. It has `bank-c`'s certificate, and a socket.
 
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
 mod flood;
 mod identity;
 #[path = "../support/mod.rs"]

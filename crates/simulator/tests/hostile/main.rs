@@ -1,5 +1,8 @@
 //! Each attack of a hostile member, and exactly what every honest node makes of it.
 
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
 mod extremes;
 mod forgeries;
 mod holdings;
