@@ -29,9 +29,9 @@ use crate::check::{Breach, Canaries, Findings, Searched};
 use crate::driver::ReplayError;
 use crate::trace::{Trace, TradeIndex};
 
-const SEARCHERS: usize = 4;
+const SEARCHERS: usize = 8;
 /// Beyond this, whoever has more to search waits, which slows the run and misses nothing.
-const WAITING_SEARCHES: usize = 256;
+const WAITING_SEARCHES: usize = 2048;
 /// The name of no node, so no canary is allowed.
 const NOBODY: &str = "";
 

@@ -16,7 +16,7 @@ use stream::wire::Reply;
 use stream::{Delivery, MemberId};
 use tokio::net::TcpStream;
 
-use super::{Auditor, Source};
+use super::{Auditor, NOBODY, Source};
 use crate::driver::ReplayError;
 
 /// Stands in for one node, towards whoever is at the other end of a connection.
@@ -85,26 +85,45 @@ impl Wiretap {
         self.auditor.public(source, format!("what {} received", self.node.name), bytes);
     }
 
-    fn search_opened(&self, keys: &MediatorKeys, frame: &[u8]) {
-        let place = || format!("what {} can decrypt", self.node.name);
+    /// Leaves the cryptography to the searchers. Done here, it would hold the mediator's stream back.
+    fn search_opened(&self, keys: &Arc<MediatorKeys>, frame: &[u8]) {
+        let place = format!("what {} can decrypt", self.node.name);
         let deliveries = match decode(frame) {
-            Ok(Reply::Batch { batch, .. }) => batch.deliveries,
+            Ok(Reply::Batch { batch, .. }) if !batch.deliveries.is_empty() => batch.deliveries,
             Ok(_) => return,
-            Err(error) => return self.auditor.could_not_search(place(), error),
+            Err(error) => return self.auditor.could_not_search(place, error),
         };
-        for delivery in deliveries {
-            match keys.open(&delivery) {
-                Ok(plaintext) => self.auditor.public(Source::OpenedByMediators, place(), plaintext),
-                // It might be a view, which the mediator could open if it cared to.
-                Err(_) => {
-                    self.auditor.could_not_search(place(), format!("{delivery:?} is unknown"))
+        deliveries.iter().for_each(|delivery| keys.learn_roster(delivery));
+        let keys = keys.clone();
+        self.auditor.hand_in(move |canaries, tally| {
+            let mut plaintexts = Vec::new();
+            for delivery in deliveries {
+                match keys.open(&delivery) {
+                    Ok(plaintext) => plaintexts.extend(plaintext),
+                    // It might be a view, which the mediator could open if it cared to.
+                    Err(_) => {
+                        tally.lock().could_not_search(&place, &format!("{delivery:?} is unknown"))
+                    }
                 }
             }
-        }
+            let searched = canaries.examine(NOBODY, &place, &plaintexts[..]);
+            tally
+                .lock()
+                .add(Source::OpenedByMediators, searched.expect("reading a slice does not fail"));
+        });
     }
 }
 
 impl MediatorKeys {
+    fn learn_roster(&self, delivery: &Delivery) {
+        if let Ok(Message::Roster { roster, signature }) = decode(&delivery.common)
+            && let Ok(roster) = Roster::open(delivery.sender, &roster, &signature, &self.governance)
+        {
+            let keyring = self.keyring.read().with_roster(roster);
+            keyring.into_iter().for_each(|keyring| *self.keyring.write() = keyring);
+        }
+    }
+
     /// The plaintext as it is, and not as decoded, so that padding hides nothing.
     fn open(&self, delivery: &Delivery) -> Result<Vec<u8>, Malformed> {
         match decode(&delivery.common)? {
@@ -112,13 +131,7 @@ impl MediatorKeys {
                 BlindTree::decrypt(&delivery.part, self.keyring.read().secret())
             }
             Message::Vote => Vote::decrypt(delivery, &self.keyring.read()),
-            Message::Roster { roster, signature } => {
-                let roster = Roster::open(delivery.sender, &roster, &signature, &self.governance)?;
-                let mut keyring = self.keyring.write();
-                *keyring = keyring.with_roster(roster).map_err(|_| Malformed)?;
-                require(delivery.part.is_empty()).map(|()| Vec::new())
-            }
-            _ => Err(Malformed),
+            _ => require(delivery.part.is_empty()).map(|()| Vec::new()),
         }
     }
 }
