@@ -87,6 +87,7 @@ pub(crate) struct Faults<'a> {
     plans: Vec<Plan>,
     roles: Roles,
     holds: Mutex<Vec<Holds>>,
+    last_release: Mutex<Option<Instant>>,
     cables: Vec<Cable>,
     relays: Option<Relays>,
     old_disks: Option<TempDir>,
@@ -110,6 +111,7 @@ impl<'a> Faults<'a> {
             plans: trace.faults.iter().map(plan).collect(),
             roles: Roles::default(),
             holds: Mutex::new(vec![Holds::default(); nodes.len()]),
+            last_release: Mutex::default(),
             cables: nodes.iter().map(|_| Cable::plugged_in()).collect(),
             relays: None,
             old_disks: None,
@@ -273,6 +275,7 @@ impl<'a> Faults<'a> {
     }
 
     fn release(&self, action: Action, node: NodeIndex) -> Result<(), ReplayError> {
+        *self.last_release.lock() = Some(Instant::now());
         let holds = &mut self.holds.lock()[node];
         *holds.by(action) -= 1;
         match action {
@@ -295,11 +298,12 @@ impl<'a> Faults<'a> {
         let head = head.max(self.site.health(node).await.unwrap_or_default().offset);
         let any_struck = || (0..self.cables.len()).any(|node| self.is_struck(node));
         loop {
-            let excused = any_struck();
+            let since = Instant::now();
             if self.site.catch_up(node, head).await.is_ok() {
                 return true;
             }
-            if self.site.crash().is_some() || !(excused || any_struck()) {
+            let excused = any_struck() || *self.last_release.lock() > Some(since);
+            if self.site.crash().is_some() || !excused {
                 return false;
             }
         }

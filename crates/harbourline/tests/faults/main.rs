@@ -164,7 +164,7 @@ fn the_log_survives_one_lost_disk_after_another() {
     let faults = [
         (AT_MS, "wipe", "sequencer-follower", 3000),
         (AT_MS + 20, "wipe", "sequencer-leader", 3000),
-        (AT_MS + 30, "pause", "p-solo", 7000),
+        (AT_MS + 30, "pause", "p-solo", 14_000),
     ];
     let run = survive(3, &faults);
     let (first, second) = (&run.faults[0], &run.faults[1]);
