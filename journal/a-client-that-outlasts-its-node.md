@@ -55,7 +55,9 @@ After a lost answer it could ask for the trade by id. But if other terms have ta
 other trade's outcome. Only a send is compared with what is in the log. It seals once and resends the same bytes, since
 sealing a two-leg trade for five recipients took about 1 ms in a development build.
 
-## Still open
+## A hole that was left open at first
 
-A change of mandates has no id, so the copy that a failing replica has already sent can be sequenced after the retry, and
-after a later change. It expires in about 10 s. [The API's page](../docs/api.md) says so.
+A change of mandates had no id, so the copy that a failing replica had already sent could be sequenced after the retry,
+and after a later change. We documented that as lasting ten seconds. An independent check held a request up on its way to
+the node, and saw a grant take effect 20 s after its call had failed: the ten seconds ran from when the *node* got it. A
+change now carries an id and an expiry, as a trade does, and the grantor's node keeps a receipt for each.

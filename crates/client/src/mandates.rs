@@ -1,14 +1,21 @@
 //! Granting, revoking and listing mandates.
 
+use std::time::Duration;
+
 use api::{convert_all, try_convert_all, v1};
-use ledger::{Mandate, Offset, Party, Problem, Revocation};
+use ledger::{Code, Mandate, Offset, Party, Problem, Revocation};
 
 use crate::client::rpc;
 use crate::{AsOf, Client};
 
+/// How long after a call begins its change can still take effect.
+const CHANGE_LIFETIME: Duration = Duration::from_secs(10);
+
 impl Client {
     /// Grants, replaces or revokes. The change holds for every trade that is sequenced after the
     /// offset returned. At most [`ledger::MAX_MANDATE_CHANGES`] pairs change in one call.
+    ///
+    /// One call takes effect at most once, and not later than ten seconds after it began.
     pub async fn set_mandates(
         &self,
         grantor: &Party,
@@ -19,8 +26,17 @@ impl Client {
             grantor: grantor.to_string(),
             grant: convert_all(grant.iter().cloned()),
             revoke: convert_all(revoke.iter().cloned()),
+            change_id: rand::random::<u128>().to_string(),
+            expires_at: self.now().await?.plus(CHANGE_LIFETIME).0,
         };
-        Ok(self.observe(self.call(request, rpc!(set_mandates)).await?.offset))
+        match self.call(request, rpc!(set_mandates)).await {
+            Ok(answer) => Ok(self.observe(answer.offset)),
+            // The expiry is ours, and the caller's next call gets a new one.
+            Err(Problem { code: Code::Expired, message, .. }) => {
+                Err(Problem { message, ..Code::Unavailable.into() })
+            }
+            Err(problem) => Err(problem),
+        }
     }
 
     /// What `grantor` has granted to one party, or to all.

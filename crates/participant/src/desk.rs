@@ -10,9 +10,11 @@ mod mandates;
 
 use std::time::Duration;
 
+use commit::codec::encode;
 use ledger::{Code, Offset, Party, Problem};
+use serde::Serialize;
 use store::{Read, StoreError};
-use stream::{MAX_SUBMISSION_BYTES, ONCE_WINDOW, Submission};
+use stream::{MAX_SUBMISSION_BYTES, ONCE_WINDOW, OnceTag, Submission};
 
 pub use self::errand::{Errand, Progress};
 pub use self::holdings::{Cursor, Holdings, Page};
@@ -70,6 +72,11 @@ impl<'a> Desk<'a> {
     /// within the sequencer's window of whatever is sent now.
     fn send_by(&self, expires_at: Offset) -> Offset {
         expires_at.min(self.offset.plus(ONCE_WINDOW))
+    }
+
+    fn once_tag(&self, subject: &impl Serialize) -> OnceTag {
+        let key = self.context.keyring.secret().own_key("harbourline once tag");
+        OnceTag(*key.fingerprint(&encode(subject)).first_chunk().expect("it has 32 bytes"))
     }
 }
 

@@ -9,7 +9,7 @@ use ledger::{
 };
 use seal::{Contribution, Directory, Terms};
 use serde::{Deserialize, Serialize};
-use stream::{MemberId, Position};
+use stream::{MemberId, OnceTag, Position};
 
 use crate::core::Flight;
 use crate::table::{Key, Table};
@@ -38,6 +38,8 @@ pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
 
 /// By grantor, grantee and instrument, at the grantor's node and the issuer's.
 pub const MANDATES: Table<(Party, Party, Instrument), MandateTerms> = Table::new(b'm');
+/// When each change of mandates took effect, by its receipt, at the grantor's node.
+pub const RECEIPTS: Table<OnceTag, Offset> = Table::new(b'r');
 /// At the instructing party's node, until a commit consumes them.
 pub const INSTRUCTIONS: Table<(TradeKey, Party), Instructed> = Table::new(b'i');
 /// At the coordinator's node, until their trade is sequenced.

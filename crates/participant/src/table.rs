@@ -8,6 +8,7 @@ use ledger::{ContractId, Instrument, LotLabel, LotName, Offset, Party, TradeId, 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use store::{Read, StoreError, Transaction};
+use stream::OnceTag;
 
 pub struct Table<K, V> {
     tag: u8,
@@ -109,7 +110,7 @@ macro_rules! integer_keys {
         }
     )*};
 }
-integer_keys!(u8, u32, u64);
+integer_keys!(u8, u32, u64, u128);
 
 /// A name ends in a zero byte, which it cannot contain, so none is a prefix of another.
 macro_rules! name_keys {
@@ -149,6 +150,16 @@ struct_keys! {
     TradeKey { submitter, id }
     ContractId { offset, leg, serial }
     LotName { label, transfers }
+}
+
+impl Key for OnceTag {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        u128::from_be_bytes(self.0).write(bytes);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self(u128::read(bytes)?.to_be_bytes()))
+    }
 }
 
 impl Key for () {

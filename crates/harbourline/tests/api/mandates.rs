@@ -73,3 +73,30 @@ async fn a_mandate_ends_when_it_is_revoked_or_expires() {
     assert_eq!(collect(&grantee, "expired", &[1]).await, DENIED);
     assert_eq!(on_file().await, []);
 }
+
+#[tokio::test]
+async fn a_late_copy_of_a_grant_cannot_undo_its_revocation() {
+    let test = market().await;
+    let (grantor, grantee) = (test.client("bank-a").await, test.client("bank-c").await);
+    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    let send = async |change_id: &str, expires_at: Offset| {
+        let request = api::v1::SetMandatesRequest {
+            grantor: "bank-a".into(),
+            grant: vec![mandate(100, Offset::MAX).into()],
+            revoke: Vec::new(),
+            change_id: change_id.into(),
+            expires_at: expires_at.0,
+        };
+        raw.stub().set_mandates(raw.request(request)).await
+    };
+    let granted_at = send("first", Offset::MAX).await.unwrap().into_inner().offset;
+    assert_eq!(collect(&grantee, "granted", &[1]).await, Outcome::Committed);
+    let all = Revocation { grantee: party("bank-c"), instruments: Vec::new() };
+    let revoked_at = grantor.set_mandates(&party("bank-a"), &[], &[all]).await.unwrap();
+
+    // Long enough for the sequencer to have forgotten the first copy.
+    pass(&grantor, Offset(granted_at).plus(stream::ONCE_WINDOW)).await;
+    assert_eq!(send("first", Offset::MAX).await.unwrap().into_inner().offset, granted_at);
+    assert_eq!(trailer(send("held-up", revoked_at).await).code, Code::Expired);
+    assert_eq!(collect(&grantee, "revoked", &[1]).await, DENIED);
+}

@@ -8,7 +8,7 @@ use stream::Delivery;
 
 use super::{Step, Topic};
 use crate::Notice;
-use crate::schema::{CONTRIBUTIONS, INSTRUCTIONS, Instructed, MANDATES, TRADES};
+use crate::schema::{CONTRIBUTIONS, INSTRUCTIONS, Instructed, MANDATES, RECEIPTS, TRADES};
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
 const MAX_NOTICES: usize = 2;
@@ -21,7 +21,10 @@ impl Step<'_> {
             match &notice {
                 Notice::Mandates { grantor, revoke, grant, receipt } if speaks_for(grantor) => {
                     self.file_mandates(grantor, revoke, grant)?;
-                    self.touched.push(Topic::Mandates(*receipt));
+                    if self.context.hosts(grantor) {
+                        RECEIPTS.put(&mut self.db, receipt, &delivery.timestamp);
+                        self.touched.push(Topic::Mandates(*receipt));
+                    }
                 }
                 Notice::Instruction { instruction, expires_at }
                     if speaks_for(&instruction.party) && self.context.hosts(&instruction.party) =>

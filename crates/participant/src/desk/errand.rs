@@ -12,8 +12,7 @@ use ledger::{
 };
 use rand::CryptoRng;
 use seal::{Authority, Contribution, Draft, Opened, Sealed, Terms};
-use serde::Serialize;
-use stream::{Class, MemberId, OnceTag, Submission};
+use stream::{Class, MemberId, Submission};
 
 use super::{Answer, Desk, check_size, missing_key};
 use crate::Notice;
@@ -241,11 +240,6 @@ impl Desk<'_> {
             parts: sealed.parts.into_iter().collect(),
         })?;
         Ok((request, view))
-    }
-
-    fn once_tag(&self, subject: &impl Serialize) -> OnceTag {
-        let key = self.context.keyring.secret().own_key("harbourline once tag");
-        OnceTag(*key.fingerprint(&encode(subject)).first_chunk().expect("it has 32 bytes"))
     }
 }
 

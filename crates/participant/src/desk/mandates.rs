@@ -6,16 +6,15 @@ use ledger::{
     Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Offset, Party, Problem,
     Revocation,
 };
-use rand::{CryptoRng, RngExt};
 use stream::{MemberId, OnceTag, Submission};
 
 use super::{Answer, Desk, check_size, missing_key};
 use crate::notice::{Notice, count_changes};
-use crate::schema::MANDATES;
+use crate::schema::{MANDATES, RECEIPTS};
 
 pub struct MandateChange {
     pub submission: Submission,
-    /// The change is in force once the core has touched the topic with this tag.
+    /// Send only if [`Desk::receipt`] does not have this yet, at the same desk.
     pub receipt: OnceTag,
 }
 
@@ -26,7 +25,8 @@ impl Desk<'_> {
         grantor: &Party,
         revoke: &[Revocation],
         grant: &[Mandate],
-        rng: &mut impl CryptoRng,
+        change_id: &str,
+        expires_at: Offset,
     ) -> Answer<MandateChange> {
         self.check_hosts(grantor)?;
         let revoke = revoke.iter().map(|revocation| self.spell_out(grantor, revocation));
@@ -55,11 +55,11 @@ impl Desk<'_> {
         }
 
         // Sequenced at most once, so that a stray copy of a grant cannot undo a later revocation.
-        let receipt = OnceTag(rng.random());
+        let receipt = self.once_tag(&("mandates", grantor, change_id, revoke, grant));
         let notices = shares.into_iter().map(|(host, (revoke, grant))| {
             (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, receipt })
         });
-        let expires_at = self.send_by(Offset::MAX);
+        let expires_at = self.send_by(expires_at);
         let submission = Notice::submission(notices, receipt, expires_at, &self.context.keyring);
         Ok(MandateChange { submission: check_size(submission.map_err(missing_key)?)?, receipt })
     }
@@ -73,6 +73,11 @@ impl Desk<'_> {
             revocation.instruments.extend(on_file.into_iter().flat_map(|it| it.instruments));
         }
         Ok(revocation)
+    }
+
+    /// When the change with this receipt took effect, if it has.
+    pub fn receipt(&self, receipt: OnceTag) -> Answer<Option<Offset>> {
+        Ok(RECEIPTS.get(self.db, &receipt)?)
     }
 
     /// Those that have not been revoked or expired.

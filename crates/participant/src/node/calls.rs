@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use api::token::Claims;
 use api::{ReadAt, convert_all, v1};
-use ledger::{Code, Mandate, Offset, Party, Problem, Revocation};
+use ledger::{Code, Offset, Party, Problem};
 use tokio::sync::mpsc;
 
 use super::shared::Shared;
-use crate::{Desk, DeskError, Errand, Progress, Topic};
+use crate::{Desk, DeskError, Errand, MandateChange, Progress, Topic};
 
 /// An expiry passes without touching any topic, so a waiting call also looks this often.
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
@@ -65,27 +65,35 @@ impl Shared {
         }
     }
 
-    /// Returns an offset by which the change is in force.
+    /// Returns the offset at which the change took effect, in this call or an earlier one.
     pub async fn change_mandates(
         &self,
-        grantor: &Party,
-        revoke: &[Revocation],
-        grant: &[Mandate],
+        prepare: impl Fn(&Desk) -> Result<MandateChange, DeskError>,
     ) -> Result<Offset, Problem> {
-        let change =
-            self.ask(|desk| desk.change_mandates(grantor, revoke, grant, &mut rand::rng()))?;
-        let expires_at = change.submission.expires_at;
+        let (change, earlier, now) = self.ask(|desk| {
+            let change = prepare(desk)?;
+            let earlier = desk.receipt(change.receipt)?;
+            Ok((change, earlier, desk.offset()))
+        })?;
+        let sent_until = change.submission.expires_at;
+        if let Some(offset) = earlier {
+            return Ok(offset);
+        } else if now >= sent_until {
+            let message = "The change was not sequenced before its expiry. Make it afresh.".into();
+            return Err(Problem { message, ..Code::Expired.into() });
+        }
         let mut listener = self.signals.listen(Topic::Mandates(change.receipt));
         self.send(change.submission)?;
-        while !listener.wait(LOOK_AGAIN).await {
-            if self.ask(|desk| Ok(desk.offset()))? > expires_at {
-                return Err(Problem::new(
-                    Code::Unavailable,
-                    "The change did not come back in time",
-                ));
+        loop {
+            match self.ask(|desk| Ok((desk.receipt(change.receipt)?, desk.offset())))? {
+                (Some(offset), _) => return Ok(offset),
+                (None, now) if now < sent_until => listener.wait(LOOK_AGAIN).await,
+                (None, _) => {
+                    let what = "The change did not come back in time";
+                    return Err(Problem::new(Code::Unavailable, what));
+                }
             }
         }
-        self.ask(|desk| Ok(desk.offset()))
     }
 
     /// Waits for the moment that a read names, and does the read where it may take its time.

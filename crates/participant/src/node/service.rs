@@ -159,7 +159,12 @@ impl Ledger for Service {
         self.answer(request, async |caller, body| {
             let grantor = caller.acting_for(&body.grantor)?;
             let (revoke, grant) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
-            let offset = self.shared.change_mandates(&grantor, &revoke, &grant).await?;
+            let id = Some(body.change_id).filter(|id| !id.is_empty());
+            let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
+            let prepare = |desk: &Desk| {
+                desk.change_mandates(&grantor, &revoke, &grant, &id, expiry(body.expires_at, desk))
+            };
+            let offset = self.shared.change_mandates(prepare).await?;
             Ok(v1::SetMandatesResponse { offset: offset.0 })
         })
         .await

@@ -41,9 +41,9 @@ impl Signals {
 }
 
 impl Listener<'_> {
-    /// Whether the topic was touched since the last wait, or within `patience` from now.
-    pub async fn wait(&mut self, patience: Duration) -> bool {
-        tokio::time::timeout(patience, self.receiver.changed()).await.is_ok()
+    /// Returns once the topic has been touched since the last wait, or after `patience`.
+    pub async fn wait(&mut self, patience: Duration) {
+        let _ = tokio::time::timeout(patience, self.receiver.changed()).await;
     }
 }
 

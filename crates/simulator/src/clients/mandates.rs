@@ -91,8 +91,15 @@ impl Mandates {
         let mut patience = millis(40);
         if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
             let grantor = env.consortium.names.party(*grantor);
-            let rng = &mut env.dice.0;
-            let sent = node.ask(|desk| desk.change_mandates(&grantor, revoke, grant, rng))?;
+            let sent = node.ask(|desk| {
+                desk.change_mandates(
+                    &grantor,
+                    revoke,
+                    grant,
+                    &format!("{index}-{}", desk.offset()),
+                    Offset::MAX,
+                )
+            })?;
             match sent.and_then(|it| node.send(env, it.submission).map(|()| it.receipt)) {
                 Ok(receipt) => {
                     env.tally.count(Group::Calls, "changes of mandates");

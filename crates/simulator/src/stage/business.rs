@@ -106,8 +106,15 @@ impl Stage {
     }
 
     fn change_mandates(&mut self, grantor: &str, revoke: &[Revocation], grant: &[Mandate]) {
-        let change = self.nodes[&member(grantor)]
-            .ask(|desk| desk.change_mandates(&party(grantor), revoke, grant, &mut self.rng));
+        let change = self.nodes[&member(grantor)].ask(|desk| {
+            desk.change_mandates(
+                &party(grantor),
+                revoke,
+                grant,
+                &desk.offset().to_string(),
+                Offset::MAX,
+            )
+        });
         self.send(member(grantor), change.expect("the node takes the change").submission);
     }
 
