@@ -46,6 +46,9 @@ async fn mediate(
         health.send_replace(match (is_connected, mediator.is_caught_up()) {
             (false, _) => Health { offset, ..Health::waiting("a sequencer") },
             (true, false) => Health { offset, ..Health::waiting("the head of the log") },
+            (true, true) if !sender.reaches_leader() => {
+                Health { offset, ..Health::waiting("the sequencer's leader") }
+            }
             (true, true) => Health { offset, ready: true, ..Health::default() },
         });
         let Some(Some(event)) = shutdown.run_until_cancelled(events.recv()).await else {

@@ -102,6 +102,11 @@ impl Sender {
         }
     }
 
+    /// A member that is cut off from the leader alone still reads, from a follower, but cannot vote.
+    pub fn reaches_leader(&self) -> bool {
+        self.link.outbox().reaches_leader()
+    }
+
     /// Promises that this member can be restored up to `through` from a fully stored backup, which
     /// lets the sequencer delete its envelopes up to there. It speaks for all of the member's
     /// replicas. A new leader knows only what it is told, so say it again after every start.

@@ -82,10 +82,10 @@ impl Outbox {
     /// `submission` must pass [`Submission::check`], or every leader will hang up on it.
     pub fn send(&mut self, submission: Submission) -> Result<(), Busy> {
         let lane = Lane::from(submission.class);
-        let queue = &mut self.queues[lane as usize];
-        if lane == Lane::Starts && self.leaderless_for >= LEADERLESS_LIMIT {
+        if lane == Lane::Starts && !self.reaches_leader() {
             return Err(Busy::UNREACHABLE);
         }
+        let queue = &mut self.queues[lane as usize];
         let full = queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize];
         if full || (lane == Lane::Starts && self.shedding) {
             return Err(Busy::OVERLOADED);
@@ -94,6 +94,11 @@ impl Outbox {
         self.taken += 1;
         queue.unsent.push_back((self.taken, submission));
         Ok(())
+    }
+
+    /// False once no leader has answered for much longer than an election takes.
+    pub fn reaches_leader(&self) -> bool {
+        self.leaderless_for < LEADERLESS_LIMIT
     }
 
     pub fn backed_up(&mut self, through: Timestamp) {

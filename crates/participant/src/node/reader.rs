@@ -134,6 +134,7 @@ fn read(
         let waiting_for = match (is_connected, core.has_caught_up()) {
             (false, _) => Some("a sequencer"),
             (true, false) => Some("the head of the log"),
+            (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
             (true, true) => None,
         };
         shared.report(core.position().offset, waiting_for);

@@ -102,7 +102,12 @@ impl Shared {
     }
 
     pub fn send(&self, submission: Submission) -> Result<(), Problem> {
-        self.serving()?.link.send(submission).map_err(|busy| {
+        let serving = self.serving()?;
+        serving.link.send(submission).map_err(|busy| {
+            // Unlike an overload, this is worth taking to the node's other replica.
+            if !serving.link.reaches_leader() {
+                return not_ready("the sequencer's leader").retry_after(busy.retry_after);
+            }
             let what = "The sequencer cannot take more now, so this send did not go out";
             Problem::new(Code::Overloaded, what).retry_after(busy.retry_after)
         })
