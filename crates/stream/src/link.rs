@@ -12,7 +12,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
-    Busy, Event, MemberId, Outbox, Route, Start, Submission, Subscription, TICK, Timestamp,
+    Batch, Busy, Event, MemberId, Outbox, Route, Start, Submission, Subscription, TICK, Timestamp,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.
@@ -92,6 +92,19 @@ impl Sender {
         self.link.outbox().send(submission)?;
         self.link.has_requests.notify_one();
         Ok(())
+    }
+
+    /// Call it once a batch has been dealt with. The sequencer lets no sender get far ahead of a
+    /// reader, so a member that never calls it gets only a few hundred envelopes a second from each.
+    pub fn has_read(&self, batch: &Batch) {
+        if self.link.outbox().has_read(batch) {
+            self.link.has_requests.notify_one();
+        }
+    }
+
+    /// A member that is cut off from the leader alone still reads, from a follower, but cannot vote.
+    pub fn reaches_leader(&self) -> bool {
+        self.link.outbox().reaches_leader()
     }
 
     /// Promises that this member can be restored up to `through` from a fully stored backup, which

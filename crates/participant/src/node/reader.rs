@@ -134,6 +134,7 @@ fn read(
         let waiting_for = match (is_connected, core.has_caught_up()) {
             (false, _) => Some("a sequencer"),
             (true, false) => Some("the head of the log"),
+            (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
             (true, true) => None,
         };
         shared.report(core.position().offset, waiting_for);
@@ -183,6 +184,7 @@ fn apply(
         // A vote that cannot be sent costs its trade a timeout, and nothing more.
         let _ = serving.link.send(vote);
     }
+    serving.link.has_read(batch);
     *serving.context.write() = core.context().clone();
     if core.has_caught_up() && !had_caught_up {
         shared.set_serving(Some(serving.clone()));
