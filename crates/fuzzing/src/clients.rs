@@ -74,7 +74,9 @@ pub mod api_messages {
         let mandate = stage.ask(&a, |desk| desk.mandates(&a, None)).expect("it answers").remove(0);
         let registry = v1::GetRegistryResponse::new(&stage.registry, stage.now(), member("a"));
         let draft = stage.hostile().draft(&simulator::stage::trade("a/t1", text), Offset::MAX);
-        let sealed = draft.encrypt(&stage.registry.roster, &mut stage.rng).expect("it has keys");
+        let sealed = draft
+            .encrypt(&stage.registry.roster, &Default::default(), &mut stage.rng)
+            .expect("it has keys");
         vec![
             submit.encode_to_vec(),
             instruct.encode_to_vec(),

@@ -51,7 +51,12 @@ fn heading(root: Root) -> Vec<u8> {
 }
 
 fn seal_for(stage: &mut Stage, to: MemberId, purpose: &'static str, plaintext: &[u8]) -> Vec<u8> {
-    let sealed = stage.registry.roster.members[&to].keys.seal(purpose, plaintext, &mut stage.rng);
+    let sealed = seal::Channels::default().seal(
+        &stage.registry.roster.members[&to].keys,
+        purpose,
+        plaintext,
+        &mut stage.rng,
+    );
     sealed.expect("the key is sound")
 }
 

@@ -46,8 +46,11 @@ transcripts! {
     instructions_that_differ,
     halt_on_unapproved_commit,
     halt_on_missing_key,
-    // The only one whose outcome depends on what happens when a lock is taken.
     contested_lot,
+    one_contract_pays_many_at_once,
+    a_doomed_trade_takes_no_other_down,
+    a_wait_is_bounded,
+    a_credit_counts_once_committed,
 }
 
 fn play(transcript: &str) {

@@ -13,6 +13,7 @@
 
 pub mod load;
 pub mod replay;
+pub mod trace;
 pub mod trading;
 
 use std::path::Path;

@@ -101,3 +101,52 @@ fn stride(
     }
     Ok(found)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use ledger::Offset;
+    use proptest::prelude::*;
+    use store::{MemoryStore, Store};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn striding_consumes_what_stepping_through_the_oldest_would(
+            issues in prop::collection::vec((1..200u32, 0..500u64), 1..6),
+            percentages in prop::collection::vec(1..=100u128, 1..6),
+        ) {
+            let store = MemoryStore::default();
+            let mut db = Transaction::new(store.snapshot());
+            let account = ("a".parse().unwrap(), "EUR".parse().unwrap());
+            let (mut holding, mut live) = (Holding::default(), VecDeque::new());
+            for (offset, (count, extra)) in (1..).map(Offset).zip(issues) {
+                let ids = (0..).map(|serial| ContractId { offset, leg: 1, serial });
+                let amounts = Amount::new(u64::from(count) + extra).unwrap().split(count);
+                let contracts: Vec<_> = ids.zip(amounts).collect();
+                append(&mut db, &account, &mut holding, contracts.iter().copied());
+                live.extend(contracts);
+            }
+
+            for percentage in percentages {
+                let owed = (holding.pooled.amount * percentage).div_ceil(100);
+                let (mut expected, mut covered) = (Vec::new(), 0);
+                while covered < owed {
+                    let (id, amount) = live.pop_front().unwrap();
+                    expected.push(id);
+                    covered += u128::from(amount);
+                }
+                let (runs, change) = consume(&db, &account, &mut holding, owed).unwrap();
+                let ids = runs.iter().flat_map(|run| {
+                    (run.first.serial..).map(|serial| ContractId { serial, ..run.first }).take(run.count as usize)
+                });
+                prop_assert_eq!(ids.collect::<Vec<_>>(), expected);
+                prop_assert_eq!(runs.iter().map(|run| u128::from(run.amount)).sum::<u128>(), covered);
+                prop_assert_eq!(change.map_or(0, u128::from), covered - owed);
+                prop_assert_eq!(holding.pooled.contracts, live.len() as u64);
+            }
+        }
+    }
+}
