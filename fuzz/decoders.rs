@@ -9,4 +9,6 @@ use fuzzing::Target;
 static TARGET: LazyLock<&Target> =
     LazyLock::new(|| Target::named(&std::env::var("FUZZ_TARGET").unwrap_or_default()));
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = (TARGET.run)(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    (TARGET.run)(input);
+});

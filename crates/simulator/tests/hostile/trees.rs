@@ -40,7 +40,7 @@ fn a_view_of_a_tree_that_was_not_signed_is_no_trade() {
     scene.assert_unharmed();
 }
 
-/// The last line of defence against two trees, which an honest mediator never lets an attack reach.
+/// The third check against two trees, which an honest mediator never lets an attack reach.
 #[test]
 fn a_commit_of_another_root_is_an_abort() {
     let mut scene = Scene::where_a_trusts_mallory();
@@ -111,4 +111,29 @@ fn a_tree_that_the_mediator_cannot_read_aborts_at_once() {
     let (scene, _) = attacked(Attack::TreeGarbled);
     assert_eq!(scene.shown(), BOTH_ABORT);
     scene.assert_unharmed();
+}
+
+/// Three checks each stop two trees unaided, so each has a test of its own. This is the first.
+#[test]
+fn the_mediator_waits_for_no_vote_on_a_tree_that_was_not_signed() {
+    let mut scene = Scene::where_a_trusts_mallory();
+    ["a", "mint"].into_iter().for_each(|node| scene.stage.delay(node));
+    scene.attack(Attack::TwoTrees, "mallory/t1", LEGS);
+    assert_eq!(scene.shown(), BOTH_ABORT);
+}
+
+/// The second.
+#[test]
+fn an_approval_of_the_right_leaves_under_another_root_aborts() {
+    let mut scene = Scene::where_a_trusts_mallory();
+    let draft = scene.stage.hostile().draft(&trade("mallory/t1", LEGS), Offset::MAX);
+    let request = scene.stage.hostile().request(&draft);
+    // On a fork the attacker has not taken over, and so does not approve by itself.
+    scene.stage = scene.stage.fork();
+    scene.stage.pause("mallory");
+    let at = scene.send(request);
+    let leaves = draft.tree.leaves_of(member("mallory"));
+    let vote = scene.stage.hostile().vote(at, Ballot::Approve { root: Root::default(), leaves });
+    scene.send(vote);
+    assert_eq!(scene.shown(), BOTH_ABORT);
 }
