@@ -44,7 +44,8 @@ pub mod api_messages {
 
         let grant = Vec::from_iter(read::<v1::Mandate, Mandate>(input));
         let revoke = Vec::from_iter(read::<v1::Revocation, Revocation>(input));
-        let _ = stage.ask(&host, |desk| desk.change_mandates(&host, &revoke, &grant, &mut rng));
+        let _ = stage
+            .ask(&host, |desk| desk.change_mandates(&host, &revoke, &grant, "c1", Offset::MAX));
         let _ = read::<v1::Problem, Problem>(input);
         is_call
             | !grant.is_empty()
