@@ -6,7 +6,7 @@ A trade has two timestamps in the log: its request's, and its verdict's. Either 
 
 Canton publishes in request order (`RecordOrderPublisher.scala`, in 3.6). A node cannot show a trade until every earlier
 request of its own is decided, so one undecided trade hides all later ones. When a busy participant pauses, the issuers always
-have such a trade, and nearly every trade needs an issuer.
+have such a trade, and every trade needs an issuer.
 
 Before anything was built, we **estimated** the cost with a queueing model: the peak load, 4 ms for a round through the
 sequencer, and one busy participant paused for 10 s.

@@ -24,7 +24,7 @@ harbourline bench --dir DIR OPTIONS --seed SEED
 
 Without `--scale` that is full size: 150 participants, 600 parties and 50 million contracts. Twelve runs are below, the two
 with a paused node are in [commit-order.md](commit-order.md), and none was left out. The host had other tenants. In the runs
-marked †, the cores together waited 24 to 67 s for it, and in the one marked ‡, 280 s. In the others it was 8 s at most.
+marked †, the cores together waited 24 to 67 s for it, and in the one marked ‡, 280 s. In the others it was 12 s at most.
 
 ## Waits and aborts
 
@@ -76,7 +76,7 @@ The p50 and p99 of committed trades, worked out from `outcomes.jsonl` and the tr
 | 1,000/s † | 21.0, 36.5 | 16.4, 29.6 | 15.8, 29.3 | 17.5, 32.9 |
 
 A blind trade waits about a quarter longer at the median, which fits [its fourth round](three-ways-in.md) through the
-sequencer. It aborts no more often. A hot trade never waits for its contract: it commits as fast as any other, or aborts.
+sequencer. It aborts about as often. A hot trade never waits for its contract: it commits as fast as any other, or aborts.
 
 ## Costs
 
@@ -92,8 +92,8 @@ sequencer. It aborts no more often. A hot trade never waits for its contract: it
 | 4,000/s | 5.7 | 51.8 | 3,233 | 1.0 |
 | 1,000/s, `--hot 0` | 11.6 | 12.1 | 3,474 | 1.6 |
 
-- **CPU.** At 5/s the 155 nodes use 1.6 cores, so the low rates mostly measure standing by. At 11 ms a trade, the peak
-  would need 44 cores. A profile of the nodes at 1,000/s, taken on a busy machine, was flat: about 22% curve arithmetic, 28%
+- **CPU.** At 5/s the 155 nodes use 1.6 cores, so the low rates mostly measure standing by. Even at 8.2 ms a trade, the peak
+  would need 33 cores. A profile of the nodes at 1,000/s, taken on a busy machine, was flat: about 22% curve arithmetic, 28%
   kernel and 7% RocksDB's memtable.
 - **Memory.** The nodes' peaks add up to 20,000 to 21,000 MiB at full size, at every rate. The median participant took 114 to
   125 MiB and the largest 258 to 344, a sequencer replica 129 to 346, and a mediator 34 to 101. At `--scale 0.1` the sum was
