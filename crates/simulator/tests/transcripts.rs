@@ -122,6 +122,10 @@ impl Play {
             ["time", "stops", "just", "short", "of", "the", "deadline", "of", name] => {
                 self.stage.pass_to(self.deadline(name).minus(Duration::from_micros(1)));
             }
+            ["half", "the", "time", "of", name, "passes"] => {
+                let halfway = self.requests[name].timestamp.0.midpoint(self.deadline(name).0);
+                self.stage.pass_to(Offset(halfway));
+            }
             ["time", "reaches", "the", "deadline", "of", name] => {
                 self.stage.pass_to(self.deadline(name));
             }
