@@ -28,15 +28,7 @@ impl Step<'_> {
         for ((resource, need), supply) in needs.iter().zip(supplies) {
             self.queues.join(resource, flight, *need, supply);
         }
-        if !self.has_all(flight, needs) {
-            for resource in needs.keys() {
-                self.queues.leave(resource, flight);
-                self.changed.insert(resource.clone());
-            }
-            self.review()?;
-            return Err(commit::Reason::Contended.into());
-        }
-        Ok(Stance::Approved)
+        Ok(if self.has_all(flight, needs) { Stance::Approved } else { Stance::Waiting })
     }
 
     /// Takes a flight out of its queues, which are then due a [`Step::review`].
