@@ -41,3 +41,5 @@ on the side that we kept, and three runs cannot say whether that is chance.
 
 It does nothing for the hot holding. That is one contract, so no choice helps, and it accounts for most of the aborts that remain.
 Only locking an amount instead of a contract can remove those.
+
+That has since been done, and this choice went with the locks: see [hot-contracts.md](hot-contracts.md).
