@@ -146,7 +146,9 @@ impl Client {
                 },
             };
             let problem = match miss {
-                Miss::Final(problem) => return Err(problem),
+                Miss::Final(problem) => {
+                    return Err(lost_send.filter(|_| problem.retryable()).unwrap_or(problem));
+                }
                 // The first break is free, so that a node which has restarted is dialled afresh.
                 Miss::Broken(problem) if lost_send.is_none() => {
                     lost_send = Some(problem.clone());
@@ -197,6 +199,8 @@ impl Client {
 impl From<Status> for Miss {
     fn from(status: Status) -> Self {
         match api::to_problem(&status) {
+            // A twin would say the same.
+            Some(problem) if problem.code == Code::NodeSilent => Self::Final(problem),
             Some(problem) if problem.retryable() => Self::CannotServe(problem),
             Some(problem) => Self::Final(problem),
             None => match problems::of_transport(&status) {

@@ -125,6 +125,8 @@ fn a_paused_node_aborts_its_own_trade_and_no_other() {
     lines.extend(["EUR", "USD", "GBP"].map(|instrument| holding("a", instrument, 10, 1)));
     lines.extend([
         json!({"type": "fault", "at_ms": 0, "do": "pause", "node": "p-b", "for_ms": 6000}),
+        // So that `needs-it` is on its way before anybody can say that p-b is silent.
+        json!({"type": "fault", "at_ms": 0, "do": "pause", "node": "sequencers", "for_ms": 1000}),
         trade(500, "needs-it", "a", &[pay("a", "b", "EUR", 1)]),
         trade(500, "does-not", "a", &[pay("a", "broker", "USD", 1)]),
         trade(500, "is-sent-to-it", "b", &[pay("a", "b", "GBP", 1)]),

@@ -51,6 +51,7 @@ codes! {
     // This send did not go out, or its fate is not known.
     NotReady "NOT_READY" true "Try again after the delay given.",
     Overloaded "OVERLOADED" true "Send it again under the same id, after the delay given.",
+    NodeSilent "NODE_SILENT" true "Send it again under the same id, after the delay given. Trades with others go on.",
     Unavailable "UNAVAILABLE" true "The outcome is not known. Try again under the same id.",
     Internal "INTERNAL" true "Try again under the same id. If it persists, tell the node's operator.",
     // The trade is over, and nothing moved.

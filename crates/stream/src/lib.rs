@@ -7,6 +7,7 @@
 //! replica, driven by a [`Subscription`]. Both are cores without I/O, which [`connect`] puts on
 //! sockets.
 
+mod attendance;
 mod link;
 mod log;
 mod outbox;
@@ -14,6 +15,7 @@ mod route;
 mod subscription;
 pub mod wire;
 
+pub use attendance::Attendance;
 pub use link::{Receiver, Sender, connect};
 pub use log::*;
 pub use outbox::{Busy, Outbox};

@@ -95,7 +95,8 @@ impl Sender {
     }
 
     /// Call it once a batch has been dealt with. The sequencer lets no sender get far ahead of a
-    /// reader, so a member that never calls it gets only a few hundred envelopes a second from each.
+    /// reader, so a member that never calls it gets only a few hundred envelopes a second from each,
+    /// and is announced as silent.
     pub fn has_read(&self, batch: &Batch) {
         if self.link.outbox().has_read(batch) {
             self.link.has_requests.notify_one();
@@ -113,6 +114,11 @@ impl Sender {
     pub fn backed_up(&self, through: Timestamp) {
         self.link.outbox().backed_up(through);
         self.link.has_requests.notify_one();
+    }
+
+    /// See [`Outbox::silence`].
+    pub fn silence(&self, submission: &Submission) -> Option<Duration> {
+        self.link.outbox().silence(self.link.now(), submission)
     }
 }
 
@@ -142,6 +148,7 @@ impl Link {
                 while !stopped() && self.outbox().route().is_open() {
                     ticks.tick().await;
                     self.outbox().tick(self.now());
+                    self.has_requests.notify_one();
                 }
                 Ok(())
             };

@@ -6,16 +6,18 @@
 //! unsettled is sent again, in its old order, on the next. The sequencer knows a resend by its number
 //! for [`crate::ONCE_WINDOW`], so only an outage longer than that can sequence one twice.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
-use crate::{Batch, Route, Submission, Timestamp};
+use crate::{Attendance, Batch, MemberId, Route, Submission, Timestamp};
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
 const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
 /// Well over an election, which new work should wait out rather than notice.
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(2);
+/// Every second [`crate::TICK`], even if that comes a little early.
+const REPORT_AFTER: Duration = Duration::from_millis(75);
 
 /// This send was not taken. It says nothing about earlier sends of the same thing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,6 +61,11 @@ pub struct Outbox {
     backup_reported: Timestamp,
     read_through: Timestamp,
     unreported_deliveries: usize,
+    unreported_for: Duration,
+    /// As the leader on this connection last gave it.
+    attendance: Option<Attendance>,
+    /// When each member that is still silent was first found to be.
+    missed_since: BTreeMap<MemberId, Duration>,
 }
 
 impl Outbox {
@@ -76,6 +83,9 @@ impl Outbox {
             backup_reported: Timestamp::ZERO,
             read_through: Timestamp::ZERO,
             unreported_deliveries: 0,
+            unreported_for: Duration::ZERO,
+            attendance: None,
+            missed_since: BTreeMap::new(),
         }
     }
 
@@ -109,7 +119,22 @@ impl Outbox {
     pub fn has_read(&mut self, batch: &Batch) -> bool {
         self.read_through = batch.through.offset;
         self.unreported_deliveries += batch.deliveries.len();
+        self.is_report_due()
+    }
+
+    /// By count for the senders' sake, and by time so that even an idle member is heard.
+    fn is_report_due(&self) -> bool {
         self.unreported_deliveries >= REPORT_READ_EVERY
+            || (self.unreported_for >= REPORT_AFTER && self.read_through > Timestamp::ZERO)
+    }
+
+    /// `None` unless the leader says that a recipient is silent. Otherwise, for how long this
+    /// outbox has been finding it so.
+    pub fn silence(&mut self, now: Duration, submission: &Submission) -> Option<Duration> {
+        let attendance = self.attendance.as_ref()?;
+        let silent = submission.parts.iter().filter(|(member, _)| !attendance.has(*member));
+        let since = silent.map(|(member, _)| *self.missed_since.entry(*member).or_insert(now));
+        since.min().map(|since| now.saturating_sub(since))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -120,8 +145,11 @@ impl Outbox {
         &mut self.route
     }
 
+    /// A tick can make a request due.
     pub fn tick(&mut self, now: Duration) {
-        self.leaderless_for += self.route.tick(now);
+        let elapsed = self.route.tick(now);
+        self.leaderless_for += elapsed;
+        self.unreported_for += elapsed;
     }
 
     /// The replica to connect to, if it is time for a new connection.
@@ -129,6 +157,7 @@ impl Outbox {
         let replica = self.route.dial(now)?;
         self.stage = Stage::Dialled;
         self.backup_reported = Timestamp::ZERO;
+        (self.unreported_for, self.attendance) = (REPORT_AFTER, None);
         for queue in &mut self.queues {
             queue.sent.append(&mut queue.unsent);
             std::mem::swap(&mut queue.sent, &mut queue.unsent);
@@ -151,8 +180,8 @@ impl Outbox {
                 self.backup_reported = self.backed_up;
                 Some(Request::BackedUp(self.backed_up))
             }
-            Stage::Welcomed if self.unreported_deliveries >= REPORT_READ_EVERY => {
-                self.unreported_deliveries = 0;
+            Stage::Welcomed if self.is_report_due() => {
+                (self.unreported_deliveries, self.unreported_for) = (0, Duration::ZERO);
                 Some(Request::HasRead(self.read_through))
             }
             Stage::Welcomed => self.queues.iter_mut().find_map(Queue::next),
@@ -166,6 +195,10 @@ impl Outbox {
         self.route.heard();
         match reply {
             Reply::Status(status) => self.settle(status),
+            Reply::Attendance(attendance) => {
+                self.missed_since.retain(|member, _| !attendance.has(*member));
+                self.attendance = Some(attendance);
+            }
             Reply::Redirect(leader) => self.route.redirect(now, leader),
             _ => self.route.close(now),
         }
@@ -207,7 +240,7 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Class, MemberId, TICK};
+    use crate::{Class, TICK};
 
     const NOW: Duration = Duration::ZERO;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Class, MAX_SUBMISSION_BYTES, Position, Submission, Timestamp};
+use crate::{Attendance, Batch, Class, MAX_SUBMISSION_BYTES, Position, Submission, Timestamp};
 
 /// Room for the largest submission and its recipients.
 pub const MAX_REQUEST_BYTES: usize = MAX_SUBMISSION_BYTES + (64 << 10);
@@ -16,7 +16,7 @@ pub const MAX_REPLY_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
 /// A connection may submit in a [`Lane`] while less than this weight of it is unsettled.
 pub const WINDOW_WEIGHT: usize = 1 << 20;
 
-/// A member tells the leader how far it has read after this many deliveries.
+/// A member tells the leader how far it has read after this many deliveries, or a tenth of a second.
 pub const REPORT_READ_EVERY: usize = 64;
 
 /// Submissions keep their order within a lane, and neither lane waits for the other.
@@ -70,6 +70,8 @@ pub enum Reply {
     Refused(Refusal),
     /// The last word: no replica can serve this subscription.
     Broken(StreamError),
+    /// From the leader, once it knows, and whenever it changes.
+    Attendance(Attendance),
 }
 
 /// The leader's report on one connection's submissions. It stops coming when commits stop.

@@ -16,6 +16,7 @@ mod instruments;
 mod mandates;
 mod reads;
 mod replicas;
+mod silence;
 mod tokens;
 mod trade_ids;
 mod ways_in;

@@ -56,11 +56,13 @@ async fn a_plain_trade_is_taken_only_if_every_leg_concerns_the_node() {
 async fn a_trade_that_is_not_waited_for_settles_all_the_same() {
     let test = market().await;
     let (client, trade) = (test.client("bank-a").await, purchase("t1", 900));
-    // Without the registrar's vote, there can be no outcome yet.
-    test.nodes.pause("registrar").unwrap();
-    let status = client.submit_sealed(&trade, client.expiry().await.unwrap(), Wait::No).await;
+    let sealed = client.seal(&trade, client.expiry().await.unwrap()).await.unwrap();
+    // Without the log, there can be no outcome yet.
+    let sequencers = ["sequencer-0", "sequencer-1", "sequencer-2"];
+    sequencers.iter().for_each(|node| test.nodes.pause(node).unwrap());
+    let status = client.send_sealed(&trade.key.submitter, sealed, Wait::No).await;
     assert_eq!(status.unwrap().state, TradeState::Pending);
-    test.nodes.resume("registrar").unwrap();
+    sequencers.iter().for_each(|node| test.nodes.resume(node).unwrap());
 
     let outcome = eventually("it is decided", async || {
         match state_at(&test, "bank-a", &trade.key, Offset::ZERO).await {

@@ -108,6 +108,7 @@ async fn a_member_cannot_send_as_governance() {
         loop {
             match replies.next().await.ok()? {
                 Reply::Status(status) => assert_eq!(status.settled, [0, 0], "it was taken"),
+                Reply::Attendance(_) => {}
                 Reply::Refused(refusal) => return Some(refusal),
                 _ => return None,
             }

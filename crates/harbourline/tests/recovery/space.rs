@@ -35,11 +35,17 @@ async fn refusal(business: &Business, party: &str) -> Problem {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_serves_it_later() {
     let business = Business::open(Objects::Directory, consortium()).await;
-    business.test.nodes.kill("bank-c").unwrap();
     // It cannot be paid for, so this ends at once, and leaves bank-c an envelope that no backup covers.
     let gift = trade("bank-b", "gift", vec![leg("bank-b", "bank-c", "XS0001", 1 << 60)]);
     let giver = business.test.client("bank-b").await;
-    giver.settle(gift).await.unwrap();
+    // It is handed in while bank-c is up, or it would be turned away, and sequenced once that is down.
+    let (nodes, expires_at) = (&business.test.nodes, giver.expiry().await.unwrap());
+    let sealed = giver.seal(&gift, expires_at).await.unwrap();
+    sequencers(&business).iter().for_each(|node| nodes.pause(node).unwrap());
+    giver.send_sealed(&gift.key.submitter, sealed, Wait::No).await.unwrap();
+    nodes.kill("bank-c").unwrap();
+    sequencers(&business).iter().for_each(|node| nodes.resume(node).unwrap());
+    giver.settle_by(&gift.into(), expires_at).await.unwrap();
     let missed = business.more_commits(1).await;
 
     let mut largest_disk = 0;

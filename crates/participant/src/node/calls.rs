@@ -34,6 +34,7 @@ impl Shared {
         loop {
             let mut progress = self.ask(|desk| desk.advance(errand, &mut rand::rng()))?;
             if let Some(submission) = progress.send.take() {
+                errand.admit(self.silence(&submission), &mut rand::rng())?;
                 self.send(submission).inspect_err(|_| errand.was_not_sent())?;
             }
             let is_far_enough = match until {

@@ -113,6 +113,11 @@ impl Shared {
         })
     }
 
+    /// For how long one of its recipients has been silent, if one is.
+    pub fn silence(&self, submission: &Submission) -> Option<Duration> {
+        self.serving.read().as_ref()?.link.silence(submission)
+    }
+
     /// Returns once the node has read this far, however long that takes.
     pub async fn reach(&self, offset: Offset) -> Result<(), Problem> {
         self.serving()?;

@@ -62,10 +62,12 @@ impl Connections {
 
     pub fn send(&mut self, connection: ConnectionId, reply: Reply) {
         let Some(open) = self.open.get_mut(&connection) else { return };
-        let mut weight = REPLY_WEIGHT;
-        if let Reply::Batch { batch, .. } = &reply {
-            weight += batch.deliveries.iter().map(Delivery::weight).sum::<usize>();
-        }
+        let contents = match &reply {
+            Reply::Batch { batch, .. } => batch.deliveries.iter().map(Delivery::weight).sum(),
+            Reply::Attendance(attendance) => attendance.bytes(),
+            _ => 0,
+        };
+        let weight = REPLY_WEIGHT + contents;
         open.unflushed_weight += weight;
         self.outputs.push(Output::Reply { connection, reply, weight });
     }

@@ -19,6 +19,7 @@ use super::fair::{FairQueue, Waiting};
 use super::history::History;
 use super::once::OnceTags;
 use super::resends::Resends;
+use super::roll::Roll;
 use super::unread::Unread;
 use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
 
@@ -37,6 +38,8 @@ struct Inlet {
     unsettled_weight: [usize; 2],
     unreported_weight: usize,
     reported_at: Duration,
+    /// The last edition of the [`Roll`] that it was sent.
+    edition: u64,
 }
 
 struct Proposal {
@@ -46,6 +49,7 @@ struct Proposal {
 
 pub struct Leader {
     pub term: u64,
+    pub roll: Roll,
     inlets: BTreeMap<ConnectionId, Inlet>,
     queue: FairQueue,
     unread: Unread,
@@ -65,6 +69,7 @@ impl Leader {
     pub fn new(term: u64, history: &History, segment_bytes: usize) -> Self {
         Self {
             term,
+            roll: Roll::default(),
             inlets: BTreeMap::new(),
             queue: FairQueue::default(),
             unread: Unread::default(),
@@ -96,6 +101,7 @@ impl Leader {
             unsettled_weight,
             unreported_weight: 0,
             reported_at: now,
+            edition: 0,
         };
         self.inlets.insert(connection, inlet);
         self.report(now, connection, time, connections);
@@ -225,7 +231,10 @@ impl Leader {
     }
 
     pub fn heartbeat(&mut self, now: Duration, time: Timestamp, connections: &mut Connections) {
-        let due = self.inlets.iter().filter(|(_, inlet)| now >= inlet.reported_at + HEARTBEAT);
+        self.roll.call(now);
+        let due = self.inlets.iter().filter(|(_, inlet)| {
+            now >= inlet.reported_at + HEARTBEAT || inlet.edition < self.roll.edition()
+        });
         for connection in due.map(|(connection, _)| *connection).collect::<Vec<_>>() {
             self.report(now, connection, time, connections);
         }
@@ -246,5 +255,11 @@ impl Leader {
             self.backlog != Backlog::Clear || oldest.is_some_and(|since| now >= since + SHED_AFTER);
         connections
             .send(connection, Reply::Status(Status { settled: inlet.settled, time, shedding }));
+        if let Some(attendance) = self.roll.attendance()
+            && inlet.edition < self.roll.edition()
+        {
+            inlet.edition = self.roll.edition();
+            connections.send(connection, Reply::Attendance(attendance.clone()));
+        }
     }
 }

@@ -19,6 +19,7 @@ mod leader;
 mod once;
 mod readers;
 mod resends;
+mod roll;
 mod unread;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -188,6 +189,7 @@ impl Replica {
                 leader.submit(now.monotonic, connection, number, submission)?;
             }
             (Request::HasRead(through), Some(leader)) => {
+                leader.roll.hear(now.monotonic, member, self.history.offset().since(through));
                 leader.has_read(member, through.min(self.history.offset()));
             }
             (Request::BackedUp(through), Some(_)) => {

@@ -4,6 +4,7 @@ mod disk;
 mod faults;
 mod ordering;
 mod recovery;
+mod silence;
 mod world;
 
 use bytes::Bytes;

@@ -10,8 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use shell::Health;
 use stream::wire::Reply;
 use stream::{
-    Class, Delivery, Event, MemberId, Outbox, Position, Route, Start, Submission, Subscription,
-    Timestamp,
+    Batch, Class, Delivery, Event, MemberId, Outbox, Position, Route, Start, Submission,
+    Subscription, Timestamp,
 };
 
 use super::disk::FakeDisk;
@@ -55,6 +55,8 @@ pub struct Member {
     /// The outbox's, then the subscription's.
     wires: [Option<Wire>; 2],
     pub is_frozen: bool,
+    /// Its link runs, but its core applies nothing.
+    pub is_digesting: bool,
     pub position: Position,
     pub heads: Vec<Timestamp>,
     pub read: Vec<Delivery>,
@@ -158,6 +160,7 @@ impl World {
             subscription: Subscription::new(route, start),
             wires: [None, None],
             is_frozen: false,
+            is_digesting: false,
             position: Position::default(),
             heads: Vec::new(),
             read: Vec::new(),
@@ -355,6 +358,9 @@ impl World {
                 }
                 event => panic!("{}: {event:?}", member.id),
             }
+        }
+        if !member.is_digesting {
+            member.outbox.has_read(&Batch { deliveries: Vec::new(), through: member.position });
         }
         if let Some(Wire { id: connection, replica, .. }) = member.wires[0] {
             let requests = std::iter::from_fn(|| member.outbox.next_request());

@@ -16,6 +16,8 @@ use crate::schedule::{Life, ProcessId, Step};
 use crate::tally::Group;
 
 const LONGEST_PATIENCE: Duration = millis(3_000);
+/// After the last fault.
+const TIME_TO_BE_HEARD: Duration = millis(5_000);
 
 /// Also the place of the call's answer in the record.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -236,7 +238,10 @@ impl Clients {
         };
         let Some(node) = nodes.participant(life.process) else { return Ok(()) };
         let status = node.ask(|desk| desk.advance(errand, &mut env.dice.0))?.and_then(|progress| {
-            progress.send.map_or(Ok(()), |submission| node.send(env, submission))?;
+            if let Some(submission) = progress.send {
+                errand.admit(node.silence(env, &submission), &mut env.dice.0)?;
+                node.send(env, submission)?;
+            }
             Ok(progress.status)
         });
         if *waits && status.as_ref().is_ok_and(|status| !status.state.is_final()) {
@@ -276,6 +281,12 @@ impl Clients {
             }
             Ok(TradeState::Refused) => {}
             Ok(TradeState::Pending | TradeState::Unknown) => return Ok(()),
+            Err(problem) if problem.code == Code::NodeSilent => {
+                let is_excused = env.now() < env.scenario.calm_at + TIME_TO_BE_HEARD;
+                require!(is_excused, "long after the last fault, {} was told: {problem}", trade.id);
+                env.tally.count(Group::Calls, "turned away for a silent node");
+                return Ok(());
+            }
             Err(problem) if problem.retryable() => {
                 env.tally.count(Group::Calls, "turned away for now");
                 return Ok(());

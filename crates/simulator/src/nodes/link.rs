@@ -58,6 +58,10 @@ impl Link {
         Ok(())
     }
 
+    pub fn silence(&mut self, env: &Environment, submission: &Submission) -> Option<Duration> {
+        self.outbox.silence(env.schedule.uptime(self.process), submission)
+    }
+
     pub fn backed_up(&mut self, env: &mut Environment, through: Timestamp) {
         self.outbox.backed_up(through);
         self.pump(env);
@@ -113,6 +117,8 @@ impl Link {
                     batch.deliveries.extend(more.deliveries);
                     batch.through = more.through;
                 }
+                // The caller applies it before any time passes.
+                self.outbox.has_read(batch);
             }
         }
         if !self.inbox.is_empty() {

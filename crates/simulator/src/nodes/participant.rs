@@ -91,6 +91,11 @@ impl ParticipantNode {
         reading.link.send(env, submission).map_err(|_| Code::Overloaded.into())
     }
 
+    pub fn silence(&mut self, env: &Environment, submission: &Submission) -> Option<Duration> {
+        let Phase::Reading(reading) = &mut self.phase else { return None };
+        reading.link.silence(env, submission)
+    }
+
     /// For the end of a run.
     pub fn audit(&self, env: &Environment) -> Checked {
         let Phase::Reading(reading) = &self.phase else { return Err(self.halted("it is down")) };

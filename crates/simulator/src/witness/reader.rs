@@ -79,6 +79,7 @@ impl Reader {
             Reply::Status(status) => {
                 require!(status.time <= log.head().offset, "{member} was told a time uncommitted");
             }
+            Reply::Attendance(_) => {}
             Reply::Alive | Reply::Redirect(_) | Reply::Refused(_) | Reply::Broken(_) => {}
         }
         Ok(())

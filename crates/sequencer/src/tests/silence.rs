@@ -1,0 +1,104 @@
+//! Who is announced as silent, how soon, and above all who is not.
+
+use std::time::Duration;
+
+use stream::Class;
+
+use super::world::World;
+use super::{SMALL, submission};
+
+const WATCHER: usize = 0;
+const PROMISED: Duration = Duration::from_millis(500);
+
+/// Member 2 watches member 3, which has these replicas. Nobody has anything to say.
+fn idle(replica_count: usize, twins: usize) -> World {
+    let mut world = World::new(replica_count, SMALL, 0);
+    world.join_from_the_beginning(2, 0);
+    (0..twins).for_each(|first| _ = world.join_from_the_beginning(3, first));
+    world.until("a member that never came is missed", |world| is_silent(world, 4));
+    world
+}
+
+fn is_silent(world: &mut World, member: u16) -> bool {
+    let request = submission(Class::Starts, "", &[member]);
+    world.members[WATCHER].outbox.silence(world.now, &request).is_some()
+}
+
+#[track_caller]
+fn stays_present(world: &mut World, span_ms: u64) {
+    for _ in 0..span_ms {
+        world.run_ms(1);
+        assert!(!is_silent(world, 2) && !is_silent(world, 3), "at {:?}", world.now);
+    }
+}
+
+#[test]
+fn a_frozen_member_is_silent_within_half_a_second_and_back_once_it_has_caught_up() {
+    let mut world = idle(3, 1);
+    for phase_ms in (0..150).step_by(7) {
+        stays_present(&mut world, 200 + phase_ms);
+        world.members[1].is_frozen = true;
+        assert!(world.until("it is silent", |world| is_silent(world, 3)) <= PROMISED);
+        assert!(!is_silent(&mut world, 2));
+        world.run_ms(1500);
+        world.members[1].is_frozen = false;
+        assert!(world.until("it is back", |world| !is_silent(world, 3)) <= PROMISED);
+    }
+}
+
+#[test]
+fn a_member_is_silent_only_when_all_of_its_replicas_are() {
+    let mut world = idle(3, 2);
+    world.members[1].is_digesting = true;
+    stays_present(&mut world, 3000);
+    world.members[1].is_frozen = true;
+    stays_present(&mut world, 3000);
+    world.members[2].is_frozen = true;
+    assert!(world.until("it is silent", |world| is_silent(world, 3)) <= PROMISED);
+}
+
+#[test]
+fn a_member_may_digest_bulk_issues_but_not_fall_far_behind() {
+    let mut world = idle(3, 1);
+    for _ in 0..10 {
+        world.members[1].is_digesting = true;
+        stays_present(&mut world, 700);
+        world.members[1].is_digesting = false;
+        stays_present(&mut world, 1);
+    }
+    world.members[1].is_digesting = true;
+    let wait = world.until("it is silent", |world| is_silent(world, 3));
+    assert!(wait <= Duration::from_secs(1) + PROMISED);
+    for _ in 0..3000 {
+        world.run_ms(1);
+        assert!(is_silent(&mut world, 3), "it is running, but has not caught up");
+    }
+}
+
+#[test]
+fn no_failure_of_a_sequencer_makes_a_member_silent_or_hides_one_for_long() {
+    let faults: [fn(&mut World, usize); 3] = [
+        |world, replica| world.machines[replica].is_frozen = true,
+        |world, replica| world.machines[replica].is_cut_off = true,
+        World::lose_power,
+    ];
+    for count in [3, 5] {
+        for (fault, victim) in faults.iter().flat_map(|it| (0..count).map(move |n| (it, n))) {
+            let mut world = idle(count, 1);
+            fault(&mut world, victim);
+            stays_present(&mut world, 4000);
+            assert!(is_silent(&mut world, 4));
+        }
+    }
+}
+
+#[test]
+fn sequencers_that_were_held_up_do_not_blame_their_members() {
+    for span_ms in [100, 190, 300, 450, 700, 3000] {
+        let mut world = idle(3, 1);
+        for is_frozen in [true, false] {
+            world.machines.iter_mut().for_each(|machine| machine.is_frozen = is_frozen);
+            stays_present(&mut world, if is_frozen { span_ms } else { 4000 });
+        }
+    }
+}
