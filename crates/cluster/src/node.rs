@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use shell::{Health, health};
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -35,16 +36,19 @@ pub fn run_node(file: &Path, owner: Option<u32>) -> Result<(), ClusterError> {
     // Never dropped: `down` takes the lock's release to mean that the process has gone.
     let pid_file = pid_file.transpose()?.map(|locked| Box::leak(Box::new(locked)));
 
-    let cores = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(node.threads.min(cores).get())
-        .max_blocking_threads(MAX_BLOCKING_THREADS)
-        .enable_all()
-        .build()
-        .map_err(out_of_resources)?;
+    let runtime = runtime(node.threads).map_err(out_of_resources)?;
     let ended = runtime.block_on(serve(node, pid_file));
     runtime.shutdown_timeout(Duration::from_secs(1));
     ended
+}
+
+/// A single thread is the calling one. A pool of one would stand beside it, and have to wake it.
+fn runtime(threads: NonZero<usize>) -> std::io::Result<Runtime> {
+    let cores = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
+    let threads = threads.min(cores).get();
+    let mut builder =
+        if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()
 }
 
 async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), ClusterError> {

@@ -19,7 +19,7 @@ pub struct NodeFile {
     pub health: String,
     /// How `up`, `down` and `status` find the process. A service manager has no need of it.
     pub pid_file: Option<PathBuf>,
-    /// For network I/O. A role's core has a thread of its own.
+    /// For network I/O. A participant has one more, for its core and its link to the sequencer.
     pub threads: NonZero<usize>,
     pub role: RoleConfig,
 }

@@ -65,6 +65,10 @@ async fn mediate(
                     let _ = sender.send(verdict);
                 }
                 sender.has_read(&batch);
+                if !events.is_empty() {
+                    // The link may share this thread, and these must not wait for the backlog.
+                    tokio::task::yield_now().await;
+                }
             }
             Event::Disconnected => is_connected = false,
             Event::Broken(StreamError::Pruned { through }) => {

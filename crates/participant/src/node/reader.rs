@@ -1,4 +1,7 @@
 //! Feeds the stream to the core, on a thread of its own.
+//!
+//! The link to the sequencer runs on that thread too, between batches. So a request is read, checked
+//! and voted on without waking another thread, and no number of clients can hold up a vote.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -9,7 +12,7 @@ use parking_lot::RwLock;
 use shell::NodeError;
 use store::{Store, StoreError};
 use stream::{Batch, Event, Start, StreamError};
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 
 use super::Config;
@@ -104,7 +107,11 @@ fn read_and_back_up(
 ) -> Result<(), Stop> {
     let core = Participant::open(config.member, keys.clone(), config.governance, store.clone())?;
     let start = Start::After(core.position());
-    let (link, events) = stream::connect(config.sequencers.clone(), &config.tls, start)?;
+    let this_thread = Builder::new_current_thread().enable_all().build().map_err(|error| {
+        Stop::Wait(format!("the process's limit on open files to be raised ({error})"))
+    })?;
+    let (link, events) = this_thread
+        .block_on(async { stream::connect(config.sequencers.clone(), &config.tls, start) })?;
     let context = RwLock::new(core.context().clone());
     let serving = Arc::new(Serving { store, link, context, failure: OnceLock::new(), stop });
     let runtime = Handle::current();
@@ -116,14 +123,16 @@ fn read_and_back_up(
                 serving.fail(error);
             }
         });
-        let result = read(core, events, &serving, shared);
+        let result = this_thread.block_on(read(core, events, &serving, shared));
         shared.set_serving(None);
         serving.stop.cancel();
+        // It may be looking up a name, which cannot be interrupted.
+        this_thread.shutdown_background();
         result
     })
 }
 
-fn read(
+async fn read(
     mut core: Participant,
     mut events: stream::Receiver,
     serving: &Arc<Serving>,
@@ -138,7 +147,14 @@ fn read(
             (true, true) => None,
         };
         shared.report(core.position().offset, waiting_for);
-        let event = next.take().or_else(|| block_until(&serving.stop, events.recv()).flatten());
+        if next.is_some() || !events.is_empty() {
+            // Or the last batch's votes would wait for the whole backlog.
+            tokio::task::yield_now().await;
+        }
+        let event = match next.take() {
+            None => serving.stop.run_until_cancelled(events.recv()).await.flatten(),
+            event => event,
+        };
         match event {
             None => return serving.failure.get().map_or(Ok(()), |error| Err(error.clone().into())),
             Some(Event::Head(head)) => {
