@@ -3,7 +3,6 @@
 use std::fmt;
 use std::str::FromStr;
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Kem as _, Serializable};
 use rand::CryptoRng;
@@ -11,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use x25519_dalek::StaticSecret;
 
 use crate::channel::Inbox;
-use crate::{CryptoError, Purpose, SymmetricKey};
+use crate::signature::Signer;
+use crate::{CryptoError, Purpose, Signature, SymmetricKey, Verifier};
 
 /// The one secret that a member must keep safe, and apart from its data disk.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ impl fmt::Debug for Seed {
 #[derive(Clone)]
 pub struct SecretKeys {
     seed: Seed,
-    signing: SigningKey,
+    signing: Signer,
     sealing: Inbox,
     pairing: StaticSecret,
     public: PublicKeys,
@@ -61,11 +61,11 @@ pub struct SecretKeys {
 impl SecretKeys {
     pub fn derive(seed: &Seed) -> Self {
         let material = |purpose| blake3::derive_key(purpose, &seed.0);
-        let signing = SigningKey::from_bytes(&material("harbourline signing key"));
+        let signing = Signer::new(&material("harbourline signing key"));
         let (sealing, sealing_public) = Kem::derive_keypair(&material("harbourline sealing key"));
         let pairing = StaticSecret::from(material("harbourline pairing key"));
         let public = PublicKeys {
-            signing: signing.verifying_key().to_bytes(),
+            signing: signing.public(),
             sealing: sealing_public.to_bytes().into(),
             pairing: x25519_dalek::PublicKey::from(&pairing).to_bytes(),
         };
@@ -82,8 +82,7 @@ impl SecretKeys {
     }
 
     pub fn sign(&self, purpose: Purpose, message: &[u8]) -> Signature {
-        let signature = self.signing.sign(&blake3::derive_key(purpose, message));
-        Signature(*signature.r_bytes(), *signature.s_bytes())
+        self.signing.sign(purpose, message)
     }
 
     /// Opens what [`Channels::seal`](crate::Channels::seal) made. That proves nothing about who made it.
@@ -112,31 +111,9 @@ pub struct PublicKeys {
 }
 
 impl PublicKeys {
-    /// Decompresses the signing key, which is worth doing only once.
+    /// Checks the signing key, which is worth doing only once.
     pub fn verifier(&self) -> Verifier {
-        Verifier(VerifyingKey::from_bytes(&self.signing).ok())
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signature([u8; 32], [u8; 32]);
-
-/// An unusable public key verifies nothing.
-#[derive(Clone)]
-pub struct Verifier(Option<VerifyingKey>);
-
-impl Verifier {
-    /// Strict verification, so that every node accepts exactly the same signatures.
-    pub fn verify(
-        &self,
-        purpose: Purpose,
-        message: &[u8],
-        signature: &Signature,
-    ) -> Result<(), CryptoError> {
-        let signature = ed25519_dalek::Signature::from_components(signature.0, signature.1);
-        let key = self.0.as_ref().ok_or(CryptoError::BadPublicKey)?;
-        key.verify_strict(&blake3::derive_key(purpose, message), &signature)
-            .map_err(|_| CryptoError::NotAuthentic)
+        Verifier::new(self.signing)
     }
 }
 

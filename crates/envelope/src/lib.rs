@@ -11,10 +11,12 @@
 
 mod channel;
 mod keys;
+mod signature;
 mod symmetric;
 
 pub use channel::Channels;
-pub use keys::{PublicKeys, SecretKeys, Seed, Signature, Verifier};
+pub use keys::{PublicKeys, SecretKeys, Seed};
+pub use signature::{Signature, Verifier};
 pub use symmetric::SymmetricKey;
 
 /// What a signature, ciphertext or derived key is for: a constant that no other use shares.

@@ -1,0 +1,143 @@
+//! Ed25519, verified strictly: neither the key nor the signature's point may be of small order.
+//!
+//! AWS-LC does the arithmetic, as it is the fastest, but it would accept both. So those two checks
+//! are made here.
+
+use std::sync::{Arc, LazyLock};
+
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, ParsedPublicKey};
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use serde::{Deserialize, Serialize};
+
+use crate::{CryptoError, Purpose};
+
+/// No other encoding of these can pass, because verifying encodes the point and compares bytes.
+static SMALL_ORDER_POINTS: LazyLock<[[u8; 32]; 8]> =
+    LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+
+/// A point and a scalar.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature([u8; 32], [u8; 32]);
+
+#[derive(Clone)]
+pub(crate) struct Signer(Arc<Ed25519KeyPair>);
+
+impl Signer {
+    pub fn new(seed: &[u8; 32]) -> Self {
+        Self(Arc::new(Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed")))
+    }
+
+    pub fn public(&self) -> [u8; 32] {
+        self.0.public_key().as_ref().try_into().expect("a public key has 32 bytes")
+    }
+
+    pub fn sign(&self, purpose: Purpose, message: &[u8]) -> Signature {
+        let signature = self.0.sign(&blake3::derive_key(purpose, message));
+        let (halves, _) = signature.as_ref().as_chunks();
+        Signature(halves[0], halves[1])
+    }
+}
+
+/// An unusable public key verifies nothing.
+#[derive(Clone)]
+pub struct Verifier(Option<ParsedPublicKey>);
+
+impl Verifier {
+    pub(crate) fn new(key: [u8; 32]) -> Self {
+        let point = CompressedEdwardsY(key).decompress();
+        let is_sound = point.is_some_and(|it| !it.is_small_order() && it.compress().0 == key);
+        Self(ParsedPublicKey::new(&ED25519, key).ok().filter(|_| is_sound))
+    }
+
+    /// Every node accepts exactly the same signatures.
+    pub fn verify(
+        &self,
+        purpose: Purpose,
+        message: &[u8],
+        &Signature(point, scalar): &Signature,
+    ) -> Result<(), CryptoError> {
+        let key = self.0.as_ref().ok_or(CryptoError::BadPublicKey)?;
+        if SMALL_ORDER_POINTS.contains(&point) {
+            return Err(CryptoError::NotAuthentic);
+        }
+        key.verify_sig(&blake3::derive_key(purpose, message), [point, scalar].as_flattened())
+            .map_err(|_| CryptoError::NotAuthentic)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use aws_lc_rs::digest::{SHA512, digest};
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
+
+    use super::*;
+
+    const PURPOSE: Purpose = "test";
+
+    /// Signs as a dishonest member can: with any nonce, and with small-order points added.
+    fn craft(
+        (secret, key_torsion): (Scalar, EdwardsPoint),
+        (nonce, torsion): (Scalar, EdwardsPoint),
+        message: &[u8],
+    ) -> ([u8; 32], Signature) {
+        let key = (EdwardsPoint::mul_base(&secret) + key_torsion).compress().0;
+        let point = (EdwardsPoint::mul_base(&nonce) + torsion).compress().0;
+        let hash = digest(&SHA512, &[point, key, blake3::derive_key(PURPOSE, message)].concat());
+        let challenge = Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().unwrap());
+        (key, Signature(point, (nonce + challenge * secret).to_bytes()))
+    }
+
+    /// Whether it is accepted, on which `ed25519-dalek`'s strict verification must agree.
+    fn is_accepted(key: [u8; 32], message: &[u8], signature: Signature) -> bool {
+        let ours = Verifier::new(key).verify(PURPOSE, message, &signature).is_ok();
+        let theirs = VerifyingKey::from_bytes(&key).unwrap().verify_strict(
+            &blake3::derive_key(PURPOSE, message),
+            &ed25519_dalek::Signature::from_components(signature.0, signature.1),
+        );
+        assert_eq!(ours, theirs.is_ok(), "{key:?} {signature:?}");
+        ours
+    }
+
+    #[test]
+    fn keys_and_signatures_are_those_of_another_library() {
+        let (ours, theirs) = (Signer::new(&[7; 32]), SigningKey::from_bytes(&[7; 32]));
+        assert_eq!(ours.public(), theirs.verifying_key().to_bytes());
+        let expected = theirs.sign(&blake3::derive_key(PURPOSE, b"commit"));
+        let expected = Signature(*expected.r_bytes(), *expected.s_bytes());
+        assert_eq!(ours.sign(PURPOSE, b"commit"), expected);
+    }
+
+    #[test]
+    fn points_of_small_or_mixed_order_are_judged_strictly() {
+        let points = || {
+            let scalars = [Scalar::ZERO, Scalar::from(1234_u64).invert()];
+            scalars.into_iter().flat_map(|scalar| EIGHT_TORSION.map(|torsion| (scalar, torsion)))
+        };
+        let mut accepted = 0;
+        for (secret, nonce) in points().flat_map(|it| points().map(move |nonce| (it, nonce))) {
+            for message in 0..8 {
+                let (key, signature) = craft(secret, nonce, &[message]);
+                if is_accepted(key, &[message], signature) {
+                    assert!(secret.0 != Scalar::ZERO && nonce.0 != Scalar::ZERO);
+                    accepted += 1;
+                }
+            }
+        }
+        assert!(accepted >= 8, "the honest ones, at least");
+    }
+
+    #[test]
+    fn a_scalar_with_the_groups_order_added_is_refused() {
+        let signer = Signer::new(&[7; 32]);
+        let Signature(point, mut scalar) = signer.sign(PURPOSE, b"commit");
+        assert!(is_accepted(signer.public(), b"commit", Signature(point, scalar)));
+        let mut carry = 1;
+        for (byte, order_less_one) in scalar.iter_mut().zip((-Scalar::ONE).to_bytes()) {
+            carry += u16::from(*byte) + u16::from(order_less_one);
+            (*byte, carry) = (carry as u8, carry >> 8);
+        }
+        assert!(!is_accepted(signer.public(), b"commit", Signature(point, scalar)));
+    }
+}
