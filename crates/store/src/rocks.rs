@@ -12,7 +12,8 @@ use crate::{Changes, Read, Rows, Store, StoreError};
 
 /// Indexes and filters count against it too, so memory does not grow with the data.
 const CACHE_BYTES: usize = 64 << 20;
-const WRITE_BUFFER_BYTES: usize = 32 << 20;
+/// The larger a write buffer, the slower every write to it and read from it.
+const WRITE_BUFFER_BYTES: usize = 16 << 20;
 
 pub struct RocksStore(DB);
 
@@ -59,6 +60,10 @@ fn options() -> Options {
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_write_buffer_size(WRITE_BUFFER_BYTES);
     options.set_max_write_buffer_number(3);
+    // Many keys that are looked up are not in a write buffer, and searching one misses the CPU's
+    // cache at every step.
+    options.set_memtable_prefix_bloom_ratio(0.01);
+    options.set_memtable_whole_key_filtering(true);
     options.set_max_background_jobs(2);
     options.set_max_open_files(512);
     options.set_max_file_opening_threads(1);
