@@ -1,8 +1,9 @@
-//! The participant's shell. One thread feeds the core from the stream, another takes backups, and
-//! the API's tasks take their questions to the desk.
+//! The participant's shell. One thread has the link and the core, another takes backups, and the
+//! API's tasks take their questions to the desk.
 
 mod backups;
 mod calls;
+mod lookahead;
 mod reader;
 mod recovery;
 mod service;
