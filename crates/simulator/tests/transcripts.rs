@@ -35,6 +35,8 @@ transcripts! {
     timeout,
     verdict_at_the_deadline,
     verdict_after_the_deadline,
+    late_verdict_in_the_log,
+    no_timeout_by_the_local_clock,
     restart_repeats_its_votes,
     no_vote_before_catching_up,
     mediator_restarts,
@@ -122,7 +124,18 @@ impl Play {
             ["time", "reaches", "the", "deadline", "of", name] => {
                 self.stage.pass_to(self.deadline(name));
             }
-            ["mediator", "wrongly", "commits", name] => self.commit_regardless(name),
+            ["nodes'", "own", "clocks", "pass", "the", "deadline", "of", name] => {
+                // A core that cheats would read the real clock, so real time has to go by.
+                let timeout = self.deadline(name).0 - self.requests[name].timestamp.0;
+                std::thread::sleep(Duration::from_micros(timeout + 1));
+                self.stage.pass_to(since.plus(Duration::from_micros(1)));
+            }
+            ["mediator", "wrongly", "commits", name] => {
+                self.commit_regardless(name, self.deadline(name));
+            }
+            ["log", "wrongly", "takes", "a", "late", "commit", "of", name] => {
+                assert!(self.commit_regardless(name, Offset::MAX) > Some(self.deadline(name)));
+            }
             ["governance", "announces", "other", "keys", "for", node] => {
                 let announced = stage.registry.roster.members.get_mut(&member(node));
                 announced.expect("a member").keys = keys(MemberId(999)).public();
@@ -202,7 +215,7 @@ impl Play {
     }
 
     /// What a mediator with a bug, or a thief with its keys, could do.
-    fn commit_regardless(&mut self, name: &str) {
+    fn commit_regardless(&mut self, name: &str, expires_at: Offset) -> Option<Offset> {
         let (request, mediator) = (&self.requests[name], keys(MemberId::MEDIATOR));
         let tree = BlindTree::open(&request.submission.parts[0].1, &mediator).expect("it opens");
         let verdict = Verdict {
@@ -212,7 +225,7 @@ impl Play {
         };
         let recipients = Vec::from_iter(tree.confirmers());
         let sealed = verdict.seal(Some(&tree.secret), &mediator);
-        self.stage.send(MemberId::MEDIATOR, sealed.submission(&recipients, self.deadline(name)));
+        self.stage.send(MemberId::MEDIATOR, sealed.submission(&recipients, expires_at))
     }
 }
 
