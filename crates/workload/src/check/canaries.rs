@@ -1,4 +1,5 @@
-//! Privacy: a leg's memo may be only on the nodes that host one of the leg's stakeholders.
+//! Privacy: a leg's memo may be only on the nodes that host one of the leg's stakeholders, and even
+//! there not in the node's log, which is shipped elsewhere and read by people who act for no party.
 //!
 //! Every memo that could not be there by chance is a canary. The search sees bytes as they are, so
 //! the caller should also hand it whatever a node keeps compressed or encoded.
@@ -24,6 +25,7 @@ use crate::trace::{MAX_MEMO_BYTES, ParticipantId, Trade, TradeIndex, World};
 const CHUNK_BYTES: usize = 1 << 20;
 /// A node's own `memo-12`, followed by whatever it stored next, may spell another's `memo-123`.
 const CHANCE_BYTES: usize = 3;
+const LOG_FILE: &str = "node.log";
 
 pub struct Canaries<'a> {
     world: &'a World,
@@ -80,7 +82,8 @@ impl<'a> Canaries<'a> {
         files.sort();
         let search_file = |path: &PathBuf| {
             let place = path.strip_prefix(nodes).unwrap_or(path);
-            let node = place.iter().next().unwrap_or_default().to_string_lossy();
+            let holder = place.iter().next().filter(|_| !place.ends_with(LOG_FILE));
+            let node = holder.unwrap_or_default().to_string_lossy();
             match unless_deleted(fs::File::open(path))? {
                 Some(file) => self.examine(&node, &place.to_string_lossy(), file),
                 None => Ok(Searched::default()),

@@ -48,6 +48,15 @@ fn a_leaked_canary_is_caught_on_every_node_but_its_stakeholders() {
 }
 
 #[test]
+fn a_canary_in_a_log_is_a_leak_even_at_its_stakeholder() {
+    let nodes = tempfile::tempdir().unwrap();
+    fs::create_dir(nodes.path().join("p3")).unwrap();
+    fs::write(nodes.path().join("p3/node.log"), CANARY).unwrap();
+    let findings = with_canaries(&[(BOB, CANARY)], |it| it.search_nodes(nodes.path()).unwrap());
+    assert_eq!(count(&findings, Breach::LeakedCanary), 1);
+}
+
+#[test]
 fn a_missing_folder_is_an_error_and_not_a_clean_search() {
     assert!(with_canaries(&[(BOB, CANARY)], |it| it.search_nodes("no/nodes".as_ref()).is_err()));
 }
