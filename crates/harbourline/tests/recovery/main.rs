@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod business;
+mod catching_up;
 mod disks;
 mod mediators;
 mod participants;
