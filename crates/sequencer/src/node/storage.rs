@@ -140,3 +140,33 @@ impl Archiver {
         self.reads.extend(reader.map(|connection| (connection, task)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use stream::Timestamp;
+
+    use super::*;
+    use crate::Seat;
+
+    /// The simulator has a shell of its own, so it cannot see this.
+    #[tokio::test]
+    async fn a_write_is_reported_done_only_after_the_disk_has_taken_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, seat) = (Directory::new(folder.path()), Seat::new(0, 3).unwrap());
+        let log = Log::found(disk, seat, &[], Timestamp(1)).unwrap();
+        // A new term is written to a file of this name first.
+        let obstacle = folder.path().join("draft");
+        fs::create_dir(&obstacle).unwrap();
+        let (inputs, mut reports) = mpsc::channel(1);
+        let thread = DiskThread::start(log, DataDir::lock(folder.path()).unwrap(), inputs).unwrap();
+
+        thread.send(Write { number: 7, term: Some(2), ..Write::default() });
+        assert!(matches!(reports.recv().await, Some(Input::WriteFailed(_))));
+        fs::remove_dir(obstacle).unwrap();
+        while !matches!(reports.recv().await.unwrap(), Input::Written(7)) {}
+        thread.stop().await;
+        assert_eq!(Log::open(Directory::new(folder.path()), seat).unwrap().1.term, 2);
+    }
+}
