@@ -1,0 +1,176 @@
+"""The public API as any bank would call it, with every answer turned into plain data."""
+
+import base64
+import hashlib
+import hmac
+import importlib
+import json
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import grpc
+from grpc_tools import protoc
+
+from world import KINDS, PARTICIPANTS
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+OPTIONS = [
+    ("grpc.max_receive_message_length", 256 << 20),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 300),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+]
+
+
+class Record:
+    """One JSON object a line. `at` is when it was written, on this machine's clock."""
+
+    def __init__(self, path):
+        self.file, self.lock = open(path, "w"), threading.Lock()
+
+    def add(self, event, **fields):
+        entry = {"event": event, "at": time.time(), **fields}
+        line = json.dumps(entry) + "\n"
+        with self.lock:
+            self.file.write(line)
+        return entry
+
+    def flush(self):
+        with self.lock:
+            self.file.flush()
+
+
+class Api:
+    def __init__(self, cluster, folder):
+        self.cluster, self.record = cluster, cluster.record
+        source = REPOSITORY / "proto/harbourline/v1"
+        outputs = [f"--python_out={folder}", f"--grpc_python_out={folder}"]
+        assert protoc.main(["protoc", f"-I{source}", *outputs, "ledger.proto"]) == 0
+        sys.path.append(str(folder))
+        self.pb = importlib.import_module("ledger_pb2")
+        stub = importlib.import_module("ledger_pb2_grpc").LedgerStub
+        trust = grpc.ssl_channel_credentials((cluster.dir / "clients/authority.pem").read_bytes())
+        self.stubs = {
+            n: stub(grpc.secure_channel(f"127.0.0.1:{cluster.port[n]}", trust, OPTIONS)) for n in PARTICIPANTS
+        }
+        self.keys = {n: bytes.fromhex((cluster.home(n) / "keys/token.key").read_text()) for n in PARTICIPANTS}
+        self.highest = 0
+
+    def token(self, node, read=(), act=(), algorithm="HS256", **changes):
+        """A token made as docs/api.md describes."""
+
+        def encode(data):
+            return base64.urlsafe_b64encode(data).rstrip(b"=")
+
+        claims = {"iss": "harbourline", "aud": "harbourline.v1.Ledger", "exp": int(time.time()) + 3600}
+        claims |= {"read": read, "act": act, **changes}
+        body = b".".join(encode(json.dumps(part).encode()) for part in ({"typ": "JWT", "alg": algorithm}, claims))
+        signature = hmac.digest(self.keys[node], body, hashlib.sha256) if algorithm == "HS256" else b""
+        return (body + b"." + encode(signature)).decode()
+
+    def open(self, node, caller, method, timeout, token=None, **fields):
+        token = self.token(node, [caller], [caller]) if token is None else token
+        metadata = [("authorization", f"Bearer {token}")] if token else []
+        request = getattr(self.pb, f"{method}Request")(**fields)
+        return getattr(self.stubs[node], method)(request, timeout=timeout, metadata=metadata)
+
+    def call(self, node, caller, method, timeout=4, token=None, **fields):
+        """Returns (reply, None) or (None, error code)."""
+        try:
+            reply = self.open(node, caller, method, timeout, token, **fields)
+            if method == "FollowUpdates":
+                stream, reply = reply, next(reply)
+                stream.cancel()
+        except grpc.RpcError as error:
+            return None, self.failed(node, method, error)
+        self.highest = max(self.highest, reply.offset)
+        return reply, None
+
+    def failed(self, node, method, error):
+        """Records a node's error. One that came from the transport is named `grpc:STATUS`."""
+        trailer = dict(error.trailing_metadata() or ()).get("harbourline-problem-bin")
+        if trailer is None:
+            return f"grpc:{error.code().name}"
+        problem = self.pb.Problem.FromString(trailer)
+        fields = {"code": problem.code, "retryable": problem.retryable, "message": error.details()}
+        self.record.add("error", node=node, method=method, status=error.code().name, **fields)
+        return problem.code
+
+    def wire_legs(self, legs, contracts=0):
+        return [self.pb.Leg(**leg._asdict() | {"kind": KINDS.index(leg.kind)}, contracts=contracts) for leg in legs]
+
+    def status_name(self, status):
+        return self.pb.Status.Name(status).removeprefix("STATUS_")
+
+    def update(self, update):
+        def runs(found):
+            return [
+                (r.owner, r.instrument, r.first.offset, r.first.leg, r.first.serial, r.count, r.amount, r.lot)
+                for r in found
+            ]
+
+        return {
+            "key": f"{update.submitter}/{update.trade_id}",
+            "status": self.status_name(update.status),
+            "code": update.problem.code,
+            "offset": update.offset,
+            "requested_at": update.requested_at,
+            "legs": [(KINDS[l.kind], l.sender, l.receiver, l.instrument, l.amount, l.lot, l.memo) for l in update.legs],
+            "consumed": runs(update.consumed),
+            "created": runs(update.created),
+        }
+
+    def ask(self, key, terms, node, caller, method, **fields):
+        """A call that answers with a trade's status. `terms` says which terms it sent, if any."""
+        began = time.time()
+        reply, error = self.call(node, caller, method, **fields)
+        answer = {"error": error, "status": None, "offset": None, "update": None}
+        if reply:
+            answer |= {"status": self.status_name(reply.status), "offset": reply.offset}
+            answer["update"] = self.update(reply.update) if reply.HasField("update") else None
+        context = {"node": node, "party": caller, "method": method, "at_least": fields.get("min_offset", 0)}
+        return self.record.add("answer", key=key, terms=terms, began=began, **context, **answer)
+
+    def submit_sealed(self, key, terms, legs, expires_at):
+        """Only the client library can seal, so this goes through the command line."""
+        party, trade_id = key.split("/")
+        command = [self.cluster.binary, "submit", "--json", "--file", "-", "--dir", self.cluster.dir, "--as", party]
+        command += ["--id", trade_id, "--expires-at", str(expires_at), "--timeout", "4s"]
+        text = json.dumps([{name: value for name, value in leg._asdict().items() if value} for leg in legs])
+        began = time.time()
+        done = subprocess.run(command, input=text, capture_output=True, text=True)
+        answer = {"error": None, "status": None, "offset": None, "update": None}
+        if done.stdout.strip():
+            reply = json.loads(done.stdout)
+            answer |= {"status": reply["status"].upper(), "offset": reply["offset"]}
+            answer["update"] = reply["update"] and _printed_update(reply["update"])
+        else:
+            answer["error"] = json.loads(done.stderr)["error"]["code"]
+        context = {"node": None, "party": party, "method": "SubmitSealed", "at_least": 0}
+        return self.record.add("answer", key=key, terms=terms, began=began, **context, **answer)
+
+
+def _printed_update(update):
+    def runs(found):
+        return [
+            (r["owner"], r["instrument"], *map(int, r["first"].split("-")), r["count"], r["amount"], r["lot"] or "")
+            for r in found
+        ]
+
+    return {
+        "key": f"{update['submitter']}/{update['trade_id']}",
+        "status": update["status"].upper(),
+        "code": (update["problem"] or {}).get("code", ""),
+        "offset": update["offset"],
+        "requested_at": update["requested_at"],
+        "legs": [
+            (l["kind"], l["sender"], l["receiver"], l["instrument"], l["amount"], l["lot"] or "", l["memo"])
+            for l in update["legs"]
+        ],
+        "consumed": runs(update["consumed"]),
+        "created": runs(update["created"]),
+    }

@@ -1,0 +1,152 @@
+"""The record, indexed, and books of the judge's own that are kept from it."""
+
+import bisect
+import json
+from collections import Counter, defaultdict
+from functools import cached_property
+
+from world import HOST, ISSUER, PARTIES, Leg, Run, parties_of, view_of
+
+
+def load(path):
+    """Returns the record's entries by kind, each kind in the order in which it was written."""
+    events = defaultdict(list)
+    with open(path) as lines:
+        for entry in map(json.loads, lines):
+            if entry["event"] == "trade":
+                entry["terms"] = [[Leg(*leg) for leg in legs] for legs in entry["terms"]]
+            for update in updates_in(entry):
+                update["legs"] = sorted(Leg(*leg) for leg in update["legs"])
+                for side in ("consumed", "created"):
+                    update[side] = sorted(Run(*run) for run in update[side])
+            events[entry["event"]].append(entry)
+    return events
+
+
+def updates_in(entry):
+    return entry.get("updates") or filter(None, [entry.get("update")])
+
+
+def contracts(runs):
+    """Yields (id, run, amount). The load issues only amounts that divide evenly."""
+    for run in runs:
+        for serial in range(run.serial, run.serial + run.count):
+            yield (run.offset, run.leg, serial), run, run.amount // run.count
+
+
+def movements(legs):
+    """What the legs add to each (owner, instrument, whether in lots)."""
+    change = Counter()
+    for leg in legs:
+        change[leg.sender, leg.instrument, bool(leg.lot)] -= leg.amount * (leg.kind != "issue")
+        change[leg.receiver, leg.instrument, bool(leg.lot)] += leg.amount * (leg.kind != "redeem")
+    return change
+
+
+class Books:
+    def __init__(self, events):
+        self.events = events
+        self.trades = {trade["key"]: trade for trade in events["trade"]}
+        self.end = events["closing"][0]["offset"]
+
+    @cached_property
+    def streams(self):
+        """The batches of each (party, stream)."""
+        found = defaultdict(list)
+        for batch in self.events["batch"]:
+            found[batch["party"], batch["stream"]].append(batch)
+        return found
+
+    @cached_property
+    def history(self):
+        """Each party's updates, from the stream that reaches furthest. All others must agree with it."""
+        history = {}
+        for party in PARTIES:
+            own = [batches for (owner, _), batches in self.streams.items() if owner == party]
+            furthest = max(own, key=lambda batches: batches[-1]["offset"])
+            history[party] = [update for batch in furthest for update in batch["updates"]]
+        return history
+
+    @cached_property
+    def shown(self):
+        """For each trade, the update that each party's history has of it."""
+        shown = defaultdict(dict)
+        for party, updates in self.history.items():
+            for update in updates:
+                shown[update["key"]][party] = update
+        return shown
+
+    def sightings(self):
+        """Every update that any client ever saw, with the party to which it was shown."""
+        for batch in self.events["batch"]:
+            yield from ((batch["party"], update) for update in batch["updates"])
+        yield from ((answer["party"], answer["update"]) for answer in self.events["answer"] if answer["update"])
+
+    @cached_property
+    def commits(self):
+        """For each committed trade, in offset order: one of its updates, and the legs that were sent."""
+        commits = {}
+        for key, shown in self.shown.items():
+            committed = {party: update for party, update in shown.items() if update["status"] == "COMMITTED"}
+            if committed and key in self.trades:
+                legs = max(
+                    self.trades[key]["terms"],
+                    key=lambda legs: sum(u["legs"] == view_of(p, legs) != [] for p, u in committed.items()),
+                )
+                commits[key] = (next(iter(committed.values())), legs)
+        return dict(sorted(commits.items(), key=lambda item: (item[1][0]["offset"], item[1][0]["requested_at"])))
+
+    @cached_property
+    def first_seen(self):
+        """When a client first heard each trade's outcome."""
+        seen = {}
+        for entry in sorted(self.events["batch"] + self.events["answer"], key=lambda entry: entry["at"]):
+            for update in updates_in(entry):
+                seen.setdefault(update["key"], entry["at"])
+        return seen
+
+    @cached_property
+    def asked_at(self):
+        """The participants to which a client has itself named each trade id."""
+        asked = defaultdict(set)
+        for answer in self.events["answer"]:
+            asked[answer["key"].split("/")[1]].add(HOST[answer["party"]])
+        return asked
+
+    def sent_during(self, halt):
+        return [key for key, trade in self.trades.items() if halt["began"] < trade["at"] < halt["at"]]
+
+    def involved(self, key, legs):
+        return parties_of(legs) | {key.split("/")[0]}
+
+    @cached_property
+    def balances(self):
+        """For each holding, its (offset, balance) after each commit, from the legs that clients sent."""
+        balances = defaultdict(lambda: [(0, 0)])
+        for update, legs in self.commits.values():
+            for holding, change in movements(legs).items():
+                balances[holding].append((update["offset"], balances[holding][-1][1] + change))
+        return balances
+
+    def balances_between(self, holding, first, last):
+        line = self.balances[holding]
+        start, stop = (bisect.bisect_right(line, offset, key=lambda point: point[0]) for offset in (first, last))
+        return [balance for _, balance in line[start - 1 : stop]]
+
+    def balance(self, holding, offset):
+        return self.balances_between(holding, offset, offset)[0]
+
+    def live_at(self, reads):
+        """Yields each read with the contracts that are live at its offset, by the issuers' histories."""
+        updates = [(party, u) for party in ISSUER.values() for u in self.history[party]]
+        updates.sort(key=lambda pair: pair[1]["offset"])
+        live, done = {}, 0
+        for read in sorted(reads, key=lambda read: read["offsets"][0]):
+            while done < len(updates) and updates[done][1]["offset"] <= read["offsets"][0]:
+                issuer, update = updates[done]
+                for name, run, amount in contracts(r for r in update["created"] if ISSUER[r.instrument] == issuer):
+                    live[name] = (run.owner, run.instrument, *name, amount, run.lot)
+                for name, _, _ in contracts(r for r in update["consumed"] if ISSUER[r.instrument] == issuer):
+                    live.pop(name, None)
+                done += 1
+            yield read, live.values()

@@ -1,0 +1,198 @@
+"""Makes a cluster with `harbourline init`, and owns its processes and disks."""
+
+import ctypes
+import json
+import os
+import random
+import re
+import resource
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+import time
+import tomllib
+import urllib.error
+import urllib.request
+
+from relays import Relays
+from world import HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
+
+# Tiny, so that archiving, backups and pruning all happen many times in a run.
+SETTINGS = """
+decision_timeout_ms = 2000
+backup_interval_ms = 1000
+[retention]
+segment_bytes = 131072
+local_bytes = 524288
+backlog_bytes = 3145728
+archive_ms = 3000
+"""
+AT_FDCWD, RENAME_EXCHANGE = -100, 2
+
+
+def free_ports():
+    """Ports below the ephemeral range, so that no connection takes one while its node is down."""
+    for port in range(random.SystemRandom().randrange(10000, 30000), 32000):
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        yield port
+
+
+class Cluster:
+    def __init__(self, binary, folder, record):
+        self.binary, self.dir, self.record = binary, folder / "cluster", record
+        self.processes = {}
+        ports = free_ports()
+        self.port = {node: next(ports) for node in SEQUENCERS + PARTICIPANTS}
+        self.health_port = {node: next(ports) for node in NODES}
+        (folder / "consortium.toml").write_text(self._consortium())
+        init = [binary, "init", folder / "consortium.toml", "--dir", self.dir]
+        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+        self.relays = Relays([route for node in NODES for route in self._reroute(node, ports)])
+        (self.dir / "objects").mkdir(exist_ok=True)
+        (self.dir / "objects-away").write_text("A file, where a folder is expected.\n")
+
+    def _consortium(self):
+        def health(node):
+            return f'health = "127.0.0.1:{self.health_port[node]}"'
+
+        lines = [SETTINGS]
+        for node in SEQUENCERS:
+            lines += ["[[sequencer]]", f'address = "127.0.0.1:{self.port[node]}"', health(node)]
+        for node in MEDIATORS:
+            lines += ["[[mediator]]", health(node)]
+        for member, parties in HOSTED.items():
+            replicas = ", ".join(f'{{ api = "127.0.0.1:{self.port[n]}", {health(n)} }}' for n in REPLICAS[member])
+            lines += ["[[participant]]", f'name = "{member}"', f"parties = {json.dumps(parties)}"]
+            lines += [f"replicas = [{replicas}]"]
+        for (name, issuer), kind in zip(ISSUER.items(), ["cash", "bond", "fund"]):
+            lines += ["[[instrument]]", f'name = "{name}"', f'kind = "{kind}"', f'issuer = "{issuer}"']
+        return "\n".join(lines) + "\n"
+
+    def _reroute(self, node, ports):
+        """Has `node` dial each sequencer through a relay of its own."""
+        routes = [(next(ports), node, target, self.port[target]) for target in SEQUENCERS]
+        addresses = json.dumps([f"127.0.0.1:{route[0]}" for route in routes])
+        file = self.home(node) / "node.toml"
+        text, count = re.subn(r"(?m)^(replicas|sequencers) = \[[^]]*\]", rf"\1 = {addresses}", file.read_text())
+        assert count == 1, f"{file} does not list the sequencers as expected"
+        file.write_text(text)
+        return routes
+
+    def home(self, node):
+        return self.dir / "nodes" / node
+
+    def start(self, node):
+        command = [self.binary, "node", self.home(node) / "node.toml", "--owner", str(os.getpid())]
+        # The node inherits Python's indifference to SIGXFSZ, and logs through a pipe, for `refuse_writes`.
+        output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        process = self.processes[node] = subprocess.Popen(
+            command, start_new_session=True, restore_signals=False, **output
+        )
+
+        def keep_log():
+            with process.stdout, open(self.home(node) / "node.log", "ab", buffering=0) as log:
+                for line in process.stdout:
+                    log.write(line)
+
+        threading.Thread(target=keep_log, daemon=True).start()
+        self.record.add("started", node=node)
+
+    def kill(self, *nodes):
+        self.note_exits()
+        dying = [self.processes.pop(node) for node in nodes if node in self.processes]
+        for process in dying:
+            process.kill()
+        for process in dying:
+            process.wait()
+
+    def signal(self, node, number):
+        if node in self.processes:
+            self.processes[node].send_signal(number)
+
+    def note_exits(self):
+        """Records each node that has ended by itself, and returns their names."""
+        ended = [node for node, process in self.processes.items() if process.poll() is not None]
+        for node in ended:
+            said = (self.home(node) / "node.log").read_text(errors="replace").splitlines()[-2:]
+            self.record.add("exited", node=node, code=self.processes.pop(node).returncode, said=said)
+        return ended
+
+    def health(self, node):
+        """What the node's health check says, with the HTTP status, or None if it does not answer."""
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            try:
+                reply = direct.open(f"http://127.0.0.1:{self.health_port[node]}/healthz", timeout=1)
+            except urllib.error.HTTPError as error:
+                reply = error
+            return json.load(reply) | {"http": reply.status}
+        except (OSError, ValueError):
+            return None
+
+    def unready(self):
+        states = {node: self.health(node) for node in NODES}
+        return {node: state for node, state in states.items() if not (state and state["ready"])}
+
+    def leader(self):
+        for _ in range(50):
+            for node in SEQUENCERS:
+                if (self.health(node) or {}).get("leader"):
+                    return node
+            time.sleep(0.1)
+        return SEQUENCERS[0]
+
+    def wipe(self, node):
+        shutil.rmtree(self.home(node) / "data", ignore_errors=True)
+
+    def keep_disk(self, node):
+        """Copies the disk of a frozen node, to be put back later."""
+        self.signal(node, signal.SIGSTOP)
+        time.sleep(0.05)
+        shutil.rmtree(self.home(node) / "old-data", ignore_errors=True)
+        shutil.copytree(self.home(node) / "data", self.home(node) / "old-data")
+        self.signal(node, signal.SIGCONT)
+
+    def put_back_disk(self, node):
+        self.wipe(node)
+        shutil.copytree(self.home(node) / "old-data", self.home(node) / "data")
+
+    def damage(self, node, rng):
+        """Flips bytes in, or cuts short, up to three of the node's data files."""
+        files = sorted(f for f in (self.home(node) / "data").rglob("*") if f.is_file() and f.stat().st_size)
+        files = [f for f in files if not f.name.startswith(("LOG", "OPTIONS"))]
+        for file in rng.sample(files, min(3, len(files))):
+            data = bytearray(file.read_bytes())
+            if rng.random() < 0.25:
+                del data[rng.randrange(len(data)) :]
+            else:
+                for _ in range(3):
+                    data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
+            file.write_bytes(data)
+            self.record.add("damaged", node=node, file=file.name)
+
+    def refuse_writes(self, node, refuse):
+        """Stands in for a full disk: every write to a file fails, though with EFBIG and not ENOSPC."""
+        if node in self.processes and self.processes[node].poll() is None:
+            limit = 0 if refuse else resource.RLIM_INFINITY
+            resource.prlimit(self.processes[node].pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
+
+    def backups(self, node):
+        config = tomllib.loads((self.home(node) / "node.toml").read_text())["role"]["participant"]
+        return sorted(
+            (self.dir / f"objects/backups/member-{config['member']}/replica-{config['backup']['replica']}").iterdir()
+        )
+
+    def swap_object_store(self):
+        """Takes the object store away, or brings it back, in one step."""
+        here, away = bytes(self.dir / "objects"), bytes(self.dir / "objects-away")
+        assert ctypes.CDLL(None).renameat2(AT_FDCWD, here, AT_FDCWD, away, RENAME_EXCHANGE) == 0
+
+    def close(self):
+        self.kill(*NODES)
+        self.relays.close()

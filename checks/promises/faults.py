@@ -1,0 +1,435 @@
+"""The faults. Each episode breaks something, says what must hold meanwhile, and is then undone."""
+
+import signal
+import time
+
+from trading import together
+from world import MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
+
+# The documents give no times. These are this check's own, and generous, for a busy machine.
+FAILOVER_S = 20
+RECOVERY_S = 60
+
+
+class Faults:
+    def __init__(self, cluster, trading, canaries, rng, probe_rng):
+        self.cluster, self.trading, self.canaries = cluster, trading, canaries
+        self.rng, self.probe_rng, self.record = rng, probe_rng, cluster.record
+        self.name, self.undo = "start", []
+
+    # ---- What can be done to a cluster
+
+    def _did(self, what, nodes, undo):
+        self.record.add("fault", episode=self.name, what=what, nodes=list(nodes))
+        self.undo.append(undo)
+
+    def kill(self, *nodes, disk=None):
+        """`disk` is what they come back with: their own, or one that is empty, old or damaged."""
+        self.cluster.kill(*nodes)
+        for node in nodes if disk else ():
+            self.canaries.search_disk(node)
+            if disk == "empty":
+                self.cluster.wipe(node)
+            elif disk == "old":
+                self.cluster.put_back_disk(node)
+            else:
+                self.cluster.damage(node, self.probe_rng)
+        self._did(f"kill, {disk or 'own'} disk", nodes, lambda: self.start(*nodes))
+
+    def start(self, *nodes):
+        for node in nodes:
+            if node not in self.cluster.processes:
+                self.cluster.start(node)
+
+    def pause(self, *nodes):
+        for node in nodes:
+            self.cluster.signal(node, signal.SIGSTOP)
+        self._did("pause", nodes, lambda: [self.cluster.signal(node, signal.SIGCONT) for node in nodes])
+
+    def cut(self, side, others=NODES, way="both"):
+        pairs = [(a, b) for a in side for b in others if a != b]
+        links = (pairs if way != "in" else []) + ([(b, a) for a, b in pairs] if way != "out" else [])
+        for link in links:
+            self.cluster.relays.cut(*link)
+        self._did(f"cut {way}", side, lambda: [self.cluster.relays.cut(*link, -1) for link in links])
+
+    def store_away(self):
+        self.cluster.swap_object_store()
+        self._did("object store away", [], self.cluster.swap_object_store)
+
+    def disk_full(self, *nodes):
+        for node in nodes:
+            self.cluster.refuse_writes(node, True)
+        self._did("disk full", nodes, lambda: [self.cluster.refuse_writes(node, False) for node in nodes])
+
+    def damage_backups(self, node):
+        """Flips a bit in every object of a node that is down. Undoing it puts the objects back."""
+        originals = {file: file.read_bytes() for file in self.cluster.backups(node)}
+        for file, data in originals.items():
+            middle = len(data) // 2
+            file.write_bytes(data[:middle] + bytes([data[middle] ^ 1]) + data[middle + 1 :])
+        self._did(
+            "backups damaged", [node], lambda: [f.write_bytes(data) for f, data in originals.items() if f.exists()]
+        )
+
+    def roles(self):
+        """The leader, and the two followers."""
+        leader = self.cluster.leader()
+        return [leader] + [node for node in SEQUENCERS if node != leader]
+
+    # ---- What must hold meanwhile
+
+    def _await(self, condition, limit):
+        began = time.time()
+        while time.time() < began + limit:
+            if condition():
+                return time.time() - began
+            time.sleep(0.1)
+        return None
+
+    def _commits(self):
+        return self.trading.commit_everywhere(self.probe_rng)
+
+    def goes_on(self, seconds=2):
+        took = self._await(self._commits, FAILOVER_S)
+        self.record.add("went_on", episode=self.name, took=took)
+        time.sleep(max(0, seconds - (took or 0)))
+
+    def halts(self, seconds=5, member=None, health=True):
+        """Nothing may commit, or nothing that needs `member`. `health` is whether a live node can tell."""
+        began = time.time()
+        time.sleep(seconds)
+        states = {node: self.cluster.health(node) for node in NODES if node in self.cluster.processes}
+        self.record.add("halt", episode=self.name, began=began, member=member, must_say=health, health=states)
+
+    def says(self, node, field, words):
+        """The node's health check must come to have these words in this field."""
+        took = self._await(lambda: words in ((self.cluster.health(node) or {}).get(field) or ""), FAILOVER_S)
+        said = self.cluster.health(node)
+        self.record.add("said", episode=self.name, node=node, field=field, words=words, took=took, health=said)
+
+    def goes_on_or_says(self, node):
+        def either():
+            health = self.cluster.health(node) or {}
+            return health.get("waiting_for") or health.get("warning") or self._commits()
+
+        took = self._await(either, FAILOVER_S)
+        said = self.cluster.health(node)
+        self.record.add(
+            "said", episode=self.name, node=node, field="any", words="why it is stuck", took=took, health=said
+        )
+
+    def recover(self):
+        """Undoes the episode. The cluster must then come back with nobody's help."""
+        while self.undo:
+            self.undo.pop()()
+
+        def whole():
+            self.cluster.note_exits()
+            return not self.cluster.unready() and self._commits()
+
+        took = self._await(whole, RECOVERY_S)
+        self.record.add(
+            "recovered", episode=self.name, took=took, unready=self.cluster.unready() if took is None else {}
+        )
+        return took
+
+    def run(self, episode):
+        self.name = episode.__name__.replace("_", " ")
+        episode(self)
+        return self.recover()
+
+
+EPISODES = []
+
+
+def episode(function):
+    EPISODES.append(function)
+    return function
+
+
+# ---- The ledger must go on
+
+
+@episode
+def leader_killed_with_a_mediator_and_a_cash_replica(f):
+    f.kill(f.roles()[0], f.rng.choice(MEDIATORS), f.rng.choice(REPLICAS["central"]))
+    f.goes_on()
+
+
+@episode
+def leader_frozen_with_a_mediator_and_a_cash_replica(f):
+    f.pause(f.roles()[0], f.rng.choice(MEDIATORS), f.rng.choice(REPLICAS["central"]))
+    f.goes_on(4)
+
+
+@episode
+def leader_cut_from_its_peers_but_not_from_members(f):
+    f.cut(f.roles()[:1], SEQUENCERS)
+    f.goes_on(3)
+
+
+@episode
+def leader_hears_nobody(f):
+    f.cut(f.roles()[:1], way="in")
+    f.goes_on()
+
+
+@episode
+def leader_is_heard_by_nobody(f):
+    f.cut(f.roles()[:1], way="out")
+    f.goes_on()
+
+
+@episode
+def leader_cut_from_one_follower(f):
+    leader, follower, _ = f.roles()
+    f.cut([leader], [follower])
+    f.goes_on()
+
+
+@episode
+def leader_loses_its_disk(f):
+    f.kill(f.roles()[0], disk="empty")
+    f.goes_on()
+
+
+@episode
+def leader_gets_an_old_disk(f):
+    f.kill(f.roles()[0], disk="old")
+    f.goes_on()
+
+
+@episode
+def disks_of_a_sequencer_and_a_cash_replica_damaged(f):
+    f.kill(f.rng.choice(SEQUENCERS), f.rng.choice(REPLICAS["central"]), disk="damaged")
+    f.goes_on()
+
+
+@episode
+def object_store_away(f):
+    f.store_away()
+    f.kill(f.roles()[0])
+    f.goes_on(4)
+    f.says("alpha", "warning", "backups")
+
+
+@episode
+def disks_of_the_leader_and_a_cash_replica_full(f):
+    f.disk_full(f.roles()[0], "central")
+    f.goes_on()
+    f.says("central", "waiting_for", "disk")
+
+
+@episode
+def every_sequencer_loses_its_disk_in_turn(f):
+    for node in f.rng.sample(SEQUENCERS, 3):
+        f.kill(node, disk="empty")
+        f.recover()
+
+
+@episode
+def twins_sleep_past_the_pruning_and_must_then_take_over(f):
+    f.pause("mediator-1", "central-1")
+    f.goes_on(16)
+    f.kill("mediator-0", "central")
+    f.undo.pop(0)()
+    f.goes_on()
+
+
+# ---- One participant is silent, and trades that need it must abort
+
+
+@episode
+def participant_frozen_for_ten_seconds(f):
+    f.pause("beta")
+    f.halts(10, "beta", health=False)
+
+
+@episode
+def flood_while_a_participant_freezes_and_the_leader_dies(f):
+    def strike():
+        time.sleep(1)
+        f.pause("gamma")
+        time.sleep(1)
+        f.kill(f.roles()[0])
+
+    together(strike, *[lambda: f.trading.flood(f.probe_rng, 4)] * 6)
+
+
+@episode
+def participant_hears_but_is_not_heard(f):
+    f.cut(["alpha"], way="out")
+    f.halts(4, "alpha", health=False)
+    f.goes_on_or_says("alpha")
+
+
+@episode
+def participant_cut_off(f):
+    f.cut(["gamma"])
+    f.halts(5, "gamma")
+
+
+@episode
+def participant_cut_from_the_leader_alone(f):
+    """Either there is a way round, or the node must say that it is waiting."""
+    f.cut(f.roles()[:1], ["alpha"])
+    f.goes_on_or_says("alpha")
+
+
+@episode
+def both_cash_replicas_lose_their_disks(f):
+    f.kill(*REPLICAS["central"], disk="empty")
+    f.halts(2, "central", health=False)
+
+
+@episode
+def participants_get_old_and_damaged_disks(f):
+    f.kill("alpha", "central", disk="old")
+    f.kill("beta", "registry", disk="damaged")
+
+
+@episode
+def participant_loses_its_disk_while_the_object_store_is_away(f):
+    f.store_away()
+    f.kill("alpha", disk="empty")
+    f.start("alpha")
+    f.halts(4, "alpha")
+    f.says("alpha", "waiting_for", "object store")
+
+
+@episode
+def participant_dies_again_and_again_while_it_restores(f):
+    f.kill("central", "beta", disk="empty")
+    for _ in range(8):
+        f.start("central", "beta")
+        time.sleep(f.rng.uniform(0.01, 0.2))
+        f.kill("central", "beta")
+
+
+# ---- The whole ledger must halt, and then go on by itself
+
+
+@episode
+def both_mediators_killed(f):
+    f.kill(*MEDIATORS)
+    f.halts(4, health=False)
+
+
+@episode
+def both_followers_frozen(f):
+    f.pause(*f.roles()[1:])
+    f.halts()
+
+
+@episode
+def sequencers_cut_from_each_other(f):
+    f.cut(SEQUENCERS, SEQUENCERS)
+    f.halts()
+
+
+@episode
+def sequencer_restarts_while_another_is_down(f):
+    leader, follower, _ = f.roles()
+    f.kill(leader, follower)
+    f.start(follower)
+    f.halts()
+
+
+@episode
+def only_copy_of_new_commits_is_down_while_its_peer_comes_back_empty(f):
+    leader, behind, witness = f.roles()
+    f.cut([behind])
+    f.goes_on(1)
+    f.kill(leader)
+    f.kill(witness, disk=f.rng.choice(["empty", "old"]))
+    f.undo.pop(0)()
+    f.start(witness)
+    f.halts()
+
+
+@episode
+def old_leader_wakes_beside_a_peer_that_has_forgotten_the_new_one(f):
+    old, new, witness = f.roles()
+    f.pause(old)
+    f.goes_on(1)
+    f.cut([new])
+    f.kill(witness, disk="empty")
+    f.start(witness)
+    f.undo.pop(0)()
+    f.halts()
+
+
+@episode
+def both_mediators_die_again_and_again_with_votes_in_the_air(f):
+    for _ in range(5):
+        f.kill(*MEDIATORS)
+        time.sleep(f.rng.uniform(0, 0.6))
+        f.start(*MEDIATORS)
+        time.sleep(f.rng.uniform(0, 0.3))
+
+
+@episode
+def disks_of_two_sequencers_full(f):
+    f.disk_full(*f.rng.sample(SEQUENCERS, 2))
+    time.sleep(0.5)
+    f.halts(health=False)
+
+
+@episode
+def flood_until_the_backlog_for_the_object_store_is_full(f):
+    f.store_away()
+    together(*[lambda: f.trading.flood(f.probe_rng, 15, until="OVERLOADED")] * 6)
+    f.says(f.roles()[0], "waiting_for", "object store")
+
+
+@episode
+def everything_killed(f):
+    f.kill(*NODES)
+
+
+@episode
+def everything_killed_and_disks_lost(f):
+    f.kill(*NODES)
+    f.kill(f.rng.choice(SEQUENCERS), *PARTICIPANTS, disk="empty")
+
+
+# ---- These come last, as they need a log that has been pruned
+
+
+def cash_replica_loses_its_disk_and_its_backups(f):
+    f.kill("central", disk="empty")
+    f.damage_backups("central")
+    f.start("central")
+    f.goes_on(4)
+
+
+def participant_loses_its_disk_and_its_backups(f):
+    f.kill("gamma", disk="empty")
+    f.damage_backups("gamma")
+    f.start("gamma")
+    f.halts(3, "gamma")
+    f.says("gamma", "waiting_for", "member-")
+
+
+LATE_EPISODES = [cash_replica_loses_its_disk_and_its_backups, participant_loses_its_disk_and_its_backups]
+
+
+def storm(f):
+    """Faults at random, overlapping. At most one sequencer's disk is harmed."""
+    spared = f.rng.sample(SEQUENCERS, 2) + MEDIATORS
+    for _ in range(7):
+        node = f.rng.choice(NODES + SEQUENCERS)
+        what = f.rng.choice(["kill", "disk", "disk", "pause", "cut", "cut", "store"])
+        if what == "pause":
+            f.pause(node)
+        elif what == "cut":
+            f.cut([node], f.rng.sample(NODES, 7), f.rng.choice(["both", "in", "out"]))
+        elif what == "store":
+            f.store_away()
+        else:
+            disk = f.rng.choice(["empty", "old", "damaged"])
+            f.kill(node, disk=disk if what == "disk" and node not in spared else None)
+        time.sleep(f.rng.uniform(0, 1))
+        if f.rng.random() < 0.55:
+            f.undo.pop(f.rng.randrange(len(f.undo)))()

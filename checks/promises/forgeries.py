@@ -1,0 +1,95 @@
+"""One small forgery of the record for each promise. A rule that misses its forgery has no teeth."""
+
+from world import BROKER, DECISION_TIMEOUT_US, Leg
+
+ANNA, GINA, CASH = "party-anna", "party-gina", "party-cash"
+
+
+class Forger:
+    """Changes the record in place, and can put it back."""
+
+    def __init__(self, books):
+        self.books, self.originals = books, []
+
+    def set(self, entry, **changes):
+        self.originals.append((entry, dict(entry)))
+        entry.update(changes)
+
+    def restore(self):
+        while self.originals:
+            entry, original = self.originals.pop()
+            entry.update(original)
+
+    def first(self, event, test=lambda entry: True):
+        return next(entry for entry in self.books.events[event] if test(entry))
+
+    def payment(self, number=0):
+        """A commit in which Anna paid, as she sees it."""
+        return [u for u in self.books.history[ANNA] if any(run.owner == ANNA for run in u["consumed"])][number]
+
+    def other_terms_commit(self):
+        answer = self.first(
+            "answer",
+            lambda a: (
+                a["status"] == "COMMITTED" and a["terms"] is not None and len(self.books.trades[a["key"]]["terms"]) > 1
+            ),
+        )
+        self.set(answer, terms=1 - answer["terms"])
+
+    def needless_abort(self):
+        update = self.books.shown[self.first("trade")["key"]][CASH]
+        self.set(update, status="ABORTED", code="INSUFFICIENT_FUNDS")
+
+    def no_mandate_ever(self):
+        for change in self.books.events["mandate"]:
+            self.set(change, limit=0)
+
+    def stray_memo(self):
+        memo = next(leg.memo for leg in self.first("trade")["terms"][0])
+        self.set(self.first("search", lambda s: s["node"] == "registry"), found=[memo])
+
+    def commit_in_a_halt(self):
+        trade = self.books.trades[self.payment(50)["key"]]
+        self.set(self.first("halt", lambda h: not h["member"]), began=trade["at"] - 1, at=trade["at"] + 60)
+
+    def all_is_well(self):
+        halt = self.first("halt", lambda h: h["must_say"] and not h["member"])
+        self.set(halt, health={"sequencer-0": {"ready": True, "http": 200, "waiting_for": None}})
+
+
+def _committed(answer):
+    return answer["status"] == "COMMITTED"
+
+
+FORGERIES = {
+    "C1": lambda f: f.set(f.payment(), status="ABORTED"),
+    "C2": lambda f: f.set(f.first("answer", _committed), status="REFUSED", update=None),
+    "C3": Forger.other_terms_commit,
+    "C4": lambda f: f.set(f.payment(1), consumed=f.payment(0)["consumed"]),
+    "C5": lambda f: f.set(f.payment(), created=[run._replace(amount=run.amount + 1) for run in f.payment()["created"]]),
+    "C6": lambda f: f.set(f.payment(), requested_at=f.payment()["offset"] - DECISION_TIMEOUT_US - 1),
+    "C7": lambda f: f.set(f.books.trades[f.payment()["key"]], expires_at=f.payment()["requested_at"] - 1),
+    "C8": lambda f: f.set(f.first("answer", lambda a: a["at_least"] == f.books.end), status="PENDING"),
+    "C9": Forger.needless_abort,
+    "R1": lambda f: f.set(b := f.first("batch", lambda b: b["updates"]), after=b["updates"][0]["offset"]),
+    "R2": lambda f: f.set(
+        b := f.first("batch", lambda b: b["stream"] == "live" and b["updates"]), updates=b["updates"][1:]
+    ),
+    "R3": lambda f: f.set(r := f.first("read", lambda r: r["rows"]), rows=r["rows"][1:]),
+    "R4": lambda f: f.set(f.first("answer", _committed), status="PENDING", update=None),
+    "R5": lambda f: f.set(f.first("read", lambda r: r.get("at_least") == f.books.end), offsets=[f.books.end - 1]),
+    "A1": Forger.no_mandate_ever,
+    "A2": lambda f: f.set(f.books.trades[f.payment()["key"]], may_commit=False),
+    "A3": lambda f: f.set(f.first("probe", lambda p: p["got"] == "PERMISSION_DENIED"), got="OK"),
+    "A4": lambda f: f.set(p := f.first("late_mandate", lambda p: p["later"] == p["settled"]), later=not p["settled"]),
+    "P1": lambda f: f.set(u := f.payment(), legs=sorted([*u["legs"], Leg("transfer", GINA, BROKER, "EUR", 1, "", "")])),
+    "P2": Forger.stray_memo,
+    "P3": lambda f: f.set(f.first("search", lambda s: s["node"] == "mediator-0"), names=[ANNA]),
+    "P4": lambda f: f.set(f.first("error"), message=f.first("trade")["terms"][0][0].memo),
+    "E1": lambda f: f.set(e := f.first("error"), retryable=not e["retryable"]),
+    "E2": lambda f: f.set(f.first("probe", lambda p: p["got"] == "TOO_LARGE"), got="OK"),
+    "F1": lambda f: f.set(f.first("went_on", lambda e: e["took"] is not None), took=None),
+    "F2": Forger.commit_in_a_halt,
+    "F3": Forger.all_is_well,
+    "F4": lambda f: f.set(f.first("recovered", lambda e: e["took"] is not None), took=None),
+}

@@ -1,0 +1,132 @@
+"""Runs a cluster under load and faults, and writes the record. `judge.py` reads it afterwards."""
+
+import random
+import sys
+import threading
+import time
+import traceback
+from pathlib import Path
+
+import probes
+from api import Api, Record
+from canaries import Canaries
+from cluster import Cluster
+from faults import EPISODES, LATE_EPISODES, Faults, storm
+from reading import Reading
+from trading import Trading, together
+from world import BROKER_CLIENTS, ISSUER, NODES, PARTICIPANTS, PARTIES, SEQUENCERS, nodes_of
+
+TRADING_CLIENTS, READING_CLIENTS, LEAST_STORMS = 20, 4, 3
+
+
+class Check:
+    def __init__(self, cluster, folder, seed):
+        self.cluster, self.record, self.seed = cluster, cluster.record, seed
+        self.api = Api(cluster, folder)
+        self.trading = Trading(self.api)
+        self.reading = Reading(self.api, self.trading)
+        self.canaries = Canaries(cluster, self.trading.sent)
+        self.faults = Faults(cluster, self.trading, self.canaries, self.rng("faults"), self.rng("probes"))
+
+    def rng(self, name):
+        return random.Random(f"{self.seed} {name}")
+
+    def client(self, name, job, *arguments):
+        thread = threading.Thread(target=job, args=(self.rng(name), *arguments), daemon=True)
+        thread.start()
+        return thread
+
+    def open(self):
+        self.faults.start(*NODES)
+        deadline = time.time() + 60
+        while unready := self.cluster.unready():
+            assert time.time() < deadline, f"the cluster did not start: {unready}"
+            time.sleep(0.1)
+        rng = self.rng("opening")
+        self.trading.open_accounts(rng)
+        probes.limits(self.api, self.trading, rng)
+        probes.stolen_page_token(self.api)
+        probes.repeated_mandate(self.api, self.trading, rng)
+
+    def intrude(self, rng):
+        while not self.trading.stopping.wait(0.1):
+            probes.wrong_token(self.api, self.trading, rng)
+
+    def load_and_faults(self, seconds):
+        readers = [self.client(party, self.reading.follow, party, "live") for party in PARTIES]
+        readers += [self.client(f"reader {n}", self.reading.read_on) for n in range(READING_CLIENTS)]
+        writers = [self.client(f"trader {n}", self.trading.trade_on) for n in range(TRADING_CLIENTS)]
+        writers += [self.client(f"mandates {p}", self.trading.change_mandates, p) for p in BROKER_CLIENTS]
+        writers += [self.client("intruder", self.intrude)]
+        began = time.time()
+        for number, episode in enumerate(self.schedule(began + seconds)):
+            if number % 8 == 0:
+                time.sleep(2)
+                for node in SEQUENCERS + PARTICIPANTS:
+                    self.cluster.keep_disk(node)
+            took = self.faults.run(episode)
+            outcome = "DID NOT RECOVER" if took is None else f"whole again after {took:.1f} s"
+            print(f"{time.time() - began:4.0f} s  {self.faults.name}: {outcome}", flush=True)
+            if took is None:
+                break
+        time.sleep(4)  # Lets the restarted nodes' memory fill with trades again, for the search.
+        for stopping, threads in [(self.trading.stopping, writers), (self.reading.stopping, readers)]:
+            stopping.set()
+            for thread in threads:
+                thread.join(130)
+
+    def schedule(self, end):
+        yield from self.rng("order").sample(EPISODES, len(EPISODES)) + LATE_EPISODES
+        storms = 0
+        while storms < LEAST_STORMS or time.time() < end:
+            storms += 1
+            yield storm
+
+    def close_books(self):
+        """Once every trade has expired, reads everything again from every replica."""
+        self.canaries.search_everywhere()
+        end = max(trade["expires_at"] for trade in self.trading.sent) + 2_500_000
+        time.sleep(max(0, end / 1e6 - time.time()))
+        self.record.add("closing", offset=end)
+        rng = self.rng("closing")
+
+        def audit(party, node):
+            self.reading.follow(rng, party, f"closing {node}", node, until=end)
+            for what in ("balances", "contracts"):
+                for as_issuer in (False, True):
+                    self.reading.holdings(rng, node, party, what, as_issuer, at_least=end)
+
+        def outcomes(trades):
+            for trade in trades:
+                submitter = trade["key"].split("/")[0]
+                if self.reading.status(rng.choice(nodes_of(submitter)), submitter, trade, end)["error"]:
+                    return
+
+        together(*[lambda p=party, n=node: audit(p, n) for party in PARTIES for node in nodes_of(party)])
+        together(*[lambda n=n: outcomes(self.trading.sent[n::4]) for n in range(4)])
+        self.cluster.note_exits()
+
+
+def main(binary, seed, seconds, folder):
+    folder = Path(folder)
+    record = Record(folder / "record.jsonl")
+
+    def client_died(failure):
+        traceback.print_exception(failure.exc_value)
+        record.add("client_died", reason=repr(failure.exc_value))
+
+    threading.excepthook = client_died
+    cluster = Cluster(str(Path(binary).resolve()), folder, record)
+    try:
+        check = Check(cluster, folder, seed)
+        check.open()
+        check.load_and_faults(float(seconds))
+        late = [lambda n=n, name=name: probes.late_mandate(check.api, name, n) for n, name in enumerate(ISSUER, 1)]
+        together(check.close_books, *late)
+    finally:
+        cluster.close()
+        record.flush()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

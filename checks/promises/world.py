@@ -1,0 +1,52 @@
+"""The consortium under test, and the plain shapes in which the record holds legs and contracts."""
+
+from collections import namedtuple
+
+DECISION_TIMEOUT_US = 2_000_000
+LATE_MANDATE_S = 12  # docs/api.md: "about ten seconds"
+STANDING_LIMIT = 10**9
+
+HOSTED = {
+    "central": ["party-cash"],
+    "registry": ["party-bonds"],
+    "alpha": ["party-anna", "party-axel"],
+    "beta": ["party-bert", "party-funds"],
+    "gamma": ["party-gina", "party-broker"],
+}
+HOST = {party: member for member, parties in HOSTED.items() for party in parties}
+PARTIES = list(HOST)
+ISSUER = {"EUR": "party-cash", "BOND": "party-bonds", "FUND": "party-funds"}
+TRADERS = ["party-anna", "party-axel", "party-bert", "party-gina"]
+
+# Everybody has a standing mandate from everybody, except the broker. Its two come and go.
+BROKER = "party-broker"
+BROKER_CLIENTS = ["party-anna", "party-bert"]
+
+SEQUENCERS = ["sequencer-0", "sequencer-1", "sequencer-2"]
+MEDIATORS = ["mediator-0", "mediator-1"]
+REPLICAS = {member: [member] for member in HOSTED} | {"central": ["central", "central-1"]}
+MEMBER = {node: member for member, nodes in REPLICAS.items() for node in nodes}
+PARTICIPANTS = list(MEMBER)
+NODES = SEQUENCERS + MEDIATORS + PARTICIPANTS
+
+KINDS = ["transfer", "issue", "redeem"]
+FINAL = ("COMMITTED", "ABORTED", "REFUSED")
+
+Leg = namedtuple("Leg", "kind sender receiver instrument amount lot memo")
+Run = namedtuple("Run", "owner instrument offset leg serial count amount lot")
+
+
+def stakeholders(leg):
+    return {leg.sender, leg.receiver, ISSUER[leg.instrument]}
+
+
+def parties_of(legs):
+    return set().union(*map(stakeholders, legs))
+
+
+def view_of(party, legs):
+    return sorted(leg for leg in legs if party in stakeholders(leg))
+
+
+def nodes_of(party):
+    return REPLICAS[HOST[party]]
