@@ -30,6 +30,10 @@ const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
 /// A member whose new work has waited this long is told to send no more.
 const SHED_AFTER: Duration = Duration::from_millis(250);
 
+/// A member reports many times a second. If it falls quiet, it may still hear us and suspect nothing,
+/// so we hang up: it then either gets through on a new connection, or says that it cannot.
+const HANG_UP_AFTER: Duration = Duration::from_secs(2);
+
 /// The far end of a member's [`stream::Outbox`].
 struct Inlet {
     member: MemberId,
@@ -38,6 +42,8 @@ struct Inlet {
     unsettled_weight: [usize; 2],
     unreported_weight: usize,
     reported_at: Duration,
+    /// When the member last said how far it has read.
+    heard_at: Option<Duration>,
     /// The last edition of the [`Roll`] that it was sent.
     edition: u64,
 }
@@ -101,6 +107,7 @@ impl Leader {
             unsettled_weight,
             unreported_weight: 0,
             reported_at: now,
+            heard_at: None,
             edition: 0,
         };
         self.inlets.insert(connection, inlet);
@@ -141,7 +148,16 @@ impl Leader {
         Ok(())
     }
 
-    pub fn has_read(&mut self, reader: MemberId, through: Timestamp) {
+    pub fn has_read(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        reader: MemberId,
+        through: Timestamp,
+    ) {
+        if let Some(inlet) = self.inlets.get_mut(&connection) {
+            inlet.heard_at = Some(now);
+        }
         self.unread.has_read(reader, through);
         self.queue.release();
     }
@@ -232,6 +248,11 @@ impl Leader {
 
     pub fn heartbeat(&mut self, now: Duration, time: Timestamp, connections: &mut Connections) {
         self.roll.call(now);
+        for (connection, inlet) in &self.inlets {
+            if inlet.heard_at.is_some_and(|heard_at| now >= heard_at + HANG_UP_AFTER) {
+                connections.close(*connection);
+            }
+        }
         let due = self.inlets.iter().filter(|(_, inlet)| {
             now >= inlet.reported_at + HEARTBEAT || inlet.edition < self.roll.edition()
         });

@@ -190,7 +190,12 @@ impl Replica {
             }
             (Request::HasRead(through), Some(leader)) => {
                 leader.roll.hear(now.monotonic, member, self.history.offset().since(through));
-                leader.has_read(member, through.min(self.history.offset()));
+                leader.has_read(
+                    now.monotonic,
+                    connection,
+                    member,
+                    through.min(self.history.offset()),
+                );
             }
             (Request::BackedUp(through), Some(_)) => {
                 self.archiving.backed_up(member, through.min(self.history.offset()));

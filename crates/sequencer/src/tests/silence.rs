@@ -102,3 +102,13 @@ fn sequencers_that_were_held_up_do_not_blame_their_members() {
         }
     }
 }
+
+#[test]
+fn a_member_that_hears_but_is_not_heard_comes_to_know_it() {
+    let mut world = idle(3, 1);
+    world.members[1].is_muted = true;
+    world.until("it knows", |world| !world.members[1].outbox.reaches_leader());
+    world.members[1].is_muted = false;
+    world.until("it gets through", |world| world.members[1].outbox.reaches_leader());
+    world.until("it is back", |world| !is_silent(world, 3));
+}

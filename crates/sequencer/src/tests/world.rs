@@ -57,6 +57,8 @@ pub struct Member {
     pub is_frozen: bool,
     /// Its link runs, but its core applies nothing.
     pub is_digesting: bool,
+    /// What its outbox sends is lost.
+    pub is_muted: bool,
     pub position: Position,
     pub heads: Vec<Timestamp>,
     pub read: Vec<Delivery>,
@@ -161,6 +163,7 @@ impl World {
             wires: [None, None],
             is_frozen: false,
             is_digesting: false,
+            is_muted: false,
             position: Position::default(),
             heads: Vec::new(),
             read: Vec::new(),
@@ -364,6 +367,7 @@ impl World {
         }
         if let Some(Wire { id: connection, replica, .. }) = member.wires[0] {
             let requests = std::iter::from_fn(|| member.outbox.next_request());
+            let requests = requests.filter(|_| !member.is_muted);
             inputs
                 .extend(requests.map(|request| (replica, Input::Request { connection, request })));
         }
