@@ -57,12 +57,15 @@ pub struct Peak {
     /// Replicas of the main cash issuer's participant, p001
     #[arg(long, default_value_t = Self::default().replicas)]
     pub replicas: u8,
-    /// Adds a fault, such as 20000:pause:p017:10000. May be repeated
+    /// Adds a fault, such as 20000:pause:p017:10000 or 20000:kill:busiest:60000. May be repeated
     #[arg(long = "fault", value_name = "AT_MS:DO:NODE:FOR_MS")]
     pub faults: Vec<String>,
     /// Adds a fault every few seconds, of every kind and on every role
     #[arg(long)]
     pub random_faults: bool,
+    /// Adds that many trades, all due at one instant, such as 30000:20000. May be repeated
+    #[arg(long = "burst", value_name = "AT_MS:TRADES")]
+    pub bursts: Vec<String>,
 }
 
 impl Default for Peak {
@@ -78,6 +81,7 @@ impl Default for Peak {
             replicas: 1,
             faults: Vec::new(),
             random_faults: false,
+            bursts: Vec::new(),
         }
     }
 }
@@ -115,14 +119,17 @@ impl Peak {
         let length_ms = self.seconds * 1000.0;
 
         let market = Market::new(participants, self.replicas);
-        let faults = faults::schedule(self, &market.world, length_ms, rng(Part::Faults))?;
         let mut positions = Positions::new(&market, contracts)?;
-        let times_ms = arrivals::draw(rate, length_ms, rng(Part::Arrivals));
+        let mut times_ms = arrivals::draw(rate, length_ms, rng(Part::Arrivals));
+        for burst in &self.bursts {
+            arrivals::add_burst(&mut times_ms, burst, length_ms)?;
+        }
         progress.set_length(times_ms.len() as u64);
         let mut dealer = Dealer::new(&market, &mut positions, self.hot, rng(Part::Trades));
         let dealt = progress.wrap_iter(times_ms.iter()).map(|&at_ms| dealer.deal(at_ms));
         let mut trades: Vec<_> = dealt.collect();
         let doomed = dealer.into_doomed_legs();
+        let faults = faults::schedule(self, &market.world, &trades, length_ms, rng(Part::Faults))?;
 
         let holdings = positions.into_holdings(&market, rng(Part::Holdings))?;
         let mut supply = vec![0; market.world.instruments().len()];

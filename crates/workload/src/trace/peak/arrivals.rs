@@ -1,10 +1,13 @@
-//! When trades fall due: a Poisson process whose rate swings about its mean.
+//! When trades fall due: a Poisson process whose rate swings about its mean, and bursts.
 
 use std::f64::consts::TAU;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
+
+use super::{MAX_TRADES, bad_options};
+use crate::trace::TraceError;
 
 const SWING: f64 = 0.5;
 /// Long enough that a ledger cannot hide a crest in its queues.
@@ -27,6 +30,32 @@ pub(super) fn draw(mean_per_second: f64, length_ms: f64, mut rng: ChaCha8Rng) ->
             times_ms.push(to_microsecond(now_ms));
         }
     }
+}
+
+/// `burst` is `AT_MS:TRADES`. The times stay in order.
+pub(super) fn add_burst(
+    times_ms: &mut Vec<f64>,
+    burst: &str,
+    length_ms: f64,
+) -> Result<(), TraceError> {
+    let parse = |(at_ms, trades): (&str, &str)| at_ms.parse().ok().zip(trades.parse::<u32>().ok());
+    let Some((at_ms, trades)) = burst.split_once(':').and_then(parse) else {
+        return Err(bad_options(format!(
+            "`{burst}` is no burst. Write AT_MS:TRADES, such as 30000:20000."
+        )));
+    };
+    if !(0.0..length_ms).contains(&at_ms) {
+        return Err(bad_options(format!(
+            "the burst `{burst}` is outside the run. Give an AT_MS from 0 to below {length_ms}."
+        )));
+    }
+    if times_ms.len() as f64 + f64::from(trades) > MAX_TRADES {
+        return Err(bad_options("keep all trades, bursts included, within 200 million."));
+    }
+    let at_ms = to_microsecond(at_ms);
+    let place = times_ms.partition_point(|&time_ms| time_ms <= at_ms);
+    times_ms.splice(place..place, std::iter::repeat_n(at_ms, trades as usize));
+    Ok(())
 }
 
 /// Keeps the file short, and lets every JSON reader get the very same number back.

@@ -1,10 +1,14 @@
 //! The faults of a generated trace: those that were asked for, and a random schedule.
 
+use std::cmp::Reverse;
+
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Peak, bad_options, log_uniform, market::zipf};
-use crate::trace::{Action, Fault, ParticipantId, Target, TraceError, World};
+use crate::trace::{
+    Action, Fault, InstrumentKind, ParticipantId, Target, TraceError, Trade, World,
+};
 
 /// From the start of one fault to the start of the next, so the longer ones overlap.
 const GAP_MS: std::ops::Range<f64> = 2_000.0..6_000.0;
@@ -16,10 +20,11 @@ const CASH_ISSUER: ParticipantId = ParticipantId(0);
 pub(super) fn schedule(
     options: &Peak,
     world: &World,
+    trades: &[Trade],
     length_ms: f64,
     rng: ChaCha8Rng,
 ) -> Result<Vec<Fault>, TraceError> {
-    let asked = options.faults.iter().map(|text| parse(text, world));
+    let asked = options.faults.iter().map(|text| parse(text, world, trades));
     let mut faults = asked.collect::<Result<Vec<_>, _>>()?;
     if options.random_faults {
         add_random(&mut faults, world, length_ms, rng);
@@ -28,16 +33,39 @@ pub(super) fn schedule(
     Ok(faults)
 }
 
-fn parse(text: &str, world: &World) -> Result<Fault, TraceError> {
+fn parse(text: &str, world: &World, trades: &[Trade]) -> Result<Fault, TraceError> {
     let parts: Vec<_> = text.split(':').collect();
     if let [at_ms, action, node, for_ms] = parts[..]
         && let (Ok(at_ms), Ok(for_ms)) = (at_ms.parse(), for_ms.parse())
     {
+        let node = if node == "busiest" { &world[busiest(world, trades)?].name } else { node };
         return Fault::parse(at_ms, action, node, for_ms, world);
     }
     Err(bad_options(format!(
         "`{text}` is no fault. Write AT_MS:DO:NODE:FOR_MS, such as 20000:pause:p001:10000."
     )))
+}
+
+/// The participant in the most trades, of those that host no issuer. In a small world every one
+/// hosts a registrar, so there only the issuers of cash are passed over.
+fn busiest(world: &World, trades: &[Trade]) -> Result<ParticipantId, TraceError> {
+    let mut counts = vec![0_usize; world.participants().len()];
+    for trade in trades {
+        let mut hosts: Vec<_> =
+            trade.parties(world).iter().map(|&it| world[it].participant).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts.iter().for_each(|host| counts[host.index()] += 1);
+    }
+    let issued =
+        |host| world.instruments().iter().filter(move |it| world[it.issuer].participant == host);
+    world
+        .participant_ids()
+        .filter(|&host| issued(host).all(|it| it.kind != InstrumentKind::Cash))
+        .min_by_key(|&host| (issued(host).next().is_some(), Reverse(counts[host.index()])))
+        .ok_or_else(|| {
+            bad_options("`busiest` is never a cash issuer's node. Give at least 4 --participants.")
+        })
 }
 
 /// Deals from a shuffled deck, so each kind of fault meets each role before any pair comes again.

@@ -250,6 +250,33 @@ fn faults_that_were_asked_for_come_in_order_of_time() {
 }
 
 #[test]
+fn a_burst_adds_funded_trades_of_the_same_mix_at_one_instant() {
+    let trace = generate(Peak { bursts: vec!["7000:3000".into(), "0:500".into()], ..small() });
+    let due_at = |at_ms| trace.trades.iter().filter(|trade| trade.at_ms == at_ms).count();
+    assert_eq!((due_at(0.0), due_at(7_000.0)), (500, 3_000));
+    assert_eq!(trace.trades.len(), generate(small()).trades.len() + 3_500);
+
+    let funding = trace.funding();
+    assert_share(&trace, funding.iter().filter(|&&it| it != Funding::Fundable).count(), 0.02);
+    assert_share(&trace, trace.trades.iter().filter(|trade| is_hot(trade)).count(), 0.3);
+    assert_share(&trace, trace.trades.iter().filter(|trade| trade.blind).count(), 0.25);
+    let mut bytes = Vec::new();
+    trace.write(&mut bytes, &ProgressBar::hidden()).unwrap();
+    assert!(Trace::read(&bytes[..]).unwrap() == trace);
+}
+
+#[test]
+fn the_busiest_participant_hosts_no_issuer_or_in_a_small_world_none_of_cash() {
+    let busiest = |participants| {
+        let (faults, participants) = (vec!["0:pause:busiest:1".into()], Some(participants));
+        let trace = generate(Peak { faults, participants, rate: Some(1_000.0), ..small() });
+        trace.faults[0].target.name(&trace.world)
+    };
+    // p001 is in more trades, for its euros. Of 15 participants, every one hosts a registrar.
+    assert_eq!([150, 15].map(busiest), ["p004", "p004"]);
+}
+
+#[test]
 fn random_faults_cover_every_kind_and_role_and_overlap() {
     for seed in (0..5).map(Some) {
         let long = Peak { seconds: 1_800.0, rate: Some(0.1), replicas: 2, seed, ..small() };
@@ -272,6 +299,11 @@ fn impossible_options_are_refused() {
         Peak { hot: 30.0, ..small() },
         Peak { seconds: 0.0, ..small() },
         Peak { replicas: 0, ..small() },
+        Peak { bursts: vec!["5000".into()], ..small() },
+        Peak { bursts: vec!["10000:1".into()], ..small() },
+        Peak { bursts: vec!["NaN:1".into()], ..small() },
+        Peak { bursts: vec!["0:4000000000".into()], ..small() },
+        Peak { faults: vec!["0:pause:busiest:1".into()], participants: Some(3), ..small() },
         Peak { faults: vec!["soon:pause:p001".into()], ..small() },
     ];
     for mut options in cases {
