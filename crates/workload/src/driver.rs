@@ -224,7 +224,7 @@ impl Meters {
 }
 
 impl Replayed {
-    /// Runs the checker and the canary search, and writes the replay's three files.
+    /// Runs the checker and the canary search, and writes the replay's files.
     /// `seed` is only noted in the report.
     pub fn judge(self, seed: Option<u64>) -> Result<Report, ReplayError> {
         let _spinner = progress::spinner("checking");

@@ -13,6 +13,7 @@ mod relay;
 mod roles;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -56,6 +57,18 @@ pub struct Struck {
     /// From the fault's end until all of them were ready, and had read something sequenced
     /// since. `None` if that never happened.
     pub ready_after_ms: Option<f64>,
+}
+
+impl Struck {
+    /// On the trace's clock.
+    pub fn lasted_ms(&self) -> Range<f64> {
+        self.began_ms..self.began_ms + self.for_ms
+    }
+
+    /// Without an end if its nodes never came back.
+    pub fn until_ready_ms(&self) -> Range<f64> {
+        self.began_ms..self.lasted_ms().end + self.ready_after_ms.unwrap_or(f64::INFINITY)
+    }
 }
 
 /// How many faults hold one node in each state.

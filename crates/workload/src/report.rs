@@ -1,8 +1,11 @@
-//! What a replay leaves behind: its outcomes, its closing balances and its figures.
+//! What a replay leaves behind: its outcomes, its closing balances, its figures and its plots.
 
 mod fates;
 mod figures;
 mod files;
+mod plots;
+mod rows;
+mod timeline;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -16,6 +19,9 @@ use serde::Serialize;
 use smol_str::SmolStr;
 
 pub(crate) use self::fates::{Fates, Status};
+use self::rows::Row;
+pub use self::timeline::Bystanders;
+use self::timeline::Timeline;
 pub use self::waits::{Percentiles, Window};
 use crate::audit::{self, Count, Source};
 use crate::check::{Breach, Findings, Record, Violation};
@@ -39,6 +45,10 @@ pub struct Report {
     pub committed_wait_ms: Percentiles,
     pub wait_ms_by_class: Classes,
     pub worst_window: Window,
+    /// Of the unpayable trades that were not refused, until their submitters knew.
+    pub unfundable_abort_wait_ms: Percentiles,
+    /// While trades were falling due.
+    pub longest_commit_gap_ms: Option<f64>,
     pub fundable_within_1s_share: Option<f64>,
     /// Trades that all of their parties showed committed within a second.
     pub goodput_per_s: f64,
@@ -54,12 +64,24 @@ pub struct Report {
     /// Set-up included.
     pub rss_mib_max: BTreeMap<String, u64>,
     pub driver: Driver,
-    pub faults: Vec<Struck>,
+    pub faults: Vec<Impact>,
     /// Where canaries were searched for.
     pub audit: BTreeMap<Source, Count>,
     /// The first few of each kind.
     pub violations: Vec<Violation>,
     pub violation_counts: BTreeMap<Breach, u64>,
+}
+
+/// A fault, and what it did to the trades.
+#[derive(Clone, Debug, Serialize)]
+pub struct Impact {
+    #[serde(flatten)]
+    pub struck: Struck,
+    /// Of the gaps that overlap the fault or the recovery from it.
+    pub longest_commit_gap_ms: Option<f64>,
+    /// Only for a fault on a participant, or on one of its replicas.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bystanders: Option<Bystanders>,
 }
 
 /// A retried trade counts once.
@@ -118,6 +140,7 @@ pub(crate) struct Timed {
     pub start_us: u64,
     pub late_ms: Vec<f32>,
     pub costs: Costs,
+    /// One for each of the trace's, in its order.
     pub faults: Vec<Struck>,
 }
 
@@ -140,9 +163,13 @@ pub(crate) struct Run<'a> {
 impl Run<'_> {
     /// The report comes last, so that a folder which has one is complete.
     pub fn write(&self, fates: &Fates, dir: &Path) -> Result<Report, ReplayError> {
-        let report = figures::report(self, fates);
+        let hot = rows::hottest(self.trace);
+        let rows = Row::all(self, fates, hot);
+        let timeline = Timeline::new(self.trace, &rows);
+        let report = figures::report(self, &timeline, hot);
         files::write(&dir.join("outcomes.jsonl"), |out| files::outcomes(self, fates, out))?;
         files::write(&dir.join("balances.jsonl"), |out| files::balances(self, out))?;
+        plots::write(&timeline, &report, &self.trace.faults, &dir.join("plots"))?;
         files::write(&dir.join("report.json"), |out| {
             serde_json::to_writer_pretty(&mut *out, &report)?;
             writeln!(out)
@@ -184,7 +211,8 @@ impl fmt::Display for Report {
         {
             writeln!(f, "per trade offered: {cpu_ms:.2} ms of CPU, {bytes:.0} bytes sequenced")?;
         }
-        for Struck { action, node, at_ms, ready_after_ms, .. } in &self.faults {
+        for fault in &self.faults {
+            let Struck { action, node, at_ms, ready_after_ms, .. } = &fault.struck;
             let after_ms = ready_after_ms.unwrap_or(f64::INFINITY);
             writeln!(f, "{action} {node} at {at_ms:.0} ms: ready {after_ms:.0} ms after its end")?;
         }

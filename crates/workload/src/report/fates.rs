@@ -1,9 +1,10 @@
 //! What became of each trade, gathered from every party's stream and from what its sender was told.
 
 use rayon::slice::ParallelSliceMut;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use crate::check::{Outcome, Record, Request, Said};
+use crate::check::{Answer, Outcome, Record, Request, Said};
 use crate::trace::{PartyId, TradeIndex};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -41,6 +42,9 @@ pub struct Fates {
     /// Where each trade's sightings begin, and where the last one's end.
     starts: Vec<usize>,
     told: Vec<Status>,
+    /// When a call first said so, by trade.
+    told_aborted_us: FxHashMap<usize, u64>,
+    turned_away_us: FxHashMap<usize, u64>,
 }
 
 impl Fates {
@@ -66,7 +70,17 @@ impl Fates {
         for trade in 0..record.trades.len() {
             starts[trade + 1] += starts[trade];
         }
-        Self { sightings, starts, told: told(record) }
+        Self {
+            sightings,
+            starts,
+            told: told(record),
+            told_aborted_us: first_said_us(record, |said| {
+                matches!(said, Said::Decided(Outcome::Aborted, _))
+            }),
+            turned_away_us: first_said_us(record, |said| {
+                matches!(said, Said::TurnedAway | Said::Refused)
+            }),
+        }
     }
 
     pub fn sightings(&self, trade: usize) -> &[Sighting] {
@@ -84,6 +98,29 @@ impl Fates {
             (seen.outcome == Outcome::Committed).then_some(seen.seen_us.max(latest))
         })
     }
+
+    /// When the submitter first learned of an abort, from its stream or from a call.
+    pub fn aborted_us(&self, trade: usize, submitter: PartyId) -> Option<u64> {
+        let seen = self.sightings(trade).iter().find(|seen| seen.party == submitter);
+        let seen_us = seen.filter(|seen| seen.outcome == Outcome::Aborted).map(|seen| seen.seen_us);
+        seen_us.into_iter().chain(self.told_aborted_us.get(&trade).copied()).min()
+    }
+
+    pub fn first_turned_away_us(&self, trade: usize) -> Option<u64> {
+        self.turned_away_us.get(&trade).copied()
+    }
+}
+
+/// To the submitter, so the answers to a blind trade's sides do not count.
+fn first_said_us(record: &Record, wanted: impl Fn(Said) -> bool) -> FxHashMap<usize, u64> {
+    let mut first_us = FxHashMap::default();
+    for &Answer { trade, request, call, said, .. } in &record.answers {
+        if request != Request::Instruct && wanted(said) {
+            let at_us = first_us.entry(trade.index()).or_insert(u64::MAX);
+            *at_us = call.ended_us.min(*at_us);
+        }
+    }
+    first_us
 }
 
 /// A trade is refused if a node said so, or if every send of it was turned away.
@@ -107,7 +144,7 @@ fn told(record: &Record) -> Vec<Status> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::check::{Answer, Batch, Call, Stream, Update};
+    use crate::check::{Batch, Call, Stream, Update};
     use crate::trace::{Trade, World};
 
     const TRADE: TradeIndex = TradeIndex(0);
@@ -117,8 +154,8 @@ mod tests {
         let (submitter, legs) = (PartyId(0), Box::default());
         let trade = Trade { id: "t1".into(), at_ms: 0.0, submitter, blind: false, legs };
         let mut record = Record::new(&world, vec![&trade]);
-        let call = Call { node: None, began_us: 0, ended_us: 0, offset: None };
-        for &(request, said) in answers {
+        for (ended_us, &(request, said)) in (0..).zip(answers) {
+            let call = Call { node: None, began_us: 0, ended_us, offset: None };
             record.answers.push(Answer { trade: TRADE, party: submitter, request, call, said });
         }
         for (party, &received_us) in (0..).map(PartyId).zip(shown_us) {
@@ -136,6 +173,16 @@ mod tests {
         let fates = fates(&[], &[10, 30, 20]);
         assert_eq!(fates.settled_us(0, &[0, 1, 2].map(PartyId)), Some(30));
         assert_eq!(fates.settled_us(0, &[0, 1, 2, 3].map(PartyId)), None);
+    }
+
+    #[test]
+    fn an_abort_and_a_turning_away_are_timed_by_the_first_word_to_the_submitter() {
+        let (away, aborted) = (Said::TurnedAway, Said::Decided(Outcome::Aborted, 1));
+        let mut answers = vec![(Request::Instruct, away)];
+        answers.extend([away, away, aborted, aborted].map(|said| (Request::Submit, said)));
+        let fates = fates(&answers, &[]);
+        assert_eq!(fates.first_turned_away_us(0), Some(1));
+        assert_eq!(fates.aborted_us(0, PartyId(0)), Some(3));
     }
 
     #[test]

@@ -3,37 +3,21 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 
-use super::fates::{Fates, Status};
+use super::fates::Status;
+use super::rows::{Position, Row, rounded};
+use super::timeline::Timeline;
 use super::waits::{Percentiles, Window};
-use super::{Classes, Counts, Driver, Hot, Report, Run};
+use super::{Classes, Counts, Driver, Hot, Impact, Report, Run};
 use crate::check::{Answer, Breach, Request, Violation};
 use crate::faults::Struck;
-use crate::trace::{Funding, InstrumentId, PartyId, Trace, Trade};
+use crate::trace::{Fault, Funding};
 
 /// A trade counts towards goodput if it has committed within this.
 const PROMPT_MS: f64 = 1_000.0;
-const WIDE_PARTIES: usize = 8;
 
-type Position = (PartyId, InstrumentId);
-
-/// One of the trace's trades.
-struct Row {
-    due_ms: f64,
-    /// Infinite unless every party showed it committed.
-    wait_ms: f64,
-    status: Status,
-    fundable: bool,
-    hot: bool,
-    blind: bool,
-    wide: bool,
-}
-
-pub fn report(run: &Run, fates: &Fates) -> Report {
-    let (trace, costs) = (run.trace, &run.timed.costs);
-    let hot = hottest(trace);
-    let rows = rows(run, fates, hot);
+pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
+    let (trace, costs, rows) = (run.trace, &run.timed.costs, timeline.rows);
     let count = |wanted: &dyn Fn(&Row) -> bool| rows.iter().filter(|row| wanted(row)).count();
     let waits = |wanted: &dyn Fn(&Row) -> bool| {
         Percentiles::of(rows.iter().filter(|row| wanted(row)).map(|row| row.wait_ms))
@@ -41,7 +25,7 @@ pub fn report(run: &Run, fates: &Fates) -> Report {
     let with_status = |status| count(&|row| row.status == status);
     let trades = Counts {
         offered: rows.len(),
-        fundable: count(&|row| row.fundable),
+        fundable: count(&|row| row.is_fundable()),
         committed: with_status(Status::Committed),
         aborted: with_status(Status::Aborted),
         refused: with_status(Status::Refused),
@@ -50,30 +34,32 @@ pub fn report(run: &Run, fates: &Fates) -> Report {
     // A handful of trades that are all due at once is not a rate of millions.
     let seconds = trace.sends.last().map_or(0.0, |last| last.at_ms / 1e3).max(1.0);
     let per_offered = |total: Option<u64>| ratio(total? as f64, trades.offered);
-    let fundable = rows.iter().filter(|row| row.fundable);
+    let fundable = rows.iter().filter(|row| row.is_fundable());
     let fundable: Vec<_> = fundable.map(|row| (row.due_ms, row.wait_ms)).collect();
-    let prompt = count(&|row| row.fundable && row.wait_ms <= PROMPT_MS);
-    let hot_trades = count(&|row| row.hot && row.fundable);
-    let hot_aborts = count(&|row| row.hot && row.fundable && row.status == Status::Aborted);
+    let prompt = count(&|row| row.is_fundable() && row.wait_ms <= PROMPT_MS);
+    let hot_trades = count(&|row| row.hot && row.is_fundable());
+    let hot_aborts = count(&|row| row.hot && row.is_fundable() && row.status == Status::Aborted);
 
     Report {
         seed: run.seed,
         seconds,
         setup_s: run.timed.setup_s,
-        wait_ms: waits(&|row| row.fundable),
+        wait_ms: waits(&|row| row.is_fundable()),
         committed_wait_ms: waits(&|row| row.status == Status::Committed),
         wait_ms_by_class: Classes {
-            hot: waits(&|row| row.fundable && row.hot),
-            not_hot: waits(&|row| row.fundable && !row.hot),
-            blind: waits(&|row| row.fundable && row.blind),
-            eight_party: waits(&|row| row.fundable && row.wide),
+            hot: waits(&|row| row.is_fundable() && row.hot),
+            not_hot: waits(&|row| row.is_fundable() && !row.hot),
+            blind: waits(&|row| row.is_fundable() && row.blind),
+            eight_party: waits(&|row| row.is_fundable() && row.wide),
         },
         worst_window: Window::worst(&fundable),
+        unfundable_abort_wait_ms: unfundable_abort_waits(rows),
+        longest_commit_gap_ms: timeline.longest_commit_gap_ms(&(0.0..f64::INFINITY)),
         fundable_within_1s_share: ratio(prompt as f64, trades.fundable),
         goodput_per_s: count(&|row| row.wait_ms <= PROMPT_MS) as f64 / seconds,
         committed_per_s: trades.committed as f64 / seconds,
-        aborts_by_reason: by_reason(run, &rows, Status::Aborted),
-        refusals_by_reason: by_reason(run, &rows, Status::Refused),
+        aborts_by_reason: by_reason(run, rows, Status::Aborted),
+        refusals_by_reason: by_reason(run, rows, Status::Refused),
         hot: hot.map(|(owner, instrument)| Hot {
             owner: trace.world[owner].name.clone(),
             instrument: trace.world[instrument].name.clone(),
@@ -92,7 +78,9 @@ pub fn report(run: &Run, fates: &Fates) -> Report {
             reads_checked: run.record.reads.len() + run.record.closing.len(),
             canaries_searched: run.canaries_searched,
         },
-        faults: run.timed.faults.par_iter().map(|fault| with_flights(run, fault)).collect(),
+        faults: (trace.faults.par_iter().zip(&run.timed.faults))
+            .map(|(fault, struck)| impact(run, timeline, fault, struck))
+            .collect(),
         audit: run.audit.clone(),
         violations: violations(run),
         violation_counts: run.findings.counts().clone(),
@@ -100,32 +88,21 @@ pub fn report(run: &Run, fates: &Fates) -> Report {
     }
 }
 
-fn rows(run: &Run, fates: &Fates, hot: Option<Position>) -> Vec<Row> {
-    let row = |(index, (trade, funding)): (usize, (&Trade, Funding))| {
-        let parties = trade.parties(&run.trace.world);
-        let settled_ms = fates.settled_us(index, &parties).map(|at_us| run.trace_time_ms(at_us));
-        Row {
-            due_ms: trade.at_ms,
-            wait_ms: settled_ms.map_or(f64::INFINITY, |at_ms| rounded(at_ms - trade.at_ms)),
-            status: fates.status(index),
-            fundable: funding == Funding::Fundable,
-            hot: debits(trade).any(|position| Some(position) == hot),
-            blind: trade.blind,
-            wide: parties.len() >= WIDE_PARTIES,
-        }
-    };
-    run.trace.trades.par_iter().zip(run.trace.funding()).enumerate().map(row).collect()
+/// One that was refused never got as far as being judged. One with no outcome waits for ever.
+fn unfundable_abort_waits(rows: &[Row]) -> Percentiles {
+    let owed = rows.iter().filter(|row| {
+        row.funding == Funding::Unpayable && matches!(row.status, Status::Aborted | Status::Unknown)
+    });
+    Percentiles::of(owed.map(|row| row.abort_wait_ms))
 }
 
-fn debits(trade: &Trade) -> impl Iterator<Item = Position> {
-    trade.legs.iter().filter(|leg| leg.lot.is_none()).map(|leg| (leg.from, leg.instrument))
-}
-
-/// A trace does not say which holding is the hot one, so it is the one that is debited most often.
-fn hottest(trace: &Trace) -> Option<Position> {
-    let mut counts = FxHashMap::<Position, u64>::default();
-    trace.trades.iter().flat_map(debits).for_each(|debit| *counts.entry(debit).or_default() += 1);
-    counts.into_iter().max_by_key(|&(position, count)| (count, position)).map(|most| most.0)
+fn impact(run: &Run, timeline: &Timeline, fault: &Fault, struck: &Struck) -> Impact {
+    let bystanders = |participant| timeline.bystanders(&struck.lasted_ms(), participant);
+    Impact {
+        struck: with_flights(run, struck),
+        longest_commit_gap_ms: timeline.longest_commit_gap_ms(&struck.until_ready_ms()),
+        bystanders: fault.target.participant().map(bystanders),
+    }
 }
 
 fn with_flights(run: &Run, fault: &Struck) -> Struck {
@@ -156,7 +133,26 @@ fn ratio(total: f64, count: usize) -> Option<f64> {
     (count > 0).then(|| total / count as f64)
 }
 
-/// To the microsecond.
-fn rounded(time_ms: f64) -> f64 {
-    (time_ms * 1e3).round() / 1e3
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unfundable_trade_waits_until_it_aborts_and_for_ever_if_it_has_no_outcome() {
+        let row = |funding, status, abort_wait_ms| Row {
+            funding,
+            status,
+            abort_wait_ms,
+            ..Row::waiting(0.0, f64::INFINITY)
+        };
+        let mut rows = vec![
+            row(Funding::Unpayable, Status::Aborted, 12.0),
+            row(Funding::Unpayable, Status::Refused, f64::INFINITY),
+            row(Funding::Fundable, Status::Aborted, 5_000.0),
+        ];
+        let waits = unfundable_abort_waits(&rows);
+        assert_eq!((waits.trades, waits.p99), (1, 12.0));
+        rows.push(row(Funding::Unpayable, Status::Unknown, f64::INFINITY));
+        assert_eq!(unfundable_abort_waits(&rows).p99, f64::INFINITY);
+    }
 }

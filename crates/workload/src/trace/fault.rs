@@ -106,6 +106,13 @@ impl Target {
         matches!(self, Self::Mediators | Self::Sequencers | Self::All)
     }
 
+    pub fn participant(self) -> Option<ParticipantId> {
+        match self {
+            Self::Participant(id) | Self::Replica(id, _) => Some(id),
+            _ => None,
+        }
+    }
+
     /// As a trace spells it.
     pub fn name(self, world: &World) -> String {
         match self {
