@@ -152,11 +152,6 @@ impl Participant {
         self.has_caught_up
     }
 
-    /// By the trades in flight. Each is a row to write, though their verdicts are only a few bytes.
-    pub fn contracts_being_issued(&self) -> u64 {
-        self.flights.contracts_being_issued()
-    }
-
     /// The link has connected, and a quorum has confirmed that the log reaches this far.
     pub fn on_head(&mut self, head: Offset) {
         self.head = Some(head);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use commit::{Ballot, Reason, Root, TradeSecret};
-use ledger::{Leg, LegKind, Offset, TradeKey};
+use ledger::{Leg, Offset, TradeKey};
 use seal::{Authority, Terms};
 use serde::{Deserialize, Serialize};
 
@@ -91,15 +91,6 @@ impl Flights {
 
     pub fn get(&self, requested_at: Offset) -> Option<&Flight> {
         self.by_request.get(&requested_at)
-    }
-
-    pub fn contracts_being_issued(&self) -> u64 {
-        let legs = self.by_request.values().flat_map(|flight| &flight.trade).flat_map(Part::legs);
-        let issued = legs.map(|leg| match leg.kind {
-            LegKind::Issue { contracts } => u64::from(contracts),
-            LegKind::Transfer | LegKind::Redeem => 0,
-        });
-        issued.sum()
     }
 
     /// The flight that time will change first, and when.

@@ -24,8 +24,6 @@ use crate::{Fault, Participant};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
 const MAX_MERGED_DELIVERIES: usize = 64;
-/// A write is held in memory several times over, so bulk issues are not merged.
-const MAX_MERGED_CONTRACTS: u64 = 20_000;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const CLOSE_POLL: Duration = Duration::from_millis(5);
 
@@ -165,9 +163,7 @@ async fn read(
                 core.on_head(head);
             }
             Some(Event::Batch(mut batch)) => {
-                if !events.is_empty() && core.contracts_being_issued() <= MAX_MERGED_CONTRACTS {
-                    next = merge_waiting(&mut batch, &mut events);
-                }
+                next = merge_waiting(&mut batch, &mut events);
                 lookahead.start(&batch.deliveries, core.context());
                 apply(&mut core, &batch, serving, shared)?;
             }
