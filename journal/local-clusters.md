@@ -51,8 +51,8 @@ With 4,000 parties and 2,500 instruments, one run each:
 | `down` | 0.5 s |
 
 An idle participant had 7 threads and 36 MB of its own memory, more than we expected. In a cluster of ten it has 21 MB, and
-18 MB of that is huge pages, which the allocator asks for. With `MIMALLOC_ALLOW_THP=0` it has 4 MB. We have not measured
-what huge pages gain under load, so the default stands; set that variable where a thousand nodes share a small machine.
+18 MB of that is huge pages, which the allocator asks for. With `MIMALLOC_ALLOW_THP=0` it has 4 MB. We had not measured
+what huge pages gain under load, so the default stood, until [a profile showed what they cost](cpu-per-trade.md).
 
 ## One build of RocksDB
 
