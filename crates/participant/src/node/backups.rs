@@ -61,6 +61,8 @@ pub async fn keep_backing_up(
 ) -> StoreError {
     let interval = Duration::from_millis(config.backup.interval_ms.get().into());
     let mut taker = Taker { config, keys, vault: None, writer: Writer::new(Limits::default()) };
+    // Or nodes that started together would go on taking their backups at the same moment.
+    let mut pause = interval.mul_f64(rand::random());
     loop {
         match taker.advance(&*serving.store).await {
             Err(error) => return error,
@@ -79,7 +81,7 @@ pub async fn keep_backing_up(
             }
             Ok(Err(why)) => shared.warn(Some(format!("backups are not being taken ({why})"))),
         }
-        tokio::time::sleep(interval).await;
+        tokio::time::sleep(std::mem::replace(&mut pause, interval)).await;
     }
 }
 
