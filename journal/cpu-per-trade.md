@@ -1,12 +1,12 @@
 # Where the CPU of a trade goes
 
 The first version spent about 8 ms of CPU on a trade, over all nodes, and so filled a 32-core machine near 2,500 trades a
-second. The aim is 2 ms. **These steps do not reach it:** they end at 2.5-3.0 ms at 4,000/s, and that on a saturated
-machine, which flatters the figure.
+second. The aim is 2 ms. **These steps do not reach it:** on an idle machine they end at 4.6 ms at 4,000/s,
+with a p99 of 67 ms, which also misses the line of 50 ms. That is one run of 15 s, with half a million contracts.
 
 ## The measure misled us
 
-Every run here had 150 participants, seed 1 and 10 or 15 s, and was made once, on a machine whose load average was
+Until [the machine fell idle](#on-an-idle-machine), every run had 150 participants, seed 1 and 10 or 15 s, and was made once, on a machine whose load average was
 between 45 and 130. We meant to judge each step by CPU per trade at 1,000/s, thinking it proof against other load. It is
 not. A node that waits for a core finds more in its queue, and pays for one wake-up and one write instead of many:
 
@@ -33,8 +33,6 @@ Times are microseconds per trade offered, from `perf` at 1,000/s.
 | Two threads for a sequencer replica instead of four (`1535aeb`) | [Measured earlier](the-sequencers-log.md) | 632-850 for all three | 338 with two, and 338 with one, in runs that also batched more |
 | Verify ahead on a second thread (`5894a1c`) | `p001` confirms nearly every trade, so its core's thread sets the ceiling | 157-203 on that thread | 92-120, and 55-60 on the other |
 
-**One thread or two for a sequencer** could not be told apart. We chose two, as nobody has seen where one stops keeping up.
-
 **16 MiB** is between the two sizes that were profiled. Issuing 15 million contracts took 14 s with 16 MiB and with 32,
 side by side.
 
@@ -46,6 +44,31 @@ which we did not try, because it needs a compiler flag for the whole build.
 same `verify`, which remembers good signatures. If it is late, the core does the arithmetic itself. It opens each view a
 second time, which is why it starts only for a batch of four or more. The simulator covers the remembering, but has no
 threads.
+
+## On an idle machine
+
+At the end we had the machine to ourselves for some minutes. One run each, at 4,000/s for 15 s, so between 2,000 and 6,000/s.
+The same code had cost 2.5-3.0 ms a trade while the machine was saturated.
+
+| | p50 | p99 | CPU per trade |
+| --- | --- | --- | --- |
+| one Raft entry in flight | 29 ms | 73 ms | 4.58 ms |
+| two | 25 ms | 77 ms | 4.57 ms |
+| three, as before, and kept | 25 ms | 69 ms | 4.77 ms |
+| a sequencer with one thread (an earlier build) | 29 ms | 86 ms | 4.34 ms |
+| with two, which we kept | 24 ms | 91 ms | 4.67 ms |
+| with four | 29 ms | 94 ms | 4.81 ms |
+| backups spread out (`3acbde6`) | 26 ms | 67 ms | 4.64 ms |
+
+In runs of 8 s, one entry in flight had seemed to win, 40 ms against 49. The longer runs did not bear that out. Write
+buffers of 4 MiB gave 60 ms against those 40. One sequencer thread is cheapest, but at 6,000/s its median was 58 ms against 38.
+
+Waits by the second showed a spike that had nothing to do with the load: a p99 of 93-126 ms in the ninth second, at only
+3,100/s, in three of the first six runs. We put it down to 150 nodes that had started together, and so all took a backup at
+once. Each now waits a random part of its first interval, and the one run since had no such spike.
+
+What remains is the top of the swing. The p99 is about 20 ms at 2,000/s, 40 ms at 4,500/s, and 60-80 ms near 6,000/s. There the
+machine is 80% busy, and by the profile `p001`'s core needs about 95% of its thread, at 158 µs a trade.
 
 ## What failed
 
@@ -64,16 +87,16 @@ seems to have struck before the burst went out. The test was neither changed nor
 
 ## What is left
 
-At 4,000/s, of 3.0 ms:
+At 4,000/s on the idle machine, of 4.7 ms, of which the small participants take 3.3:
 
 | | ms | |
 | --- | --- | --- |
+| the kernel | 1.07 | |
+| RocksDB | 0.79 | The write buffer's skip list is the largest part |
 | curve arithmetic | 0.70 | Every recipient verifies a request and a verdict. Only a change of protocol removes that |
-| the kernel | 0.55 | |
-| RocksDB | 0.48 | The write buffer's skip list is the largest part |
-| allocating, copying and comparing | 0.5 | |
+| allocating, copying and comparing | 0.66 | |
 
 A cluster with only 20 trades a second uses 1.45 cores, on heartbeats, ticks and quiet streams. That is up to 0.36 ms of each
 trade at 4,000/s. We left it, because the promised freshness of offsets and the time to leave a frozen replica rest on those periods.
 
-The driver fell from 1.0 ms to 0.3-0.4 ms with no change of its own. Most of that was agreeing on a key for each trade.
+The driver fell from 1.0 ms to 0.5 ms with no change of its own. Most of that was agreeing on a key for each trade.
