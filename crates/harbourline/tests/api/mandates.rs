@@ -100,3 +100,20 @@ async fn a_late_copy_of_a_grant_cannot_undo_its_revocation() {
     assert_eq!(trailer(send("held-up", revoked_at).await).code, Code::Expired);
     assert_eq!(collect(&grantee, "revoked", &[1]).await, DENIED);
 }
+
+#[tokio::test]
+async fn a_late_copy_of_a_revocation_of_everything_cannot_undo_a_later_grant() {
+    let test = market().await;
+    let (grantor, grantee) = (test.client("bank-a").await, test.client("bank-c").await);
+    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    let request = api::v1::SetMandatesRequest {
+        grantor: "bank-a".into(),
+        revoke: vec![Revocation { grantee: party("bank-c"), instruments: Vec::new() }.into()],
+        change_id: "all".into(),
+        ..Default::default()
+    };
+    raw.stub().set_mandates(raw.request(request.clone())).await.unwrap();
+    grant(&grantor, mandate(100, Offset::MAX)).await;
+    raw.stub().set_mandates(raw.request(request)).await.unwrap();
+    assert_eq!(collect(&grantee, "granted", &[1]).await, Outcome::Committed);
+}

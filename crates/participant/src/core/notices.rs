@@ -20,7 +20,7 @@ impl Step<'_> {
             let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
             match &notice {
                 Notice::Mandates { grantor, revoke, grant, receipt } if speaks_for(grantor) => {
-                    self.file_mandates(grantor, revoke, grant)?;
+                    self.file_mandates(grantor, revoke, grant);
                     if self.context.hosts(grantor) {
                         RECEIPTS.put(&mut self.db, receipt, &delivery.timestamp);
                         self.touched.push(Topic::Mandates(*receipt));
@@ -42,34 +42,26 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn file_mandates(
-        &mut self,
-        grantor: &Party,
-        revoke: &[Revocation],
-        grant: &[Mandate],
-    ) -> Result<(), StoreError> {
+    fn file_mandates(&mut self, grantor: &Party, revoke: &[Revocation], grant: &[Mandate]) {
         if crate::notice::count_changes(revoke, grant) > MAX_MANDATE_CHANGES {
-            return Ok(());
+            return;
         }
-        for Revocation { grantee, instruments } in revoke {
-            if instruments.is_empty() {
-                MANDATES.clear(&mut self.db, &(grantor.clone(), grantee.clone()))?;
-            }
-            for instrument in instruments {
-                let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                MANDATES.delete(&mut self.db, &key);
-            }
-        }
-        for Mandate { grantee, instruments, terms } in grant {
+        let revoked = revoke.iter().map(|it| (&it.grantee, &it.instruments, None));
+        let granted = grant.iter().map(|it| (&it.grantee, &it.instruments, Some(it.terms)));
+        // Each change is one write to a key that the directory vouches for. Nothing here scans, or a
+        // stranger could leave tombstones and then have us walk over them again and again.
+        for (grantee, instruments, terms) in revoked.chain(granted) {
             if self.context.directory.host(grantee).is_err() {
                 continue;
             }
             for instrument in instruments.iter().filter(|it| self.context.stores(grantor, it)) {
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                MANDATES.put(&mut self.db, &key, terms);
+                match terms {
+                    Some(terms) => MANDATES.put(&mut self.db, &key, &terms),
+                    None => MANDATES.delete(&mut self.db, &key),
+                }
             }
         }
-        Ok(())
     }
 
     /// The first instruction stands until it expires, here and at the coordinator's node alike.

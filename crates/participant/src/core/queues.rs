@@ -19,7 +19,10 @@ pub struct Queues(BTreeMap<Resource, Queue>);
 #[derive(Default)]
 struct Queue {
     needs: BTreeMap<Offset, u128>,
-    total: u128,
+    /// The sum of the needs that are granted.
+    granted: u128,
+    /// The supply at the last look.
+    supply: u128,
     /// The first flight that is not granted, if there is one. None after it is granted either.
     blocked_from: Option<Offset>,
 }
@@ -29,16 +32,21 @@ impl Queues {
     pub fn join(&mut self, resource: &Resource, flight: Offset, need: u128, supply: u128) {
         let queue = self.0.entry(resource.clone()).or_default();
         queue.needs.insert(flight, need);
-        queue.total += need;
-        if queue.total > supply {
+        if queue.blocked_from.is_none() && queue.granted + need <= supply {
+            queue.granted += need;
+        } else {
             queue.blocked_from.get_or_insert(flight);
         }
+        queue.supply = supply;
     }
 
     /// Those behind move up at the next [`Queues::review`].
     pub fn leave(&mut self, resource: &Resource, flight: Offset) {
         let queue = self.0.get_mut(resource).expect("a flight leaves only what it has joined");
-        queue.total -= queue.needs.remove(&flight).expect("a flight leaves only once");
+        let need = queue.needs.remove(&flight).expect("a flight leaves only once");
+        if queue.blocked_from.is_none_or(|blocked| flight < blocked) {
+            queue.granted -= need;
+        }
         if queue.needs.is_empty() {
             self.0.remove(resource);
         }
@@ -52,17 +60,28 @@ impl Queues {
         self.blocked_from(resource).is_some()
     }
 
-    /// Grants what `supply` now covers. Returns the flights that were waiting, with their needs.
+    /// Grants what `supply` now covers. Returns, with their needs, the flights that are newly granted
+    /// and those that `supply` could not cover even alone. Only a supply that has fallen costs a look
+    /// at every waiter, so a long queue of flights that abort drains in linear time.
     pub fn review(&mut self, resource: &Resource, supply: u128) -> Vec<(Offset, u128)> {
-        let Some(queue) = self.0.get_mut(resource) else { return Vec::new() };
-        let waiting = queue.blocked_from.into_iter().flat_map(|from| queue.needs.range(from..));
-        let waiting: Vec<_> = waiting.map(|(flight, need)| (*flight, *need)).collect();
-        let mut asked = queue.total - waiting.iter().map(|(_, need)| need).sum::<u128>();
-        queue.blocked_from = waiting.iter().find_map(|(flight, need)| {
-            asked += need;
-            (asked > supply).then_some(*flight)
-        });
-        waiting
+        let mut moved = Vec::new();
+        let Some(queue) = self.0.get_mut(resource) else { return moved };
+        let has_fallen = supply < std::mem::replace(&mut queue.supply, supply);
+        let Some(first_waiter) = queue.blocked_from.take() else { return moved };
+        for (flight, need) in queue.needs.range(first_waiter..) {
+            if queue.blocked_from.is_none() && queue.granted + need <= supply {
+                queue.granted += need;
+                moved.push((*flight, *need));
+                continue;
+            }
+            queue.blocked_from.get_or_insert(*flight);
+            if !has_fallen {
+                break;
+            } else if *need > supply {
+                moved.push((*flight, *need));
+            }
+        }
+        moved
     }
 
     fn blocked_from(&self, resource: &Resource) -> Option<Offset> {

@@ -29,15 +29,24 @@ impl Desk<'_> {
         expires_at: Offset,
     ) -> Answer<MandateChange> {
         self.check_hosts(grantor)?;
-        let revoke = revoke.iter().map(|revocation| self.spell_out(grantor, revocation));
-        let revoke = &revoke.collect::<Answer<Vec<_>>>()?;
-        if count_changes(revoke, grant) > MAX_MANDATE_CHANGES {
+        // Sequenced at most once, so that a stray copy of a change cannot undo a later one.
+        let receipt = self.once_tag(&("mandates", grantor, change_id, revoke, grant));
+        let (mut spelt_out, mut changes) = (Vec::new(), count_changes(&[], grant));
+        for revocation in revoke {
+            let revocation = self.spell_out(grantor, revocation)?;
+            changes += revocation.instruments.len().max(1);
+            spelt_out.push(revocation);
+            if changes > MAX_MANDATE_CHANGES {
+                break;
+            }
+        }
+        if changes > MAX_MANDATE_CHANGES {
             let what = "One call changes at most 10,000 pairs of grantee and instrument";
             return Err(Problem::new(Code::TooLarge, what).into());
         }
         let mut shares = BTreeMap::<MemberId, (Vec<Revocation>, Vec<Mandate>)>::new();
         shares.entry(self.context.me()).or_default();
-        for Revocation { grantee, instruments } in revoke {
+        for Revocation { grantee, instruments } in &spelt_out {
             for (host, instruments) in self.split_by_host(grantee, instruments)? {
                 let share = Revocation { grantee: grantee.clone(), instruments };
                 shares.entry(host).or_default().0.push(share);
@@ -54,8 +63,6 @@ impl Desk<'_> {
             }
         }
 
-        // Sequenced at most once, so that a stray copy of a grant cannot undo a later revocation.
-        let receipt = self.once_tag(&("mandates", grantor, change_id, revoke, grant));
         let notices = shares.into_iter().map(|(host, (revoke, grant))| {
             (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, receipt })
         });

@@ -47,11 +47,13 @@ impl Hostile {
     pub(super) fn forged_mandates(&mut self, aim: &Aim) -> Vec<Submission> {
         let directory = &self.registry.directory;
         let everybody = directory.parties.keys().cloned();
-        let revoke = everybody.map(|grantee| Revocation { grantee, instruments: Vec::new() });
+        let instruments = Vec::from_iter(directory.instruments.keys().cloned());
+        let revoke =
+            everybody.map(|grantee| Revocation { grantee, instruments: instruments.clone() });
         let revoke: Vec<_> = revoke.collect();
         let mandate = Mandate {
             grantee: aim.trade.key.submitter.clone(),
-            instruments: directory.instruments.keys().cloned().collect(),
+            instruments,
             terms: MandateTerms { limit: Amount::MAX, expires_at: Timestamp::MAX },
         };
         let grantors = sides(aim).into_iter();
