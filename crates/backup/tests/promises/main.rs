@@ -143,6 +143,16 @@ fn a_running_node_finds_damage_and_replaces_its_chain() {
 
 #[test]
 fn an_old_disk_gives_up_no_sound_backup_for_its_own_damaged_chain() {
+    back_up_from_an_old_disk(|_| {});
+}
+
+/// The check that goes round the chain then never gets as far as the damage.
+#[test]
+fn an_old_disk_that_keeps_restarting_gives_up_no_sound_backup_either() {
+    back_up_from_an_old_disk(|node| node.restart_on(node.disk.clone()));
+}
+
+fn back_up_from_an_old_disk(after_each_backup: fn(&mut Node)) {
     let objects = Objects::new();
     let mut node = Node::new(&objects, 0);
     node.work(10);
@@ -155,8 +165,7 @@ fn an_old_disk_gives_up_no_sound_backup_for_its_own_damaged_chain() {
         node.read(1);
         node.back_up();
         assert!(node.restorable() >= Some(31));
-        // So that the check that goes round the chain never gets as far as the damage.
-        node.restart_on(node.disk.clone());
+        after_each_backup(&mut node);
     }
 }
 
