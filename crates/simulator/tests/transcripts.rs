@@ -52,6 +52,7 @@ transcripts! {
     one_contract_pays_many_at_once,
     a_doomed_trade_takes_no_other_down,
     a_wait_is_bounded,
+    a_wait_for_a_lot_is_bounded,
     a_credit_counts_once_committed,
 }
 
@@ -124,10 +125,10 @@ impl Play {
             ["time", "stops", "just", "short", "of", "the", "deadline", "of", name] => {
                 self.stage.pass_to(self.deadline(name).minus(Duration::from_micros(1)));
             }
-            ["half", "the", "time", "of", name, "passes"] => {
-                let halfway = self.requests[name].timestamp.0.midpoint(self.deadline(name).0);
-                self.stage.pass_to(Offset(halfway));
+            ["time", "stops", "just", "short", "of", "half", "the", "time", "of", name] => {
+                self.stage.pass_to(self.halfway(name).minus(Duration::from_micros(1)));
             }
+            ["half", "the", "time", "of", name, "passes"] => self.stage.pass_to(self.halfway(name)),
             ["time", "reaches", "the", "deadline", "of", name] => {
                 self.stage.pass_to(self.deadline(name));
             }
@@ -219,6 +220,10 @@ impl Play {
 
     fn deadline(&self, name: &str) -> Offset {
         self.stage.registry.roster.deadline(self.requests[name].timestamp)
+    }
+
+    fn halfway(&self, name: &str) -> Offset {
+        Offset(self.requests[name].timestamp.0.midpoint(self.deadline(name).0))
     }
 
     /// What a mediator with a bug, or a thief with its keys, could do.
