@@ -158,16 +158,22 @@ fn a_node_of_each_kind_may_fail_at_once() {
     survive(3, &faults);
 }
 
-/// The pause keeps trades in flight while the second wipe waits its turn.
+/// The second wipe waits its turn, so nobody knows when it will begin. A paused node holds only the
+/// trades that were sent before it was found silent, and only until they time out. So the sleepers
+/// take turns, each before the last one's trades are over, for as long as `p-solo` is paused.
 #[test]
 fn the_log_survives_one_lost_disk_after_another() {
     let faults = [
         (AT_MS, "wipe", "sequencer-follower", 3000),
         (AT_MS + 20, "wipe", "sequencer-leader", 3000),
-        (AT_MS + 30, "pause", "p-solo", 14_000),
+        (AT_MS + 30, "pause", "p-solo", 7000),
+        (AT_MS + 2000, "pause", "p-sleeper-1", 3000),
+        (AT_MS + 3500, "pause", "p-sleeper-2", 3000),
+        (AT_MS + 5000, "pause", "p-sleeper-3", 3000),
     ];
     let run = survive(3, &faults);
     let (first, second) = (&run.faults[0], &run.faults[1]);
     let ready_ms = first.began_ms + first.for_ms + first.ready_after_ms.unwrap();
     assert!(second.began_ms + 1.0 >= ready_ms, "two disks were damaged at once");
+    assert!(run.trades_undecided_in_log(second) > 0, "the log held no open trade: {second:?}");
 }

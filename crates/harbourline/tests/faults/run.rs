@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
 
+use cluster::Cluster;
 use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -172,6 +174,22 @@ impl Run {
             times.filter(|_| shown["status"] == "committed")
         };
         self.trace.iter().filter_map(commit).collect()
+    }
+
+    /// How many trades were sequenced before the fault began, and decided after. Only those that timed
+    /// out count, as only their outcome tells when they were sequenced: a timeout earlier.
+    pub fn trades_undecided_in_log(&self, fault: &Struck) -> usize {
+        let cluster = Cluster::load(self.dir.path()).expect("the cluster's description");
+        let timeout = Duration::from_millis(cluster.decision_timeout_ms.into());
+        let began_at = humantime::parse_rfc3339(&fault.began_at).expect("a time");
+        let spans_the_start = |shown: &Value| {
+            let offset = shown["offset"].as_u64().expect("an offset");
+            let decided_at = UNIX_EPOCH + Duration::from_micros(offset);
+            decided_at - timeout < began_at && began_at < decided_at
+        };
+        let timed_out = self.results.outcomes.values().filter(|it| it["reason"] == "TIMED_OUT");
+        let parties = timed_out.filter_map(|outcome| outcome["parties"].as_object());
+        parties.filter(|parties| parties.values().any(spans_the_start)).count()
     }
 
     /// Whether any of the party's trades both fell due and committed while the first fault lasted.

@@ -13,6 +13,11 @@ const STEADY_GAP_MS: usize = 20;
 const BURST_MS: (u64, u64) = (40, 60);
 const CORES_PER_CLUSTER: usize = 4;
 
+/// A fault on a node whose name starts so brings that node into the trace.
+const SLEEPER: &str = "p-sleeper";
+/// A sleeper is paid from this long before its fault until this long after it.
+const SLEEPER_PAID_MS: (u64, u64) = (100, 1000);
+
 /// A fault as `(at_ms, do, node, for_ms)`.
 pub type Fault<'a> = (u64, &'a str, &'a str, u64);
 
@@ -48,6 +53,17 @@ pub fn trace(length_ms: u64, faults: &[Fault]) -> Vec<Value> {
     events.extend(faults.iter().map(|(at_ms, action, node, for_ms)| {
         json!({"type": "fault", "at_ms": at_ms, "do": action, "node": node, "for_ms": for_ms})
     }));
+    for (fault_ms, _, node, _) in faults.iter().filter(|(_, _, node, _)| node.starts_with(SLEEPER))
+    {
+        let name = node.trim_start_matches("p-");
+        lines.push(json!({"type": "participant", "name": node}));
+        lines.push(json!({"type": "party", "name": name, "participant": node}));
+        let times_ms = fault_ms - SLEEPER_PAID_MS.0..fault_ms + SLEEPER_PAID_MS.1;
+        events.extend(times_ms.step_by(STEADY_GAP_MS).map(|at_ms| {
+            let legs = [json!({"from": "other", "to": name, "instrument": "EUR", "amount": 1})];
+            json!({"type": "trade", "at_ms": at_ms, "id": format!("{name}-{at_ms}"), "submitter": "other", "legs": legs})
+        }));
+    }
     events.sort_by_key(|event| event["at_ms"].as_u64());
     [lines, events].concat()
 }
