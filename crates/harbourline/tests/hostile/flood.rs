@@ -1,20 +1,34 @@
 //! A member sends all that it can, and honest trades keep committing meanwhile.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::available_parallelism;
 use std::time::Duration;
 
+use client::{Client, Wait};
 use commit::codec::encode;
 use commit::{Message, Root};
+use ledger::{Code, Outcome, TradeState, Update};
 use stream::{Class, Event, MemberId, Start, Submission, Timestamp};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
-use crate::support::{TestCluster, eventually};
+use crate::support::trading::{leg, trade};
+use crate::support::{PATIENCE, TestCluster, eventually};
 use crate::{credentials, market, member, pay, sequencers};
 
 /// Trades go on until the flood has lasted this long in the log, so that a backlog has time to grow.
 const FLOOD_LASTS: Duration = Duration::from_secs(5);
 const LEAST_TRADES: usize = 20;
+/// With fewer, whether a node is heard in time is a matter of the machine's speed.
+const ENOUGH_CORES: usize = 8;
+/// How far a sender may run ahead of a reader, and how much more it gets for each second of waiting.
+const MAX_UNREAD: usize = 512;
+/// The flood goes at its readers' pace, so what overtakes a trade does not depend on the machine: one
+/// window while the confirmers reach the request, one while the mediator reaches the votes, one
+/// for a second that has begun, and one for what shares a turn with the votes and the verdict.
+const WINDOWS_PER_TRADE: usize = 4;
+/// A sealed part opens with its encapsulation.
+const ENCAPSULATION_BYTES: usize = 32;
 
 /// What costs its readers most for each byte: a request, for the mediator and for every node that
 /// the honest trades need, with parts just long enough that each must try its key on them.
@@ -28,39 +42,123 @@ fn small_request(market: &TestCluster, class: Class) -> Submission {
     Submission { class, expires_at: Timestamp::MAX, once: None, common, parts }
 }
 
-/// Each submission has a link of its own. The first is counted as it comes back.
+/// A reader remembers the key for each encapsulation, so only a new one costs it a key exchange.
+fn with_new_encapsulations(submission: &Submission) -> Submission {
+    let parts = submission.parts.iter().map(|(recipient, part)| {
+        let encapsulation: [u8; ENCAPSULATION_BYTES] = rand::random();
+        (*recipient, [&encapsulation, &part[ENCAPSULATION_BYTES..]].concat().into())
+    });
+    Submission { parts: parts.collect(), ..submission.clone() }
+}
+
+fn link(market: &TestCluster, node: &str) -> (stream::Sender, stream::Receiver) {
+    let start = Start::Recent(Duration::ZERO);
+    stream::connect(sequencers(market), &credentials(market, node), start).unwrap()
+}
+
+async fn flood((sender, mut events): (stream::Sender, stream::Receiver), submission: Submission) {
+    while let Some(event) = events.recv().await {
+        if let Event::Batch(batch) = event {
+            // Or the sequencer would hold it to the pace of its own silence.
+            sender.has_read(&batch);
+        }
+        while sender.send(with_new_encapsulations(&submission)).is_ok() {}
+    }
+}
+
+/// Sends once, as `settle` would hide `NODE_SILENT` by trying again. With few cores, the flood takes
+/// them from the nodes, which can then miss the roll call however little they have to read.
+async fn pay_unrefused(market: &TestCluster, client: &Client, id: &str) -> Update {
+    let trade = trade("bank-a", id, vec![leg("bank-a", "bank-b", "EUR", 1)]);
+    let sent =
+        async { client.submit_sealed(&trade, client.expiry().await?, Wait::ForOutcome).await };
+    let answer = timeout(PATIENCE, sent).await.expect("the trade is decided");
+    market.nodes.check().expect("every node is running");
+    let is_crowded = available_parallelism().map_or(1, usize::from) < ENOUGH_CORES;
+    match answer.map(|status| status.state) {
+        Ok(TradeState::Decided(update)) if update.outcome == Outcome::Committed => update,
+        Err(problem) if problem.code == Code::NodeSilent && is_crowded => {
+            println!("{id} was turned away");
+            pay(market, id).await
+        }
+        answer => panic!("the trade did not commit at its first try: {answer:?}"),
+    }
+}
+
+/// What the log has of the flood.
+#[derive(Default)]
+struct Sequenced {
+    /// For each submission, the times of its like, in order.
+    times: [Vec<Timestamp>; 2],
+    through: Timestamp,
+}
+
+impl Sequenced {
+    fn between(&self, from: Timestamp, to: Timestamp) -> [usize; 2] {
+        let count = |times: &Vec<_>, end| times.partition_point(|time| *time <= end);
+        self.times.each_ref().map(|times| count(times, to) - count(times, from))
+    }
+}
+
+/// Reads as the mediator, which alone is sent all of the flood. It never reports how far it has
+/// read, so it neither makes room for the flood nor answers for a mediator that has fallen behind.
+fn watch_flood(
+    market: &TestCluster,
+    submissions: &[Submission; 2],
+    tasks: &mut JoinSet<()>,
+) -> watch::Receiver<Sequenced> {
+    let ((sender, mut events), flooder) = (link(market, "mediator-0"), member(market, "bank-c"));
+    let commons = submissions.each_ref().map(|submission| submission.common.clone());
+    let (sequenced, watched) = watch::channel(Sequenced::default());
+    tasks.spawn(async move {
+        let _keeps_the_link = sender;
+        while let Some(event) = events.recv().await {
+            let Event::Batch(batch) = event else { continue };
+            sequenced.send_modify(|sequenced| {
+                for (times, common) in sequenced.times.iter_mut().zip(&commons) {
+                    let own = batch.deliveries.iter().filter(|it| it.sender == flooder);
+                    times.extend(own.filter(|it| it.common == common).map(|it| it.timestamp));
+                }
+                sequenced.through = batch.through.offset;
+            });
+        }
+    });
+    watched
+}
+
+/// Each submission has a link of its own, and each kind must keep reaching the log. The first is a
+/// request.
 async fn trade_during_flood(market: &TestCluster, submissions: [Submission; 2]) {
     market.nodes.stop("bank-c").await.unwrap();
-    let (sequenced, mut flooders) = (Arc::new(AtomicU64::new(0)), JoinSet::new());
-    for (link, submission) in submissions.into_iter().enumerate() {
-        let (tls, start) = (credentials(market, "bank-c"), Start::Recent(Duration::ZERO));
-        let (sender, mut events) = stream::connect(sequencers(market), &tls, start).unwrap();
-        let sequenced = sequenced.clone();
-        flooders.spawn(async move {
-            while let Some(event) = events.recv().await {
-                if let (0, Event::Batch(batch)) = (link, event) {
-                    // Or the sequencer would hold it to the pace of its own silence.
-                    sender.has_read(&batch);
-                    let own = batch.deliveries.iter().filter(|it| it.common == submission.common);
-                    sequenced.fetch_add(own.count() as u64, Ordering::Relaxed);
-                }
-                while sender.send(submission.clone()).is_ok() {}
-            }
-        });
+    let mut tasks = JoinSet::new();
+    let sequenced = watch_flood(market, &submissions, &mut tasks);
+    for submission in submissions {
+        tasks.spawn(flood(link(market, "bank-c"), submission));
     }
-    let count = || sequenced.load(Ordering::Relaxed);
-    eventually("the flood is in the log", async || (count() > 1_000).then_some(())).await;
+    let has_begun = || sequenced.borrow().times.iter().all(|times| times.len() > 1_000);
+    eventually("the flood is in the log", async || has_begun().then_some(())).await;
 
-    let (began, count_before) = (pay(market, "t0").await.requested_at, count());
-    for id in 1.. {
-        let update = pay(market, &format!("t{id}")).await;
-        let (lasted, took) = (update.offset.since(began), update.offset.since(update.requested_at));
-        println!("after {lasted:?} and {} of the flood, a trade took {took:?}", count());
-        if id >= LEAST_TRADES && lasted >= FLOOD_LASTS {
-            break;
-        }
+    let client = market.client("bank-a").await;
+    let first = pay_unrefused(market, &client, "t0").await;
+    let (began, mut ended, mut trades) = (first.offset, first.offset, vec![first]);
+    while trades.len() <= LEAST_TRADES || ended.since(began) < FLOOD_LASTS {
+        let update = pay_unrefused(market, &client, &format!("t{}", trades.len())).await;
+        ended = update.offset;
+        trades.push(update);
     }
-    assert!(count() > count_before + 1_000, "the flood had stopped");
+
+    let has_read_all = || sequenced.borrow().through >= ended;
+    eventually("the flood has been counted", async || has_read_all().then_some(())).await;
+    let sequenced = sequenced.borrow();
+    let counts = sequenced.between(began, ended);
+    assert!(counts.iter().all(|count| *count > 1_000), "the flood had stopped: {counts:?}");
+    for update in trades {
+        let took = update.offset.since(update.requested_at);
+        let [requests, _] = sequenced.between(update.requested_at, update.offset);
+        println!("a trade took {took:?}, and {requests} of {counts:?} overtook it");
+        let allowed = MAX_UNREAD * (WINDOWS_PER_TRADE + took.as_secs() as usize);
+        assert!(requests <= allowed, "{requests} requests overtook a trade in {took:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

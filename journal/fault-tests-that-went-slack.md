@@ -1,0 +1,31 @@
+# Fault tests that went slack
+
+A review found tests that still passed, but proved less than when they were written. Two changes to the system had done
+most of it: readers now remember the key for each encapsulation, and trades that need a silent node are turned away.
+All figures are from test builds on a shared 32-core machine, with load averages from 10 to 77.
+
+## The flood
+
+It sent the same bytes each time, so it cost a reader one key exchange in all. And `settle` retries `NODE_SILENT`, so a
+flood that silenced honest nodes would have passed. It now has a new encapsulation in every part, is counted by a reader
+with the mediator's certificate (about a million votes in five seconds), and honest trades are sent once.
+
+| Tried | Result |
+| --- | --- |
+| Never `NODE_SILENT`, on all cores | 4 of 5 runs passed. In the fifth, beside nine more flooded clusters, a participant went unheard for 400 ms |
+| The same, two clusters on 2 shared cores | The flood of votes failed 6 of 7 runs, that of starts 2 of 7 |
+| The same, one cluster on 2 cores | The flood of votes passed 4 of 4 |
+| Counting votes against the 512 unread, on 2 cores | Still failed. My first guess, that votes alone were to blame, was wrong |
+| A bound on the requests that overtake a trade | At most 1,024 on all cores. On 2, at most 1,536, in a trade of 3.2 s |
+
+So silence is partly a matter of speed. It fails the test on 8 cores or more, and is retried on fewer. The bound on
+overtaking is checked everywhere, since it is counted in envelopes. With the limit on unread envelopes switched off, all
+three floods fail. Nothing bounds a flood of votes: on 2 cores it put the mediator up to 2.4 s behind.
+
+## One lost disk after another
+
+The second wipe begins when the first is repaired, so no burst of load can be aimed at it. A long pause once kept trades
+open until then. Now it holds them only until its node is found silent, and the calls stuck at that node still counted
+as in flight. Denser load would make an open trade likely, but not certain, and the outcome of a committed trade does not
+say when it was sequenced. That of a timed-out trade does. So three extra nodes are paused in turn, 1.5 s apart, each holds
+a few trades for the 2 s timeout, and the test demands one that spans the start of the wipe.
