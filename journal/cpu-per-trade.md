@@ -83,7 +83,8 @@ issue, and up to 91 MiB in RocksDB's heap. With `MIMALLOC_PURGE_DELAY=0` the pea
 
 **A fault test failed once,** `the_log_survives_one_lost_disk_after_another`, with "no trade was in flight". No guarantee
 broke. The driver's sends were up to 57 ms late, and the burst of trades begins 40 ms before a fault, so the fault
-seems to have struck before the burst went out. The test was neither changed nor run again.
+seems to have struck before the burst went out. The test was left as it was, and the driver mended: a fault now
+waits until the trades due before it are on their way.
 
 ## What is left
 

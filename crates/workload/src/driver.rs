@@ -133,7 +133,8 @@ pub async fn replay(
 
     let start = Start { moment: Instant::now(), offset };
     let play = async { Ok((play::run(&desk, start).await, Meters::read(&site).await)) };
-    let ((played, after), struck) = tokio::try_join!(play, faults.run(start.moment))?;
+    let strike = faults.run(start.moment, async |at_ms| desk.reach(at_ms).await);
+    let ((played, after), struck) = tokio::try_join!(play, strike)?;
 
     let closing = close::run(&desk, &site, &followers, start, &played.unknown).await;
     let streams = followers.finish().await;

@@ -214,18 +214,31 @@ impl<'a> Faults<'a> {
     }
 
     /// Returns once every fault has ended, and its nodes are ready or have been given up.
-    pub async fn run(&self, start: Instant) -> Result<Vec<Struck>, ReplayError> {
-        let faults = try_join_all(self.plans.iter().map(|plan| self.one(plan, start)));
+    ///
+    /// `reach` returns when the trades due before a moment are on their way. A fault waits for that,
+    /// or on a slow machine it could overtake the trades that the trace meant it to strike.
+    pub async fn run(
+        &self,
+        start: Instant,
+        reach: impl AsyncFn(f64),
+    ) -> Result<Vec<Struck>, ReplayError> {
+        let faults = try_join_all(self.plans.iter().map(|plan| self.one(plan, start, &reach)));
         tokio::select! {
             struck = faults => struck,
             () = self.roles.watch(self.site) => unreachable!("the watch has no end"),
         }
     }
 
-    async fn one(&self, plan: &Plan, start: Instant) -> Result<Struck, ReplayError> {
+    async fn one(
+        &self,
+        plan: &Plan,
+        start: Instant,
+        reach: impl AsyncFn(f64),
+    ) -> Result<Struck, ReplayError> {
         let fault = plan.fault;
         let moment = |at_ms: f64| (start + Duration::from_secs_f64(at_ms / 1e3)).into();
         sleep_until(moment(fault.at_ms)).await;
+        reach(fault.at_ms).await;
         let is_sequencer =
             |&node: &NodeIndex| self.site.cluster.nodes[node].role == Role::Sequencer;
         let damages_log = fault.action.damages_disk() && plan.candidates.iter().any(is_sequencer);

@@ -70,6 +70,8 @@ pub struct Desk {
     pub strangers: Mutex<Vec<Stranger>>,
     /// For each of the trace's trades, the first word on why it will never commit.
     pub reasons: Box<[OnceLock<Code>]>,
+    /// How many of the trace's sends have begun.
+    pub sends_begun: tokio::sync::watch::Sender<usize>,
     auditor: Option<Auditor>,
     epoch: Instant,
     head: AtomicU64,
@@ -84,11 +86,18 @@ impl Desk {
             reads: Mutex::default(),
             strangers: Mutex::default(),
             reasons: trace.trades.iter().map(|_| OnceLock::new()).collect(),
+            sends_begun: Default::default(),
             auditor,
             epoch: Instant::now(),
             head: AtomicU64::new(0),
             trace,
         }
+    }
+
+    /// Returns once the driver has got to as many sends as are due before `at_ms`.
+    pub async fn reach(&self, at_ms: f64) {
+        let due = self.trace.sends.partition_point(|due| due.at_ms < at_ms);
+        let _ = self.sends_begun.subscribe().wait_for(|begun| *begun >= due).await;
     }
 
     pub fn ids(&self) -> Ids<'_> {

@@ -112,6 +112,7 @@ fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken, run
 
 async fn send(shared: Arc<Shared>, Due { trade, .. }: Due, due: Instant) {
     shared.played.lock().late_ms.push(due.elapsed().as_secs_f32() * 1e3);
+    shared.desk.sends_begun.send_modify(|begun| *begun += 1);
     let (desk, until) = (&*shared.desk, due + TRADE_LIFETIME);
     let sending = Sending { desk, trade, expires_at: shared.start.expiry(desk, trade), until };
     let count = match sending.traded().await {
