@@ -6,6 +6,7 @@
 //! **Invariant.** Of one sender's envelopes from the last [`PATIENCE`], a reader has at most
 //! [`MAX_UNREAD`] that it has not reported read. So a sender goes as fast as its readers do, and a
 //! reader that is down, or lies, still gets that many from each sender in each such span.
+//! Votes have an allowance of their own, so that neither kind can hold up the other.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,6 +15,8 @@ use stream::wire::REPORT_READ_EVERY;
 use stream::{MemberId, Submission, Timestamp};
 
 const MAX_UNREAD: usize = 512;
+/// Far more than an honest node has outstanding, and some milliseconds of the mediator's time.
+const MAX_UNREAD_VOTES: usize = 4096;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Some consecutive envelopes, of which only the last's time is kept.
@@ -24,17 +27,21 @@ struct Run {
 
 #[derive(Default)]
 pub struct Unread {
-    /// By sender and recipient, oldest first.
-    runs: BTreeMap<(MemberId, MemberId), VecDeque<Run>>,
+    /// By sender, recipient and allowance, oldest first.
+    runs: BTreeMap<(MemberId, MemberId, usize), VecDeque<Run>>,
     read_through: BTreeMap<MemberId, Timestamp>,
     swept_at: Timestamp,
 }
 
-/// Verdicts and votes answer requests, which are counted, and must never wait. A member that sends
-/// the mediator something else all by itself costs it no public-key operation.
-fn is_counted(sender: MemberId, submission: &Submission) -> bool {
-    sender >= MemberId::FIRST_PARTICIPANT
-        && !matches!(submission.parts[..], [(MemberId::MEDIATOR, _)])
+/// Verdicts answer requests, which are counted, and must never wait. Whatever goes to the mediator
+/// alone passes for a vote, and costs it no public-key operation.
+fn allowance(sender: MemberId, submission: &Submission) -> Option<usize> {
+    let is_vote = matches!(submission.parts[..], [(MemberId::MEDIATOR, _)]);
+    (sender >= MemberId::FIRST_PARTICIPANT).then_some(if is_vote {
+        MAX_UNREAD_VOTES
+    } else {
+        MAX_UNREAD
+    })
 }
 
 impl Unread {
@@ -46,9 +53,7 @@ impl Unread {
 
     /// Counts the submission, unless one of its recipients has no room for it.
     pub fn admit(&mut self, now: Timestamp, sender: MemberId, submission: &Submission) -> bool {
-        if !is_counted(sender, submission) {
-            return true;
-        }
+        let Some(allowance) = allowance(sender, submission) else { return true };
         let horizon = now.minus(PATIENCE);
         if self.swept_at < horizon {
             self.swept_at = now;
@@ -56,13 +61,15 @@ impl Unread {
         }
         let mut recipients = submission.parts.iter().map(|(recipient, _)| *recipient);
         let has_room = recipients.clone().all(|recipient| {
-            let Some(runs) = self.runs.get_mut(&(sender, recipient)) else { return true };
+            let Some(runs) = self.runs.get_mut(&(sender, recipient, allowance)) else {
+                return true;
+            };
             let read = self.read_through.get(&recipient).map_or(horizon, |it| horizon.max(*it));
             runs.retain(|run| run.last > read);
-            runs.iter().map(|run| run.count).sum::<usize>() < MAX_UNREAD
+            runs.iter().map(|run| run.count).sum::<usize>() < allowance
         });
         while has_room && let Some(recipient) = recipients.next() {
-            let runs = self.runs.entry((sender, recipient)).or_default();
+            let runs = self.runs.entry((sender, recipient, allowance)).or_default();
             match runs.back_mut().filter(|run| run.count < REPORT_READ_EVERY) {
                 Some(run) => *run = Run { count: run.count + 1, last: now },
                 None => runs.push_back(Run { count: 1, last: now }),
@@ -113,9 +120,18 @@ mod tests {
     }
 
     #[test]
-    fn votes_and_verdicts_never_wait() {
+    fn honest_votes_and_verdicts_never_wait() {
         let mut unread = Unread::default();
         assert_eq!(admitted(&mut unread, START, SENDER, &[1]), 2_000);
         assert_eq!(admitted(&mut unread, START, MemberId::MEDIATOR, &[2, 3]), 2_000);
+    }
+
+    #[test]
+    fn a_flood_of_votes_goes_at_the_mediators_pace_and_holds_up_no_request() {
+        let mut unread = Unread::default();
+        let votes: usize = (0..5).map(|_| admitted(&mut unread, START, SENDER, &[1])).sum();
+        assert_eq!(votes, MAX_UNREAD_VOTES);
+        assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);
+        assert_eq!(admitted(&mut unread, START, MemberId(3), &[1]), 2_000);
     }
 }
