@@ -97,6 +97,7 @@ class Api:
             return f"grpc:{error.code().name}"
         problem = self.pb.Problem.FromString(trailer)
         fields = {"code": problem.code, "retryable": problem.retryable, "message": error.details()}
+        fields["retry_after_ms"] = problem.retry_after_ms
         self.record.add("error", node=node, method=method, status=error.code().name, **fields)
         return problem.code
 

@@ -4,6 +4,7 @@ import bisect
 import json
 from collections import Counter, defaultdict
 from functools import cached_property
+from itertools import accumulate
 
 from world import HOST, ISSUER, PARTIES, Leg, Run, parties_of, view_of
 
@@ -104,6 +105,17 @@ class Books:
             for update in updates_in(entry):
                 seen.setdefault(update["key"], entry["at"])
         return seen
+
+    @cached_property
+    def _offsets_seen(self):
+        entries = self.events["batch"] + self.events["answer"] + self.events["listed"]
+        seen = sorted((entry["at"], entry["offset"] or 0) for entry in entries)
+        return [at for at, _ in seen], list(accumulate((offset for _, offset in seen), max, initial=0))
+
+    def offset_seen_by(self, moment):
+        """The highest offset that any client had been shown by then. Offsets can lag the clients' clock."""
+        moments, highest = self._offsets_seen
+        return highest[bisect.bisect_left(moments, moment)]
 
     @cached_property
     def asked_at(self):

@@ -3,11 +3,13 @@
 import signal
 import time
 
+import contests
 from trading import together
-from world import MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
+from world import BROKER, HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
 
 # The documents give no times. These are this check's own, and generous, for a busy machine.
 FAILOVER_S = 20
+SILENT_S = 3  # docs/protocol.md: 0.4 s, or 2 s more after the leader was held up
 RECOVERY_S = 60
 
 
@@ -111,13 +113,43 @@ class Faults:
     def goes_on_or_says(self, node):
         def either():
             health = self.cluster.health(node) or {}
-            return health.get("waiting_for") or health.get("warning") or self._commits()
+            return (health.get("ready") is False and "leader" in (health["waiting_for"] or "")) or self._commits()
 
         took = self._await(either, FAILOVER_S)
         said = self.cluster.health(node)
         self.record.add(
-            "said", episode=self.name, node=node, field="any", words="why it is stuck", took=took, health=said
+            "said", episode=self.name, node=node, field="waiting_for", words="leader", took=took, health=said
         )
+        self.goes_on_without(node)
+
+    def goes_on_without(self, member):
+        took = self._await(lambda: self.trading.commit_without(self.probe_rng, member), FAILOVER_S)
+        self.record.add("went_on", episode=f"{self.name}, without {member}", took=took)
+
+    def turns_away(self, member):
+        """`member`, or the mediator, has been silent for a while. Each probe is sent once, and outlives the fault."""
+        trading, rng, cash, key = self.trading, self.probe_rng, ISSUER["EUR"], None
+        owner = HOSTED[member][0]
+
+        def refused():
+            nonlocal key
+            trade = trading.declare(rng, cash, "plain", [[trading.leg(rng, cash, owner, "EUR", 1, "issue")]], 20)
+            if trading.send(rng, trade, wait=False)["error"] == "NODE_SILENT":
+                key = trade["key"]
+            return key
+
+        self._await(refused, SILENT_S)
+        opening = next(trade for trade in trading.sent if trade["terms"][0][0].receiver == owner)
+        known = trading.insist(lambda: trading.send(rng, opening, contracts=trading.opened[opening["key"]]))
+        revocation = trading.api.pb.Revocation(grantee=BROKER, instruments=list(ISSUER))
+        _, error = trading.set_mandates(rng, ISSUER["BOND"], revoke=[revocation])
+        self.record.add("silence", episode=self.name, key=key, known=known["error"] or known["status"], mandate=error)
+
+    def hold_verdicts(self):
+        """Freezes the mediators for less than it takes to call them silent, so that trades pile up undecided."""
+        self.pause(*MEDIATORS)
+        time.sleep(0.25)
+        self.undo.pop()()
 
     def recover(self):
         """Undoes the episode. The cluster must then come back with nobody's help."""
@@ -237,6 +269,32 @@ def twins_sleep_past_the_pruning_and_must_then_take_over(f):
     f.goes_on()
 
 
+# ---- Trades meet, and must wait their turn
+
+
+@episode
+def payments_pile_up_on_one_contract(f):
+    for _ in range(2):
+        contests.spend_to_the_last_unit(f.trading, f.probe_rng, f.hold_verdicts)
+
+
+@episode
+def payments_pile_up_on_one_contract_and_the_leader_dies(f):
+    leader = f.roles()[0]
+
+    def strike():
+        f.hold_verdicts()
+        f.kill(leader, f.rng.choice(REPLICAS["central"]))
+
+    contests.spend_to_the_last_unit(f.trading, f.probe_rng, strike)
+
+
+@episode
+def bids_pile_up_behind_one_that_cannot_pay(f):
+    for _ in range(6):
+        contests.bid_behind_a_pauper(f.trading, f.probe_rng, f.hold_verdicts)
+
+
 # ---- One participant is silent, and trades that need it must abort
 
 
@@ -244,6 +302,8 @@ def twins_sleep_past_the_pruning_and_must_then_take_over(f):
 def participant_frozen_for_ten_seconds(f):
     f.pause("beta")
     f.halts(10, "beta", health=False)
+    f.turns_away("beta")
+    f.goes_on_without("beta")
 
 
 @episode
@@ -262,12 +322,14 @@ def participant_hears_but_is_not_heard(f):
     f.cut(["alpha"], way="out")
     f.halts(4, "alpha", health=False)
     f.goes_on_or_says("alpha")
+    f.turns_away("alpha")
 
 
 @episode
 def participant_cut_off(f):
     f.cut(["gamma"])
     f.halts(5, "gamma")
+    f.turns_away("gamma")
 
 
 @episode
@@ -314,6 +376,7 @@ def participant_dies_again_and_again_while_it_restores(f):
 def both_mediators_killed(f):
     f.kill(*MEDIATORS)
     f.halts(4, health=False)
+    f.turns_away("alpha")
 
 
 @episode

@@ -56,6 +56,33 @@ class Forger:
         halt = self.first("halt", lambda h: h["must_say"] and not h["member"])
         self.set(halt, health={"sequencer-0": {"ready": True, "http": 200, "waiting_for": None}})
 
+    def abort(self, key, code):
+        for update in self.books.shown[key].values():
+            self.set(update, status="ABORTED", code=code)
+
+    def outcomes(self, keys):
+        return [next(iter(self.books.shown[key].values())) for key in keys if self.books.shown.get(key)]
+
+    def contended_though_covered(self):
+        """Needs a payment that was sequenced while ten others were undecided, or the run has not tested this."""
+        for entry in self.books.events["spent"]:
+            updates = self.outcomes(entry["keys"])
+            for last in updates:
+                if sum(u["requested_at"] < last["requested_at"] < u["offset"] for u in updates) >= 10:
+                    return self.abort(last["key"], "CONTENDED")
+
+    def nobody_wins(self):
+        """Needs a winner that was sequenced while the bid that could not pay was undecided."""
+        for entry in self.books.events["auction"]:
+            for poor in self.outcomes([entry["poor"]]):
+                for bid in self.outcomes(entry["good"]):
+                    if bid["status"] == "COMMITTED" and poor["requested_at"] < bid["requested_at"] < poor["offset"]:
+                        self.abort(bid["key"], "UNKNOWN_LOT")
+
+    def newer_contract(self):
+        update = next(u for u in self.books.history[CASH] if u["consumed"] and u["consumed"][0].instrument == "EUR")
+        self.set(update, consumed=[run._replace(serial=run.serial + 1) for run in update["consumed"]])
+
 
 def _committed(answer):
     return answer["status"] == "COMMITTED"
@@ -71,6 +98,10 @@ FORGERIES = {
     "C7": lambda f: f.set(f.books.trades[f.payment()["key"]], expires_at=f.payment()["requested_at"] - 1),
     "C8": lambda f: f.set(f.first("answer", lambda a: a["at_least"] == f.books.end), status="PENDING"),
     "C9": Forger.needless_abort,
+    "H1": Forger.contended_though_covered,
+    "H2": Forger.nobody_wins,
+    "H3": lambda f: f.abort(f.payment()["key"], "CONTENDED"),
+    "H4": Forger.newer_contract,
     "R1": lambda f: f.set(b := f.first("batch", lambda b: b["updates"]), after=b["updates"][0]["offset"]),
     "R2": lambda f: f.set(
         b := f.first("batch", lambda b: b["stream"] == "live" and b["updates"]), updates=b["updates"][1:]
@@ -92,4 +123,5 @@ FORGERIES = {
     "F2": Forger.commit_in_a_halt,
     "F3": Forger.all_is_well,
     "F4": lambda f: f.set(f.first("recovered", lambda e: e["took"] is not None), took=None),
+    "F5": lambda f: f.set(f.first("silence", lambda e: e["key"]), key=f.payment()["key"]),
 }

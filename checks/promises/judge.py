@@ -4,7 +4,8 @@ import gc
 import sys
 from collections import Counter
 
-import rules_ledger  # noqa: F401 (registers its promises)
+import rules_contention  # noqa: F401 (registers its promises)
+import rules_ledger  # noqa: F401
 import rules_operation  # noqa: F401
 from books import Books, load
 from forgeries import FORGERIES, Forger
@@ -53,7 +54,7 @@ def main(path):
     books = Books(load(path))
     summarise(books)
     broken = unsure = 0
-    for number, (words, rule) in sorted(PROMISES.items(), key=lambda item: "CRAPEF".index(item[0][0])):
+    for number, (words, rule) in sorted(PROMISES.items(), key=lambda item: ("CHRAPEF".index(item[0][0]), item[0])):
         cases, breaches = examine(rule, books)
         sound = cases and catches_forgery(number, rule, books, breaches)
         verdict = "BREACH" if breaches else "held" if sound else "UNTESTED"

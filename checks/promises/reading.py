@@ -5,7 +5,7 @@ import time
 
 import grpc
 
-from world import ISSUER, PARTIES, nodes_of, parties_of
+from world import BROKER, ISSUER, PARTIES, nodes_of, parties_of
 
 
 class Reading:
@@ -94,3 +94,12 @@ class Reading:
             as_issuer = rng.random() < (0.8 if party in ISSUER.values() else 0.1)
             instrument = "" if as_issuer else rng.choice(["", "", *ISSUER])
             self.holdings(rng, rng.choice(nodes_of(party)), party, what, as_issuer, instrument, **moment)
+
+    def watch_mandate(self, rng, grantor):
+        """Lists the broker's mandate. Its expiry tells which grant it is."""
+        while not self.stopping.wait(rng.uniform(0, 0.1)):
+            node = rng.choice(nodes_of(grantor))
+            reply, _ = self.api.call(node, grantor, "ListMandates", grantor=grantor, grantee=BROKER)
+            if reply:
+                grant = next(([m.limit, m.expires_at] for m in reply.mandates if "FUND" in m.instruments), None)
+                self.record.add("listed", grantor=grantor, offset=reply.offset, grant=grant)

@@ -7,11 +7,13 @@ from books import contracts, movements
 from promises import promise
 from world import (
     BROKER,
+    BROKER_CLIENTS,
     DECISION_TIMEOUT_US,
     FINAL,
     HOST,
     ISSUER,
     LATE_MANDATE_S,
+    NEVER_SENT,
     PARTIES,
     nodes_of,
     parties_of,
@@ -227,38 +229,70 @@ def offsets_hold(books):
             highest.append(max(highest[-1], offset))
 
 
-def _possible_limits(changes, offset):
-    """The limits that may be in force at `offset`.
+NO_CHANGE = {"limit": 0, "expires_at": 0, "began": 0}
+
+
+class _Mandate:
+    """What is known of one grantor's mandate, from sightings that are given in offset order.
 
     A change takes effect between the start of its call and the offset that it is answered with. One whose call failed
-    may or may not have been made.
+    may or may not have been made. Once anything newer has been seen, the old state may not be seen again.
     """
-    made = max((c for c in changes if c["offset"] and c["offset"] < offset), key=lambda c: c["offset"], default=None)
-    since = made["offset"] / 1e6 if made else 0
-    open_ones = [
-        c for c in changes
-        if c["error"] not in (None, "NOT_READY", "OVERLOADED") and c["began"] < offset / 1e6 + 1 and c["at"] + LATE_MANDATE_S > since
-    ]  # fmt: skip
-    open_ones += [c for c in changes if c["offset"] and c["began"] * 1e6 <= offset <= c["offset"]]
-    return [c["limit"] if c and offset <= c["expires_at"] else 0 for c in [made, *open_ones]]
+
+    def __init__(self, changes):
+        self.changes, self.made, self.replaced = changes, NO_CHANGE, None
+
+    def possible(self, offset):
+        """The changes that may be in force at `offset`, each with the limit that it leaves."""
+        answered = (c for c in self.changes if c["offset"] and c["offset"] < offset)
+        self.made = max(answered, key=lambda c: c["offset"], default=NO_CHANGE)
+        since = self.made.get("offset", 0) / 1e6
+        found = [] if self.made is self.replaced else [self.made]
+        found += [
+            c for c in self.changes
+            if c["error"] not in (None, *NEVER_SENT) and c["began"] < offset / 1e6 + 1 and c["at"] + LATE_MANDATE_S > since
+        ]  # fmt: skip
+        found += [c for c in self.changes if c["offset"] and c["began"] * 1e6 <= offset <= c["offset"]]
+        return [(c, c["limit"] if offset <= c["expires_at"] else 0) for c in found]
+
+    def saw(self, explanations):
+        if explanations and not any(change is self.made for change in explanations):
+            self.replaced = self.made
+        return bool(explanations)
 
 
 @promise("A1", "A mandate is judged as of the request: its limit, its expiry and its revocation")
 def mandates(books):
-    changes = defaultdict(list)
-    for change in books.events["mandate"]:
-        changes[change["grantor"]].append(change)
+    known = {p: _Mandate([c for c in books.events["mandate"] if c["grantor"] == p]) for p in BROKER_CLIENTS}
+    sightings = [(listed["offset"] + 1, listed) for listed in books.events["listed"]]
     for key, shown in books.shown.items():
         update, trade = next(iter(shown.values())), books.trades.get(key)
         if trade and key.startswith(BROKER) and trade["way"] == "sealed":
-            amount = sum(leg.amount for leg in trade["terms"][0])
-            limits = [_possible_limits(own, update["requested_at"]) for own in changes.values()]
-            if update["status"] == "COMMITTED":
-                yield all(max(possible) >= amount for possible in limits), (key, "moved", amount, "under", limits)
-            elif update["code"] == "NO_MANDATE":
-                yield any(min(possible) < amount for possible in limits), (key, "was denied", amount, "under", limits)
+            sightings.append((update["requested_at"], update))
         elif update["code"] == "NO_MANDATE":
             yield False, (key, "was denied under a standing mandate")
+    for offset, seen in sorted(sightings, key=lambda sighting: sighting[0]):
+        if "grant" in seen:
+            mandate = known[seen["grantor"]]
+            possible = mandate.possible(offset)
+            fits = [
+                change
+                for change, limit in possible
+                if ([change["limit"], change["expires_at"]] == seen["grant"] if seen["grant"] else not limit)
+            ]
+            yield mandate.saw(fits), ("listed", seen, "under", possible)
+            continue
+        amount = sum(leg.amount for leg in books.trades[seen["key"]]["terms"][0])
+        possible = {mandate: mandate.possible(offset) for mandate in known.values()}
+        limits = [[limit for _, limit in own] for own in possible.values()]
+        if seen["status"] == "COMMITTED":
+            allowed = [m.saw([c for c, limit in own if limit >= amount]) for m, own in possible.items()]
+            yield all(allowed), (seen["key"], "moved", amount, "under", limits)
+        elif seen["code"] == "NO_MANDATE":
+            causes = [(m, low) for m, own in possible.items() if (low := [c for c, limit in own if limit < amount])]
+            if len(causes) == 1:
+                causes[0][0].saw(causes[0][1])
+            yield bool(causes), (seen["key"], "was denied", amount, "under", limits)
 
 
 @promise("A2", "An instructed trade commits only if every side gave the same legs")

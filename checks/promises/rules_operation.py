@@ -1,11 +1,12 @@
 """The promises about secrecy, tokens, errors and faults. The numbers are those of docs/promises.md."""
 
+import math
 import re
 from collections import defaultdict
 from pathlib import Path
 
 from promises import promise
-from world import HOST, MEMBER, PARTICIPANTS, stakeholders
+from world import HOST, MEMBER, NEVER_SENT, PARTICIPANTS, stakeholders
 
 ERRORS_PAGE = Path(__file__).resolve().parents[2] / "docs/errors.md"
 NODE_AWAY = ("grpc:UNAVAILABLE", "grpc:DEADLINE_EXCEEDED", "grpc:CANCELLED", "NOT_READY")
@@ -86,13 +87,16 @@ def limits(books):
     for probe in books.events["probe"]:
         if probe["group"] == "limit":
             yield probe["got"] in probe["expected"], (probe["name"], "got", probe["got"], "not", probe["expected"])
-    sends = defaultdict(set)
+    sends = defaultdict(list)
     for answer in books.events["answer"]:
         if answer["terms"] is not None:
-            sends[answer["key"]].add(answer["error"])
-    for key, failures in sends.items():
-        if failures <= {"NOT_READY", "OVERLOADED"}:
-            yield key not in books.shown, (key, "was sequenced, though every send was told that it had not gone out")
+            sends[answer["key"]].append(answer)
+    for key, answers in sends.items():
+        if any(answer["error"] in NEVER_SENT for answer in answers):
+            first = min((a["began"] for a in answers if a["error"] not in NEVER_SENT), default=None)
+            past = books.offset_seen_by(first) if first else math.inf
+            held = all(update["requested_at"] > past for update in books.shown.get(key, {}).values())
+            yield held, (key, "was sequenced, though every send until then was told that it had not gone out", answers)
 
 
 @promise("F1", "Trades go on without one sequencer, one mediator, one replica, or the object store")

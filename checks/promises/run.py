@@ -55,6 +55,7 @@ class Check:
     def load_and_faults(self, seconds):
         readers = [self.client(party, self.reading.follow, party, "live") for party in PARTIES]
         readers += [self.client(f"reader {n}", self.reading.read_on) for n in range(READING_CLIENTS)]
+        readers += [self.client(f"watcher {p}", self.reading.watch_mandate, p) for p in BROKER_CLIENTS]
         writers = [self.client(f"trader {n}", self.trading.trade_on) for n in range(TRADING_CLIENTS)]
         writers += [self.client(f"mandates {p}", self.trading.change_mandates, p) for p in BROKER_CLIENTS]
         writers += [self.client("intruder", self.intrude)]

@@ -30,6 +30,7 @@ class Trading:
         self.api, self.record = api, api.record
         self.stopping = threading.Event()
         self.lots = {}  # label: (owner, name), as the issuer's stream last showed it
+        self.opened = {}  # the opening issues, and how many contracts each made
         self.sent = []
 
     def leg(self, rng, sender, receiver, instrument, amount, kind="transfer", lot=""):
@@ -97,7 +98,9 @@ class Trading:
                 # One holding is a single contract, so that trades fight over it.
                 contracts = 1 if (owner, instrument) == (TRADERS[0], "EUR") else 40
                 legs = [self.leg(rng, issuer, owner, instrument, 40_000, "issue")]
-                answer = self.settle(rng, self.declare(rng, issuer, "plain", [legs], 30), contracts=contracts)
+                trade = self.declare(rng, issuer, "plain", [legs], 30)
+                self.opened[trade["key"]] = contracts
+                answer = self.settle(rng, trade, contracts=contracts)
                 assert answer["status"] == "COMMITTED", f"the opening issue failed: {answer}"
         lots = [self.leg(rng, ISSUER["BOND"], TRADERS[n % 4], "BOND", LOT_SIZE, "issue", f"L{n}") for n in range(6)]
         self.settle(rng, self.declare(rng, ISSUER["BOND"], "plain", [lots], 30))
@@ -108,6 +111,12 @@ class Trading:
             self.leg(rng, issuer, owner, name, 1, "issue") for (name, issuer), owner in zip(ISSUER.items(), TRADERS[1:])
         ]
         return self.send(rng, self.declare(rng, TRADERS[0], "sealed", [legs], 3))["status"] == "COMMITTED"
+
+    def commit_without(self, rng, member):
+        """Tries one trade that needs every trader's participant but `member`, and the cash issuer."""
+        owners = [party for party in TRADERS if HOST[party] != member]
+        legs = [self.leg(rng, ISSUER["EUR"], owner, "EUR", 1, "issue") for owner in owners]
+        return self.send(rng, self.declare(rng, owners[0], "sealed", [legs], 3))["status"] == "COMMITTED"
 
     def random_legs(self, rng):
         legs = []

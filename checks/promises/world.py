@@ -31,6 +31,7 @@ NODES = SEQUENCERS + MEDIATORS + PARTICIPANTS
 
 KINDS = ["transfer", "issue", "redeem"]
 FINAL = ("COMMITTED", "ABORTED", "REFUSED")
+NEVER_SENT = ("NOT_READY", "OVERLOADED", "NODE_SILENT")
 
 Leg = namedtuple("Leg", "kind sender receiver instrument amount lot memo")
 Run = namedtuple("Run", "owner instrument offset leg serial count amount lot")

@@ -1,0 +1,100 @@
+"""The promises about trades that meet, and about silent nodes. The numbers are those of docs/promises.md."""
+
+import heapq
+from collections import Counter, defaultdict
+
+from books import contracts
+from promises import promise
+from world import DECISION_TIMEOUT_US, ISSUER
+
+LONGEST_WAIT_US = DECISION_TIMEOUT_US // 2
+
+
+def _update(books, key):
+    return next(iter(books.shown.get(key, {}).values()), None)
+
+
+def _debits(legs):
+    """What the legs take from each (owner, instrument, lot)."""
+    debits = Counter()
+    for leg in legs:
+        if leg.kind != "issue":
+            debits[leg.sender, leg.instrument, leg.lot] += leg.amount
+    return debits
+
+
+@promise("H1", "Many trades in flight spend one contract to its last unit")
+def last_unit(books):
+    for entry in books.events["spent"]:
+        updates = [update for key in entry["keys"] if (update := _update(books, key))]
+        for update in updates:
+            yield update["code"] in ("", "TIMED_OUT"), ("the contract covered them all, but", update)
+        paid = [update["offset"] for update in updates if update["status"] == "COMMITTED"]
+        left = books.balance(tuple(entry["holding"]), max(paid, default=0))
+        yield (len(paid), left) == (entry["payments"], 0), (len(paid), "payments committed, and left", left)
+
+
+@promise("H2", "A contested lot goes to the first bid that can pay, even behind one that cannot")
+def one_winner(books):
+    for entry in books.events["auction"]:
+        poor = _update(books, entry["poor"])
+        good = sorted(filter(None, (_update(books, key) for key in entry["good"])), key=lambda u: u["requested_at"])
+        winners = [key for key in [entry["poor"], *entry["good"]] if key in books.commits]
+        slow = any(u["offset"] - u["requested_at"] >= LONGEST_WAIT_US for u in filter(None, [poor, *good]))
+        if slow or not good:
+            held = len(winners) <= 1 and entry["poor"] not in winners
+        else:
+            held = winners == [good[0]["key"]] and all(update["code"] == "UNKNOWN_LOT" for update in good[1:])
+        yield held, ("won by", winners, "of", poor, good)
+
+
+@promise("H3", "CONTENDED comes only after the full wait, to a trade that was short of what earlier ones reserved")
+def contended(books):
+    claims, updates = defaultdict(list), {key: _update(books, key) for key in books.trades}
+    for key, update in updates.items():
+        for legs in books.trades[key]["terms"] if update else ():
+            for what, due in _debits(legs).items():
+                claims[what].append((update["requested_at"], update["offset"], due))
+    for key, update in updates.items():
+        if update and update["code"] != "CONTENDED":
+            yield True, ()
+        elif update:
+            asked, ended, short = update["requested_at"], update["offset"], False
+            for legs in books.trades[key]["terms"]:
+                for (owner, instrument, lot), due in _debits(legs).items():
+                    ahead = sum(n for first, last, n in claims[owner, instrument, lot] if first < asked <= last)
+                    has = due if lot else min(books.balances_between((owner, instrument, False), asked - 1, ended))
+                    short |= ahead > 0 and ahead + due > has
+            yield short and ended - asked >= LONGEST_WAIT_US, (key, "waited", ended - asked, "us. Short:", short)
+
+
+@promise("H4", "A payment consumes the oldest contracts, whole, and no more of them than cover it")
+def oldest_first(books):
+    for instrument, issuer in ISSUER.items():
+        live = defaultdict(dict)
+        for update in books.history[issuer]:
+            if update["status"] != "COMMITTED" or update["key"] not in books.commits:
+                continue
+            for (owner, paid_in, lot), due in _debits(books.commits[update["key"]][1]).items():
+                if paid_in == instrument and not lot:
+                    runs = [r for r in update["consumed"] if (r.owner, r.instrument, r.lot) == (owner, instrument, "")]
+                    taken = sorted(name for name, _, _ in contracts(runs))
+                    oldest = heapq.nsmallest(len(taken), live[owner])
+                    amounts = [live[owner].pop(name, 0) for name in taken]
+                    held = taken == oldest and sum(amounts[:-1]) < due <= sum(amounts)
+                    yield held, (update["key"], owner, "paid", due, "with", taken, amounts, "but the oldest:", oldest)
+            for name, run, amount in contracts(update["created"]):
+                if run.instrument == instrument and not run.lot:
+                    live[run.owner][name] = amount
+
+
+@promise("F5", "A new trade that needs a silent node is turned away, and a known id still gets its outcome")
+def silent_nodes(books):
+    for entry in books.events["silence"]:
+        yield entry["key"] is not None, ("no new trade met NODE_SILENT during:", entry["episode"])
+        yield entry["key"] not in books.shown, (entry["key"], "was turned away, and yet sequenced")
+        yield entry["known"] == "COMMITTED", ("a committed id got", entry["known"], "during:", entry["episode"])
+        yield entry["mandate"] is None, ("a change of mandates got", entry["mandate"], "during:", entry["episode"])
+    for error in books.events["error"]:
+        if error["code"] == "NODE_SILENT":
+            yield error.get("retry_after_ms") != 0, ("no time to retry:", error)
