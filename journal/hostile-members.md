@@ -36,7 +36,8 @@ slows a sender and cannot stop it. Under the same flood every trade then committ
 
 That figure was too good. The flooder was one of its own recipients and never reported, so it held itself to 512 a
 second. With a flooder that reports, the samples show trades taking 0.4 to 0.9 s, steady over 20 s, while about 1,000
-requests a second got in. The test now does that, and floods with votes as well, which are exempt.
+requests a second got in. The test now does that, and floods with votes as well, which were exempt until
+[`19c0db4`](fault-tests-that-went-slack.md).
 
 The price: a member that sends more than 512 requests a second *to one silent node* is held to that, and its other
 requests queue behind them. What the reports cost at full speed has not been measured.

@@ -1,26 +1,24 @@
 //! A member sends all that it can, and honest trades keep committing meanwhile.
 
-use std::thread::available_parallelism;
 use std::time::Duration;
 
 use client::{Client, Wait};
 use commit::codec::encode;
 use commit::{Message, Root};
-use ledger::{Code, Outcome, TradeState, Update};
+use ledger::{Outcome, TradeState, Update};
 use stream::{Class, Event, MemberId, Start, Submission, Timestamp};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::support::load::Turn;
 use crate::support::trading::{leg, trade};
 use crate::support::{PATIENCE, TestCluster, eventually};
-use crate::{credentials, market, member, pay, sequencers};
+use crate::{credentials, market, member, sequencers};
 
 /// Trades go on until the flood has lasted this long in the log, so that a backlog has time to grow.
 const FLOOD_LASTS: Duration = Duration::from_secs(5);
 const LEAST_TRADES: usize = 20;
-/// With fewer, whether a node is heard in time is a matter of the machine's speed.
-const ENOUGH_CORES: usize = 8;
 /// How far a sender may run ahead of a reader, and how much more it gets for each second of waiting.
 const MAX_UNREAD: usize = 512;
 /// The flood goes at its readers' pace, so what overtakes a trade does not depend on the machine: one
@@ -66,21 +64,15 @@ async fn flood((sender, mut events): (stream::Sender, stream::Receiver), submiss
     }
 }
 
-/// Sends once, as `settle` would hide `NODE_SILENT` by trying again. With few cores, the flood takes
-/// them from the nodes, which can then miss the roll call however little they have to read.
+/// Sends once, as `settle` would hide `NODE_SILENT` by trying again.
 async fn pay_unrefused(market: &TestCluster, client: &Client, id: &str) -> Update {
     let trade = trade("bank-a", id, vec![leg("bank-a", "bank-b", "EUR", 1)]);
     let sent =
         async { client.submit_sealed(&trade, client.expiry().await?, Wait::ForOutcome).await };
     let answer = timeout(PATIENCE, sent).await.expect("the trade is decided");
     market.nodes.check().expect("every node is running");
-    let is_crowded = available_parallelism().map_or(1, usize::from) < ENOUGH_CORES;
     match answer.map(|status| status.state) {
         Ok(TradeState::Decided(update)) if update.outcome == Outcome::Committed => update,
-        Err(problem) if problem.code == Code::NodeSilent && is_crowded => {
-            println!("{id} was turned away");
-            pay(market, id).await
-        }
         answer => panic!("the trade did not commit at its first try: {answer:?}"),
     }
 }
@@ -163,6 +155,7 @@ async fn trade_during_flood(market: &TestCluster, submissions: [Submission; 2]) 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_during_a_flood_of_starts() {
+    let _turn = Turn::wait();
     let market = market().await;
     trade_during_flood(&market, [Class::Starts; 2].map(|class| small_request(&market, class)))
         .await;
@@ -170,14 +163,16 @@ async fn trades_commit_during_a_flood_of_starts() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_during_a_flood_that_calls_itself_finishes() {
+    let _turn = Turn::wait();
     let market = market().await;
     trade_during_flood(&market, [Class::Finishes; 2].map(|class| small_request(&market, class)))
         .await;
 }
 
-/// Votes are the one thing that the sequencer never holds back for a reader's sake.
+/// Votes have a larger allowance, of their own.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn trades_commit_during_a_flood_of_votes_as_well() {
+    let _turn = Turn::wait();
     let market = market().await;
     let request = small_request(&market, Class::Starts);
     let vote = Submission {

@@ -60,7 +60,10 @@ pub fn trace(length_ms: u64, faults: &[Fault]) -> Vec<Value> {
         lines.push(json!({"type": "party", "name": name, "participant": node}));
         let times_ms = fault_ms - SLEEPER_PAID_MS.0..fault_ms + SLEEPER_PAID_MS.1;
         events.extend(times_ms.step_by(STEADY_GAP_MS).map(|at_ms| {
-            let legs = [json!({"from": "other", "to": name, "instrument": "EUR", "amount": 1})];
+            let legs = ["EUR", "BOND"].map(|instrument| {
+                let memo = format!("canary-{:032x}", rng.random::<u128>());
+                json!({"from": "other", "to": name, "instrument": instrument, "amount": 1, "memo": memo})
+            });
             json!({"type": "trade", "at_ms": at_ms, "id": format!("{name}-{at_ms}"), "submitter": "other", "legs": legs})
         }));
     }

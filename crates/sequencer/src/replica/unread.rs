@@ -122,8 +122,11 @@ mod tests {
     #[test]
     fn honest_votes_and_verdicts_never_wait() {
         let mut unread = Unread::default();
+        assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);
         assert_eq!(admitted(&mut unread, START, SENDER, &[1]), 2_000);
-        assert_eq!(admitted(&mut unread, START, MemberId::MEDIATOR, &[2, 3]), 2_000);
+        for _ in 0..=MAX_UNREAD_VOTES / 2_000 {
+            assert_eq!(admitted(&mut unread, START, MemberId::MEDIATOR, &[2, 3]), 2_000);
+        }
     }
 
     #[test]
@@ -133,5 +136,8 @@ mod tests {
         assert_eq!(votes, MAX_UNREAD_VOTES);
         assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);
         assert_eq!(admitted(&mut unread, START, MemberId(3), &[1]), 2_000);
+        let later = Timestamp(START.0 + 2_000);
+        unread.has_read(MemberId::MEDIATOR, later);
+        assert_eq!(admitted(&mut unread, later, SENDER, &[1]), 2_000);
     }
 }
