@@ -74,3 +74,12 @@ swallowed. The simulator shows that it is made at the right time. Nothing here s
 The transcript of the late verdict failed with its bug, and then with two unrelated ones. It would have failed with
 none: the stage was still delaying all that the mediator sent, the late commit included. Each new test was then run
 without any bug too.
+
+## After locks gave way to reserved amounts
+
+The skipped lock no longer applied, so two bugs were planted in its place, on `3ab68bf`.
+
+| bug | caught by |
+| --- | --- |
+| `core/reserve.rs` approves a trade that is not yet granted what it needs | the simulator's fixed seeds, and six transcripts |
+| `core.rs` forgets the reservations of trades in flight when it restarts | the simulator's fixed seeds, and the transcript `a_doomed_trade_takes_no_other_down` |
