@@ -72,3 +72,15 @@ back. Any fault within the minute now excuses it. [The audit](canary-audit.md) h
 
 A killed follower once took 4.8 s to be ready, where tenths of a second are usual. It said that it was waiting for "its disk
 to keep up", and I had just copied a build folder to that disk.
+
+## Thirty minutes of random faults
+
+`bench --scale 0.1 --random-faults --seconds 1800`, each run on an eight-core machine of its own, and all but the first with
+`--replicas 2`. No guarantee broke, and no trade was left undecided.
+
+| commit | seed | faults | trades | committed | timed out | `CONTENDED` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `9cc4477` | 154952173 | 347 | 721,066 | 507,355 | 33,154 | 165,681 |
+| `20014e7` | 2790253679 | 456 | 721,271 | 495,096 | 26,445 | 186,411 |
+| `ad1c9fb` | 3343667202 | 444 | 719,263 | 693,285 | 10,290 | 0 |
+| `19c0db4` | 2760005043 | 446 | 720,465 | 687,954 | 18,156 | 0 |

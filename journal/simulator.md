@@ -102,3 +102,8 @@ seeds are left behind and start afresh.
 
 0.14 CPU-seconds a seed in a release build (8,000 seeds at `4a5a377`, on a shared machine with a load of over 100 on 32
 cores). At `e993804` a seed was on average 11 simulated seconds, 19,000 events and 20 trades, of which half committed.
+
+## A hundred thousand seeds
+
+Seeds 0 to 99,999 take about two minutes on eight eight-core machines. At `9cc4477`, eleven failed, all on the mediator's
+`LOG_PRUNED` above: so the simulator could reach that bug, about once in 9,000 seeds. All pass at `20014e7`, `ad1c9fb` and `19c0db4`.
