@@ -33,7 +33,7 @@ async fn an_api_is_reached_by_a_host_name_that_its_node_does_not_listen_on() {
 }
 
 #[tokio::test]
-async fn a_cluster_runs_in_another_folder_and_without_the_governance_keys() {
+async fn a_cluster_works_in_another_folder_and_without_the_governance_keys() {
     let test = TestCluster::start().await;
     let issued = fund(test.cluster(), "bank-a", "EUR", 7).await;
     test.nodes.stop_all().await;
