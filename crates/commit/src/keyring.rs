@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use envelope::{Channels, PublicKeys, Purpose, SecretKeys, Signature, SymmetricKey, Verifier};
+use envelope::{Channels, PairKeys, PublicKeys, Purpose, SecretKeys, Signature, Tag, Verifier};
 use shell::NodeError;
 use stream::MemberId;
+use tree::Hash;
 
 use crate::Roster;
 use crate::codec::{Malformed, encode};
@@ -44,7 +45,7 @@ pub struct Keyring {
 struct Peer {
     keys: PublicKeys,
     verifier: OnceLock<Verifier>,
-    pair_key: OnceLock<SymmetricKey>,
+    pair_keys: OnceLock<PairKeys>,
 }
 
 impl Keyring {
@@ -58,7 +59,7 @@ impl Keyring {
         if roster.keys(self.me) != Some(&self.secret.public()) {
             return Err(MissingKey(self.me));
         }
-        let peer = |keys| Peer { keys, verifier: OnceLock::new(), pair_key: OnceLock::new() };
+        let peer = |keys| Peer { keys, verifier: OnceLock::new(), pair_keys: OnceLock::new() };
         let peers = roster.members.iter().map(|(id, member)| (*id, peer(member.keys))).collect();
         let secret = Arc::clone(&self.secret);
         Ok(Self { me: self.me, secret, channels: Channels::default(), roster, peers })
@@ -100,7 +101,10 @@ impl Keyring {
         purpose: Purpose,
         plaintext: &[u8],
     ) -> Result<Vec<u8>, Malformed> {
-        Ok(self.pair_key(recipient)?.encrypt(&encode(&(purpose, self.me, recipient)), plaintext))
+        Ok(self
+            .pair_keys(recipient)?
+            .cipher
+            .encrypt(&encode(&(purpose, self.me, recipient)), plaintext))
     }
 
     pub fn decrypt_from(
@@ -109,11 +113,39 @@ impl Keyring {
         purpose: Purpose,
         ciphertext: &[u8],
     ) -> Result<Vec<u8>, Malformed> {
-        Ok(self.pair_key(sender)?.decrypt(&encode(&(purpose, sender, self.me)), ciphertext)?)
+        Ok(self
+            .pair_keys(sender)?
+            .cipher
+            .decrypt(&encode(&(purpose, sender, self.me)), ciphertext)?)
     }
 
-    fn pair_key(&self, member: MemberId) -> Result<&SymmetricKey, Malformed> {
-        let peer = self.peers.get(&member).ok_or(Malformed)?;
-        Ok(peer.pair_key.get_or_init(|| self.secret.pair_with(&peer.keys)))
+    /// Convinces `recipient`, and nobody else, that this member stands behind `digest`.
+    pub fn tag_for(
+        &self,
+        recipient: MemberId,
+        purpose: Purpose,
+        digest: &Hash,
+    ) -> Result<Tag, Malformed> {
+        Ok(self.pair_keys(recipient)?.tags.tag(purpose, direction(self.me, recipient), &digest.0))
     }
+
+    pub fn check_tag(
+        &self,
+        sender: MemberId,
+        purpose: Purpose,
+        digest: &Hash,
+        tag: &[u8],
+    ) -> Result<(), Malformed> {
+        let key = &self.pair_keys(sender)?.tags;
+        Ok(key.check(purpose, direction(sender, self.me), &digest.0, tag)?)
+    }
+
+    fn pair_keys(&self, member: MemberId) -> Result<&PairKeys, Malformed> {
+        let peer = self.peers.get(&member).ok_or(Malformed)?;
+        Ok(peer.pair_keys.get_or_init(|| self.secret.pair_with(&peer.keys)))
+    }
+}
+
+fn direction(sender: MemberId, recipient: MemberId) -> [u8; 4] {
+    (u32::from(sender.0) << 16 | u32::from(recipient.0)).to_be_bytes()
 }

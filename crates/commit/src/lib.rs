@@ -18,7 +18,9 @@ mod vote;
 use bytes::Bytes;
 use envelope::Signature;
 pub use keyring::{Keyring, MissingKey, read_keys};
-pub use request::{BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, Root, TradeSecret};
+pub use request::{
+    BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, Root, TradeSecret, Vouched,
+};
 pub use roster::{Member, Roster};
 use serde::{Deserialize, Serialize};
 pub use verdict::{Decision, SealedVerdict, Verdict};
@@ -27,23 +29,16 @@ pub use vote::{Ballot, Reason, Vote};
 /// The common part of every submission. It says how to read each recipient's own part.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Message {
-    /// A trade. The sender vouches for its root, and each part is a view or the blind tree.
-    Request {
-        signature: Signature,
-    },
+    /// A trade. Each part is [`Vouched`] for by the sender: a view, or the blind tree.
+    Request,
     /// The mediator's part is a [`Vote`].
     Vote,
+    /// Each part is the mediator's tag, which spares its reader the signature.
     Verdict(SealedVerdict),
     /// Each part is something that one participant tells another: a mandate, or an instruction.
     Notice,
     /// A new [`Roster`], signed by governance.
-    Roster {
-        roster: Bytes,
-        signature: Signature,
-    },
+    Roster { roster: Bytes, signature: Signature },
     /// The parties and instruments, signed by governance. Each participant's part is the key.
-    Directory {
-        ciphertext: Bytes,
-        signature: Signature,
-    },
+    Directory { ciphertext: Bytes, signature: Signature },
 }

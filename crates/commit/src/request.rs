@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, Signature};
+use bytes::Bytes;
+use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, Tag};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
@@ -40,18 +41,36 @@ impl Root {
         Self(tree::root(top, &secret.0))
     }
 
-    /// The submitter's host signs the root, once it has matched the header to its client.
-    pub fn vouch(&self, host: &SecretKeys) -> Signature {
-        host.sign(VOUCH, &self.0.0)
+    /// Makes `recipient`'s part of a request. The submitter's host does this once it has matched the
+    /// header to its client. Fails only if the recipient is no member.
+    pub fn vouch(
+        &self,
+        sealed: &[u8],
+        recipient: MemberId,
+        host: &Keyring,
+    ) -> Result<Bytes, Malformed> {
+        Ok([sealed, &host.tag_for(recipient, VOUCH, &self.0)?].concat().into())
+    }
+}
+
+/// One recipient's part of a request: what was sealed for it, and the sender's tag on the root.
+///
+/// A hostile host can vouch to some recipients and not to others, or for another root to each. But
+/// a commit needs every recipient's approval of the mediator's root, so that can only abort.
+pub struct Vouched<'a> {
+    pub sealed: &'a [u8],
+    tag: &'a Tag,
+}
+
+impl<'a> Vouched<'a> {
+    pub fn split(part: &'a [u8]) -> Result<Self, Malformed> {
+        let (sealed, tag) = part.split_last_chunk().ok_or(Malformed)?;
+        Ok(Self { sealed, tag })
     }
 
-    pub fn check_vouched(
-        &self,
-        host: MemberId,
-        signature: &Signature,
-        keyring: &Keyring,
-    ) -> Result<(), Malformed> {
-        keyring.verify(host, VOUCH, &self.0.0, signature)
+    /// Whether `host` vouched to this reader for the root that the reader has rebuilt.
+    pub fn check(&self, root: Root, host: MemberId, reader: &Keyring) -> Result<(), Malformed> {
+        reader.check_tag(host, VOUCH, &root.0, self.tag)
     }
 }
 
@@ -105,8 +124,9 @@ impl BlindTree {
         channels.seal(mediator, BLIND_TREE, &encode(self), rng)
     }
 
+    /// Takes the whole part, and leaves its tag for the caller to check.
     pub fn decrypt(part: &[u8], mediator: &SecretKeys) -> Result<Vec<u8>, Malformed> {
-        Ok(mediator.open(BLIND_TREE, part)?)
+        Ok(mediator.open(BLIND_TREE, Vouched::split(part)?.sealed)?)
     }
 
     pub fn open(part: &[u8], mediator: &SecretKeys) -> Result<Self, Malformed> {

@@ -3,12 +3,14 @@
 use bytes::Bytes;
 use envelope::{Purpose, SecretKeys, Signature, SymmetricKey};
 use serde::{Deserialize, Serialize};
-use stream::{Class, MemberId, OnceTag, Submission, Timestamp};
+use stream::{Class, Delivery, MemberId, OnceTag, Submission, Timestamp};
+use tree::Hash;
 
 use crate::codec::{Malformed, decode, encode, encode_padded, require};
 use crate::{Keyring, Message, Reason, Root, TradeSecret};
 
 const SIGNATURE: Purpose = "harbourline verdict";
+const TAG: Purpose = "harbourline verdict tag";
 const KEY: Purpose = "harbourline verdict key";
 const PADDED_BYTES: usize = 34;
 
@@ -56,8 +58,31 @@ impl SealedVerdict {
         }
     }
 
-    pub fn authenticate(&self, sender: MemberId, reader: &Keyring) -> Result<(), Malformed> {
-        require(sender == MemberId::MEDIATOR)?;
+    /// The same, with a tag on the common bytes for each recipient that is a member.
+    pub fn tagged_submission(
+        self,
+        recipients: &[MemberId],
+        deadline: Timestamp,
+        mediator: &Keyring,
+    ) -> Submission {
+        let mut submission = self.submission(recipients, deadline);
+        let digest = digest(&submission.common);
+        for (recipient, part) in &mut submission.parts {
+            if let Ok(tag) = mediator.tag_for(*recipient, TAG, &digest) {
+                *part = Bytes::copy_from_slice(&tag);
+            }
+        }
+        submission
+    }
+
+    /// For the delivery that this was decoded from. A tag is only a shortcut: the mediator tags
+    /// nothing that it has not signed, so recipients agree whichever of them has a good one.
+    pub fn authenticate(&self, delivery: &Delivery, reader: &Keyring) -> Result<(), Malformed> {
+        require(delivery.sender == MemberId::MEDIATOR)?;
+        if reader.check_tag(delivery.sender, TAG, &digest(&delivery.common), &delivery.part).is_ok()
+        {
+            return Ok(());
+        }
         let signed = encode(&(self.requested_at, &self.ciphertext));
         reader.verify(MemberId::MEDIATOR, SIGNATURE, &signed, &self.signature)
     }
@@ -71,6 +96,10 @@ impl SealedVerdict {
             _ => Decision::Abort(Reason::Malformed),
         }
     }
+}
+
+fn digest(common: &[u8]) -> Hash {
+    Hash(blake3::hash(common).into())
 }
 
 fn verdict_key(secret: &TradeSecret) -> SymmetricKey {

@@ -11,7 +11,7 @@ use x25519_dalek::StaticSecret;
 
 use crate::channel::Inbox;
 use crate::signature::Signer;
-use crate::{CryptoError, Purpose, Signature, SymmetricKey, Verifier};
+use crate::{CryptoError, Purpose, Signature, SymmetricKey, TagKey, Verifier};
 
 /// The one secret that a member must keep safe, and apart from its data disk.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,13 +90,21 @@ impl SecretKeys {
         self.sealing.open(purpose, sealed)
     }
 
-    /// The key that this member shares with `other` and nobody else. Both derive the same one.
-    pub fn pair_with(&self, other: &PublicKeys) -> SymmetricKey {
+    /// The keys that this member shares with `other` and nobody else. Both derive the same ones.
+    pub fn pair_with(&self, other: &PublicKeys) -> PairKeys {
         let shared = self.pairing.diffie_hellman(&other.pairing.into());
         let (ours, theirs) = (self.public.pairing, other.pairing);
         let material = [shared.to_bytes(), ours.min(theirs), ours.max(theirs)];
-        SymmetricKey::derive("harbourline pair key", material.as_flattened())
+        PairKeys {
+            cipher: SymmetricKey::derive("harbourline pair key", material.as_flattened()),
+            tags: TagKey::derive("harbourline pair tag key", material.as_flattened()),
+        }
     }
+}
+
+pub struct PairKeys {
+    pub cipher: SymmetricKey,
+    pub tags: TagKey,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,10 +147,27 @@ mod tests {
     #[test]
     fn a_pair_key_is_shared_by_its_two_members_alone() {
         let (a, b, c) = (keys(), keys(), keys());
-        let ciphertext = a.pair_with(&b.public()).encrypt(b"a to b", b"approve");
-        assert_eq!(b.pair_with(&a.public()).decrypt(b"a to b", &ciphertext).unwrap(), b"approve");
-        assert!(b.pair_with(&a.public()).decrypt(b"b to a", &ciphertext).is_err());
-        assert!(c.pair_with(&a.public()).decrypt(b"a to b", &ciphertext).is_err());
+        let ciphertext = a.pair_with(&b.public()).cipher.encrypt(b"a to b", b"approve");
+        assert_eq!(
+            b.pair_with(&a.public()).cipher.decrypt(b"a to b", &ciphertext).unwrap(),
+            b"approve"
+        );
+        assert!(b.pair_with(&a.public()).cipher.decrypt(b"b to a", &ciphertext).is_err());
+        assert!(c.pair_with(&a.public()).cipher.decrypt(b"a to b", &ciphertext).is_err());
+    }
+
+    #[test]
+    fn a_tag_holds_for_one_pair_purpose_context_and_digest() {
+        let (a, b, c) = (keys(), keys(), keys());
+        let tag = a.pair_with(&b.public()).tags.tag("request", *b"a->b", &[1; 32]);
+        let (key, outsiders) = (b.pair_with(&a.public()).tags, c.pair_with(&a.public()).tags);
+        assert!(key.check("request", *b"a->b", &[1; 32], &tag).is_ok());
+        assert!(key.check("verdict", *b"a->b", &[1; 32], &tag).is_err());
+        assert!(key.check("request", *b"b->a", &[1; 32], &tag).is_err());
+        assert!(key.check("request", *b"a->b", &[2; 32], &tag).is_err());
+        assert!(key.check("request", *b"a->b", &[1; 32], &tag[..15]).is_err());
+        assert!(key.check("request", *b"a->b", &[1; 32], &[]).is_err());
+        assert!(outsiders.check("request", *b"a->b", &[1; 32], &tag).is_err());
     }
 
     #[test]

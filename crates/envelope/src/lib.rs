@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | agree on a key with a member, as anyone | HPKE (RFC 9180), export only: X25519, HKDF-SHA256 |
 //! | encrypt under a shared key | AES-256-GCM-SIV (RFC 8452) |
+//! | authenticate to one member | keyed BLAKE3, 128 bits |
 //! | sign | Ed25519, verified strictly |
 //! | derive keys | BLAKE3 |
 //!
@@ -13,13 +14,15 @@ mod channel;
 mod keys;
 mod signature;
 mod symmetric;
+mod tag;
 
 pub use channel::Channels;
-pub use keys::{PublicKeys, SecretKeys, Seed};
+pub use keys::{PairKeys, PublicKeys, SecretKeys, Seed};
 pub use signature::{Signature, Verifier};
 pub use symmetric::SymmetricKey;
+pub use tag::{Tag, TagKey};
 
-/// What a signature, ciphertext or derived key is for: a constant that no other use shares.
+/// What a signature, tag, ciphertext or derived key is for: a constant that no other use shares.
 pub type Purpose = &'static str;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -3,26 +3,21 @@
 //! AWS-LC does the arithmetic, as it is the fastest, but it would accept both. So those two checks
 //! are made here.
 
-use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, ParsedPublicKey};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{CryptoError, Purpose};
-
-/// How many good signatures a [`Verifier`] remembers, before it forgets them all.
-const MAX_REMEMBERED: usize = 400;
 
 /// No other encoding of these can pass, because verifying encodes the point and compares bytes.
 static SMALL_ORDER_POINTS: LazyLock<[[u8; 32]; 8]> =
     LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
 
 /// A point and a scalar.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature([u8; 32], [u8; 32]);
 
 #[derive(Clone)]
@@ -47,19 +42,16 @@ impl Signer {
 pub struct Verifier {
     /// An unusable public key verifies nothing.
     key: Option<ParsedPublicKey>,
-    /// Digests with their signatures, so that one thread can do the arithmetic for another.
-    known_good: Mutex<HashSet<([u8; 32], Signature)>>,
 }
 
 impl Verifier {
     pub(crate) fn new(key: [u8; 32]) -> Self {
         let point = CompressedEdwardsY(key).decompress();
         let is_sound = point.is_some_and(|it| !it.is_small_order() && it.compress().0 == key);
-        let key = ParsedPublicKey::new(&ED25519, key).ok().filter(|_| is_sound);
-        Self { key, known_good: Mutex::default() }
+        Self { key: ParsedPublicKey::new(&ED25519, key).ok().filter(|_| is_sound) }
     }
 
-    /// Every node accepts exactly the same signatures, whatever it has verified before.
+    /// Every node accepts exactly the same signatures.
     pub fn verify(
         &self,
         purpose: Purpose,
@@ -67,21 +59,12 @@ impl Verifier {
         signature: &Signature,
     ) -> Result<(), CryptoError> {
         let key = self.key.as_ref().ok_or(CryptoError::BadPublicKey)?;
-        let signed @ (digest, Signature(point, scalar)) =
-            (blake3::derive_key(purpose, message), *signature);
-        if self.known_good.lock().contains(&signed) {
-            return Ok(());
-        }
+        let (digest, Signature(point, scalar)) = (blake3::derive_key(purpose, message), *signature);
         if SMALL_ORDER_POINTS.contains(&point)
             || key.verify_sig(&digest, [point, scalar].as_flattened()).is_err()
         {
             return Err(CryptoError::NotAuthentic);
         }
-        let mut known_good = self.known_good.lock();
-        if known_good.len() >= MAX_REMEMBERED {
-            known_good.clear();
-        }
-        known_good.insert(signed);
         Ok(())
     }
 }
@@ -159,18 +142,5 @@ mod tests {
             (*byte, carry) = (carry as u8, carry >> 8);
         }
         assert!(!is_accepted(signer.public(), b"commit", Signature(point, scalar)));
-    }
-
-    #[test]
-    fn a_remembered_signature_vouches_for_nothing_else() {
-        let signer = Signer::new(&[7; 32]);
-        let verifier = Verifier::new(signer.public());
-        let (good, other) = (signer.sign(PURPOSE, b"commit"), signer.sign(PURPOSE, b"abort"));
-        for _ in 0..2 {
-            assert!(verifier.verify(PURPOSE, b"commit", &good).is_ok());
-            assert!(verifier.verify(PURPOSE, b"abort", &good).is_err());
-            assert!(verifier.verify("another", b"commit", &good).is_err());
-            assert!(verifier.verify(PURPOSE, b"commit", &other).is_err());
-        }
     }
 }

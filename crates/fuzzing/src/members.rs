@@ -1,4 +1,4 @@
-//! What one member can send another. The input is the plaintext, which `mallory` encrypts and signs.
+//! What one member can send another. The input is the plaintext, which `mallory` encrypts and tags.
 
 use commit::codec::{decode, encode};
 use commit::{Ballot, BlindTree, Decision, Message, Root, Verdict};
@@ -46,8 +46,8 @@ fn send(stage: &mut Stage, common: Vec<u8>, parts: Vec<(MemberId, Vec<u8>)>) -> 
     stage.send(member("mallory"), Submission { class, expires_at, once: None, common, parts })
 }
 
-fn heading(root: Root) -> Vec<u8> {
-    encode(&Message::Request { signature: root.vouch(&keys(member("mallory"))) })
+fn vouch(stage: &Stage, root: Root, to: MemberId, sealed: &[u8]) -> Vec<u8> {
+    root.vouch(sealed, to, &stage.keyring(member("mallory"))).expect("it is a member").into()
 }
 
 fn seal_for(stage: &mut Stage, to: MemberId, purpose: &'static str, plaintext: &[u8]) -> Vec<u8> {
@@ -74,14 +74,16 @@ fn assert_survived(mut stage: Stage) {
     stage.updates("a", Offset::ZERO);
 }
 
-/// Shows `a` the view under a good signature, and commits whatever it approves.
+/// Shows `a` the view under a good tag, and commits whatever it approves.
 fn show(mut stage: Stage, view: &[u8]) -> bool {
     let victim = member("a");
     let part = seal_for(&mut stage, victim, VIEW, view);
     let Ok(opened) = seal::open(&part, &stage.keyring(victim), &stage.registry.directory) else {
         return false;
     };
-    let requested_at = send(&mut stage, heading(opened.root), vec![(victim, part)]).expect("taken");
+    let part = vouch(&stage, opened.root, victim, &part);
+    let requested_at =
+        send(&mut stage, encode(&Message::Request), vec![(victim, part)]).expect("taken");
     if let [Ballot::Approve { root, .. }] = stage.ballots("a", requested_at)[..] {
         let verdict = Verdict { requested_at, root, decision: Decision::Commit };
         let verdict = verdict.seal(Some(&opened.secret), &keys(MemberId::MEDIATOR));
@@ -163,17 +165,19 @@ pub mod parcels {
     }
 }
 
-/// The mediator's part, with recipients and a signature to match.
+/// The mediator's part, with recipients and a tag to match.
 pub mod trees {
     use super::*;
 
     pub fn run(input: &[u8]) -> bool {
         let mut stage = stage();
-        let part = seal_for(&mut stage, MemberId::MEDIATOR, BLIND_TREE, input);
+        let sealed = seal_for(&mut stage, MemberId::MEDIATOR, BLIND_TREE, input);
+        let part = vouch(&stage, Root::default(), MemberId::MEDIATOR, &sealed);
         let Ok(tree) = BlindTree::open(&part, &keys(MemberId::MEDIATOR)) else { return false };
+        let part = vouch(&stage, tree.root(), MemberId::MEDIATOR, &sealed);
         let confirmers = tree.confirmers().into_iter().map(|confirmer| (confirmer, Vec::new()));
         let parts = confirmers.chain([(MemberId::MEDIATOR, part)]).collect();
-        send(&mut stage, heading(tree.root()), parts);
+        send(&mut stage, encode(&Message::Request), parts);
         assert_survived(stage);
         true
     }

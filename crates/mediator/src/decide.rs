@@ -11,9 +11,9 @@ use std::time::Duration;
 use commit::codec::decode;
 use commit::{
     BlindTree, Decision, Keyring, Message, MissingKey, Reason, Root, Roster, TradeSecret, Verdict,
-    Vote,
+    Vote, Vouched,
 };
-use envelope::{PublicKeys, SecretKeys, Signature};
+use envelope::{PublicKeys, SecretKeys};
 use stream::{Batch, Delivery, MemberId, Start, Submission, Timestamp};
 
 use crate::tally::Tally;
@@ -86,7 +86,7 @@ impl Mediator {
     /// Any member can address anything to the mediator. What makes no sense is passed over.
     fn read(&mut self, delivery: &Delivery) -> Result<(), MissingKey> {
         match decode(&delivery.common) {
-            Ok(Message::Request { signature }) => self.on_request(delivery, &signature),
+            Ok(Message::Request) => self.on_request(delivery),
             Ok(Message::Vote) => self.on_vote(delivery),
             Ok(Message::Roster { roster, signature }) => {
                 let roster = Roster::open(delivery.sender, &roster, &signature, &self.governance);
@@ -99,7 +99,7 @@ impl Mediator {
         Ok(())
     }
 
-    fn on_request(&mut self, delivery: &Delivery, signature: &Signature) {
+    fn on_request(&mut self, delivery: &Delivery) {
         let requested_at = delivery.timestamp;
         let deadline = self.keyring.roster().deadline(requested_at);
         let mut recipients = delivery.recipients.clone();
@@ -117,7 +117,9 @@ impl Mediator {
 
         let is_sound = tree.confirmers().iter().eq(&request.recipients)
             && tree.leaves[0].confirmers.iter().eq([&delivery.sender])
-            && root.check_vouched(delivery.sender, signature, &self.keyring).is_ok();
+            && Vouched::split(&delivery.part)
+                .and_then(|part| part.check(root, delivery.sender, &self.keyring))
+                .is_ok();
         if is_sound {
             self.undecided.insert(requested_at, (request, Tally::new(&tree, root)));
         } else {
@@ -140,6 +142,10 @@ impl Mediator {
         let root = root.unwrap_or_default();
         let verdict = Verdict { requested_at: request.requested_at, root, decision };
         let sealed = verdict.seal(secret.as_ref(), self.keyring.secret());
-        self.outbox.push(sealed.submission(&request.recipients, request.deadline));
+        self.outbox.push(sealed.tagged_submission(
+            &request.recipients,
+            request.deadline,
+            &self.keyring,
+        ));
     }
 }

@@ -198,8 +198,8 @@ impl Step<'_> {
     /// replica and every replay alike.
     fn read(&mut self, delivery: &Delivery, governance: &PublicKeys) -> Result<(), Fault> {
         match decode(&delivery.common) {
-            Ok(Message::Request { signature }) => {
-                let flight = self.confirm(delivery, &signature)?;
+            Ok(Message::Request) => {
+                let flight = self.confirm(delivery)?;
                 self.keep(flight);
             }
             Ok(Message::Verdict(verdict)) => self.on_verdict(delivery, &verdict)?,
@@ -225,7 +225,7 @@ impl Step<'_> {
 
     fn on_verdict(&mut self, delivery: &Delivery, verdict: &SealedVerdict) -> Result<(), Fault> {
         if self.flights.get(verdict.requested_at).is_none()
-            || verdict.authenticate(delivery.sender, &self.context.keyring).is_err()
+            || verdict.authenticate(delivery, &self.context.keyring).is_err()
         {
             return Ok(());
         }

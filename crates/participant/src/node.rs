@@ -3,7 +3,6 @@
 
 mod backups;
 mod calls;
-mod lookahead;
 mod reader;
 mod recovery;
 mod service;

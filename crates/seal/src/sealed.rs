@@ -127,7 +127,7 @@ impl Draft {
     }
 }
 
-/// A request that lacks only the signature of the submitter's host.
+/// A request that lacks only the tags of the submitter's host.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sealed {
     pub parts: BTreeMap<MemberId, Bytes>,

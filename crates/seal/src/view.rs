@@ -90,12 +90,12 @@ pub struct Opened {
     pub expires_at: Offset,
 }
 
-/// Decrypts a participant's part of a request, and rebuilds the root from it.
+/// Decrypts what was sealed for a participant, and rebuilds the root from it.
 ///
 /// A view does not say who confirms its leaves. The reader works that out from its own directory,
 /// so a tree in which a leaf names anyone but its stakeholders' hosts yields another root here.
-pub fn open(part: &[u8], reader: &Keyring, directory: &Directory) -> Result<Opened, Malformed> {
-    let view: View = decode(&reader.secret().open(PURPOSE, part)?)?;
+pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Opened, Malformed> {
+    let view: View = decode(&reader.secret().open(PURPOSE, sealed)?)?;
     let header = &view.header.value;
     let (legs, expires_at) = match (header.authority, view.contents) {
         (Authority::Mandates, Contents::Legs(legs)) => (legs, header.expires_at),

@@ -7,11 +7,11 @@
 mod forgeries;
 mod requests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use commit::codec::{decode, encode};
-use commit::{Ballot, Keyring, LeafSet, MAX_LEAVES, Message, Root, TradeSecret, Vote};
+use commit::{Ballot, Keyring, LeafSet, MAX_LEAVES, Message, Root, TradeSecret, Vote, Vouched};
 use envelope::{SecretKeys, Seed};
 use ledger::Trade;
 use rand::SeedableRng;
@@ -41,8 +41,12 @@ macro_rules! attacks {
 
 attacks! {
     AsItIs "a sound request, whoever agreed to it",
-    TwoTrees "two trees, the victim's signed",
-    TwoTreesMediatorsSigned "two trees, the mediator's signed",
+    TwoTrees "two trees, the victim's vouched for",
+    TwoTreesMediatorsSigned "two trees, the mediator's vouched for",
+    TwoTreesBothVouched "two trees, each vouched for",
+    TagForged "a forged tag for the victim",
+    TagWithheld "no tag for the victim",
+    TagsReflected "the victim's tags sent back to it",
     ViewWithheld "a view withheld",
     ViewGarbled "a view garbled",
     ViewMisdirected "another's view for the victim",
@@ -80,12 +84,19 @@ struct Known {
     tree: Option<(Root, TradeSecret)>,
 }
 
+/// What the mediator wants to hear on a request of the attacker's own that is on its way.
+struct Approval {
+    /// The request is known by any of these, as an attack may yet tamper with the others.
+    parts: Vec<(MemberId, Bytes)>,
+    ballot: Ballot,
+    secret: TradeSecret,
+}
+
 pub struct Hostile {
     keyring: Keyring,
     registry: Registry,
     rng: ChaCha8Rng,
-    /// For its own requests on their way, by their common part: what the mediator wants to hear.
-    approvals: BTreeMap<Bytes, (Ballot, TradeSecret)>,
+    approvals: Vec<Approval>,
     known: VecDeque<Known>,
 }
 
@@ -94,7 +105,7 @@ impl Hostile {
         let keyring = Keyring::new(me, keys);
         let keyring = keyring.with_roster(registry.roster.clone()).expect("it is a member");
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Self { keyring, registry, rng, approvals: BTreeMap::new(), known: VecDeque::new() }
+        Self { keyring, registry, rng, approvals: Vec::new(), known: VecDeque::new() }
     }
 
     pub fn keyring(&self) -> &Keyring {
@@ -106,6 +117,10 @@ impl Hostile {
             Attack::AsItIs => vec![self.as_it_is(aim)],
             Attack::TwoTrees => vec![self.two_trees(aim, true)],
             Attack::TwoTreesMediatorsSigned => vec![self.two_trees(aim, false)],
+            Attack::TwoTreesBothVouched => vec![self.two_trees_both_vouched(aim)],
+            Attack::TagForged => vec![self.with_forged_tag(aim)],
+            Attack::TagWithheld => vec![self.without_tag(aim)],
+            Attack::TagsReflected => vec![self.with_reflected_tags(aim)],
             Attack::ViewWithheld => vec![self.without_part(aim, aim.victim)],
             Attack::ViewGarbled => vec![self.with_garbled_part(aim, aim.victim)],
             Attack::ViewMisdirected => vec![self.with_misdirected_view(aim)],
@@ -134,9 +149,11 @@ impl Hostile {
         sender: MemberId,
         submission: &Submission,
     ) -> Option<Submission> {
-        let Ok(Message::Request { .. }) = decode(&submission.common) else { return None };
+        let Ok(Message::Request) = decode(&submission.common) else { return None };
         let delivery = submission.delivery_to(self.keyring.me(), sender, requested_at);
-        let approval = self.approvals.remove(&submission.common).or_else(|| self.open(&delivery?));
+        let is_this = |it: &Approval| it.parts.iter().any(|part| submission.parts.contains(part));
+        let own = self.approvals.iter().position(is_this).map(|it| self.approvals.remove(it));
+        let approval = own.map(|it| (it.ballot, it.secret)).or_else(|| self.open(&delivery?));
         let tree = match approval {
             Some((Ballot::Approve { root, .. }, secret)) => Some((root, secret)),
             _ => None,
@@ -149,7 +166,8 @@ impl Hostile {
     }
 
     fn open(&self, request: &Delivery) -> Option<(Ballot, TradeSecret)> {
-        let view = seal::open(&request.part, &self.keyring, &self.registry.directory).ok()?;
+        let sealed = Vouched::split(&request.part).ok()?.sealed;
+        let view = seal::open(sealed, &self.keyring, &self.registry.directory).ok()?;
         let leaves = view.legs.iter().map(|(index, _)| usize::from(*index)).chain([0]).collect();
         Some((Ballot::Approve { root: view.root, leaves }, view.secret))
     }
@@ -166,23 +184,26 @@ impl Hostile {
         draft.expect("an aim is a valid trade")
     }
 
-    /// Signs the root of the draft's tree, whatever its views say.
+    /// Vouches for the root of the draft's tree, whatever its views say.
     pub fn request(&mut self, draft: &Draft) -> Submission {
-        self.request_signing(draft, draft.tree.root())
+        let root = draft.tree.root();
+        self.request_vouching(draft, |_| root)
     }
 
-    /// It has no tag and no expiry, so the sequencer stops nothing on the honest nodes' behalf.
-    fn request_signing(&mut self, draft: &Draft, root: Root) -> Submission {
+    /// It has no once-tag and no expiry, so the sequencer stops nothing on the honest nodes' behalf.
+    fn request_vouching(&mut self, draft: &Draft, root: impl Fn(MemberId) -> Root) -> Submission {
         let sealed = draft.encrypt(&self.registry.roster, self.keyring.channels(), &mut self.rng);
-        let signature = root.vouch(self.keyring.secret());
-        let common = Bytes::from(encode(&Message::Request { signature }));
+        let parts = sealed.expect("its views are for members").parts.into_iter();
+        let parts = Vec::from_iter(parts.map(|(to, part)| {
+            (to, root(to).vouch(&part, to, &self.keyring).expect("it is a member"))
+        }));
         // No vote can name the leaves of a tree that is too large.
         let fits = draft.tree.leaves.len() <= MAX_LEAVES;
         let leaves =
             if fits { draft.tree.leaves_of(self.keyring.me()) } else { LeafSet::default() };
-        let approval = Ballot::Approve { root: draft.tree.root(), leaves };
-        self.approvals.insert(common.clone(), (approval, draft.tree.secret));
-        let parts = sealed.expect("its views are for members").parts.into_iter().collect();
+        let ballot = Ballot::Approve { root: draft.tree.root(), leaves };
+        self.approvals.push(Approval { parts: parts.clone(), ballot, secret: draft.tree.secret });
+        let common = encode(&Message::Request).into();
         Submission { class: Class::Starts, expires_at: Timestamp::MAX, once: None, common, parts }
     }
 

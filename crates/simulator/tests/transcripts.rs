@@ -242,7 +242,7 @@ impl Play {
 }
 
 fn is_request(sequenced: &Sequenced) -> bool {
-    matches!(decode(&sequenced.submission.common), Ok(Message::Request { .. }))
+    matches!(decode(&sequenced.submission.common), Ok(Message::Request))
 }
 
 fn describe(answer: Result<TradeState, Problem>) -> String {

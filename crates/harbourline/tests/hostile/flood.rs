@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use client::{Client, Wait};
+use commit::Message;
 use commit::codec::encode;
-use commit::{Message, Root};
 use ledger::{Outcome, TradeState, Update};
 use stream::{Class, Event, MemberId, Start, Submission, Timestamp};
 use tokio::sync::watch;
@@ -31,11 +31,10 @@ const ENCAPSULATION_BYTES: usize = 32;
 /// What costs its readers most for each byte: a request, for the mediator and for every node that
 /// the honest trades need, with parts just long enough that each must try its key on them.
 fn small_request(market: &TestCluster, class: Class) -> Submission {
-    let keys = commit::read_keys(&market.cluster().node_dir("bank-c").join("keys/seed")).unwrap();
-    let common = encode(&Message::Request { signature: Root::default().vouch(&keys) }).into();
+    let common = encode(&Message::Request).into();
     let nodes = ["bank-a", "custodian", "central-bank", "bank-c"].map(|node| member(market, node));
     let recipients = nodes.into_iter().chain([MemberId::MEDIATOR]);
-    let mut parts = Vec::from_iter(recipients.map(|member| (member, vec![9; 48].into())));
+    let mut parts = Vec::from_iter(recipients.map(|member| (member, vec![9; 64].into())));
     parts.sort();
     Submission { class, expires_at: Timestamp::MAX, once: None, common, parts }
 }

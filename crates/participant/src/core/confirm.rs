@@ -3,8 +3,7 @@
 //! The order of the checks is a rule. A request that its submitter's host did not send leaves no
 //! trace, and nothing is reserved or said about funds until the parties are known to have agreed.
 
-use commit::Reason;
-use envelope::Signature;
+use commit::{Reason, Vouched};
 use seal::Opened;
 use store::StoreError;
 use stream::Delivery;
@@ -34,11 +33,7 @@ impl From<StoreError> for Objection {
 }
 
 impl Step<'_> {
-    pub(super) fn confirm(
-        &mut self,
-        request: &Delivery,
-        signature: &Signature,
-    ) -> Result<Flight, StoreError> {
+    pub(super) fn confirm(&mut self, request: &Delivery) -> Result<Flight, StoreError> {
         let mut flight = Flight {
             requested_at: request.timestamp,
             deadline: self.context.keyring.roster().deadline(request.timestamp),
@@ -47,7 +42,7 @@ impl Step<'_> {
             stance: Stance::Waiting,
             needs: Needs::new(),
         };
-        flight.stance = match self.check(request, signature, &mut flight) {
+        flight.stance = match self.check(request, &mut flight) {
             Ok(stance) => stance,
             Err(Objection::Reject(reason)) => Stance::Rejected(reason),
             Err(Objection::Store(error)) => return Err(error),
@@ -56,16 +51,12 @@ impl Step<'_> {
     }
 
     /// Fills in `flight` as far as the checks pass.
-    fn check(
-        &mut self,
-        request: &Delivery,
-        signature: &Signature,
-        flight: &mut Flight,
-    ) -> Result<Stance, Objection> {
-        let opened = seal::open(&request.part, &self.context.keyring, &self.context.directory);
+    fn check(&mut self, request: &Delivery, flight: &mut Flight) -> Result<Stance, Objection> {
+        let part = Vouched::split(&request.part).map_err(Reason::from)?;
+        let opened = seal::open(part.sealed, &self.context.keyring, &self.context.directory);
         let view = opened.map_err(Reason::from)?;
         flight.tree = Some((view.root, view.secret));
-        self.check_is_new_trade(&view, request, signature)?;
+        self.check_is_new_trade(&view, &part, request)?;
 
         let Opened { header, terms, legs, .. } = view;
         let trade = Part { key: header.key, authority: header.authority, terms, legs };
@@ -82,11 +73,11 @@ impl Step<'_> {
     fn check_is_new_trade(
         &self,
         view: &Opened,
+        part: &Vouched,
         request: &Delivery,
-        signature: &Signature,
     ) -> Result<(), Objection> {
         if !self.context.directory.is_hosted_by(&view.header.key.submitter, request.sender)
-            || view.root.check_vouched(request.sender, signature, &self.context.keyring).is_err()
+            || part.check(view.root, request.sender, &self.context.keyring).is_err()
         {
             return Err(Reason::Malformed.into());
         }

@@ -253,19 +253,20 @@ impl Desk<'_> {
     /// A node sends only what it will itself recognise when it comes back.
     fn vouch(&self, sealed: Sealed) -> Result<(Submission, Opened), Problem> {
         let keyring = &self.context.keyring;
-        let is_addressed_to_members = sealed.parts.contains_key(&MemberId::MEDIATOR)
-            && sealed.parts.keys().all(|member| keyring.roster().keys(*member).is_some());
-        let own_part = sealed.parts.get(&keyring.me()).filter(|_| is_addressed_to_members);
+        let has_mediator = sealed.parts.contains_key(&MemberId::MEDIATOR);
+        let own_part = sealed.parts.get(&keyring.me()).filter(|_| has_mediator);
         let view =
             own_part.and_then(|part| seal::open(part, keyring, &self.context.directory).ok());
         let view = view.ok_or_else(unsound)?;
+        let parts = sealed.parts.iter().map(|(recipient, part)| {
+            Ok((*recipient, view.root.vouch(part, *recipient, keyring).map_err(|_| unsound())?))
+        });
         let request = check_size(Submission {
             class: Class::Starts,
             expires_at: view.expires_at,
             once: Some(self.once_tag(&(&view.header.key, None::<&Party>))),
-            common: encode(&Message::Request { signature: view.root.vouch(keyring.secret()) })
-                .into(),
-            parts: sealed.parts.into_iter().collect(),
+            common: encode(&Message::Request).into(),
+            parts: parts.collect::<Result<_, Problem>>()?,
         })?;
         Ok((request, view))
     }

@@ -17,7 +17,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::Config;
 use super::backups::{block_until, keep_backing_up};
-use super::lookahead::Lookahead;
 use super::recovery::{self, Finding};
 use super::shared::{Serving, Shared};
 use crate::{Fault, Participant};
@@ -139,7 +138,7 @@ async fn read(
     serving: &Arc<Serving>,
     shared: &Shared,
 ) -> Result<(), Stop> {
-    let (mut is_connected, mut next, mut lookahead) = (false, None, Lookahead::default());
+    let (mut is_connected, mut next) = (false, None);
     loop {
         let waiting_for = match (is_connected, core.has_caught_up()) {
             (false, _) => Some("a sequencer"),
@@ -164,7 +163,6 @@ async fn read(
             }
             Some(Event::Batch(mut batch)) => {
                 next = merge_waiting(&mut batch, &mut events);
-                lookahead.start(&batch.deliveries, core.context());
                 apply(&mut core, &batch, serving, shared)?;
             }
             Some(Event::Disconnected) => is_connected = false,

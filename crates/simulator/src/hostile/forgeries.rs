@@ -31,14 +31,17 @@ impl Hostile {
         votes
     }
 
-    /// A commit of every request that it knows, under the right key wherever it was a recipient.
+    /// A commit of every request that it knows, under the right key wherever it was a recipient,
+    /// and with the tags that it would make if it were the mediator.
     pub(super) fn forged_verdicts(&self, aim: &Aim) -> Vec<Submission> {
+        let mediator = self.posing_as(MemberId::MEDIATOR);
         let forged = self.known.iter().map(|known| {
             let (root, secret) = known.tree.unzip();
             let (requested_at, root) = (known.requested_at, root.unwrap_or_default());
             let verdict = Verdict { requested_at, root, decision: Decision::Commit };
             let sealed = verdict.seal(secret.as_ref(), self.keyring.secret());
-            Submission { once: None, ..sealed.submission(&self.members(), aim.expires_at) }
+            let forged = sealed.tagged_submission(&self.members(), aim.expires_at, &mediator);
+            Submission { once: None, ..forged }
         });
         forged.collect()
     }
@@ -101,8 +104,7 @@ impl Hostile {
 
     /// Random bytes under each kind of heading, to every member and to two that do not exist.
     pub(super) fn garbage(&mut self, aim: &Aim) -> Vec<Submission> {
-        let signature = Root::default().vouch(self.keyring.secret());
-        let headings = [Message::Request { signature }, Message::Vote, Message::Notice];
+        let headings = [Message::Request, Message::Vote, Message::Notice];
         let commons = headings.iter().map(|heading| encode(heading).into()).chain([self.noise()]);
         let recipients =
             [&[MemberId::GOVERNANCE], &*self.members(), &[MemberId(u16::MAX)]].concat();

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use commit::Confirmers;
+use bytes::Bytes;
+use commit::{Confirmers, Keyring, Root};
+use envelope::Tag;
 use ledger::{Coordination, Instruction, Party};
 use rand::RngExt;
 use seal::{Contents, Contribution, Draft};
@@ -19,11 +21,52 @@ impl Hostile {
 
     /// The victim is shown the aim. The mediator is shown a tree with the same confirmers and the
     /// same secret, so that the victim can read the verdict, but with another last leg.
-    pub(super) fn two_trees(&mut self, aim: &Aim, signs_victims: bool) -> Submission {
+    fn draft_two_trees(&mut self, aim: &Aim) -> (Draft, Root, Root) {
         let mut draft = self.draft(&aim.trade, aim.expires_at);
         let victims_root = draft.tree.root();
         draft.tree.leaves.last_mut().expect("it has a leg").content.0 = self.rng.random();
-        self.request_signing(&draft, if signs_victims { victims_root } else { draft.tree.root() })
+        let mediators_root = draft.tree.root();
+        (draft, victims_root, mediators_root)
+    }
+
+    pub(super) fn two_trees(&mut self, aim: &Aim, vouches_for_victims: bool) -> Submission {
+        let (draft, victims, mediators) = self.draft_two_trees(aim);
+        self.request_vouching(&draft, |_| if vouches_for_victims { victims } else { mediators })
+    }
+
+    /// Each recipient has a tag of its own, so each can be told that its own root is the one.
+    pub(super) fn two_trees_both_vouched(&mut self, aim: &Aim) -> Submission {
+        let (draft, victims, mediators) = self.draft_two_trees(aim);
+        self.request_vouching(
+            &draft,
+            |to| if to == MemberId::MEDIATOR { mediators } else { victims },
+        )
+    }
+
+    /// The victim gets random bytes for a tag, or the good one that the mediator has.
+    pub(super) fn with_forged_tag(&mut self, aim: &Aim) -> Submission {
+        let request = self.as_it_is(aim);
+        let (random, mediators) = (self.rng.random::<Tag>(), split_tag(&request.parts[0].1).1);
+        let tag = if self.rng.random() { random } else { mediators };
+        with_tag(request, aim.victim, &tag)
+    }
+
+    pub(super) fn without_tag(&mut self, aim: &Aim) -> Submission {
+        with_tag(self.as_it_is(aim), aim.victim, &[])
+    }
+
+    /// The victim gets the tag that it would itself have made for the attacker, under their one key.
+    pub(super) fn with_reflected_tags(&mut self, aim: &Aim) -> Submission {
+        let draft = self.draft(&aim.trade, aim.expires_at);
+        let (request, me) = (self.request(&draft), self.keyring.me());
+        let mut roster = self.registry.roster.clone();
+        let members = &self.registry.roster.members;
+        roster
+            .members
+            .extend([(me, members[&aim.victim].clone()), (aim.victim, members[&me].clone())]);
+        let mirror = Keyring::new(aim.victim, self.keyring.secret().clone()).with_roster(roster);
+        let tag = draft.tree.root().vouch(&[], me, &mirror.expect("the roster now has its keys"));
+        with_tag(request, aim.victim, &tag.expect("it is a member"))
     }
 
     pub(super) fn without_part(&mut self, aim: &Aim, member: MemberId) -> Submission {
@@ -138,6 +181,18 @@ impl Hostile {
 
 pub(super) fn sides(aim: &Aim) -> BTreeSet<Party> {
     aim.trade.legs.iter().flat_map(|leg| [leg.sender.clone(), leg.receiver.clone()]).collect()
+}
+
+fn split_tag(part: &[u8]) -> (&[u8], Tag) {
+    let (sealed, tag) = part.split_last_chunk().expect("a part ends with its tag");
+    (sealed, *tag)
+}
+
+fn with_tag(mut request: Submission, member: MemberId, tag: &[u8]) -> Submission {
+    for (_, part) in request.parts.iter_mut().filter(|(recipient, _)| *recipient == member) {
+        *part = Bytes::from([split_tag(part).0, tag].concat());
+    }
+    request
 }
 
 /// Gives each view the hashes that stand for whatever it no longer shows of the tree as it is now.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use commit::codec::decode;
 use commit::{Ballot, Keyring, Message, Vote};
-use stream::{MemberId, Submission, Timestamp};
+use stream::{Delivery, MemberId, Submission, Timestamp};
 
 use crate::environment::{Breach, Checked, require};
 use crate::tally::{Group, Tally};
@@ -40,6 +40,19 @@ impl Ballots {
         let Ok(Message::Verdict(verdict)) = decode(&submission.common) else {
             return Err(Breach("the mediator sent something other than a verdict".into()));
         };
+        // Recipients with good tags never look at the signature, and the others must agree with them.
+        let untagged = Delivery {
+            timestamp: Timestamp::ZERO,
+            sender: MemberId::MEDIATOR,
+            common: submission.common.clone(),
+            part: Default::default(),
+            recipients: Vec::new(),
+        };
+        require!(
+            verdict.authenticate(&untagged, &self.mediator).is_ok(),
+            "the verdict on {} is not signed",
+            verdict.requested_at
+        );
         let first = self.verdicts.entry(verdict.requested_at).or_insert_with(|| submission.clone());
         require!(first == submission, "two verdicts on {} differ", verdict.requested_at);
         Ok(())

@@ -81,11 +81,11 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, readable: &mut Vec<u8>) {
                 parcels.extend(side.parcels.into_values().map(|it| (delivery.sender, it)));
             }
         }
-    } else if let Ok(commit::Message::Request { .. }) = decode(&delivery.common) {
+    } else if let Ok(commit::Message::Request) = decode(&delivery.common) {
         let purposes =
             if reader.me() == MemberId::MEDIATOR { [BLIND_TREE, VIEW] } else { [VIEW, BLIND_TREE] };
-        let opened =
-            purposes.into_iter().find_map(|it| reader.secret().open(it, &delivery.part).ok());
+        let sealed = commit::Vouched::split(&delivery.part).map_or(&[][..], |part| part.sealed);
+        let opened = purposes.into_iter().find_map(|it| reader.secret().open(it, sealed).ok());
         let opened = opened.unwrap_or_default();
         if let Ok(View { contents: Contents::Parcels(placed), .. }) = decode(&opened) {
             parcels.extend(placed.into_iter().map(|it| (it.author, it.ciphertext)));

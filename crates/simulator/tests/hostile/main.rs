@@ -7,6 +7,7 @@ mod extremes;
 mod forgeries;
 mod holdings;
 mod instructions;
+mod tags;
 mod trees;
 
 use commit::Ballot;
