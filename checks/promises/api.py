@@ -108,10 +108,12 @@ class Api:
         return self.pb.Status.Name(status).removeprefix("STATUS_")
 
     def update(self, update):
+        def name(contract):
+            return contract.offset, contract.leg, contract.serial
+
         def runs(found):
             return [
-                (r.owner, r.instrument, r.first.offset, r.first.leg, r.first.serial, r.count, r.amount, r.lot)
-                for r in found
+                (r.owner, r.instrument, *name(r.first), r.count, r.amount, r.lot, name(r.last)) for r in found
             ]
 
         return {
@@ -156,9 +158,12 @@ class Api:
 
 
 def _printed_update(update):
+    def name(text):
+        return tuple(map(int, text.split("-")))
+
     def runs(found):
         return [
-            (r["owner"], r["instrument"], *map(int, r["first"].split("-")), r["count"], r["amount"], r["lot"] or "")
+            (r["owner"], r["instrument"], *name(r["first"]), r["count"], r["amount"], r["lot"] or "", name(r["last"]))
             for r in found
         ]
 

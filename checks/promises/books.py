@@ -19,7 +19,7 @@ def load(path):
             for update in updates_in(entry):
                 update["legs"] = sorted(Leg(*leg) for leg in update["legs"])
                 for side in ("consumed", "created"):
-                    update[side] = sorted(Run(*run) for run in update[side])
+                    update[side] = sorted(Run(*run[:-1], tuple(run[-1])) for run in update[side])
             events[entry["event"]].append(entry)
     return events
 
@@ -29,10 +29,21 @@ def updates_in(entry):
 
 
 def contracts(runs):
-    """Yields (id, run, amount). The load issues only amounts that divide evenly."""
+    """Yields (id, run, amount) of runs that were created. The load issues only amounts that divide evenly."""
     for run in runs:
         for serial in range(run.serial, run.serial + run.count):
             yield (run.offset, run.leg, serial), run, run.amount // run.count
+
+
+def take(live, run):
+    """Removes and returns the {id: value} that a consumed run names. `live` has a dict for each `pool_of`."""
+    pool = live[pool_of(run)]
+    names = sorted(name for name in pool if (run.offset, run.leg, run.serial) <= name <= run.last)
+    return {name: pool.pop(name) for name in names}
+
+
+def pool_of(run):
+    return run.owner, run.instrument, run.lot
 
 
 def movements(legs):
@@ -152,13 +163,14 @@ class Books:
         """Yields each read with the contracts that are live at its offset, by the issuers' histories."""
         updates = [(party, u) for party in ISSUER.values() for u in self.history[party]]
         updates.sort(key=lambda pair: pair[1]["offset"])
-        live, done = {}, 0
+        live, done = defaultdict(dict), 0
         for read in sorted(reads, key=lambda read: read["offsets"][0]):
             while done < len(updates) and updates[done][1]["offset"] <= read["offsets"][0]:
                 issuer, update = updates[done]
                 for name, run, amount in contracts(r for r in update["created"] if ISSUER[r.instrument] == issuer):
-                    live[name] = (run.owner, run.instrument, *name, amount, run.lot)
-                for name, _, _ in contracts(r for r in update["consumed"] if ISSUER[r.instrument] == issuer):
-                    live.pop(name, None)
+                    live[pool_of(run)][name] = (run.owner, run.instrument, *name, amount, run.lot)
+                for run in update["consumed"]:
+                    if ISSUER[run.instrument] == issuer:
+                        take(live, run)
                 done += 1
-            yield read, live.values()
+            yield read, [contract for pool in live.values() for contract in pool.values()]

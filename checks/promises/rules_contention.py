@@ -3,7 +3,7 @@
 import heapq
 from collections import Counter, defaultdict
 
-from books import contracts
+from books import contracts, pool_of, take
 from promises import promise
 from world import DECISION_TIMEOUT_US, ISSUER
 
@@ -78,14 +78,14 @@ def oldest_first(books):
             for (owner, paid_in, lot), due in _debits(books.commits[update["key"]][1]).items():
                 if paid_in == instrument and not lot:
                     runs = [r for r in update["consumed"] if (r.owner, r.instrument, r.lot) == (owner, instrument, "")]
-                    taken = sorted(name for name, _, _ in contracts(runs))
-                    oldest = heapq.nsmallest(len(taken), live[owner])
-                    amounts = [live[owner].pop(name, 0) for name in taken]
+                    oldest = heapq.nsmallest(sum(run.count for run in runs), live[owner, instrument, ""])
+                    named = {name: amount for run in runs for name, amount in take(live, run).items()}
+                    taken, amounts = list(named), list(named.values())
                     held = taken == oldest and sum(amounts[:-1]) < due <= sum(amounts)
                     yield held, (update["key"], owner, "paid", due, "with", taken, amounts, "but the oldest:", oldest)
             for name, run, amount in contracts(update["created"]):
                 if run.instrument == instrument and not run.lot:
-                    live[run.owner][name] = amount
+                    live[pool_of(run)][name] = amount
 
 
 @promise("F5", "A new trade that needs a silent node is turned away, and a known id still gets its outcome")

@@ -3,7 +3,7 @@
 import bisect
 from collections import Counter, defaultdict
 
-from books import contracts, movements
+from books import contracts, movements, pool_of, take
 from promises import promise
 from world import (
     BROKER,
@@ -59,20 +59,21 @@ def one_outcome(books):
 @promise("C4", "No contract is consumed by more than one committed trade")
 def no_double_spend(books):
     for party, updates in books.history.items():
-        live, ever = {}, set()
+        live, ever = defaultdict(dict), set()
         for update in updates:
             for run in update["consumed"]:
-                taken = [live.pop(name, None) for name, _, _ in contracts([run])]
-                held = None not in taken and sum(amount for _, amount in taken) == run.amount
-                yield (
-                    held and {owner for owner, _ in taken} == {run.owner},
-                    (party, update["key"], "consumed", run, taken),
-                )
+                taken = take(live, run)
+                ends = (min(taken, default=None), max(taken, default=None))
+                held = ends == ((run.offset, run.leg, run.serial), run.last) and len(taken) == run.count
+                yield held and sum(taken.values()) == run.amount, (party, update["key"], "consumed", run, taken)
+            for run in update["created"]:
+                if run.last != (run.offset, run.leg, run.serial + run.count - 1):
+                    yield False, (party, update["key"], "created", run, "whose ids are not consecutive")
             for name, run, amount in contracts(update["created"]):
                 if name in ever:
                     yield False, (party, "saw", name, "created twice")
                 ever.add(name)
-                live[name] = (run.owner, amount)
+                live[pool_of(run)][name] = amount
     moved = Counter(leg.lot for _, legs in books.commits.values() for leg in legs if leg.lot and leg.kind != "issue")
     for lot, times in moved.items():
         yield times == 1, ("lot", lot, "was won", times, "times")

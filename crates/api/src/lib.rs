@@ -14,8 +14,8 @@ pub use status::{PROBLEM_TRAILER, explain_refusal, request_too_large, to_problem
 /// The largest request that a node accepts.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 
-/// The largest response that a client accepts. One debit can consume very many contracts, and its
-/// update names them all.
+/// The largest response that a client accepts. Pages and batches of updates stay far below it, but
+/// a party's balances, its mandates and the registry come whole.
 pub const MAX_RESPONSE_BYTES: usize = 256 << 20;
 
 /// The longest token, which is enough for several thousand parties.

@@ -71,22 +71,18 @@ pub struct Contract {
     pub lot: Option<LotName>,
 }
 
-/// Contracts with consecutive serial numbers, so that a bulk issue is one line of an update.
+/// One line of an update: one lot, or all of an account's other contracts from `first` to `last`.
+/// So a bulk issue is one line, and so is a payment, however many contracts it sweeps up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContractRun {
     pub owner: Party,
     pub instrument: Instrument,
     pub first: ContractId,
-    pub count: u32,
+    pub last: ContractId,
+    pub count: u64,
     /// Of the whole run.
     pub amount: u64,
     pub lot: Option<LotName>,
-}
-
-impl From<Contract> for ContractRun {
-    fn from(Contract { id, owner, instrument, amount, lot }: Contract) -> Self {
-        Self { owner, instrument, first: id, count: 1, amount: amount.get(), lot }
-    }
 }
 
 /// What one party holds of one instrument.

@@ -23,7 +23,6 @@ mod confirm;
 mod flights;
 mod needs;
 mod notices;
-mod pool;
 mod queues;
 mod reserve;
 

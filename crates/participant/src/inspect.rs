@@ -19,7 +19,7 @@ impl Inspection {
     pub fn updates(&self) -> Result<Vec<(Party, Update)>, StoreError> {
         let db = self.0.snapshot();
         let rows = UPDATES.with_prefix(&*db, &());
-        rows.map(|row| row.map(|((party, ..), update)| (party, update))).collect()
+        rows.map(|row| row.map(|(key, entry)| (key.0.clone(), entry.into_update(key)))).collect()
     }
 
     pub fn contracts(&self) -> Result<Vec<Contract>, StoreError> {
@@ -28,7 +28,7 @@ impl Inspection {
         for row in HOLDINGS.with_prefix(&*db, &()) {
             let (account, holding) = row?;
             for row in CONTRACTS.between(&*db, &(account.clone(), holding.front), &account) {
-                live.push(row.map(|((_, id), pooled)| pooled.contract(&account, id))?);
+                live.push(row.map(|(_, pooled)| pooled.contract(&account))?);
             }
             for row in LOTS.with_prefix(&*db, &account) {
                 live.push(row.map(|((_, name), lot)| lot.contract(&account, &name))?);

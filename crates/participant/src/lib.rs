@@ -11,9 +11,11 @@
 mod context;
 mod core;
 mod desk;
+mod entry;
 mod inspect;
 mod node;
 mod notice;
+mod pool;
 mod schema;
 mod table;
 

@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use commit::Roster;
 use ledger::{
     Amount, Contract, ContractId, Instruction, Instrument, LotLabel, LotName, MandateTerms, Offset,
-    Party, TradeKey, Update,
+    Outcome, Party, TradeKey,
 };
 use seal::{Contribution, Directory, Terms};
 use serde::{Deserialize, Serialize};
 use stream::{MemberId, OnceTag, Position};
 
 use crate::core::Flight;
+use crate::entry::{Entry, EntryKey};
 use crate::table::Table;
 
 /// Whose store this is, and how far into that member's stream the rest of it reflects.
@@ -24,16 +25,18 @@ pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
 /// Every trade id that this node has met.
 pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
 /// Each party's history, by the offset of the outcome and then of the request.
-pub const UPDATES: Table<(Party, Offset, Offset), Update> = Table::new(b'u');
+pub const UPDATES: Table<EntryKey, Entry> = Table::new(b'u');
 
 pub const HOLDINGS: Table<Account, Holding> = Table::new(b'h');
 /// The keys of [`HOLDINGS`] the other way round, for issuers.
 pub const HOLDERS: Table<(Instrument, Party), ()> = Table::new(b'H');
-/// Contracts that pay for legs by amount, oldest first. Those from [`Holding::front`] on are live.
-pub const CONTRACTS: Table<(Account, ContractId), Pooled> = Table::new(b'c');
+/// Contracts that pay for legs by amount, by their place in the account's queue, oldest first.
+/// Those from [`Holding::front`] on are live.
+pub const CONTRACTS: Table<(Account, u64), Pooled> = Table::new(b'c');
 /// Live contracts that move only when a leg names them.
 pub const LOTS: Table<(Account, LotName), Lot> = Table::new(b'L');
-/// A holding as each commit found it, so that a read can go back to before that commit.
+/// A holding as a commit found it, where [`CONTRACTS`] does not tell: the commit moved a lot, or
+/// added nothing to the queue.
 pub const UNDO: Table<(Account, Offset), Undo> = Table::new(b'b');
 /// Every label ever issued, at the issuer's node.
 pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
@@ -50,7 +53,8 @@ pub const CONTRIBUTIONS: Table<(TradeKey, Party), Contribution> = Table::new(b'k
 #[derive(Serialize, Deserialize)]
 pub struct TradeRecord {
     pub requested_at: Offset,
-    pub decided_at: Option<Offset>,
+    /// The outcome, and how many microseconds after the request it took effect.
+    pub decided: Option<(Outcome, u64)>,
     /// The parties on this node that may know of the trade.
     pub parties: BTreeSet<Party>,
     /// At the submitter's node.
@@ -72,10 +76,17 @@ pub struct Holding {
     pub pooled: Total,
     pub lots: Total,
     pub changed_at: Offset,
-    /// Pooled contracts with lower ids have been consumed, and no others.
-    pub front: ContractId,
+    /// How many pooled contracts have been consumed, and so the place of the oldest live one.
+    pub front: u64,
     /// The sum of those.
     pub spent: u128,
+}
+
+impl Holding {
+    /// The place of the next pooled contract to come.
+    pub fn end(&self) -> u64 {
+        self.front + self.pooled.contracts
+    }
 }
 
 /// Wide enough that not even a hostile owner's node, by approving too much, can overflow it.
@@ -85,17 +96,24 @@ pub struct Total {
     pub contracts: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Pooled {
+    pub id: ContractId,
     pub amount: Amount,
-    /// The sum of this contract and all that the account had before it.
-    pub through: u128,
+    /// The sum of all that the account had before this contract.
+    pub before: u128,
+    /// [`Holding::front`], as the commit that created this contract found it.
+    pub front_found: u64,
 }
 
 impl Pooled {
-    pub fn contract(&self, account: &Account, id: ContractId) -> Contract {
+    pub fn through(&self) -> u128 {
+        self.before + u128::from(self.amount)
+    }
+
+    pub fn contract(&self, account: &Account) -> Contract {
         let (owner, instrument) = account.clone();
-        Contract { id, owner, instrument, amount: self.amount, lot: None }
+        Contract { id: self.id, owner, instrument, amount: self.amount, lot: None }
     }
 }
 
@@ -114,7 +132,7 @@ impl Lot {
 
 #[derive(Serialize, Deserialize)]
 pub struct Undo {
-    pub before: Holding,
-    /// The lots that the commit consumed.
-    pub lots: Vec<(LotName, Lot)>,
+    pub front: u64,
+    pub lots: Total,
+    pub consumed_lots: Vec<(LotName, Lot)>,
 }

@@ -194,7 +194,8 @@ mod tests {
             owner: leg.sender.clone(),
             instrument: leg.instrument.clone(),
             first: ContractId { offset: Offset(3), leg: 64, serial: 1 },
-            count: 1,
+            last: ContractId { offset: Offset(4), leg: 2, serial: 0 },
+            count: 2,
             amount: 5,
             lot: leg.lot.clone(),
         };

@@ -105,6 +105,7 @@ fn run_json(run: &ContractRun) -> Value {
         "owner": run.owner,
         "instrument": run.instrument,
         "first": run.first.to_string(),
+        "last": run.last.to_string(),
         "count": run.count,
         "amount": run.amount,
         "lot": lot_text(&run.lot),

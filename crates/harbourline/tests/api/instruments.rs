@@ -1,6 +1,7 @@
 //! Issuing, redeeming, lots, and trades of the largest size.
 
 use client::Holdings;
+use futures::{StreamExt, stream};
 use ledger::{LegKind, MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MEMO_BYTES};
 
 use crate::helpers::*;
@@ -46,8 +47,36 @@ async fn a_bulk_issue_is_the_same_contracts_at_owner_and_issuer_and_can_be_spent
 
     let sweep = trade("bank-c", "sweep", vec![leg("bank-c", "bank-a", "EUR", 1_000_003)]);
     let update = commit(test.cluster(), sweep).await;
-    assert_eq!(update.consumed.iter().map(|run| run.count).sum::<u32>(), count);
+    assert_eq!(update.consumed.iter().map(|run| run.count).sum::<u64>(), u64::from(count));
     assert_eq!(contracts(&test, Holdings::of(&party("bank-c")), update.offset).await, []);
+}
+
+#[tokio::test]
+async fn a_hundred_thousand_contracts_that_came_leg_by_leg_are_spent_as_one_run() {
+    const TRADES: u64 = 1_600;
+    let test = market().await;
+    trust(test.cluster(), "bank-c", "central-bank", &["EUR"]).await;
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    let issuer = test.client("central-bank").await;
+    let payments = (0..TRADES).map(|number| {
+        let size = |place| 1 + (number * 31 + place * 17) % 97;
+        let legs =
+            (0..MAX_LEGS as u64).map(|it| issue("central-bank", "bank-c", "EUR", size(it), 1));
+        settle(&issuer, trade("central-bank", &format!("dust-{number}"), legs.collect()))
+    });
+    let offsets = stream::iter(payments).buffer_unordered(8).map(|it| committed(it).offset);
+    let funded = offsets.fold(Offset::ZERO, async |a, b| a.max(b)).await;
+    let dust = contracts(&test, Holdings::of(&party("bank-c")), funded).await;
+    let (swept, left) = dust.split_at(100_000);
+
+    let amount = swept.iter().map(|contract| contract.amount.get()).sum();
+    let sweep = trade("bank-c", "sweep", vec![leg("bank-c", "bank-a", "EUR", amount)]);
+    let update = commit(test.cluster(), sweep).await;
+    let runs = update.consumed.iter().map(|run| (run.first, run.last, run.count, run.amount));
+    assert_eq!(Vec::from_iter(runs), [(swept[0].id, swept[99_999].id, 100_000, amount)]);
+    let at_issuer = state_at(&test, "central-bank", &key("bank-c", "sweep"), update.offset).await;
+    assert!(matches!(at_issuer, TradeState::Decided(it) if it.consumed == update.consumed));
+    assert!(contracts(&test, Holdings::of(&party("bank-c")), update.offset).await == left);
 }
 
 #[tokio::test]

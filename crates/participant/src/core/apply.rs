@@ -2,26 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{
-    Code, ContractId, ContractRun, Leg, LegKind, LotName, Offset, Outcome, Party, Update,
-};
+use ledger::{Code, ContractId, Leg, LegKind, LotName, Offset, Outcome, Party};
 use seal::Authority;
 use store::StoreError;
 
 use super::flights::Part;
 use super::needs::{Movement, Resource, labels, movements};
-use super::{Step, Topic, pool};
+use super::{Step, Topic};
+use crate::entry::{Entry, Move};
+use crate::pool::{self, Taken};
 use crate::schema::{
     Account, HOLDERS, HOLDINGS, Holding, INSTRUCTIONS, LOT_LABELS, LOTS, Lot, TRADES, TradeRecord,
     UNDO, UPDATES, Undo,
 };
 
-/// The contracts of a trade that this node stores.
-#[derive(Default)]
-struct Moves {
-    consumed: Vec<ContractRun>,
-    created: Vec<ContractRun>,
-}
+/// What became of the contracts that this node stores, each with the place of its leg in the trade.
+type Moves = Vec<(u8, Move)>;
 
 impl Step<'_> {
     pub(super) fn commit(
@@ -30,7 +26,7 @@ impl Step<'_> {
         requested_at: Offset,
         at: Offset,
     ) -> Result<(), StoreError> {
-        let mut moves = Moves::default();
+        let mut moves = Moves::new();
         for (account, movement) in movements(trade, self.context) {
             let before = HOLDINGS.get(&self.db, &account)?.unwrap_or_else(|| {
                 HOLDERS.put(&mut self.db, &(account.1.clone(), account.0.clone()), &());
@@ -38,9 +34,13 @@ impl Step<'_> {
             });
             let mut holding = Holding { changed_at: at, ..before };
             self.move_pooled(&account, &movement, &mut holding, &mut moves)?;
-            let lots = self.move_lots(&account, &movement, &mut holding, &mut moves)?;
+            let consumed_lots = self.move_lots(&account, &movement, &mut holding, &mut moves)?;
             HOLDINGS.put(&mut self.db, &account, &holding);
-            UNDO.put(&mut self.db, &(account.clone(), at), &Undo { before, lots });
+            let mut legs = movement.sends.iter().chain(&movement.receives);
+            if holding.end() == before.end() || legs.any(|(_, leg)| leg.lot.is_some()) {
+                let undo = Undo { front: before.front, lots: before.lots, consumed_lots };
+                UNDO.put(&mut self.db, &(account.clone(), at), &undo);
+            }
             self.changed.extend([Resource::Funds(account.clone()), Resource::Room(account)]);
         }
         for label in labels(trade, self.context) {
@@ -56,7 +56,7 @@ impl Step<'_> {
     }
 
     pub(super) fn abort(&mut self, trade: &Part, code: Code, requested_at: Offset, at: Offset) {
-        self.publish(trade, Outcome::Aborted(code), &Moves::default(), requested_at, at);
+        self.publish(trade, Outcome::Aborted(code), &Moves::new(), requested_at, at);
     }
 
     fn move_pooled(
@@ -66,25 +66,24 @@ impl Step<'_> {
         holding: &mut Holding,
         moves: &mut Moves,
     ) -> Result<(), StoreError> {
-        let id = |leg, serial| ContractId { offset: holding.changed_at, leg, serial };
+        let (offset, front_found) = (holding.changed_at, holding.front);
+        let id = |leg, serial| ContractId { offset, leg, serial };
         let by_amount = |(_, leg): &&(u8, &Leg)| leg.lot.is_none();
         let mut outputs =
             Vec::from_iter(movement.receives.iter().filter(by_amount).map(|(index, leg)| {
                 let count = if let LegKind::Issue { contracts } = leg.kind { contracts } else { 1 };
-                (id(*index, 0), count, leg.amount)
+                (id(*index, 0), count, leg.amount, Move::Received)
             }));
         if let Some((first_paying_leg, _)) = movement.sends.iter().find(by_amount) {
-            let change_id = id(*first_paying_leg, 1);
-            let (consumed, change) = pool::consume(&self.db, account, holding, movement.paid())?;
-            moves.consumed.extend(consumed);
-            outputs.extend(change.map(|change| (change_id, 1, change)));
+            let (taken, change) = pool::consume(&self.db, account, holding, movement.paid())?;
+            moves.push((*first_paying_leg, Move::paid(taken, offset)));
+            outputs.extend(change.map(|it| (id(*first_paying_leg, 1), 1, it, Move::Change(it))));
         }
-        outputs.sort();
-        for (first, count, amount) in outputs {
+        outputs.sort_by_key(|(first, ..)| *first);
+        for (first, count, amount, output) in outputs {
             let ids = (first.serial..).map(|serial| ContractId { serial, ..first });
-            pool::append(&mut self.db, account, holding, ids.zip(amount.split(count)));
-            let ((owner, instrument), amount) = (account.clone(), amount.get());
-            moves.created.push(ContractRun { owner, instrument, first, count, amount, lot: None });
+            pool::append(&mut self.db, account, holding, front_found, ids.zip(amount.split(count)));
+            moves.push((first.leg, output));
         }
         Ok(())
     }
@@ -98,14 +97,16 @@ impl Step<'_> {
         moves: &mut Moves,
     ) -> Result<Vec<(LotName, Lot)>, StoreError> {
         let mut consumed = Vec::new();
-        for name in movement.sends.iter().filter_map(|(_, leg)| leg.lot.clone()) {
+        for (index, leg) in &movement.sends {
+            let Some(name) = leg.lot.clone() else { continue };
             let key = (account.clone(), name);
             let lost = || StoreError::Damaged("a reserved lot is gone".into());
             let lot = LOTS.get(&self.db, &key)?.ok_or_else(lost)?;
             LOTS.delete(&mut self.db, &key);
             holding.lots.amount -= u128::from(lot.amount);
             holding.lots.contracts -= 1;
-            moves.consumed.push(lot.contract(account, &key.1).into());
+            let taken = Taken { first: lot.id, last: lot.id, count: 1, amount: lot.amount.get() };
+            moves.push((*index, Move::paid(taken, holding.changed_at)));
             consumed.push((key.1, lot));
         }
         for (index, leg) in &movement.receives {
@@ -114,7 +115,7 @@ impl Step<'_> {
             let lot = Lot { id, amount: leg.amount };
             holding.lots.amount += u128::from(lot.amount);
             holding.lots.contracts += 1;
-            moves.created.push(lot.contract(account, &name).into());
+            moves.push((*index, Move::Received));
             LOTS.put(&mut self.db, &(account.clone(), name), &lot);
         }
         Ok(consumed)
@@ -131,29 +132,13 @@ impl Step<'_> {
     ) {
         let parties = self.hosted_parties(trade);
         for party in &parties {
-            let context = &*self.context;
-            let concerns_party = |leg: &&Leg| context.stakeholders(leg).any(|it| it == party);
-            let own = |runs: &[ContractRun]| {
-                let is_own = |run: &&ContractRun| {
-                    run.owner == *party || context.is_issuer(party, &run.instrument)
-                };
-                runs.iter().filter(is_own).cloned().collect()
-            };
-            let update = Update {
-                offset: at,
-                requested_at,
-                submitter: trade.key.submitter.clone(),
-                trade_id: trade.key.id.clone(),
-                outcome,
-                legs: trade.legs().filter(concerns_party).cloned().collect(),
-                consumed: own(&moves.consumed),
-                created: own(&moves.created),
-            };
-            UPDATES.put(&mut self.db, &(party.clone(), at, requested_at), &update);
+            let is_issuer = |leg: &Leg| self.context.is_issuer(party, &leg.instrument);
+            let entry = Entry::new(party, &trade.key, outcome, &trade.legs, moves, is_issuer);
+            UPDATES.put(&mut self.db, &(party.clone(), at, requested_at), &entry);
             self.touched.push(Topic::Updates(party.clone()));
         }
-        let record =
-            TradeRecord { requested_at, decided_at: Some(at), parties, terms: trade.terms };
+        let decided = Some((outcome, at.0 - requested_at.0));
+        let record = TradeRecord { requested_at, decided, parties, terms: trade.terms };
         TRADES.put(&mut self.db, &trade.key, &record);
         self.touched.push(Topic::Trade(trade.key.clone()));
     }

@@ -94,7 +94,7 @@ impl Step<'_> {
     fn take_id(&mut self, trade: &Part, request: &Delivery) -> Result<(), StoreError> {
         let record = TradeRecord {
             requested_at: request.timestamp,
-            decided_at: None,
+            decided: None,
             parties: self.hosted_parties(trade),
             terms: trade.terms,
         };

@@ -30,10 +30,11 @@ impl Desk<'_> {
     }
 
     pub(super) fn state(&self, party: &Party, record: &TradeRecord) -> Answer<TradeState> {
-        let Some(decided_at) = record.decided_at else {
+        let Some((_, after_us)) = record.decided else {
             return Ok(TradeState::Pending);
         };
-        let update = UPDATES.get(self.db, &(party.clone(), decided_at, record.requested_at))?;
+        let key = (party.clone(), Offset(record.requested_at.0 + after_us), record.requested_at);
+        let update = UPDATES.get(self.db, &key)?.map(|entry| entry.into_update(key));
         let lost = || StoreError::Damaged("a decided trade has no update".into());
         Ok(TradeState::Decided(update.ok_or_else(lost)?))
     }
@@ -45,7 +46,7 @@ impl Desk<'_> {
         let (mut updates, mut bytes) = (Vec::<Update>::new(), 0);
         let first = (party.clone(), Offset(after.0.saturating_add(1)));
         for row in UPDATES.between(self.db, &first, party) {
-            let (_, update) = row?;
+            let update = row.map(|(key, entry)| entry.into_update(key))?;
             if let Some(through) = updates.last().map(|last| last.offset)
                 && bytes >= BATCH_BYTES
                 && update.offset > through

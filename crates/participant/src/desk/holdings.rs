@@ -1,16 +1,17 @@
 //! Balances and contracts, as of any offset that the node has reached.
 //!
-//! An account's past is in the undo record of its next change, and its pooled contracts are never
-//! deleted. Only for lots does a read cost more the further back it goes.
+//! An account's past is in its queue ([`pool::holding_at`]). Only for lots does a read cost much
+//! more the further back it goes.
 
 use std::collections::BTreeMap;
 
-use ledger::{Balance, Code, Contract, ContractId, Instrument, LotName, Offset, Party, Problem};
+use ledger::{Balance, Code, Contract, Instrument, LotName, Offset, Party, Problem};
 use serde::{Deserialize, Serialize};
 use store::StoreError;
 
 use super::{Answer, Desk};
-use crate::schema::{Account, CONTRACTS, HOLDERS, HOLDINGS, Holding, LOTS, UNDO, Undo};
+use crate::pool;
+use crate::schema::{Account, CONTRACTS, HOLDERS, HOLDINGS, Holding, LOTS};
 
 /// Which accounts a party asks about.
 pub struct Holdings {
@@ -31,14 +32,8 @@ pub struct Cursor {
 /// Within an account, pooled contracts are listed by age, and then lots by name.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Place {
-    Pooled(ContractId),
+    Pooled(u64),
     Lot(LotName),
-}
-
-impl Place {
-    fn of(contract: &Contract) -> Self {
-        contract.lot.clone().map_or(Self::Pooled(contract.id), Self::Lot)
-    }
 }
 
 pub struct Page {
@@ -53,7 +48,7 @@ impl Desk<'_> {
         let mut balances = Vec::new();
         for row in self.accounts(holdings, None, at)? {
             let (account, holding) = row?;
-            let totals = self.holding_at(&account, holding, at)?;
+            let totals = pool::holding_at(self.db, &account, holding, at)?;
             if totals.pooled.contracts + totals.lots.contracts > 0 {
                 let narrow = |amount| u64::try_from(amount).unwrap_or(u64::MAX);
                 balances.push(Balance {
@@ -150,11 +145,10 @@ impl Desk<'_> {
         after: Option<&Place>,
         wanted: usize,
     ) -> Result<BTreeMap<Place, Contract>, StoreError> {
-        let then = self.holding_at(account, now, at)?;
+        let then = pool::holding_at(self.db, account, now, at)?;
         let mut found = BTreeMap::new();
         // Keeps the first that are wanted, and says whether there are enough.
-        let mut offer = |contract: Contract| {
-            let place = Place::of(&contract);
+        let mut offer = |place: Place, contract: Contract| {
             if contract.id.offset <= at && after.is_none_or(|after| place > *after) {
                 found.insert(place, contract);
             }
@@ -164,52 +158,34 @@ impl Desk<'_> {
             found.len() == wanted
         };
 
-        let newest = ContractId { offset: at, leg: u8::MAX, serial: u32::MAX };
         let (first, lots) = match after {
             None => (then.front, None),
-            Some(Place::Pooled(id)) => (then.front.max(*id), None),
-            Some(Place::Lot(name)) => (newest, Some((account.clone(), name.clone()))),
+            Some(Place::Pooled(place)) => (then.front.max(*place), None),
+            Some(Place::Lot(name)) => (then.end(), Some((account.clone(), name.clone()))),
         };
-        for row in CONTRACTS.between(self.db, &(account.clone(), first), &(account.clone(), newest))
-        {
-            if offer(row.map(|((_, id), pooled)| pooled.contract(account, id))?) {
-                return Ok(found);
+        if first < then.end() {
+            let (first, last) = ((account.clone(), first), (account.clone(), then.end() - 1));
+            for row in CONTRACTS.between(self.db, &first, &last) {
+                let ((_, place), pooled) = row?;
+                if offer(Place::Pooled(place), pooled.contract(account)) {
+                    return Ok(found);
+                }
             }
         }
         if then.lots.contracts == 0 {
             return Ok(found);
         }
         for row in LOTS.resume(self.db, account, lots.as_ref()) {
-            if offer(row.map(|((_, name), lot)| lot.contract(account, &name))?) {
+            let ((_, name), lot) = row?;
+            if offer(Place::Lot(name.clone()), lot.contract(account, &name)) {
                 break;
             }
         }
-        for undo in self.changes_after(account, &now, at) {
-            for (name, lot) in undo?.lots {
-                offer(lot.contract(account, &name));
+        for row in pool::undone_after(self.db, account, at) {
+            for (name, lot) in row?.1.consumed_lots {
+                offer(Place::Lot(name.clone()), lot.contract(account, &name));
             }
         }
         Ok(found)
-    }
-
-    fn holding_at(
-        &self,
-        account: &Account,
-        now: Holding,
-        at: Offset,
-    ) -> Result<Holding, StoreError> {
-        let next_change = self.changes_after(account, &now, at).next().transpose()?;
-        Ok(next_change.map_or(now, |undo| undo.before))
-    }
-
-    fn changes_after(
-        &self,
-        account: &Account,
-        holding: &Holding,
-        at: Offset,
-    ) -> impl Iterator<Item = Result<Undo, StoreError>> {
-        let rows = (holding.changed_at > at)
-            .then(|| UNDO.between(self.db, &(account.clone(), Offset(at.0 + 1)), account));
-        rows.into_iter().flatten().map(|row| row.map(|(_, undo)| undo))
     }
 }

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::{
-    Findings, Read, Record, Run, Update,
+    ContractId, Findings, Read, Record, Run, Update,
     contracts::{Contracts, Unspendable, covers},
     findings::report,
     reads,
@@ -200,7 +200,12 @@ impl<'a> Books<'a> {
         match position.live.consume(run) {
             Ok(()) => {}
             Err(Unspendable::Misdescribed) => {
-                report!(self.findings, Unbalanced, "{at}: {} is not as it was created", run.first);
+                report!(
+                    self.findings,
+                    Unbalanced,
+                    "{at}: the run from {} is not the oldest contracts, as they were created",
+                    run.first
+                );
             }
             Err(Unspendable::NotLive(id)) => {
                 let creators = self.histories[self.party.index()].at(id.offset);
@@ -311,7 +316,11 @@ fn well_formed(commit: &Update) -> bool {
     };
     let mut created: Vec<_> = commit.created.iter().map(|run| (run.first, run.count)).collect();
     created.sort_unstable();
+    let is_consecutive = |run: &Run| {
+        run.last == ContractId { serial: run.first.serial + run.count - 1, ..run.first }
+    };
     commit.consumed.iter().chain(&commit.created).all(is_sound)
+        && commit.created.iter().all(is_consecutive)
         && created.iter().all(|(first, _)| first.offset == commit.offset)
         && created.windows(2).all(|pair| !covers(pair[0].0, pair[0].1, pair[1].0))
 }

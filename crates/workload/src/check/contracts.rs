@@ -22,7 +22,8 @@ pub(super) struct Contracts {
 
 pub(super) enum Unspendable {
     NotLive(ContractId),
-    /// The contracts are live, but have other amounts or another lot name.
+    /// The run's ends are live, but it passes over an older contract, or what lies between them has
+    /// another count, another amount or another lot name.
     Misdescribed,
 }
 
@@ -38,29 +39,38 @@ impl Contracts {
     }
 
     pub fn consume(&mut self, run: &Run) -> Result<(), Unspendable> {
-        let (mut next, mut left) = (run.first, run.count);
-        let (mut least, mut most, mut same_lot) = (0, 0, true);
-        while left > 0 {
-            let (first, span) = self.span_of(next).ok_or(Unspendable::NotLive(next))?;
-            let span = span.clone();
-            let before = next.serial - first.serial;
-            let taken = left.min(span.count - before);
-            let after = span.count - before - taken;
-            least += u128::from(taken) * u128::from(span.least);
-            most += u128::from(taken) * u128::from(span.most);
-            same_lot &= span.lot == run.lot;
-            left -= taken;
-            next.serial += taken;
+        let span_of = |id| self.span_of(id).ok_or(Unspendable::NotLive(id));
+        let (start, (end, _)) = (span_of(run.first)?, span_of(run.last)?);
+        let is_lot = start.1.lot.is_some();
+        // Pooled contracts go oldest first, so no range can hide one that was consumed before.
+        let mut pooled = self.spans.iter().filter(|(_, span)| span.lot.is_none());
+        let is_in_turn = is_lot || pooled.next().is_some_and(|(oldest, _)| *oldest == run.first);
+        let ends_agree = start.1.lot == run.lot && self.spans[&end].lot == run.lot;
+        if run.first > run.last || (is_lot && run.first != run.last) {
+            return Err(Unspendable::Misdescribed);
+        }
 
-            self.spans.remove(&first);
-            for (first, count) in [(first, before), (next, after)] {
+        let (mut count, mut least, mut most, mut kept) = (0, 0, 0, Vec::new());
+        let spans = start.0..=end;
+        let within = self.spans.extract_if(spans, |_, span| span.lot.is_some() == is_lot);
+        for (first, span) in within {
+            let place_of = |id| covers(first, span.count, id).then(|| id.serial - first.serial);
+            let from = place_of(run.first).unwrap_or(0);
+            let until = place_of(run.last).map_or(span.count, |place| place + 1);
+            let taken = u128::from(until - from);
+            count += taken;
+            least += taken * u128::from(span.least);
+            most += taken * u128::from(span.most);
+            let after = ContractId { serial: first.serial + until, ..first };
+            for (first, count) in [(first, from), (after, span.count - until)] {
                 if count > 0 {
-                    self.spans.insert(first, Span { count, ..span.clone() });
+                    kept.push((first, Span { count, ..span.clone() }));
                 }
             }
         }
-        let fits = same_lot && (least..=most).contains(&run.amount.into());
-        fits.then_some(()).ok_or(Unspendable::Misdescribed)
+        self.spans.extend(kept);
+        let adds_up = count == run.count.into() && (least..=most).contains(&run.amount.into());
+        (is_in_turn && ends_agree && adds_up).then_some(()).ok_or(Unspendable::Misdescribed)
     }
 
     pub fn holds(&self, contract: &Contract) -> bool {
@@ -79,4 +89,62 @@ impl Contracts {
 pub(super) fn covers(first: ContractId, count: u32, id: ContractId) -> bool {
     (first.offset, first.leg) == (id.offset, id.leg)
         && id.serial.checked_sub(first.serial).is_some_and(|place| place < count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::trace::{InstrumentId, PartyId};
+
+    fn run(first: (u64, u32), last: (u64, u32), count: u32, amount: u64) -> Run {
+        let [first, last] =
+            [first, last].map(|(offset, serial)| ContractId { offset, leg: 1, serial });
+        Run {
+            owner: PartyId(0),
+            instrument: InstrumentId(0),
+            first,
+            last,
+            count,
+            amount,
+            lot: None,
+        }
+    }
+
+    /// 5, a lot, 7, and three of 10.
+    fn position() -> Contracts {
+        let lot = Run { lot: Some("L1".into()), ..run((2, 0), (2, 0), 1, 100) };
+        let mut live = Contracts::default();
+        for run in
+            [run((1, 0), (1, 0), 1, 5), lot, run((3, 0), (3, 0), 1, 7), run((4, 0), (4, 2), 3, 30)]
+        {
+            live.create(&run, true);
+        }
+        live
+    }
+
+    #[test]
+    fn a_range_takes_all_between_its_ends_but_lots_and_takes_it_once() {
+        let mut live = position();
+        assert!(live.consume(&run((1, 0), (4, 1), 4, 32)).is_ok());
+        for again in [run((3, 0), (3, 0), 1, 7), run((4, 1), (4, 2), 2, 20)] {
+            assert!(matches!(live.consume(&again), Err(Unspendable::NotLive(_))));
+        }
+        assert!(live.consume(&run((4, 2), (4, 2), 1, 10)).is_ok());
+        assert_eq!(Vec::from_iter(live.spans.keys().map(|id| id.offset)), [2]);
+    }
+
+    #[test]
+    fn a_range_that_is_wrong_in_any_one_way_is_caught() {
+        for wrong in [
+            run((1, 0), (4, 1), 3, 32),
+            run((1, 0), (4, 1), 4, 33),
+            run((1, 0), (4, 2), 4, 32),
+            run((1, 0), (4, 3), 5, 42),
+            run((1, 0), (2, 0), 1, 5),
+            run((3, 0), (4, 1), 3, 27),
+            run((3, 0), (1, 0), 2, 12),
+        ] {
+            assert!(position().consume(&wrong).is_err(), "{wrong:?}");
+        }
+    }
 }

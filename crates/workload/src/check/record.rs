@@ -158,12 +158,14 @@ impl fmt::Display for ContractId {
     }
 }
 
-/// Contracts with consecutive serial numbers.
+/// One lot, or all of a position's other contracts from `first` to `last`. Those that are created
+/// together have consecutive serial numbers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Run {
     pub owner: PartyId,
     pub instrument: InstrumentId,
     pub first: ContractId,
+    pub last: ContractId,
     pub count: u32,
     /// Of the whole run.
     pub amount: u64,

@@ -135,7 +135,8 @@ fn pay_with(record: &mut Record, id: ContractId) {
     record.reads.clear();
     for party in [ALICE, BANK] {
         let consumed = &mut record.update(party, LOSING_BID + 1).consumed;
-        consumed.iter_mut().find(|run| run.instrument == EUR).unwrap().first = id;
+        let run = consumed.iter_mut().find(|run| run.instrument == EUR).unwrap();
+        (run.first, run.last) = (id, id);
     }
 }
 
@@ -198,7 +199,8 @@ fn contracts_that_do_not_add_up_to_the_legs_are_caught() {
 fn an_owner_and_an_issuer_that_name_different_contracts_are_caught() {
     damaged(&[Disagreement], |record| {
         record.reads.clear();
-        record.update(BANK, ROUND_TRIP - 1).created[0].first.serial = 7;
+        let change = &mut record.update(BANK, ROUND_TRIP - 1).created[0];
+        (change.first.serial, change.last.serial) = (7, 7);
     });
 }
 

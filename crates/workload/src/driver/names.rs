@@ -87,7 +87,8 @@ impl Ids<'_> {
             owner: self.party(&run.owner)?,
             instrument: self.instrument(&run.instrument)?,
             first: contract_id(run.first),
-            count: run.count,
+            last: contract_id(run.last),
+            count: run.count.try_into().map_err(|_| format!("{} contracts", run.count))?,
             amount: run.amount,
             lot: run.lot.map(lot),
         })

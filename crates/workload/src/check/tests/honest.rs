@@ -102,11 +102,23 @@ impl<'a> Honest<'a> {
         created: &mut Vec<Run>,
     ) {
         let Leg { instrument, amount, .. } = *leg;
-        let run =
-            |owner, first, amount, lot| Run { owner, instrument, first, count: 1, amount, lot };
+        let run = |owner, first, amount, lot| Run {
+            owner,
+            instrument,
+            first,
+            last: first,
+            count: 1,
+            amount,
+            lot,
+        };
         if leg.kind == LegKind::Issue {
             let count = if leg.lot.is_some() { 1 } else { amount.min(3) as u32 };
-            return created.push(Run { count, ..run(leg.to, first, amount, leg.lot.clone()) });
+            let last = ContractId { serial: count - 1, ..first };
+            return created.push(Run {
+                last,
+                count,
+                ..run(leg.to, first, amount, leg.lot.clone())
+            });
         }
         let held = self.held.entry((leg.from, instrument)).or_default();
         // The change from an earlier leg goes first.
@@ -119,7 +131,18 @@ impl<'a> Honest<'a> {
         {
             let contract = held.remove(oldest).unwrap();
             taken += contract.amount;
-            consumed.push(run(leg.from, contract.id, contract.amount, contract.lot));
+            let is_same_pool = |it: &&mut Run| {
+                (it.owner, it.instrument) == (leg.from, instrument)
+                    && it.lot.is_none()
+                    && leg.lot.is_none()
+            };
+            if let Some(range) = consumed.iter_mut().find(is_same_pool) {
+                range.last = contract.id;
+                range.count += 1;
+                range.amount += contract.amount;
+            } else {
+                consumed.push(run(leg.from, contract.id, contract.amount, contract.lot));
+            }
         }
         if taken > amount {
             created.push(run(leg.from, ContractId { serial: 1, ..first }, taken - amount, None));

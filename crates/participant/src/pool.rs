@@ -1,0 +1,235 @@
+//! An account's contracts other than lots: a queue, from which a commit takes the oldest.
+//!
+//! Which contracts a commit consumes depends on committed state alone, and never on reservations.
+//! Owner and issuer may hold different ones, and must still consume the same contracts.
+//!
+//! Each contract is a row, under its place in the queue, with the sum of all before it. Consuming
+//! only moves the front. So a payment writes nothing for the contracts that it takes, and finds the
+//! last of them by a search. And the queue is its own history: the contracts of any past moment are
+//! one range of it.
+
+use std::ops::Range;
+
+use ledger::{Amount, ContractId, Offset};
+use store::{Read, StoreError, Transaction};
+
+use crate::schema::{Account, CONTRACTS, Holding, Pooled, Total, UNDO, Undo};
+
+/// Contracts that were consumed together.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Taken {
+    pub first: ContractId,
+    pub last: ContractId,
+    pub count: u64,
+    /// Saturates, as a balance does, if a hostile owner's node has let that pass 2^64.
+    pub amount: u64,
+}
+
+/// `contracts` are in order of id, and newer than any that the account has had.
+pub fn append(
+    db: &mut Transaction,
+    account: &Account,
+    holding: &mut Holding,
+    front_found: u64,
+    contracts: impl Iterator<Item = (ContractId, Amount)>,
+) {
+    let mut key = (account.clone(), 0);
+    for (id, amount) in contracts {
+        key.1 = holding.end();
+        let before = holding.spent + holding.pooled.amount;
+        CONTRACTS.put(db, &key, &Pooled { id, amount, before, front_found });
+        holding.pooled.amount += u128::from(amount);
+        holding.pooled.contracts += 1;
+    }
+}
+
+/// Consumes whole contracts until they cover `owed`. Returns them, and the change.
+pub fn consume(
+    db: &dyn Read,
+    account: &Account,
+    holding: &mut Holding,
+    owed: u128,
+) -> Result<(Taken, Option<Amount>), StoreError> {
+    let target = holding.spent + owed;
+    let first = row(db, account, holding.front)?;
+    let (place, last) = covering(db, account, holding, first, target)?;
+    let (count, amount) = (place + 1 - holding.front, last.through() - holding.spent);
+    holding.pooled.contracts -= count;
+    holding.pooled.amount -= amount;
+    (holding.front, holding.spent) = (place + 1, last.through());
+
+    let amount = u64::try_from(amount).unwrap_or(u64::MAX);
+    let change = u64::try_from(holding.spent - target).expect("it is less than the last contract");
+    Ok((Taken { first: first.id, last: last.id, count, amount }, Amount::new(change).ok()))
+}
+
+/// The contract with which the account's running sum reaches `target`, and its place.
+///
+/// A guess takes the contracts in between to be like the one just read, which is mostly right. But
+/// counterparties choose the sizes, so from the third read on every other one halves what is left.
+fn covering(
+    db: &dyn Read,
+    account: &Account,
+    holding: &Holding,
+    first: Pooled,
+    target: u128,
+) -> Result<(u64, Pooled), StoreError> {
+    let (mut left, mut place, mut contract) = (holding.front..holding.end(), holding.front, first);
+    for reads in 1.. {
+        let steps = |gap: u128| u64::try_from(gap.div_ceil(contract.amount.into()));
+        let guess = if contract.through() < target {
+            left.start = place + 1;
+            place.saturating_add(steps(target - contract.through()).unwrap_or(u64::MAX))
+        } else if contract.before >= target {
+            left.end = place;
+            place.saturating_sub(steps(contract.before - target + 1).unwrap_or(u64::MAX))
+        } else {
+            break;
+        };
+        if left.is_empty() {
+            return Err(lost());
+        }
+        let halve = reads >= 3 && reads % 2 == 1;
+        place = if halve { middle(&left) } else { guess.clamp(left.start, left.end - 1) };
+        contract = row(db, account, place)?;
+    }
+    Ok((place, contract))
+}
+
+/// The holding as it was at `at`, given what it is `now`.
+pub fn holding_at(
+    db: &dyn Read,
+    account: &Account,
+    now: Holding,
+    at: Offset,
+) -> Result<Holding, StoreError> {
+    if now.changed_at <= at {
+        return Ok(now);
+    }
+    let end = first_where(0..now.end(), |place| {
+        let contract = CONTRACTS.get(db, &(account.clone(), place))?;
+        Ok(contract.is_some_and(|it| it.id.offset > at))
+    })?;
+    // The next commit left a contract or an undo row, and either says where the front was.
+    let next = (end < now.end()).then(|| row(db, account, end)).transpose()?;
+    let undo = undone_after(db, account, at).next().transpose()?.map(|(_, undo)| undo);
+    let fronts = [next.map(|it| it.front_found), undo.as_ref().map(|it| it.front)];
+    let front = fronts.into_iter().flatten().min().ok_or_else(lost)?;
+
+    let through = next.map_or(now.spent + now.pooled.amount, |it| it.before);
+    let spent = if front < end { row(db, account, front)?.before } else { through };
+    let pooled = Total { amount: through - spent, contracts: end - front };
+    let lots = undo.map_or(now.lots, |it| it.lots);
+    Ok(Holding { pooled, lots, changed_at: at, front, spent })
+}
+
+pub fn undone_after<'a>(
+    db: &'a dyn Read,
+    account: &Account,
+    at: Offset,
+) -> impl Iterator<Item = Result<((Account, Offset), Undo), StoreError>> + use<'a> {
+    UNDO.between(db, &(account.clone(), Offset(at.0.saturating_add(1))), account)
+}
+
+/// The first of `places` at which `holds`, which then holds to their end. The search doubles its
+/// way back from the end, since that is where the answer mostly is.
+pub fn first_where(
+    mut places: Range<u64>,
+    holds: impl Fn(u64) -> Result<bool, StoreError>,
+) -> Result<u64, StoreError> {
+    let mut stride = 1u64;
+    while !places.is_empty() {
+        let place = places.end.saturating_sub(stride).max(middle(&places));
+        if holds(place)? {
+            (places.end, stride) = (place, stride.saturating_mul(2));
+        } else {
+            places.start = place + 1;
+        }
+    }
+    Ok(places.end)
+}
+
+fn middle(places: &Range<u64>) -> u64 {
+    places.start.midpoint(places.end)
+}
+
+fn row(db: &dyn Read, account: &Account, place: u64) -> Result<Pooled, StoreError> {
+    CONTRACTS.get(db, &(account.clone(), place))?.ok_or_else(lost)
+}
+
+fn lost() -> StoreError {
+    StoreError::Damaged("an account's contracts do not add up to its balance".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::collections::VecDeque;
+
+    use proptest::prelude::*;
+    use store::{MemoryStore, Rows, Store};
+
+    use super::*;
+
+    struct Counted<'a>(&'a dyn Read, Cell<u32>);
+
+    impl Read for Counted<'_> {
+        fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+            self.1.update(|reads| reads + 1);
+            self.0.get(key)
+        }
+
+        fn scan(&self, _: Range<Vec<u8>>) -> Rows<'_> {
+            panic!("a payment never scans")
+        }
+    }
+
+    /// Pays each share of what is left, checks it against a plain queue, and returns the most reads.
+    fn pay(sizes: &[u64], percentages: &[u128]) -> u32 {
+        let store = MemoryStore::default();
+        let mut db = Transaction::new(store.snapshot());
+        let account = ("a".parse().unwrap(), "EUR".parse().unwrap());
+        let ids = (1..).map(|at| ContractId { offset: Offset(at), leg: 1, serial: 0 });
+        let mut live: VecDeque<_> =
+            ids.zip(sizes.iter().map(|it| Amount::new(*it).unwrap())).collect();
+        let (mut holding, mut most_reads) = (Holding::default(), 0);
+        append(&mut db, &account, &mut holding, 0, live.iter().copied());
+
+        for percentage in percentages {
+            let Some(&(first, _)) = live.front() else { break };
+            let owed = (holding.pooled.amount * percentage).div_ceil(100);
+            let mut expected = Taken { first, last: first, count: 0, amount: 0 };
+            while u128::from(expected.amount) < owed {
+                let (last, size) = live.pop_front().unwrap();
+                let (count, amount) = (expected.count + 1, expected.amount + size.get());
+                expected = Taken { first, last, count, amount };
+            }
+            let counted = Counted(&db, Cell::new(0));
+            let (taken, change) = consume(&counted, &account, &mut holding, owed).unwrap();
+            assert_eq!(taken, expected);
+            assert_eq!(change.map_or(0, u128::from), u128::from(taken.amount) - owed);
+            assert_eq!(holding.pooled.contracts, live.len() as u64);
+            most_reads = most_reads.max(counted.1.get());
+        }
+        most_reads
+    }
+
+    #[test]
+    fn a_payment_from_like_contracts_takes_two_or_three_reads() {
+        assert_eq!(pay(&[7; 100_000], &[1, 37, 99, 100]), 2);
+        let near_equal = Amount::new(1_000_050_000).unwrap().split(100_000).map(Amount::get);
+        assert!(pay(&Vec::from_iter(near_equal), &[1, 37, 99, 100]) <= 3);
+    }
+
+    proptest! {
+        #[test]
+        fn a_payment_takes_the_oldest_in_logarithmic_reads_whatever_their_sizes(
+            stretches in prop::collection::vec((1..300usize, 0..40u32, 0..3u64), 1..12),
+            percentages in prop::collection::vec(1..=100u128, 1..6),
+        ) {
+            let sizes = stretches.iter().flat_map(|(count, bits, more)| vec![(1 << bits) + more; *count]);
+            let sizes = Vec::from_iter(sizes);
+            prop_assert!(pay(&sizes, &percentages) <= 4 + 2 * sizes.len().ilog2());
+        }
+    }
+}
