@@ -113,7 +113,7 @@ class Api:
 
         def runs(found):
             return [
-                (r.owner, r.instrument, *name(r.first), r.count, r.amount, r.lot, name(r.last)) for r in found
+                (r.owner, r.instrument, *name(r.first), r.count, r.amount, name(r.last), r.lot) for r in found
             ]
 
         return {
@@ -163,7 +163,7 @@ def _printed_update(update):
 
     def runs(found):
         return [
-            (r["owner"], r["instrument"], *name(r["first"]), r["count"], r["amount"], r["lot"] or "", name(r["last"]))
+            (r["owner"], r["instrument"], *name(r["first"]), r["count"], r["amount"], name(r["last"]), r["lot"] or "")
             for r in found
         ]
 

@@ -19,7 +19,7 @@ def load(path):
             for update in updates_in(entry):
                 update["legs"] = sorted(Leg(*leg) for leg in update["legs"])
                 for side in ("consumed", "created"):
-                    update[side] = sorted(Run(*run[:-1], tuple(run[-1])) for run in update[side])
+                    update[side] = sorted(Run(*run, tuple(last), lot) for *run, last, lot in update[side])
             events[entry["event"]].append(entry)
     return events
 

@@ -34,7 +34,7 @@ FINAL = ("COMMITTED", "ABORTED", "REFUSED")
 NEVER_SENT = ("NOT_READY", "OVERLOADED", "NODE_SILENT")
 
 Leg = namedtuple("Leg", "kind sender receiver instrument amount lot memo")
-Run = namedtuple("Run", "owner instrument offset leg serial count amount lot last")
+Run = namedtuple("Run", "owner instrument offset leg serial count amount last lot")
 
 
 def stakeholders(leg):
