@@ -19,12 +19,11 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, Vec::with_capacity(128)).expect("our types always encode")
 }
 
-/// For a message whose length would otherwise tell the sequencer what it says.
-pub fn encode_padded(value: &impl Serialize, length: usize) -> Vec<u8> {
-    let mut bytes = encode(value);
-    assert!(bytes.len() <= length, "the padding is too short for the message");
-    bytes.resize(length, 0);
-    bytes
+/// Appends exactly `length` bytes, for a message whose own length would tell the sequencer what it says.
+pub fn pad_into(bytes: &mut Vec<u8>, value: &impl Serialize, length: usize) {
+    let start = bytes.len();
+    bytes.resize(start + length, 0);
+    postcard::to_slice(value, &mut bytes[start..]).expect("the padding has room for the message");
 }
 
 /// Ignores padding.

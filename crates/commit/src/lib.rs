@@ -31,7 +31,7 @@ pub use vote::{Ballot, Reason, Vote};
 pub enum Message {
     /// A trade. Each part is [`Vouched`] for by the sender: a view, or the blind tree.
     Request,
-    /// The mediator's part is a [`Vote`].
+    /// The mediator's part is one or more [`Vote`]s.
     Vote,
     /// Each part is the mediator's tag, which spares its reader the signature.
     Verdict(SealedVerdict),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Submission, Timestamp};
 use tree::Hash;
 
-use crate::codec::{Malformed, decode, encode, encode_padded, require};
+use crate::codec::{Malformed, decode, encode, pad_into, require};
 use crate::{Keyring, Message, Reason, Root, TradeSecret};
 
 const SIGNATURE: Purpose = "harbourline verdict";
@@ -39,7 +39,8 @@ impl Verdict {
     /// Without the trade's secret, the verdict is one that no recipient can read: an abort.
     pub fn seal(&self, secret: Option<&TradeSecret>, mediator: &SecretKeys) -> SealedVerdict {
         let key = secret.map_or_else(|| mediator.own_key(KEY), verdict_key);
-        let plaintext = encode_padded(&(self.root, self.decision), PADDED_BYTES);
+        let mut plaintext = Vec::new();
+        pad_into(&mut plaintext, &(self.root, self.decision), PADDED_BYTES);
         let ciphertext = Bytes::from(key.encrypt(&encode(&self.requested_at), &plaintext));
         let signature = mediator.sign(SIGNATURE, &encode(&(self.requested_at, &ciphertext)));
         SealedVerdict { requested_at: self.requested_at, ciphertext, signature }

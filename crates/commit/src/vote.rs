@@ -1,14 +1,20 @@
 //! A confirmer's answer to a request.
+//!
+//! The votes that are due together travel together. Each is counted by itself, so how they were
+//! packed, which depends on where a batch happened to end, changes no verdict.
 
-use envelope::Purpose;
+use envelope::{Purpose, SymmetricKey};
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, Submission, Timestamp};
 
-use crate::codec::{Malformed, decode, encode, encode_padded};
+use crate::codec::{Malformed, decode, encode, pad_into, require};
 use crate::{Keyring, LeafSet, Message, Root};
 
 const PURPOSE: Purpose = "harbourline vote";
-const PADDED_BYTES: usize = 56;
+/// Room for any vote. Each takes this much, so an envelope's size tells only how many it holds.
+const PADDED_BYTES: usize = 53;
+/// Keeps the mediator's work for one envelope to a few microseconds.
+const MAX_VOTES: usize = 64;
 
 /// Why a request is rejected. A fixed list, so that no free text can reach the mediator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,25 +54,106 @@ pub struct Vote {
 }
 
 impl Vote {
+    /// Takes each vote with its request's deadline. An envelope expires with the last of its votes,
+    /// and one that is late among them is harmless, as no verdict can follow from it.
+    ///
     /// Fails only if the roster has no mediator.
-    pub fn seal(&self, deadline: Timestamp, voter: &Keyring) -> Result<Submission, Malformed> {
-        let plaintext = encode_padded(self, PADDED_BYTES);
-        let part = voter.encrypt_for(MemberId::MEDIATOR, PURPOSE, &plaintext)?;
-        Ok(Submission {
-            class: Class::Finishes,
-            expires_at: deadline,
-            once: None,
-            common: encode(&Message::Vote).into(),
-            parts: vec![(MemberId::MEDIATOR, part.into())],
-        })
+    pub fn seal_all(
+        votes: impl IntoIterator<Item = (Self, Timestamp)>,
+        voter: &Keyring,
+    ) -> Result<Vec<Submission>, Malformed> {
+        let (mut votes, mut envelopes) = (votes.into_iter().peekable(), Vec::new());
+        while votes.peek().is_some() {
+            let (mut plaintext, mut expires_at) = (Vec::new(), Timestamp::ZERO);
+            for (vote, deadline) in votes.by_ref().take(MAX_VOTES) {
+                pad_into(&mut plaintext, &vote, PADDED_BYTES);
+                expires_at = expires_at.max(deadline);
+            }
+            let part = voter.encrypt_for(MemberId::MEDIATOR, PURPOSE, &plaintext)?;
+            envelopes.push(Submission {
+                class: Class::Finishes,
+                expires_at,
+                once: None,
+                common: encode(&Message::Vote).into(),
+                parts: vec![(MemberId::MEDIATOR, part.into())],
+            });
+        }
+        Ok(envelopes)
     }
 
-    /// Succeeds only if the delivery's sender wrote the vote.
-    pub fn open(delivery: &Delivery, mediator: &Keyring) -> Result<Self, Malformed> {
-        decode(&Self::decrypt(delivery, mediator)?)
+    /// Succeeds only if the delivery's sender wrote the votes. An envelope that is too long is not
+    /// even decrypted.
+    pub fn open_all(delivery: &Delivery, mediator: &Keyring) -> Result<Vec<Self>, Malformed> {
+        require(delivery.part.len() <= MAX_VOTES * PADDED_BYTES + SymmetricKey::OVERHEAD_BYTES)?;
+        Self::decrypt(delivery, mediator)?.chunks(PADDED_BYTES).map(decode).collect()
     }
 
     pub fn decrypt(delivery: &Delivery, mediator: &Keyring) -> Result<Vec<u8>, Malformed> {
         mediator.decrypt_from(delivery.sender, PURPOSE, &delivery.part)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use envelope::{SecretKeys, Seed};
+    use tree::Hash;
+
+    use super::*;
+    use crate::{MAX_LEAVES, Member, Roster};
+
+    const VOTER: MemberId = MemberId::FIRST_PARTICIPANT;
+    const REJECT: Ballot = Ballot::Reject(Reason::Expired);
+
+    /// The voter's and the mediator's.
+    fn keyrings() -> [Keyring; 2] {
+        let secrets = [VOTER, MemberId::MEDIATOR]
+            .map(|id| (id, SecretKeys::derive(&Seed::random(&mut rand::rng()))));
+        let members = (secrets.iter())
+            .map(|(id, secret)| (*id, Member { name: id.to_string(), keys: secret.public() }));
+        let roster = Roster { members: members.collect(), ..Roster::default() };
+        secrets.map(|(id, secret)| Keyring::new(id, secret).with_roster(roster.clone()).unwrap())
+    }
+
+    fn open(envelope: &Submission, mediator: &Keyring) -> Result<Vec<Vote>, Malformed> {
+        let delivery = envelope.delivery_to(MemberId::MEDIATOR, VOTER, Timestamp::ZERO).unwrap();
+        Vote::open_all(&delivery, mediator)
+    }
+
+    #[test]
+    fn every_vote_arrives_in_an_envelope_that_outlasts_its_deadline() {
+        let [voter, mediator] = keyrings();
+        let votes = (0..2 * MAX_VOTES as u64 + 1).map(|time| {
+            (Vote { requested_at: Timestamp(time), ballot: REJECT }, Timestamp(500 - time))
+        });
+        let envelopes = Vote::seal_all(votes.clone(), &voter).unwrap();
+        assert_eq!(Vec::from_iter(envelopes.iter().map(|it| it.expires_at.0)), [500, 436, 372]);
+        let opened = envelopes.iter().flat_map(|it| open(it, &mediator).unwrap());
+        assert!(opened.eq(votes.map(|(vote, _)| vote)));
+        assert!(Vote::seal_all([], &voter).unwrap().is_empty());
+    }
+
+    #[test]
+    fn an_envelopes_size_reveals_no_ballot() {
+        let [voter, _] = keyrings();
+        let largest =
+            Ballot::Approve { root: Root(Hash([255; 32])), leaves: (0..MAX_LEAVES).collect() };
+        let sizes = [[REJECT, REJECT], [largest, REJECT], [largest, largest]].map(|ballots| {
+            let votes = ballots
+                .map(|ballot| (Vote { requested_at: Timestamp::MAX, ballot }, Timestamp::MAX));
+            Vote::seal_all(votes, &voter).unwrap()[0].payload_bytes()
+        });
+        assert_eq!(sizes, [sizes[0]; 3]);
+    }
+
+    #[test]
+    fn an_envelope_with_one_vote_too_many_holds_none() {
+        let [voter, mediator] = keyrings();
+        let vote = Vote { requested_at: Timestamp::ZERO, ballot: REJECT };
+        let mut envelope = Vote::seal_all([(vote, Timestamp::MAX)], &voter).unwrap().remove(0);
+        let mut plaintext = Vec::new();
+        (0..=MAX_VOTES).for_each(|_| pad_into(&mut plaintext, &vote, PADDED_BYTES));
+        envelope.parts[0].1 =
+            voter.encrypt_for(MemberId::MEDIATOR, PURPOSE, &plaintext).unwrap().into();
+        assert_eq!(open(&envelope, &mediator), Err(Malformed));
     }
 }

@@ -11,13 +11,16 @@ use crate::{CryptoError, Purpose};
 pub struct SymmetricKey([u8; 32]);
 
 impl SymmetricKey {
+    /// How much longer a ciphertext is than its plaintext.
+    pub const OVERHEAD_BYTES: usize = 16;
+
     pub fn derive(purpose: Purpose, material: &[u8]) -> Self {
         Self(blake3::derive_key(purpose, material))
     }
 
     /// `context` is authenticated but not sent: the reader must know it.
     pub fn encrypt(&self, context: &[u8], plaintext: &[u8]) -> Vec<u8> {
-        let mut buffer = Vec::with_capacity(plaintext.len() + AES_256_GCM_SIV.tag_len());
+        let mut buffer = Vec::with_capacity(plaintext.len() + Self::OVERHEAD_BYTES);
         buffer.extend_from_slice(plaintext);
         self.cipher()
             .seal_in_place_append_tag(fixed_nonce(), Aad::from(context), &mut buffer)

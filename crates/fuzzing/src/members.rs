@@ -12,6 +12,7 @@ const VIEW: &str = "harbourline view";
 const PARCEL: &str = "harbourline parcel";
 const BLIND_TREE: &str = "harbourline blind tree";
 const VOTE: &str = "harbourline vote";
+const VOTE_BYTES: usize = 53;
 const NOTICE: &str = "harbourline notice";
 
 const TRADES: [&str; 3] = [
@@ -187,8 +188,9 @@ pub mod trees {
     }
 }
 
-/// The last vote that a request is waiting for.
+/// An envelope of votes, with the last that a request is waiting for.
 pub mod votes {
+    use commit::codec::pad_into;
     use commit::{Reason, Vote};
 
     use super::*;
@@ -219,7 +221,12 @@ pub mod votes {
 
     pub fn samples() -> Vec<Vec<u8>> {
         let (_, vote) = waiting();
-        vec![encode(&vote), encode(&Vote { ballot: Ballot::Reject(Reason::Duplicate), ..vote })]
+        let rejection = Vote { ballot: Ballot::Reject(Reason::Duplicate), ..vote };
+        let mut several = Vec::new();
+        for vote in [Vote { requested_at: Offset::ZERO, ..vote }, vote, rejection] {
+            pad_into(&mut several, &vote, VOTE_BYTES);
+        }
+        vec![encode(&vote), encode(&rejection), several]
     }
 }
 

@@ -87,7 +87,11 @@ impl Mediator {
     fn read(&mut self, delivery: &Delivery) -> Result<(), MissingKey> {
         match decode(&delivery.common) {
             Ok(Message::Request) => self.on_request(delivery),
-            Ok(Message::Vote) => self.on_vote(delivery),
+            Ok(Message::Vote) => {
+                for vote in Vote::open_all(delivery, &self.keyring).unwrap_or_default() {
+                    self.on_vote(delivery.sender, vote);
+                }
+            }
             Ok(Message::Roster { roster, signature }) => {
                 let roster = Roster::open(delivery.sender, &roster, &signature, &self.governance);
                 if let Ok(roster) = roster {
@@ -127,10 +131,9 @@ impl Mediator {
         }
     }
 
-    fn on_vote(&mut self, delivery: &Delivery) {
-        if let Ok(vote) = Vote::open(delivery, &self.keyring)
-            && let Some((_, tally)) = self.undecided.get_mut(&vote.requested_at)
-            && let Some(decision) = tally.count(delivery.sender, vote.ballot)
+    fn on_vote(&mut self, voter: MemberId, vote: Vote) {
+        if let Some((_, tally)) = self.undecided.get_mut(&vote.requested_at)
+            && let Some(decision) = tally.count(voter, vote.ballot)
             && let Some((request, _)) = self.undecided.remove(&vote.requested_at)
         {
             self.decide(&request, decision);

@@ -186,9 +186,9 @@ impl Participant {
         self.has_caught_up = true;
         let votes = self.flights.take_unsent().filter_map(|flight| {
             let vote = Vote { requested_at: flight.requested_at, ballot: flight.ballot()? };
-            vote.seal(flight.deadline, &self.context.keyring).ok()
+            Some((vote, flight.deadline))
         });
-        votes.collect()
+        Vote::seal_all(votes, &self.context.keyring).unwrap_or_default()
     }
 }
 

@@ -173,8 +173,9 @@ impl Hostile {
     }
 
     pub fn vote(&self, requested_at: Timestamp, ballot: Ballot) -> Submission {
-        let vote = Vote { requested_at, ballot }.seal(Timestamp::MAX, &self.keyring);
-        vote.expect("the roster has a mediator")
+        let vote = Vote { requested_at, ballot };
+        let envelopes = Vote::seal_all([(vote, Timestamp::MAX)], &self.keyring);
+        envelopes.expect("the roster has a mediator").remove(0)
     }
 
     /// The honest way to split the trade, for the caller to tamper with.

@@ -218,7 +218,7 @@ impl Stage {
         let votes = sent
             .filter(|it| matches!(decode(&it.submission.common), Ok(Message::Vote)))
             .filter_map(|it| it.submission.delivery_to(MemberId::MEDIATOR, it.sender, it.timestamp))
-            .filter_map(|delivery| Vote::open(&delivery, &mediator).ok());
+            .flat_map(|delivery| Vote::open_all(&delivery, &mediator).unwrap_or_default());
         votes.filter(|vote| vote.requested_at == requested_at).map(|vote| vote.ballot).collect()
     }
 

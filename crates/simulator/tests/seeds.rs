@@ -31,6 +31,7 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         (Group::Outcomes, "INSUFFICIENT_FUNDS"),
         (Group::Outcomes, "UNKNOWN_LOT"),
         (Group::Checked, "votes cast again"),
+        (Group::Checked, "envelopes of several votes"),
     ]) {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }

@@ -13,21 +13,25 @@ use super::{Aim, Hostile};
 
 impl Hostile {
     /// On every request that it knows: its own approval again, which is one that the mediator has
-    /// to count only once; the victim's approval; and a rejection where it has no say.
+    /// to count only once; the victim's approval; and a rejection where it has no say. Then its
+    /// own again, each twice, in one envelope.
     pub(super) fn forged_votes(&self, aim: &Aim) -> Vec<Submission> {
         let victim = self.posing_as(aim.victim);
-        let mut votes = Vec::new();
+        let (mut votes, mut own) = (Vec::new(), Vec::new());
         for known in &self.known {
             let requested_at = known.requested_at;
             let root = known.tree.map_or(Root::default(), |(root, _)| root);
             let leaves = (0..=aim.trade.legs.len()).collect();
             let vote = Vote { requested_at, ballot: Ballot::Approve { root, leaves } };
-            votes.extend(vote.seal(Timestamp::MAX, &victim));
-            votes.push(match known.tree {
-                Some(_) => self.vote(requested_at, vote.ballot),
-                None => self.vote(requested_at, Ballot::Reject(Reason::InsufficientFunds)),
-            });
+            votes.extend(Vote::seal_all([(vote, Timestamp::MAX)], &victim).into_iter().flatten());
+            let ballot = match known.tree {
+                Some(_) => vote.ballot,
+                None => Ballot::Reject(Reason::InsufficientFunds),
+            };
+            votes.push(self.vote(requested_at, ballot));
+            own.extend([(Vote { requested_at, ballot }, Timestamp::MAX); 2]);
         }
+        votes.extend(Vote::seal_all(own, &self.keyring).into_iter().flatten());
         votes
     }
 

@@ -22,16 +22,20 @@ impl Ballots {
 
     pub fn vote(&mut self, voter: MemberId, submission: &Submission, tally: &mut Tally) -> Checked {
         let delivery = submission.delivery_to(MemberId::MEDIATOR, voter, Timestamp::ZERO);
-        let Some(Ok(vote)) = delivery.map(|it| Vote::open(&it, &self.mediator)) else {
+        let Some(Ok(votes)) = delivery.map(|it| Vote::open_all(&it, &self.mediator)) else {
             return Err(Breach(format!("the mediator cannot read a vote of {voter}")));
         };
-        let Vote { requested_at, ballot } = vote;
-        if let Some(earlier) = self.votes.insert((voter, requested_at), ballot) {
-            tally.count(Group::Checked, "votes cast again");
-            require!(
-                earlier == ballot,
-                "{voter} voted {earlier:?}, then {ballot:?} on {requested_at}"
-            );
+        if votes.len() > 1 {
+            tally.count(Group::Checked, "envelopes of several votes");
+        }
+        for Vote { requested_at, ballot } in votes {
+            if let Some(earlier) = self.votes.insert((voter, requested_at), ballot) {
+                tally.count(Group::Checked, "votes cast again");
+                require!(
+                    earlier == ballot,
+                    "{voter} voted {earlier:?}, then {ballot:?} on {requested_at}"
+                );
+            }
         }
         Ok(())
     }

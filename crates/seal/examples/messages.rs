@@ -1,0 +1,216 @@
+//! What a trade's messages cost each role, with no store and no network.
+//!
+//! `cargo run --release -p harbourline-seal --example messages`
+//!
+//! One thread plays 150 participants in turn, each with its own keys and directory, so that its
+//! caches are about as cold as theirs. A trade has four legs among four parties, in the cash and
+//! one other instrument, and so about six recipients.
+
+// A measurement may panic as freely as a test.
+#![allow(clippy::unwrap_used)]
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use commit::codec::{decode, encode};
+use commit::{Ballot, Decision, Keyring, Member, Message, Roster, Vote, Vouched};
+use envelope::{SecretKeys, Seed};
+use harbourline_seal::{Channels, Directory, Listing, Opened, Registry, open, seal};
+use ledger::{Amount, InstrumentKind, Leg, Party, Trade, TradeKey};
+use mediator::Mediator;
+use rand::RngExt;
+use stream::{Batch, Class, Delivery, MemberId, Position, Submission, Timestamp};
+
+const PARTICIPANTS: u16 = 150;
+const PARTIES: u16 = 600;
+const INSTRUMENTS: u16 = 2_500;
+/// What is sequenced in two milliseconds at the top of the peak.
+const TRADES_PER_ROUND: usize = 32;
+/// The first rounds agree on keys, and are not counted.
+const ROUNDS: (usize, usize) = (2_000, 1_000);
+
+struct Node {
+    keyring: Keyring,
+    directory: Directory,
+}
+
+#[derive(Default)]
+struct Meter {
+    times: BTreeMap<&'static str, Duration>,
+    bytes: BTreeMap<&'static str, usize>,
+}
+
+impl Meter {
+    fn time<T>(&mut self, what: &'static str, work: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        let result = work();
+        *self.times.entry(what).or_default() += began.elapsed();
+        result
+    }
+}
+
+struct World {
+    registry: Registry,
+    nodes: BTreeMap<MemberId, Node>,
+    mediator: Mediator,
+    client: (Seed, Channels),
+    now: Timestamp,
+    unread: BTreeMap<MemberId, Vec<Delivery>>,
+    meter: Meter,
+}
+
+fn party(number: u16) -> Party {
+    format!("party-{number:04}").parse().unwrap()
+}
+
+fn keys() -> SecretKeys {
+    SecretKeys::derive(&Seed::random(&mut rand::rng()))
+}
+
+fn trade(id: usize) -> Trade {
+    let mut rng = rand::rng();
+    let sides = [(); 4].map(|()| party(rng.random_range(0..PARTIES)));
+    let instruments = [0, rng.random_range(1..INSTRUMENTS)];
+    let legs = (0..4).map(|leg| {
+        let instrument = format!("XS{:06}", instruments[leg % 2]).parse().unwrap();
+        let (sender, receiver) = (sides[leg].clone(), sides[(leg + 1) % 4].clone());
+        let transfer = Leg::transfer(sender, receiver, instrument, Amount::new(250_000).unwrap());
+        Leg { memo: "x".repeat(24).try_into().unwrap(), ..transfer }
+    });
+    let key = TradeKey { submitter: sides[0].clone(), id: format!("t{id}").parse().unwrap() };
+    Trade { key, legs: legs.collect() }
+}
+
+impl World {
+    fn new() -> Self {
+        let secrets = BTreeMap::from_iter((1..PARTICIPANTS + 2).map(|id| (MemberId(id), keys())));
+        let members = secrets
+            .iter()
+            .map(|(id, secret)| (*id, Member { name: id.to_string(), keys: secret.public() }));
+        let roster = Roster { members: members.collect(), ..Roster::default() };
+        let parties = (0..PARTIES).map(|it| (party(it), MemberId(2 + it % PARTICIPANTS)));
+        let instruments = (0..INSTRUMENTS).map(|it| {
+            let listing = Listing { kind: InstrumentKind::Bond, issuer: party(it % 20) };
+            (format!("XS{it:06}").parse().unwrap(), listing)
+        });
+        let directory =
+            Directory { parties: parties.collect(), instruments: instruments.collect() };
+        let nodes = secrets.iter().skip(1).map(|(id, secret)| {
+            let keyring = Keyring::new(*id, secret.clone()).with_roster(roster.clone()).unwrap();
+            (*id, Node { keyring, directory: directory.clone() })
+        });
+        let governance = keys();
+        let mut world = Self {
+            nodes: nodes.collect(),
+            mediator: Mediator::new(secrets[&MemberId::MEDIATOR].clone(), governance.public()),
+            registry: Registry { roster, directory },
+            client: (Seed::random(&mut rand::rng()), Channels::default()),
+            now: Timestamp(1_800_000_000_000_000),
+            unread: BTreeMap::new(),
+            meter: Meter::default(),
+        };
+        world.mediator.on_head(world.now);
+        world.sequence("roster", MemberId::GOVERNANCE, world.registry.roster.publish(&governance));
+        world.mediate();
+        world.unread.clear();
+        world
+    }
+
+    fn sequence(&mut self, what: &'static str, sender: MemberId, submission: Submission) {
+        self.now.0 += 1;
+        *self.meter.bytes.entry(what).or_default() += encode(&submission).len();
+        for (reader, _) in &submission.parts {
+            let delivery = submission.delivery_to(*reader, sender, self.now);
+            self.unread.entry(*reader).or_default().extend(delivery);
+        }
+    }
+
+    fn submit(&mut self, trade: &Trade) {
+        let (key, channels) = &self.client;
+        let sealed = self.meter.time("client seals", || {
+            seal(trade, self.now, &self.registry, key, channels, &mut rand::rng()).unwrap()
+        });
+        let host = self.registry.directory.host(&trade.key.submitter).unwrap();
+        let Node { keyring, directory } = &self.nodes[&host];
+        let (common, parts) = self.meter.time("host vouches", || {
+            let root = open(&sealed.parts[&host], keyring, directory).unwrap().root;
+            let vouch =
+                |(to, part): (&_, &bytes::Bytes)| (*to, root.vouch(part, *to, keyring).unwrap());
+            (encode(&Message::Request).into(), sealed.parts.iter().map(vouch).collect())
+        });
+        let (class, expires_at) = (Class::Starts, Timestamp::MAX);
+        self.sequence("request", host, Submission { class, expires_at, once: None, common, parts });
+    }
+
+    fn mediate(&mut self) {
+        let deliveries = self.unread.remove(&MemberId::MEDIATOR).unwrap_or_default();
+        let batch = Batch { deliveries, through: Position { offset: self.now, chain: [0; 16] } };
+        for verdict in self.meter.time("mediator", || self.mediator.on_batch(&batch).unwrap()) {
+            self.sequence("verdict", MemberId::MEDIATOR, verdict);
+        }
+    }
+
+    fn confirm(&mut self, member: MemberId, requests: &[Delivery]) -> Vec<Opened> {
+        let Node { keyring, directory } = &self.nodes[&member];
+        let check = |request: &Delivery| {
+            let part = Vouched::split(&request.part).unwrap();
+            let view = open(part.sealed, keyring, directory).unwrap();
+            part.check(view.root, request.sender, keyring).unwrap();
+            view
+        };
+        let views =
+            self.meter.time("recipients open", || Vec::from_iter(requests.iter().map(check)));
+        let votes = requests.iter().zip(&views).map(|(request, view)| {
+            let leaves =
+                view.legs.iter().map(|(index, _)| usize::from(*index)).chain([0]).collect();
+            let ballot = Ballot::Approve { root: view.root, leaves };
+            (
+                Vote { requested_at: request.timestamp, ballot },
+                request.timestamp.plus(Duration::from_secs(2)),
+            )
+        });
+        for envelope in
+            self.meter.time("recipients vote", || Vote::seal_all(votes, keyring).unwrap())
+        {
+            self.sequence("votes", member, envelope);
+        }
+        views
+    }
+
+    fn round(&mut self, number: usize) {
+        (0..TRADES_PER_ROUND).for_each(|it| self.submit(&trade(number * TRADES_PER_ROUND + it)));
+        self.mediate();
+        let mut flights = BTreeMap::new();
+        for (member, requests) in std::mem::take(&mut self.unread) {
+            let views = self.confirm(member, &requests);
+            flights.extend(requests.iter().map(|it| (member, it.timestamp)).zip(views));
+        }
+        self.mediate();
+        for (member, verdicts) in std::mem::take(&mut self.unread) {
+            for delivery in verdicts {
+                let Ok(Message::Verdict(verdict)) = decode(&delivery.common) else { panic!() };
+                let view = flights.remove(&(member, verdict.requested_at)).unwrap();
+                let keyring = &self.nodes[&member].keyring;
+                self.meter.time("recipients read the verdict", || {
+                    verdict.authenticate(&delivery, keyring).unwrap();
+                    assert_eq!(verdict.decision_on(view.root, &view.secret), Decision::Commit);
+                });
+            }
+        }
+        assert!(flights.is_empty(), "every recipient has its verdict");
+    }
+}
+
+fn main() {
+    let mut world = World::new();
+    (0..ROUNDS.0).for_each(|number| world.round(number));
+    world.meter = Meter::default();
+    (0..ROUNDS.1).for_each(|number| world.round(number));
+    let trades = ROUNDS.1 * TRADES_PER_ROUND;
+    for (what, time) in world.meter.times {
+        println!("{what:>28}: {:6.1} µs a trade", time.as_secs_f64() * 1e6 / trades as f64);
+    }
+    for (what, bytes) in world.meter.bytes {
+        println!("{what:>28}: {:6} bytes a trade", bytes / trades);
+    }
+}
