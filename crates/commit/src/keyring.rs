@@ -1,10 +1,9 @@
 //! One member's secret keys, together with everybody's public ones as of some moment in the log.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use envelope::{Channels, PairKeys, PublicKeys, Purpose, SecretKeys, Signature, Tag, Verifier};
+use envelope::{Channels, PairKeys, Purpose, SecretKeys, Signature, Tag, Verifier};
 use shell::NodeError;
 use stream::MemberId;
 use tree::Hash;
@@ -38,31 +37,27 @@ pub struct Keyring {
     secret: Arc<SecretKeys>,
     channels: Channels,
     roster: Roster,
-    peers: BTreeMap<MemberId, Peer>,
-}
-
-/// Each of these costs a public-key operation, so it is worked out once, when first needed.
-struct Peer {
-    keys: PublicKeys,
-    verifier: OnceLock<Verifier>,
-    pair_keys: OnceLock<PairKeys>,
+    /// By member id. Each costs a key exchange, so it is worked out once, when first needed.
+    pair_keys: Vec<OnceLock<PairKeys>>,
+    mediator: OnceLock<Verifier>,
 }
 
 impl Keyring {
     /// Knows no members until it is given a roster.
     pub fn new(me: MemberId, secret: SecretKeys) -> Self {
-        let (channels, roster, peers) = Default::default();
-        Self { me, secret: Arc::new(secret), channels, roster, peers }
+        let (channels, roster, pair_keys, mediator) = Default::default();
+        Self { me, secret: Arc::new(secret), channels, roster, pair_keys, mediator }
     }
 
     pub fn with_roster(&self, roster: Roster) -> Result<Self, MissingKey> {
         if roster.keys(self.me) != Some(&self.secret.public()) {
             return Err(MissingKey(self.me));
         }
-        let peer = |keys| Peer { keys, verifier: OnceLock::new(), pair_keys: OnceLock::new() };
-        let peers = roster.members.iter().map(|(id, member)| (*id, peer(member.keys))).collect();
-        let secret = Arc::clone(&self.secret);
-        Ok(Self { me: self.me, secret, channels: Channels::default(), roster, peers })
+        let last = roster.members.keys().last().map_or(0, |id| id.0);
+        let pair_keys = (0..=last).map(|_| OnceLock::new()).collect();
+        let (me, secret, (channels, mediator)) =
+            (self.me, Arc::clone(&self.secret), Default::default());
+        Ok(Self { me, secret, channels, roster, pair_keys, mediator })
     }
 
     pub fn me(&self) -> MemberId {
@@ -82,15 +77,14 @@ impl Keyring {
         &self.roster
     }
 
-    pub fn verify(
+    pub fn verify_mediators(
         &self,
-        signer: MemberId,
         purpose: Purpose,
         message: &[u8],
         signature: &Signature,
     ) -> Result<(), Malformed> {
-        let peer = self.peers.get(&signer).ok_or(Malformed)?;
-        let verifier = peer.verifier.get_or_init(|| peer.keys.verifier());
+        let keys = self.roster.keys(MemberId::MEDIATOR).ok_or(Malformed)?;
+        let verifier = self.mediator.get_or_init(|| keys.verifier());
         Ok(verifier.verify(purpose, message, signature)?)
     }
 
@@ -141,8 +135,12 @@ impl Keyring {
     }
 
     fn pair_keys(&self, member: MemberId) -> Result<&PairKeys, Malformed> {
-        let peer = self.peers.get(&member).ok_or(Malformed)?;
-        Ok(peer.pair_keys.get_or_init(|| self.secret.pair_with(&peer.keys)))
+        let slot = self.pair_keys.get(usize::from(member.0)).ok_or(Malformed)?;
+        if let Some(known) = slot.get() {
+            return Ok(known);
+        }
+        let keys = self.roster.keys(member).ok_or(Malformed)?;
+        Ok(slot.get_or_init(|| self.secret.pair_with(keys)))
     }
 }
 

@@ -85,7 +85,7 @@ impl SealedVerdict {
             return Ok(());
         }
         let signed = encode(&(self.requested_at, &self.ciphertext));
-        reader.verify(MemberId::MEDIATOR, SIGNATURE, &signed, &self.signature)
+        reader.verify_mediators(SIGNATURE, &signed, &self.signature)
     }
 
     /// What an authentic verdict means to someone who was shown `root`. A verdict for any other

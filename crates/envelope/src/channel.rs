@@ -5,7 +5,7 @@
 //! reader that has never seen the channel, or has forgotten it, pays one decapsulation. Both ends
 //! only remember what they could work out again, and so neither keeps anything on disk.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use hpke::aead::ExportOnlyAead;
 use hpke::kdf::HkdfSha256;
@@ -27,7 +27,7 @@ type Encapsulation = [u8; 32];
 /// One process's channels, by recipient. Each starts from fresh randomness, so neither a restored
 /// disk nor a twin can share one.
 #[derive(Default)]
-pub struct Channels(Mutex<BTreeMap<[u8; 32], Channel>>);
+pub struct Channels(Mutex<HashMap<[u8; 32], Channel>>);
 
 #[derive(Clone)]
 struct Channel {
@@ -91,8 +91,8 @@ pub(crate) struct Inbox {
 
 #[derive(Default)]
 struct Known {
-    recent: BTreeMap<Encapsulation, SymmetricKey>,
-    older: BTreeMap<Encapsulation, SymmetricKey>,
+    recent: HashMap<Encapsulation, SymmetricKey>,
+    older: HashMap<Encapsulation, SymmetricKey>,
 }
 
 /// A copy starts out remembering nothing, as after a restart.

@@ -30,6 +30,8 @@ pub struct Mediator {
     offset: Timestamp,
     /// The head of the log when the link last connected.
     head: Option<Timestamp>,
+    /// The log is known to have come this far, read or not. No verdict can now be as early.
+    log_time: Timestamp,
 }
 
 /// What it takes to address a verdict.
@@ -52,6 +54,7 @@ impl Mediator {
             outbox: Vec::new(),
             offset: Timestamp::ZERO,
             head: None,
+            log_time: Timestamp::ZERO,
         }
     }
 
@@ -65,21 +68,28 @@ impl Mediator {
 
     pub fn on_head(&mut self, head: Timestamp) {
         self.head = Some(head);
+        self.on_log_time(head);
+    }
+
+    /// Takes any committed timestamp. A replica that lags passes over the requests whose deadlines
+    /// that shows to be past, and so catches up instead of deciding each too late.
+    pub fn on_log_time(&mut self, time: Timestamp) {
+        self.log_time = self.log_time.max(time);
+        while let Some(oldest) = self.undecided.first_entry()
+            && oldest.get().0.deadline <= self.log_time
+        {
+            oldest.remove();
+        }
     }
 
     /// Returns the verdicts to send.
     pub fn on_batch(&mut self, batch: &Batch) -> Result<Vec<Submission>, MissingKey> {
+        self.on_log_time(batch.through.offset);
         for delivery in &batch.deliveries {
             self.read(delivery)?;
         }
-        let offset = batch.through.offset;
-        self.offset = offset;
-        while let Some(oldest) = self.undecided.first_entry()
-            && oldest.get().0.deadline <= offset
-        {
-            oldest.remove();
-        }
-        self.outbox.retain(|verdict| verdict.expires_at > offset);
+        self.offset = batch.through.offset;
+        self.outbox.retain(|verdict| verdict.expires_at > self.log_time);
         Ok(if self.is_caught_up() { std::mem::take(&mut self.outbox) } else { Vec::new() })
     }
 
@@ -87,7 +97,7 @@ impl Mediator {
     fn read(&mut self, delivery: &Delivery) -> Result<(), MissingKey> {
         match decode(&delivery.common) {
             Ok(Message::Request) => self.on_request(delivery),
-            Ok(Message::Vote) => {
+            Ok(Message::Vote) if !self.undecided.is_empty() => {
                 for vote in Vote::open_all(delivery, &self.keyring).unwrap_or_default() {
                     self.on_vote(delivery.sender, vote);
                 }
@@ -109,7 +119,7 @@ impl Mediator {
         let mut recipients = delivery.recipients.clone();
         recipients.retain(|member| *member != MemberId::MEDIATOR);
         // A verdict that is already too late is not worth the cryptography.
-        if recipients.is_empty() || self.head.is_some_and(|head| deadline <= head) {
+        if recipients.is_empty() || deadline <= self.log_time {
             return;
         }
         let mut request = Request { requested_at, deadline, recipients, tree: None };
@@ -125,7 +135,8 @@ impl Mediator {
                 .and_then(|part| part.check(root, delivery.sender, &self.keyring))
                 .is_ok();
         if is_sound {
-            self.undecided.insert(requested_at, (request, Tally::new(&tree, root)));
+            let tally = Tally::new(&tree, root, &request.recipients);
+            self.undecided.insert(requested_at, (request, tally));
         } else {
             self.decide(&request, Decision::Abort(Reason::Malformed));
         }

@@ -60,6 +60,7 @@ async fn mediate(
                 mediator.on_head(head);
             }
             Event::Batch(batch) => {
+                mediator.on_log_time(sender.log_time());
                 for verdict in mediator.on_batch(&batch)? {
                     // A verdict that cannot be sent costs its trade a timeout, and nothing more.
                     let _ = sender.send(verdict);

@@ -7,12 +7,14 @@
 //!
 //! Everything here is a pure function of its arguments.
 
+mod indexed;
 mod instructed;
 mod registry;
 mod sealed;
 mod view;
 
 pub use envelope::Channels;
+pub use indexed::Indexed;
 pub use instructed::{Contribution, assemble, coordination_terms};
 pub use registry::{Directory, Listing, Registry};
 pub use sealed::{Draft, Sealed, SealingKey, seal};

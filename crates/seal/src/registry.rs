@@ -1,7 +1,5 @@
 //! Who is who. Only the governance key changes it, and only through the log.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use commit::codec::{Malformed, decode, encode, require};
 use commit::{Confirmers, Message, Roster};
@@ -10,6 +8,8 @@ use ledger::{Code, Instrument, InstrumentKind, Leg, Party, Problem};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, Submission, Timestamp};
+
+use crate::Indexed;
 
 const SIGNATURE: Purpose = "harbourline directory";
 const KEY: Purpose = "harbourline directory key";
@@ -24,8 +24,8 @@ pub struct Registry {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     /// Each party's host.
-    pub parties: BTreeMap<Party, MemberId>,
-    pub instruments: BTreeMap<Instrument, Listing>,
+    pub parties: Indexed<Party, MemberId>,
+    pub instruments: Indexed<Instrument, Listing>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

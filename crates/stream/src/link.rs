@@ -108,6 +108,11 @@ impl Sender {
         self.link.outbox().reaches_leader()
     }
 
+    /// See [`Outbox::log_time`].
+    pub fn log_time(&self) -> Timestamp {
+        self.link.outbox().log_time()
+    }
+
     /// Promises that this member can be restored up to `through` from a fully stored backup, which
     /// lets the sequencer delete its envelopes up to there. It speaks for all of the member's
     /// replicas. A new leader knows only what it is told, so say it again after every start.

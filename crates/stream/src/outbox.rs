@@ -56,6 +56,7 @@ pub struct Outbox {
     stage: Stage,
     queues: [Queue; 2],
     shedding: bool,
+    log_time: Timestamp,
     leaderless_for: Duration,
     backed_up: Timestamp,
     backup_reported: Timestamp,
@@ -78,6 +79,7 @@ impl Outbox {
             stage: Stage::Dialled,
             queues: Default::default(),
             shedding: false,
+            log_time: Timestamp::ZERO,
             leaderless_for: Duration::ZERO,
             backed_up: Timestamp::ZERO,
             backup_reported: Timestamp::ZERO,
@@ -109,6 +111,11 @@ impl Outbox {
     /// False once no leader has answered for much longer than an election takes.
     pub fn reaches_leader(&self) -> bool {
         self.leaderless_for < LEADERLESS_LIMIT
+    }
+
+    /// The latest committed timestamp that a leader has named, however far the member has read.
+    pub fn log_time(&self) -> Timestamp {
+        self.log_time
     }
 
     pub fn backed_up(&mut self, through: Timestamp) {
@@ -207,6 +214,7 @@ impl Outbox {
     fn settle(&mut self, status: Status) {
         self.stage = Stage::Welcomed;
         self.shedding = status.shedding;
+        self.log_time = self.log_time.max(status.time);
         self.leaderless_for = Duration::ZERO;
         for (queue, settled) in self.queues.iter_mut().zip(status.settled) {
             while queue.settled < settled

@@ -2,7 +2,7 @@
 //!
 //! Whoever is shown some of the leaves and a [`Blinding`] of the rest can rebuild the same top hash
 //! as everyone else, and learns nothing of the rest but how many there are. Every kind of hash
-//! starts with its own tag, so that none can pass for another.
+//! has a key of its own, so that none can pass for another.
 
 use std::fmt;
 use std::ops::Range;
@@ -16,7 +16,7 @@ pub struct Hash(pub [u8; 32]);
 pub type Salt = [u8; 16];
 
 #[derive(Clone, Copy)]
-enum Tag {
+enum Kind {
     Content,
     Leaf,
     Branch,
@@ -24,29 +24,37 @@ enum Tag {
     Root,
 }
 
-/// `first` has a fixed length for each tag, so the boundary between the two is unambiguous.
-fn hash(tag: Tag, first: &[u8], second: &[u8]) -> Hash {
-    Hash(blake3::Hasher::new().update(&[tag as u8]).update(first).update(second).finalize().into())
+/// `first` has a fixed length for each kind, so the boundary between the two is unambiguous.
+///
+/// The kind is BLAKE3's key, which need not be secret, and not a prefix, so that a branch fits one block.
+fn hash(kind: Kind, first: &[u8], second: &[u8]) -> Hash {
+    let (key, mut buffer) = ([kind as u8; 32], [0; 256]);
+    let Some(joined) = buffer.get_mut(..first.len() + second.len()) else {
+        return Hash(blake3::keyed_hash(&key, &[first, second].concat()).into());
+    };
+    joined[..first.len()].copy_from_slice(first);
+    joined[first.len()..].copy_from_slice(second);
+    Hash(blake3::keyed_hash(&key, joined).into())
 }
 
 /// Commits to `bytes` without revealing them.
 pub fn content(salt: &Salt, bytes: &[u8]) -> Hash {
-    hash(Tag::Content, salt, bytes)
+    hash(Kind::Content, salt, bytes)
 }
 
 /// Binds a label to some content. The label can be shown to someone who may not see the content.
 pub fn leaf(content: Hash, label: &[u8]) -> Hash {
-    hash(Tag::Leaf, &content.0, label)
+    hash(Kind::Leaf, &content.0, label)
 }
 
 /// The hash over all leaves, of which there must be between 1 and 255.
 pub fn top(leaves: &[Hash]) -> Hash {
-    hash(Tag::Top, &[count(leaves)], &subtree(leaves).0)
+    hash(Kind::Top, &[count(leaves)], &subtree(leaves).0)
 }
 
 /// Binds a secret to a tree: whoever rebuilds this root holds the same secret.
 pub fn root(top: Hash, secret: &[u8]) -> Hash {
-    hash(Tag::Root, &top.0, secret)
+    hash(Kind::Root, &top.0, secret)
 }
 
 fn count(leaves: &[Hash]) -> u8 {
@@ -59,7 +67,7 @@ fn subtree(leaves: &[Hash]) -> Hash {
         return *only;
     }
     let (left, right) = halves(0..leaves.len());
-    hash(Tag::Branch, &subtree(&leaves[left]).0, &subtree(&leaves[right]).0)
+    hash(Kind::Branch, &subtree(&leaves[left]).0, &subtree(&leaves[right]).0)
 }
 
 fn halves(span: Range<usize>) -> (Range<usize>, Range<usize>) {
@@ -103,7 +111,7 @@ impl Blinding {
         }
         let mut hidden = self.hidden.iter().copied();
         let whole = rebuild(0..self.leaf_count(), shown, &mut hidden)?;
-        hidden.next().is_none().then(|| hash(Tag::Top, &[self.leaf_count], &whole.0))
+        hidden.next().is_none().then(|| hash(Kind::Top, &[self.leaf_count], &whole.0))
     }
 }
 
@@ -121,7 +129,7 @@ fn rebuild(
                 shown.split_at(shown.partition_point(|(index, _)| *index < right.start));
             let left = rebuild(left, shown_left, hidden)?;
             let right = rebuild(right, shown_right, hidden)?;
-            Some(hash(Tag::Branch, &left.0, &right.0))
+            Some(hash(Kind::Branch, &left.0, &right.0))
         }
     }
 }

@@ -62,6 +62,10 @@ impl Link {
         self.outbox.silence(env.schedule.uptime(self.process), submission)
     }
 
+    pub fn log_time(&self) -> Timestamp {
+        self.outbox.log_time()
+    }
+
     pub fn backed_up(&mut self, env: &mut Environment, through: Timestamp) {
         self.outbox.backed_up(through);
         self.pump(env);

@@ -25,6 +25,7 @@ impl MediatorNode {
             Some(Event::Head(head)) => core.on_head(head),
             Some(Event::Batch(batch)) => {
                 let halt = |error| Breach(format!("a mediator halted: {error}"));
+                core.on_log_time(link.log_time());
                 for verdict in core.on_batch(&batch).map_err(halt)? {
                     require!(
                         batch.through.offset >= link.head_at_start,
