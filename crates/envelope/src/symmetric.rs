@@ -8,16 +8,14 @@ use crate::{CryptoError, Purpose};
 /// nonce for a restored disk or a twin process to repeat. All that an observer can tell is whether
 /// two whole messages are equal, and a node that repeats a vote repeats its bytes.
 #[derive(Clone)]
-pub struct SymmetricKey([u8; 32], std::sync::Arc<LessSafeKey>);
+pub struct SymmetricKey([u8; 32]);
 
 impl SymmetricKey {
     /// How much longer a ciphertext is than its plaintext.
     pub const OVERHEAD_BYTES: usize = 16;
 
     pub fn derive(purpose: Purpose, material: &[u8]) -> Self {
-        let key = blake3::derive_key(purpose, material);
-        let cipher = UnboundKey::new(&AES_256_GCM_SIV, &key).expect("the key has 32 bytes");
-        Self(key, LessSafeKey::new(cipher).into())
+        Self(blake3::derive_key(purpose, material))
     }
 
     /// `context` is authenticated but not sent: the reader must know it.
@@ -44,8 +42,8 @@ impl SymmetricKey {
         blake3::keyed_hash(&self.0, bytes).into()
     }
 
-    fn cipher(&self) -> &LessSafeKey {
-        &self.1
+    fn cipher(&self) -> LessSafeKey {
+        LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &self.0).expect("the key has 32 bytes"))
     }
 }
 
