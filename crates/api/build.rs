@@ -17,6 +17,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         .bytes(".")
         // A derived `Debug` would put memos in logs.
         .skip_debug([".harbourline.v1.Leg"])
+        // The large variant is the usual one.
+        .enum_attribute("ExchangeResponse.answer", "#[allow(clippy::large_enum_variant)]")
         .compile_fds(descriptors)?;
     Ok(())
 }

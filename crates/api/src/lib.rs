@@ -9,7 +9,9 @@ pub mod token;
 pub mod v1;
 
 pub use convert::{ReadAt, convert_all, optional, try_convert_all};
-pub use status::{PROBLEM_TRAILER, explain_refusal, request_too_large, to_problem, to_status};
+pub use status::{
+    PROBLEM_TRAILER, explain_refusal, explain_status, request_too_large, to_problem, to_status,
+};
 
 /// The largest request that a node accepts.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;

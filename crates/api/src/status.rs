@@ -30,16 +30,27 @@ pub fn to_problem(status: &Status) -> Option<Problem> {
 /// A server passes each response through this. A request that is too large or does not decode
 /// never reaches the node's own code, and gRPC's answer to it would have no stable code.
 pub fn explain_refusal<B: Default>(response: http::Response<B>) -> http::Response<B> {
-    let bare = Status::from_header_map(response.headers()).filter(|it| to_problem(it).is_none());
-    let problem = match bare.map(|status| status.code()) {
-        Some(tonic::Code::OutOfRange) => request_too_large(),
-        Some(tonic::Code::Internal) => Problem::new(
+    match Status::from_header_map(response.headers()).as_ref().and_then(unexplained) {
+        Some(problem) => to_status(problem).into_http(),
+        None => response,
+    }
+}
+
+/// As [`explain_refusal`], for a message in the middle of a stream.
+pub fn explain_status(status: Status) -> Status {
+    unexplained(&status).map_or(status, to_status)
+}
+
+fn unexplained(status: &Status) -> Option<Problem> {
+    match status.code() {
+        _ if to_problem(status).is_some() => None,
+        tonic::Code::OutOfRange => Some(request_too_large()),
+        tonic::Code::Internal => Some(Problem::new(
             Code::InvalidRequest,
             "The request is not the message that this call takes",
-        ),
-        _ => return response,
-    };
-    to_status(problem).into_http()
+        )),
+        _ => None,
+    }
 }
 
 pub fn request_too_large() -> Problem {

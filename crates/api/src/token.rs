@@ -76,6 +76,11 @@ impl Claims {
         self.allow(&self.act, "act for", party)
     }
 
+    /// Until the token expires, rounded up to a second.
+    pub fn time_left(&self) -> Duration {
+        Duration::from_secs(self.expires_at_s.saturating_sub(jsonwebtoken::get_current_timestamp()))
+    }
+
     fn allow(&self, parties: &Parties, verb: &str, party: &Party) -> Result<(), Problem> {
         self.check_live()?;
         if parties.contains(party) {
@@ -84,7 +89,7 @@ impl Claims {
         Err(Problem::new(Code::PermissionDenied, format!("This token may not {verb} {party}")))
     }
 
-    fn check_live(&self) -> Result<(), Problem> {
+    pub fn check_live(&self) -> Result<(), Problem> {
         if jsonwebtoken::get_current_timestamp() < self.expires_at_s {
             return Ok(());
         }

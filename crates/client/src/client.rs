@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use api::v1;
+use api::v1::exchange_request::Call;
 use api::v1::ledger_client::LedgerClient;
 use ledger::{Code, Offset, Problem};
 use prost::Message;
@@ -17,7 +19,7 @@ use tonic::{Request, Response, Status};
 
 use crate::cached::Cached;
 use crate::clock::Reading;
-use crate::replica::Replica;
+use crate::replica::{Connection, Replica};
 use crate::{Profile, problems};
 
 /// Longer than a trade with the default expiry can stay undecided.
@@ -26,6 +28,9 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 const PATIENCE_WITH_A_STANDBY: Duration = Duration::from_secs(1);
 /// And if there is none, in which case giving up early would gain nothing.
 const PATIENCE_ALONE: Duration = Duration::from_secs(5);
+
+/// The most that its number adds to a call on an exchange.
+const NUMBER_BYTES: usize = 11;
 
 /// Names a method of the generated client, for [`Client::call`].
 macro_rules! rpc {
@@ -40,6 +45,7 @@ pub(crate) use rpc;
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     timeout: Duration,
+    brief: bool,
 }
 
 pub(crate) struct Shared {
@@ -56,7 +62,8 @@ pub(crate) struct Shared {
 }
 
 /// How one replica failed to answer.
-enum Miss {
+#[derive(Clone)]
+pub(crate) enum Miss {
     /// The connection broke. It may have been dead since before the call.
     Broken(Problem),
     /// Another replica might do better.
@@ -89,12 +96,18 @@ impl Client {
             clock: Cached::default(),
             registry: Cached::default(),
         };
-        Ok(Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT })
+        Ok(Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT, brief: false })
     }
 
     /// A handle on the same connections, whose calls give up after `timeout` rather than 60 s.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { shared: self.shared.clone(), timeout }
+        Self { timeout, ..self.clone() }
+    }
+
+    /// A handle on the same connections, for an application that [follows](Self::follow) its
+    /// updates anyway. When it hands in a trade, the answer has no legs and no contracts.
+    pub fn with_brief_answers(&self) -> Self {
+        Self { brief: true, ..self.clone() }
     }
 
     pub(crate) async fn call<Q: Message + Clone, A, F>(
@@ -105,39 +118,61 @@ impl Client {
     where
         F: Future<Output = Result<Response<A>, Status>>,
     {
-        if message.encoded_len() > api::MAX_REQUEST_BYTES {
+        self.within_bounds(message.encoded_len(), move |connection| {
+            let answer = method(connection.stub(), self.authorized(message.clone()));
+            async { Ok(answer.await?.into_inner()) }
+        })
+        .await
+    }
+
+    /// As [`Self::call`], on the stream that the connection keeps for trades.
+    pub(crate) async fn hand_in(&self, call: Call) -> Result<v1::TradeStatus, Problem> {
+        let request = v1::ExchangeRequest { number: 0, call: Some(call), brief: self.brief };
+        self.within_bounds(request.encoded_len() + NUMBER_BYTES, move |connection| {
+            let (exchange, request) =
+                (connection.exchange(|| self.authorized(())), request.clone());
+            async move { exchange.call(request).await }
+        })
+        .await
+    }
+
+    fn authorized<Q>(&self, message: Q) -> Request<Q> {
+        let mut request = Request::new(message);
+        request.metadata_mut().insert("authorization", self.shared.authorization.clone());
+        request
+    }
+
+    async fn within_bounds<A, F: Future<Output = Result<A, Miss>>>(
+        &self,
+        request_bytes: usize,
+        send: impl Fn(&Connection) -> F,
+    ) -> Result<A, Problem> {
+        if request_bytes > api::MAX_REQUEST_BYTES {
             return Err(api::request_too_large());
         }
         let turn = self.turn();
         // Boxed, so that callers' futures stay small.
-        let answer = Box::pin(self.try_each_replica(turn, message, method));
+        let answer = Box::pin(self.try_each_replica(turn, send));
         tokio::time::timeout(self.timeout, answer).await.unwrap_or_else(|_| {
             self.move_over(turn);
             Err(problems::unreachable(format!("{:?} have passed", self.timeout)))
         })
     }
 
-    async fn try_each_replica<Q: Clone, A, F>(
+    async fn try_each_replica<A, F: Future<Output = Result<A, Miss>>>(
         &self,
         mut turn: usize,
-        message: Q,
-        method: impl Fn(LedgerClient<Channel>, Request<Q>) -> F,
-    ) -> Result<A, Problem>
-    where
-        F: Future<Output = Result<Response<A>, Status>>,
-    {
+        send: impl Fn(&Connection) -> F,
+    ) -> Result<A, Problem> {
         let mut tries_left = self.shared.replicas.len();
         let mut lost_send = None;
         loop {
-            let mut request = Request::new(message.clone());
-            request.metadata_mut().insert("authorization", self.shared.authorization.clone());
             let replica = &self.shared.replicas[turn % self.shared.replicas.len()];
             let miss = match replica.connection().await {
                 Err(problem) => Miss::CannotServe(problem),
-                Ok(connection) => match method(connection.stub(), request).await {
-                    Ok(answer) => return Ok(answer.into_inner()),
-                    Err(status) => {
-                        let miss = Miss::from(status);
+                Ok(connection) => match send(&connection).await {
+                    Ok(answer) => return Ok(answer),
+                    Err(miss) => {
                         if matches!(miss, Miss::Broken(_)) {
                             replica.discard(&connection);
                         }
@@ -196,13 +231,22 @@ impl Client {
     }
 }
 
+/// The node's own answer.
+impl From<Problem> for Miss {
+    fn from(problem: Problem) -> Self {
+        // Of a silent node, a twin would say the same.
+        if problem.retryable() && problem.code != Code::NodeSilent {
+            Self::CannotServe(problem)
+        } else {
+            Self::Final(problem)
+        }
+    }
+}
+
 impl From<Status> for Miss {
     fn from(status: Status) -> Self {
         match api::to_problem(&status) {
-            // A twin would say the same.
-            Some(problem) if problem.code == Code::NodeSilent => Self::Final(problem),
-            Some(problem) if problem.retryable() => Self::CannotServe(problem),
-            Some(problem) => Self::Final(problem),
+            Some(problem) => problem.into(),
             None => match problems::of_transport(&status) {
                 problem if problem.retryable() => Self::Broken(problem),
                 problem => Self::Final(problem),

@@ -33,6 +33,7 @@
 mod cached;
 mod client;
 mod clock;
+mod exchange;
 mod follow;
 mod mandates;
 mod problems;

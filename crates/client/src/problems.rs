@@ -30,6 +30,10 @@ pub(crate) fn of_transport(status: &Status) -> Problem {
     match status.code() {
         tonic::Code::OutOfRange => Problem::new(Code::TooLarge, "A message is over gRPC's limit"),
         tonic::Code::Unimplemented => bad_profile("its endpoint does not serve this API"),
-        _ => unreachable(status.source().map_or_else(|| status.message().into(), root_cause)),
+        _ => unreachable(cause(status)),
     }
+}
+
+pub(crate) fn cause(status: &Status) -> String {
+    status.source().map_or_else(|| status.message().into(), root_cause)
 }

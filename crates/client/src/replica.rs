@@ -7,10 +7,13 @@ use std::time::Duration;
 use api::v1::ledger_client::LedgerClient;
 use hyper_util::rt::TokioIo;
 use ledger::Problem;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tonic::Request;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
 use crate::cached::Cached;
+use crate::exchange::Exchange;
 use crate::problems;
 
 /// Several large updates may be on their way to one reader.
@@ -25,11 +28,21 @@ pub(crate) struct Replica {
     connection: Cached<Arc<Connection>>,
 }
 
-pub(crate) struct Connection(LedgerClient<Channel>);
+pub(crate) struct Connection {
+    stub: LedgerClient<Channel>,
+    exchange: Mutex<Option<Arc<Exchange>>>,
+}
 
 impl Connection {
     pub fn stub(&self) -> LedgerClient<Channel> {
-        self.0.clone()
+        self.stub.clone()
+    }
+
+    /// Opened when it is first wanted, and again if the node has refused or ended it.
+    pub fn exchange(&self, authorized: impl FnOnce() -> Request<()>) -> Arc<Exchange> {
+        let mut exchange = self.exchange.lock();
+        exchange.take_if(|exchange| exchange.has_ended());
+        exchange.get_or_insert_with(|| Arc::new(Exchange::open(self.stub(), authorized()))).clone()
     }
 }
 
@@ -85,5 +98,5 @@ async fn dial(address: &str, endpoint: &Endpoint) -> io::Result<Arc<Connection>>
     });
     let channel = endpoint.connect_with_connector(connector).await.map_err(io::Error::other)?;
     let stub = LedgerClient::new(channel).max_decoding_message_size(api::MAX_RESPONSE_BYTES);
-    Ok(Arc::new(Connection(stub)))
+    Ok(Arc::new(Connection { stub, exchange: Mutex::default() }))
 }

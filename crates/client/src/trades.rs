@@ -1,5 +1,6 @@
 //! The three ways in, and a trade's status.
 
+use api::v1::exchange_request::Call;
 use api::{convert_all, v1};
 use bytes::Bytes;
 use ledger::{
@@ -144,7 +145,7 @@ impl Client {
             expires_at: fixed(expires_at),
             wait: wait == Wait::ForOutcome,
         };
-        self.status(self.call(request, rpc!(submit)).await?)
+        self.status(self.hand_in(Call::Submit(request)).await?)
     }
 
     /// Sends an [`Order::Instruction`].
@@ -164,7 +165,7 @@ impl Client {
             expires_at: fixed(expires_at),
             wait: wait == Wait::ForOutcome,
         };
-        self.status(self.call(request, rpc!(instruct)).await?)
+        self.status(self.hand_in(Call::Instruct(request)).await?)
     }
 
     /// Sends an [`Order::Coordination`].
@@ -181,7 +182,7 @@ impl Client {
             expires_at: fixed(expires_at),
             wait: wait == Wait::ForOutcome,
         };
-        self.status(self.call(request, rpc!(coordinate)).await?)
+        self.status(self.hand_in(Call::Coordinate(request)).await?)
     }
 
     pub async fn trade(&self, query: &TradeQuery) -> Result<TradeStatus, Problem> {
@@ -220,7 +221,7 @@ impl Client {
     ) -> Result<TradeStatus, Problem> {
         let (submitter, wait) = (submitter.to_string(), wait == Wait::ForOutcome);
         let request = v1::SubmitSealedRequest { submitter, sealed, wait };
-        self.status(self.call(request, rpc!(submit_sealed)).await?)
+        self.status(self.hand_in(Call::SubmitSealed(request)).await?)
     }
 
     fn status(&self, answer: v1::TradeStatus) -> Result<TradeStatus, Problem> {

@@ -3,6 +3,7 @@
 
 mod backups;
 mod calls;
+mod exchange;
 mod reader;
 mod recovery;
 mod service;
@@ -94,11 +95,13 @@ async fn serve(
             .register_encoded_file_descriptor_set(api::v1::FILE_DESCRIPTOR_SET)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let ledger = LedgerServer::new(Service::new(shared, tokens.clone()))
-        .max_decoding_message_size(api::MAX_REQUEST_BYTES);
+    let ledger =
+        LedgerServer::new(Service::new(shared)).max_decoding_message_size(api::MAX_REQUEST_BYTES);
     // Before the body is read, or a stranger could have the node hold 4 MiB for each open call.
-    let ledger = InterceptedService::new(ledger, move |request: tonic::Request<()>| {
-        tokens.authenticate(request.metadata()).map(|_| request).map_err(api::to_status)
+    let ledger = InterceptedService::new(ledger, move |mut request: tonic::Request<()>| {
+        let claims = tokens.authenticate(request.metadata()).map_err(api::to_status)?;
+        request.extensions_mut().insert(claims);
+        Ok(request)
     });
 
     Server::builder()

@@ -9,6 +9,7 @@ mod support;
 mod bad_input;
 mod command_line;
 mod error_codes;
+mod exchange;
 mod following;
 mod grpc;
 mod helpers;

@@ -1,19 +1,23 @@
-//! The gRPC methods. Each checks the token, parses its request, and passes it on.
+//! The gRPC methods. Each checks what its token allows, parses its request, and passes it on.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use api::token::{Claims, TokenKey};
+use api::token::Claims;
+use api::v1::exchange_request::Call;
 use api::v1::ledger_server::Ledger;
 use api::{ReadAt, convert_all, optional, to_status, try_convert_all, v1};
 use commit::codec::{decode, encode};
-use ledger::{Code, Coordination, Instruction, Offset, Party, Problem, Trade, TradeKey};
+use ledger::{
+    Code, Coordination, Instruction, Offset, Party, Problem, Trade, TradeKey, TradeStatus,
+};
 use seal::{Registry, Sealed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Request, Response, Status};
+use tonic::{Request, Response, Status, Streaming};
 
 use super::calls::Until;
+use super::exchange;
 use super::shared::Shared;
 use crate::{Cursor, Desk, Errand, Holdings};
 
@@ -24,13 +28,16 @@ const MAX_PAGE_SIZE: u32 = 10_000;
 
 type Reply<T> = Result<Response<T>, Status>;
 
+type Taken = Result<TradeStatus, Problem>;
+
+#[derive(Clone)]
 pub struct Service {
     shared: Arc<Shared>,
-    tokens: TokenKey,
     places: Arc<Semaphore>,
 }
 
-struct Caller {
+#[derive(Clone)]
+pub struct Caller {
     claims: Arc<Claims>,
     /// Whatever outlives the call keeps the caller, and with it the call's place.
     _place: Arc<OwnedSemaphorePermit>,
@@ -49,26 +56,87 @@ impl Caller {
 }
 
 impl Service {
-    pub fn new(shared: Arc<Shared>, tokens: TokenKey) -> Self {
-        Self { shared, tokens, places: Arc::new(Semaphore::new(MAX_WAITING_CALLS)) }
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, places: Arc::new(Semaphore::new(MAX_WAITING_CALLS)) }
     }
 
-    async fn answer<T, R, F: Future<Output = Result<R, Problem>>>(
-        &self,
-        request: Request<T>,
-        handle: impl FnOnce(Caller, T) -> F,
-    ) -> Reply<R> {
-        let claims = self.tokens.authenticate(request.metadata()).map_err(to_status)?;
-        let place = Arc::new(self.places.clone().try_acquire_owned().map_err(|_| {
+    /// Gives a call one of the node's places, if one is free.
+    pub fn admit(&self, claims: Arc<Claims>) -> Result<Caller, Problem> {
+        let place = self.places.clone().try_acquire_owned().map_err(|_| {
             let busy = Problem::new(Code::Overloaded, "The node has too many calls in progress");
-            to_status(busy.retry_after(Duration::from_millis(100)))
-        })?);
-        let caller = Caller { claims, _place: place.clone() };
-        handle(caller, request.into_inner()).await.map(Response::new).map_err(to_status)
+            busy.retry_after(Duration::from_millis(100))
+        })?;
+        Ok(Caller { claims, _place: Arc::new(place) })
     }
 
-    async fn run(&self, mut errand: Errand, until: Until) -> Result<v1::TradeStatus, Problem> {
-        Ok(self.shared.run_errand(&mut errand, until).await?.status.into())
+    async fn answer<T, R: Into<M>, M, F: Future<Output = Result<R, Problem>>>(
+        &self,
+        mut request: Request<T>,
+        handle: impl FnOnce(Caller, T) -> F,
+    ) -> Reply<M> {
+        let claims = request.extensions_mut().remove().expect("the server has verified the token");
+        let caller = self.admit(claims).map_err(to_status)?;
+        let answer = handle(caller.clone(), request.into_inner()).await.map_err(to_status)?;
+        Ok(Response::new(answer.into()))
+    }
+
+    /// One call of an exchange, which is treated just as if it had come alone.
+    pub async fn take(&self, caller: Caller, call: Option<Call>) -> Taken {
+        let _keeps_its_place = caller.clone();
+        match call {
+            Some(Call::Submit(body)) => self.take_submit(caller, body).await,
+            Some(Call::SubmitSealed(body)) => self.take_submit_sealed(caller, body).await,
+            Some(Call::Instruct(body)) => self.take_instruct(caller, body).await,
+            Some(Call::Coordinate(body)) => self.take_coordinate(caller, body).await,
+            Some(Call::Cancel(_)) | None => {
+                Err(Problem::new(Code::InvalidRequest, "This node does not know that call"))
+            }
+        }
+    }
+
+    async fn take_submit(&self, caller: Caller, body: v1::SubmitRequest) -> Taken {
+        caller.acting_for(&body.submitter)?;
+        let (until, given) = (until(body.wait, Until::Taken), body.expires_at);
+        let trade = Trade::try_from(body)?;
+        let errand =
+            self.shared.ask(|desk| desk.submit(&trade, expiry(given, desk), &mut rand::rng()))?;
+        self.run(errand, until).await
+    }
+
+    async fn take_submit_sealed(&self, caller: Caller, body: v1::SubmitSealedRequest) -> Taken {
+        let submitter = caller.acting_for(&body.submitter)?;
+        let sealed = Sealed::decode(&body.sealed)?;
+        let errand = self.shared.ask(|desk| desk.submit_sealed(&submitter, sealed))?;
+        self.run(errand, until(body.wait, Until::Taken)).await
+    }
+
+    async fn take_instruct(&self, caller: Caller, body: v1::InstructRequest) -> Taken {
+        caller.acting_for(&body.party)?;
+        let (until, given) = (until(body.wait, Until::Sequenced), body.expires_at);
+        let instruction = Instruction::try_from(body)?;
+        let errand = self.shared.ask(|desk| desk.instruct(instruction, expiry(given, desk)))?;
+        self.run(errand, until).await
+    }
+
+    async fn take_coordinate(&self, caller: Caller, body: v1::CoordinateRequest) -> Taken {
+        caller.acting_for(&body.coordinator)?;
+        let (until, given) = (until(body.wait, Until::Taken), body.expires_at);
+        let coordination = Coordination::try_from(body)?;
+        let mut errand =
+            self.shared.ask(|desk| desk.coordinate(coordination, expiry(given, desk)))?;
+        let progress = self.shared.run_errand(&mut errand, until).await?;
+        if !progress.is_sequenced && !progress.status.state.is_final() {
+            let shared = self.shared.clone();
+            tokio::spawn(async move {
+                shared.see_through(errand).await;
+                drop(caller);
+            });
+        }
+        Ok(progress.status)
+    }
+
+    async fn run(&self, mut errand: Errand, until: Until) -> Taken {
+        Ok(self.shared.run_errand(&mut errand, until).await?.status)
     }
 }
 
@@ -83,58 +151,41 @@ fn until(wait: bool, otherwise: Until) -> Until {
 #[tonic::async_trait]
 impl Ledger for Service {
     async fn submit(&self, request: Request<v1::SubmitRequest>) -> Reply<v1::TradeStatus> {
-        self.answer(request, async |caller, body| {
-            caller.acting_for(&body.submitter)?;
-            let (until, given) = (until(body.wait, Until::Taken), body.expires_at);
-            let trade = Trade::try_from(body)?;
-            let errand = self
-                .shared
-                .ask(|desk| desk.submit(&trade, expiry(given, desk), &mut rand::rng()))?;
-            self.run(errand, until).await
-        })
-        .await
+        self.answer(request, |caller, body| self.take_submit(caller, body)).await
     }
 
     async fn submit_sealed(
         &self,
         request: Request<v1::SubmitSealedRequest>,
     ) -> Reply<v1::TradeStatus> {
-        self.answer(request, async |caller, body| {
-            let submitter = caller.acting_for(&body.submitter)?;
-            let sealed = Sealed::decode(&body.sealed)?;
-            let errand = self.shared.ask(|desk| desk.submit_sealed(&submitter, sealed))?;
-            self.run(errand, until(body.wait, Until::Taken)).await
-        })
-        .await
+        self.answer(request, |caller, body| self.take_submit_sealed(caller, body)).await
     }
 
     async fn instruct(&self, request: Request<v1::InstructRequest>) -> Reply<v1::TradeStatus> {
-        self.answer(request, async |caller, body| {
-            caller.acting_for(&body.party)?;
-            let (until, given) = (until(body.wait, Until::Sequenced), body.expires_at);
-            let instruction = Instruction::try_from(body)?;
-            let errand = self.shared.ask(|desk| desk.instruct(instruction, expiry(given, desk)))?;
-            self.run(errand, until).await
-        })
-        .await
+        self.answer(request, |caller, body| self.take_instruct(caller, body)).await
     }
 
     async fn coordinate(&self, request: Request<v1::CoordinateRequest>) -> Reply<v1::TradeStatus> {
-        self.answer(request, async |caller, body| {
-            caller.acting_for(&body.coordinator)?;
-            let (until, given) = (until(body.wait, Until::Taken), body.expires_at);
-            let coordination = Coordination::try_from(body)?;
-            let mut errand =
-                self.shared.ask(|desk| desk.coordinate(coordination, expiry(given, desk)))?;
-            let progress = self.shared.run_errand(&mut errand, until).await?;
-            if !progress.is_sequenced && !progress.status.state.is_final() {
-                let shared = self.shared.clone();
-                tokio::spawn(async move {
-                    shared.see_through(errand).await;
-                    drop(caller);
-                });
-            }
-            Ok(progress.status.into())
+        self.answer(request, |caller, body| self.take_coordinate(caller, body)).await
+    }
+
+    type ExchangeStream = ReceiverStream<Result<v1::ExchangeResponse, Status>>;
+
+    async fn exchange(
+        &self,
+        request: Request<Streaming<v1::ExchangeRequest>>,
+    ) -> Reply<Self::ExchangeStream> {
+        self.answer(request, async |caller, calls| {
+            let (answers, receiver) = mpsc::channel(exchange::MAX_UNSENT_ANSWERS);
+            let service = self.clone();
+            tokio::spawn(async move {
+                let served = exchange::serve(&service, &caller.claims, calls, &answers).await;
+                if let Err(status) = served {
+                    let _ = answers.send(Err(status)).await;
+                }
+                drop(caller);
+            });
+            Ok(ReceiverStream::new(receiver))
         })
         .await
     }
@@ -147,7 +198,7 @@ impl Ledger for Service {
             let expires_at = (body.expires_at > 0).then_some(Offset(body.expires_at));
             let at = ReadAt::AtLeast(Offset(body.min_offset));
             let read = self.shared.read(at, move |desk, _| desk.status(&party, &key, expires_at));
-            Ok(read.await?.1.into())
+            Ok(read.await?.1)
         })
         .await
     }

@@ -47,18 +47,23 @@ impl Host {
             let mut replicas = Vec::new();
             for (replica, endpoint) in (0..).zip(&profile.endpoints) {
                 let alone = Profile { endpoints: vec![endpoint.clone()], ..profile.clone() };
-                let client = Client::connect(&alone).await.map_err(failed)?;
+                let client = connect(&alone).await.map_err(failed)?;
                 replicas.push(Line { client, node: Some(Node { participant, replica }) });
             }
             let any = match &replicas[..] {
                 [only] => only.clone(),
-                _ => Line { client: Client::connect(&profile).await.map_err(failed)?, node: None },
+                _ => Line { client: connect(&profile).await.map_err(failed)?, node: None },
             };
             persist(|| any.client.registry()).await.map_err(failed)?;
             Ok(Self { any, replicas })
         });
         futures::future::try_join_all(hosts).await
     }
+}
+
+/// What a trade moved is taken from each party's updates.
+async fn connect(profile: &Profile) -> Result<Client, Problem> {
+    Ok(Client::connect(profile).await?.with_brief_answers())
 }
 
 pub struct Desk {

@@ -1,0 +1,95 @@
+//! Calls that share a stream are treated as if each had come alone.
+
+use std::time::Duration;
+
+use api::token::{Claims, Parties};
+use api::v1::exchange_request::{Call, Cancel};
+use api::v1::exchange_response::Answer;
+use api::v1::{self, ExchangeRequest, ExchangeResponse};
+use client::Profile;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use tonic::Streaming;
+
+use crate::helpers::*;
+
+struct Exchange(UnboundedSender<ExchangeRequest>, Streaming<ExchangeResponse>);
+
+impl Exchange {
+    async fn open(profile: Profile) -> Self {
+        let (raw, (requests, queue)) = (Raw::connect(profile).await, unbounded());
+        Self(requests, raw.stub().exchange(raw.request(queue)).await.unwrap().into_inner())
+    }
+
+    fn send(&self, number: u64, call: Call) {
+        self.0.unbounded_send(ExchangeRequest { number, call: Some(call), brief: false }).unwrap();
+    }
+
+    async fn answer(&mut self) -> (u64, Answer) {
+        let response = in_time(self.1.message()).await.unwrap().unwrap();
+        (response.number, response.answer.unwrap())
+    }
+}
+
+/// It waits for an instruction that never comes, and expires in the far future.
+fn endless(coordinator: &str) -> Call {
+    Call::Coordinate(v1::CoordinateRequest {
+        coordinator: coordinator.into(),
+        trade_id: "endless".into(),
+        sides: vec!["bank-a".into(), "bank-b".into()],
+        expires_at: u64::MAX >> 1,
+        wait: true,
+    })
+}
+
+fn payment() -> Call {
+    Call::Submit(v1::SubmitRequest {
+        submitter: "bank-a".into(),
+        trade_id: "t1".into(),
+        legs: vec![leg("bank-a", "bank-b", "EUR", 5).into()],
+        expires_at: 0,
+        wait: true,
+    })
+}
+
+#[tokio::test]
+async fn a_call_that_waits_or_fails_holds_up_no_other_and_one_given_up_is_over() {
+    let test = market().await;
+    let mut exchange = Exchange::open(profile(&test, "bank-a")).await;
+    exchange.send(1, endless("bank-a"));
+    exchange.send(2, endless("bank-b"));
+    let denied = exchange.answer().await;
+    assert!(matches!(denied, (2, Answer::Problem(it)) if it.code == "PERMISSION_DENIED"));
+    exchange.send(3, payment());
+    let paid = exchange.answer().await;
+    assert!(matches!(paid, (3, Answer::Status(it)) if it.status() == v1::Status::Committed));
+
+    // A stream ends only once none of its calls is running.
+    exchange.send(1, Call::Cancel(Cancel {}));
+    exchange.0.close_channel();
+    assert_eq!(in_time(exchange.1.message()).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_stream_ends_when_a_number_is_used_twice_at_once_or_its_token_expires() {
+    let test = TestCluster::start().await;
+    let mut exchange = Exchange::open(profile(&test, "bank-a")).await;
+    exchange.send(1, endless("bank-a"));
+    exchange.send(1, endless("bank-a"));
+    assert_eq!(trailer(in_time(exchange.1.message()).await).code, Code::InvalidRequest);
+
+    let claims = Claims::new(Parties::All, Parties::All, Duration::from_secs(8));
+    let token = cluster::issue_token(&test.cluster().node_file("custodian"), &claims).unwrap();
+    let mut exchange = Exchange::open(Profile { token, ..profile(&test, "bank-b") }).await;
+    assert_eq!(trailer(in_time(exchange.1.message()).await).code, Code::Unauthenticated);
+}
+
+#[tokio::test]
+async fn a_brief_answer_lacks_only_the_legs_and_the_contracts() {
+    let test = market().await;
+    let client = test.client("bank-a").await;
+    let brief = committed(settle(&client.with_brief_answers(), purchase("t1", 900)).await);
+    let full = committed(settle(&client, purchase("t1", 900)).await);
+    assert!(!full.legs.is_empty() && !full.consumed.is_empty() && !full.created.is_empty());
+    let (legs, consumed, created) = Default::default();
+    assert_eq!(brief, Update { legs, consumed, created, ..full });
+}
