@@ -10,6 +10,7 @@ use ledger::{Code, Offset, Problem};
 use parking_lot::Mutex;
 
 use super::ReplayError;
+use super::lanes::Lanes;
 use super::names::{Ids, Names, Stranger};
 use super::pile::Pile;
 use crate::audit::Auditor;
@@ -39,7 +40,11 @@ pub struct Host {
 
 impl Host {
     /// One for each participant. Each has connected, and has the registry that it will seal with.
-    pub async fn connect_all(cluster: &Cluster, world: &World) -> Result<Vec<Self>, ReplayError> {
+    pub async fn connect_all(
+        cluster: &Cluster,
+        world: &World,
+        lanes: &Lanes,
+    ) -> Result<Vec<Self>, ReplayError> {
         let hosts = world.participant_ids().map(async |participant| {
             let name = &world[participant].name;
             let failed = |problem| ReplayError::call(&format!("connect to {name}"), &problem);
@@ -54,7 +59,10 @@ impl Host {
                 [only] => only.clone(),
                 _ => Line { client: connect(&profile).await.map_err(failed)?, node: None },
             };
-            persist(|| any.client.registry()).await.map_err(failed)?;
+            // A connection lives on the thread that dials it.
+            let client = any.client.clone();
+            let dial = async move { persist(|| client.registry()).await };
+            lanes.home(participant).spawn(dial).await.expect("the lanes run").map_err(failed)?;
             Ok(Self { any, replicas })
         });
         futures::future::try_join_all(hosts).await
@@ -70,23 +78,25 @@ pub struct Desk {
     pub trace: Trace,
     pub names: Names,
     pub hosts: Vec<Host>,
+    pub lanes: Lanes,
     pub answers: Mutex<Pile<Answer>>,
     pub reads: Mutex<Pile<Read>>,
     pub strangers: Mutex<Vec<Stranger>>,
     /// For each of the trace's trades, the first word on why it will never commit.
     pub reasons: Box<[OnceLock<Code>]>,
     /// How many of the trace's sends have begun.
-    pub sends_begun: tokio::sync::watch::Sender<usize>,
+    sends_begun: tokio::sync::watch::Sender<usize>,
     auditor: Option<Auditor>,
     epoch: Instant,
     head: AtomicU64,
 }
 
 impl Desk {
-    pub fn new(trace: Trace, hosts: Vec<Host>, auditor: Option<Auditor>) -> Self {
+    pub fn new(trace: Trace, hosts: Vec<Host>, lanes: Lanes, auditor: Option<Auditor>) -> Self {
         Self {
             names: Names::of(&trace.world),
             hosts,
+            lanes,
             answers: Mutex::default(),
             reads: Mutex::default(),
             strangers: Mutex::default(),
@@ -97,6 +107,14 @@ impl Desk {
             head: AtomicU64::new(0),
             trace,
         }
+    }
+
+    pub fn begin_send(&self) {
+        // Telling nobody is not free, and only a fault ever listens.
+        self.sends_begun.send_if_modified(|begun| {
+            *begun += 1;
+            self.sends_begun.receiver_count() > 0
+        });
     }
 
     /// Returns once the driver has got to as many sends as are due before `at_ms`.

@@ -47,7 +47,11 @@ impl Followers {
             reached: parties.clone().map(|_| AtomicU64::new(0)).collect(),
         });
         let stop = CancellationToken::new();
-        let tasks = parties.map(|party| follow(shared.clone(), party, stop.clone())).collect();
+        let mut tasks = JoinSet::new();
+        for party in parties {
+            let lane = desk.lanes.home(desk.trace.world[party].participant);
+            tasks.spawn_on(follow(shared.clone(), party, stop.clone()), lane);
+        }
         Self { shared, tasks, stop }
     }
 

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use ledger::Offset;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -71,8 +70,8 @@ pub async fn run(desk: &Arc<Desk>, start: Start) -> Played {
     let (tasks, stop) = (TaskTracker::new(), CancellationToken::new());
     let _stop_when_dropped = stop.clone().drop_guard();
 
-    let (pacer, runtime) = ((shared.clone(), tasks.clone(), stop.clone()), Handle::current());
-    tasks.spawn_blocking(move || pace(&pacer.0, &pacer.1, &pacer.2, &runtime));
+    let pacer = (shared.clone(), tasks.clone(), stop.clone());
+    tasks.spawn_blocking(move || pace(&pacer.0, &pacer.1, &pacer.2));
     tasks.close();
     let reader = desk.clone();
     tokio::spawn(
@@ -95,8 +94,10 @@ pub async fn run(desk: &Arc<Desk>, start: Start) -> Played {
 }
 
 /// Has a thread of its own, because the runtime's timers would add up to a millisecond to each wait.
-fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken, runtime: &Handle) {
-    for &due in &shared.desk.trace.sends {
+fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken) {
+    let Desk { trace, lanes, .. } = &*shared.desk;
+    for &due in &trace.sends {
+        let host = trace.world[trace.trades[due.trade.index()].submitter].participant;
         let moment = shared.start.moment + since_start(due.at_ms);
         while !stop.is_cancelled()
             && let Some(early) = moment.checked_duration_since(Instant::now())
@@ -106,13 +107,13 @@ fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken, run
         if stop.is_cancelled() {
             return;
         }
-        tasks.spawn_on(send(shared.clone(), due, moment), runtime);
+        tasks.spawn_on(send(shared.clone(), due, moment), lanes.for_send(host, due.trade));
     }
 }
 
 async fn send(shared: Arc<Shared>, Due { trade, .. }: Due, due: Instant) {
     shared.played.lock().late_ms.push(due.elapsed().as_secs_f32() * 1e3);
-    shared.desk.sends_begun.send_modify(|begun| *begun += 1);
+    shared.desk.begin_send();
     let (desk, until) = (&*shared.desk, due + TRADE_LIFETIME);
     let sending = Sending { desk, trade, expires_at: shared.start.expiry(desk, trade), until };
     let count = match sending.traded().await {
