@@ -77,6 +77,8 @@ enum Command {
     Replay(commands::replay::Arguments),
     /// Generate the workload `peak`, and replay it
     Bench(commands::bench::Arguments),
+    /// Draw wait against load, from the reports of earlier runs
+    Plot(commands::plot::Arguments),
     /// Search the nodes on this machine for a trace's memos, and fail if one has leaked
     Audit(commands::audit::Arguments),
     /// Print a consortium file for `init` that has all that a trace needs
@@ -114,6 +116,7 @@ impl Command {
             Self::Trace(arguments) => commands::trace::run(arguments, output),
             Self::Replay(arguments) => commands::replay::run(arguments, output),
             Self::Bench(arguments) => commands::bench::run(arguments, output),
+            Self::Plot(arguments) => commands::plot::run(arguments, output),
             Self::Audit(arguments) => commands::audit::run(arguments, output),
             Self::Consortium(arguments) => commands::consortium::run(arguments, output),
             Self::Simulate(arguments) => commands::simulate::run(arguments, output),

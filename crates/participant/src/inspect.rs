@@ -1,5 +1,6 @@
 //! A read-only look at what a node's disk really holds, whoever may or may not ask for it.
 
+use std::ops::Range;
 use std::path::Path;
 
 use ledger::{Contract, Party, Update};
@@ -39,6 +40,13 @@ impl Inspection {
 
     /// Every row of every table, decompressed, so that a search for a memo cannot miss it.
     pub fn for_each_row(&self, mut visit: impl FnMut(Row)) -> Result<(), StoreError> {
-        self.0.snapshot().scan(vec![]..vec![u8::MAX]).try_for_each(|row| row.map(&mut visit))
+        Self::PARTS.into_iter().try_for_each(|part| self.for_each_row_in(part, &mut visit))
+    }
+
+    /// Each row is in one of these, and they can be read side by side.
+    pub const PARTS: Range<u8> = 0..u8::MAX;
+
+    pub fn for_each_row_in(&self, part: u8, mut visit: impl FnMut(Row)) -> Result<(), StoreError> {
+        self.0.snapshot().scan(vec![part]..vec![part + 1]).try_for_each(|row| row.map(&mut visit))
     }
 }

@@ -26,12 +26,13 @@ mod usage;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use cluster::Cluster;
+use cluster::{Cluster, Role};
 use ledger::Offset;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use smol_str::SmolStr;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::desk::{Desk, Host, persist};
 use self::earlier::Earlier;
@@ -45,8 +46,13 @@ use self::usage::Usage;
 use crate::audit::{self, Audit, Source};
 use crate::check::{self, Answer, Call, Canaries, Read, Record, Request, Said, Stream};
 use crate::faults::Faults;
-use crate::report::{Costs, Fates, Report, Run, Status, Timed};
+use crate::report::{Costs, Fates, Report, Run, Spent, Status, Timed};
 use crate::trace::{Trace, Trade, TradeIndex};
+
+const MEMORY_SAMPLES: u32 = 60;
+const LEAST_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// For a node that is ready again to give its first read.
+const RESTART_READ_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where a trace is replayed.
 #[derive(Clone, Debug)]
@@ -140,7 +146,13 @@ pub async fn replay(
     let start = Start { moment: Instant::now(), offset };
     let play = async { Ok((play::run(&desk, start).await, Meters::read(&site).await)) };
     let strike = faults.run(start.moment, async |at_ms| desk.reach(at_ms).await);
-    let ((played, after), struck) = tokio::try_join!(play, strike)?;
+    let memory = async { Ok(sample_memory(&site, &desk.trace, start.moment).await) };
+    let reader = desk.clone();
+    let restarts = async move { reads::after_restarts(&reader, start.moment).await };
+    let restarts = AbortOnDropHandle::new(tokio::spawn(restarts));
+    let ((played, after), struck, rss_kib) = tokio::try_join!(play, strike, memory)?;
+    let ended_at = Instant::now();
+    let _ = tokio::time::timeout(RESTART_READ_PATIENCE, restarts).await;
 
     let closing = close::run(&desk, &site, &followers, start, &played.unknown).await;
     let streams = followers.finish().await;
@@ -150,8 +162,9 @@ pub async fn replay(
     let timed = Timed {
         setup_s: (start.moment - began).as_secs_f64(),
         start_us: desk.time_us(start.moment),
+        ended_at,
         late_ms: played.late_ms,
-        costs: after.since(&before, &site).await,
+        costs: after.since(&before, &site, rss_kib).await,
         faults: struck,
     };
     site.audit_memory(&site.select(|_| true)).await;
@@ -194,35 +207,67 @@ async fn now(desk: &Desk) -> Result<Offset, ReplayError> {
     Ok(offsets.into_iter().max().unwrap_or_default())
 }
 
+/// Each node's resident memory, at even intervals for as long as trades fall due.
+async fn sample_memory(site: &Site, trace: &Trace, start: Instant) -> Vec<Vec<u64>> {
+    let length = Duration::from_secs_f64(trace.sends.last().map_or(0.0, |it| it.at_ms / 1e3));
+    let interval = (length / MEMORY_SAMPLES).max(LEAST_SAMPLE_INTERVAL);
+    let mut rss_kib = vec![Vec::new(); site.cluster.nodes.len()];
+    for after in (0..).map(|sample| interval * sample).take_while(|&after| after < length) {
+        tokio::time::sleep_until((start + after).into()).await;
+        for (node, samples) in rss_kib.iter_mut().enumerate() {
+            samples.push(site.sample_usage(node).rss_kib);
+            // A fault may be due.
+            tokio::task::yield_now().await;
+        }
+    }
+    rss_kib
+}
+
+pub(crate) fn own_usage() -> Usage {
+    let mut usage = Usage::default();
+    usage.sample(std::process::id());
+    usage
+}
+
 /// What has been spent up to one moment.
 struct Meters {
-    nodes_cpu_ms: Option<u64>,
+    nodes_cpu_ms: Vec<Option<u64>>,
     driver_cpu_ms: Option<u64>,
     sequenced_bytes: Option<u64>,
 }
 
 impl Meters {
     async fn read(site: &Site) -> Self {
-        let mut driver = Usage::default();
-        driver.sample(std::process::id());
         let nodes = 0..site.cluster.nodes.len();
         Self {
-            nodes_cpu_ms: nodes.map(|node| site.sample_usage(node).cpu_ms()).sum(),
-            driver_cpu_ms: driver.cpu_ms(),
+            nodes_cpu_ms: nodes.map(|node| site.sample_usage(node).cpu_ms()).collect(),
+            driver_cpu_ms: own_usage().cpu_ms(),
             sequenced_bytes: site.sequenced_bytes().await,
         }
     }
 
-    async fn since(self, before: &Self, site: &Site) -> Costs {
+    async fn since(self, before: &Self, site: &Site, rss_kib: Vec<Vec<u64>>) -> Costs {
         let spent = |after: Option<u64>, before: Option<u64>| after?.checked_sub(before?);
         // If every sequencer was down at the end, what has been sequenced since is little.
         let sequenced_bytes = match spent(self.sequenced_bytes, before.sequenced_bytes) {
             None => spent(site.sequenced_bytes().await, before.sequenced_bytes),
             known => known,
         };
+        let spent_by = |(node, rss_kib): (usize, _)| Spent {
+            name: site.name(node).to_owned(),
+            role: match site.cluster.nodes[node].role {
+                Role::Sequencer => "sequencers",
+                Role::Mediator => "mediators",
+                Role::Participant => "participants",
+            },
+            cpu_ms: spent(self.nodes_cpu_ms[node], before.nodes_cpu_ms[node]),
+            rss_kib,
+        };
+        let nodes: Vec<_> = rss_kib.into_iter().enumerate().map(spent_by).collect();
         let rss_kib = |node| (site.name(node).to_owned(), site.sample_usage(node).rss_kib_max);
         Costs {
-            nodes_cpu_ms: spent(self.nodes_cpu_ms, before.nodes_cpu_ms),
+            nodes_cpu_ms: nodes.iter().map(|node| node.cpu_ms).sum(),
+            nodes,
             driver_cpu_ms: spent(self.driver_cpu_ms, before.driver_cpu_ms),
             sequenced_bytes,
             rss_kib_max: (0..site.cluster.nodes.len()).map(rss_kib).collect(),
@@ -244,14 +289,23 @@ impl Replayed {
             strangers: std::mem::take(&mut desk.strangers.lock()),
             ..Record::new(&trace.world, trace.trades.iter().chain(&self.others).collect())
         };
-        let mut findings = check::check(&record);
-        let canaries = Canaries::new(&trace.world, &record.trades);
-        let fates = Fates::gather(&record);
-        let is_committed = |trade: TradeIndex| fates.status(trade.index()) == Status::Committed;
+        // Each has stretches that only one thread can do.
+        let (mut findings, (fates, canaries, disks)) = rayon::join(
+            || check::check(&record),
+            || {
+                let (fates, canaries) = rayon::join(
+                    || Fates::gather(&record),
+                    || Canaries::new(&trace.world, &record.trades),
+                );
+                let is_committed = |it: TradeIndex| fates.status(it.index()) == Status::Committed;
+                let disks = audit::search_disks(&self.cluster, &canaries, is_committed);
+                (fates, canaries, disks)
+            },
+        );
         let mut failures = self.failures;
         let mut tally =
             self.audit.map(|(audit, sources)| audit.finish(sources)).unwrap_or_default();
-        match audit::search_disks(&self.cluster, &canaries, is_committed) {
+        match disks {
             Ok(disks) => tally.merge(disks),
             Err(error) if failures.is_empty() => return Err(error),
             // A node that never came back may have left no store, and that must still be reported.

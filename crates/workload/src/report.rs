@@ -3,27 +3,36 @@
 mod fates;
 mod figures;
 mod files;
+mod footprint;
+mod load;
 mod plots;
+mod recovery;
 mod rows;
+mod summary;
 mod timeline;
 mod waits;
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::io::Write;
 use std::path::Path;
 use std::sync::OnceLock;
+use std::time::Instant;
 
 use ledger::Code;
 use serde::Serialize;
 use smol_str::SmolStr;
 
 pub(crate) use self::fates::{Fates, Status};
+pub use self::footprint::Footprint;
+pub(crate) use self::footprint::Spent;
+pub use self::load::{Burst, Member, Second};
+pub use self::plots::curves::{Series, draw_wait_against_load};
+pub use self::recovery::{Dependants, Recovery, Restart, TurnedAway};
 use self::rows::Row;
 pub use self::timeline::Bystanders;
 use self::timeline::Timeline;
 pub use self::waits::{Percentiles, Window};
-use crate::audit::{self, Count, Source};
+use crate::audit::{Count, Source};
 use crate::check::{Breach, Findings, Record, Violation};
 use crate::driver::ReplayError;
 use crate::faults::Struck;
@@ -55,10 +64,14 @@ pub struct Report {
     pub committed_per_s: f64,
     pub aborts_by_reason: BTreeMap<&'static str, usize>,
     pub refusals_by_reason: BTreeMap<&'static str, usize>,
+    /// Of the trades offered, at least once. They may have committed since.
+    pub turned_away_share: Option<f64>,
     pub hot: Option<Hot>,
+    pub bursts: Vec<Burst>,
     /// Of all nodes and per trade *offered*, from the start of the clock until the last answer.
     pub cpu_ms_per_trade: Option<f64>,
     pub cpu_ms_per_committed_trade: Option<f64>,
+    pub cpu_ms_per_trade_by_role: BTreeMap<&'static str, f64>,
     /// Per trade offered, over the same time.
     pub sequenced_bytes_per_trade: Option<f64>,
     /// Set-up included.
@@ -70,6 +83,10 @@ pub struct Report {
     /// The first few of each kind.
     pub violations: Vec<Violation>,
     pub violation_counts: BTreeMap<Breach, u64>,
+    pub nodes: BTreeMap<String, Footprint>,
+    /// By the participant that hosts the submitter.
+    pub members: BTreeMap<String, Member>,
+    pub by_second: Vec<Second>,
 }
 
 /// A fault, and what it did to the trades.
@@ -79,9 +96,16 @@ pub struct Impact {
     pub struck: Struck,
     /// Of the gaps that overlap the fault or the recovery from it.
     pub longest_commit_gap_ms: Option<f64>,
-    /// Only for a fault on a participant, or on one of its replicas.
+    pub recovery: Recovery,
+    /// This and the rest only for a fault on a participant, or on one of its replicas.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bystanders: Option<Bystanders>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bystanders_before: Option<Bystanders>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dependants: Option<Dependants>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restart: Option<Restart>,
 }
 
 /// A retried trade counts once.
@@ -123,6 +147,10 @@ pub struct Driver {
     pub late_ms: Percentiles,
     pub reads_checked: usize,
     pub canaries_searched: usize,
+    /// From the end of the last call until the report: closing, checking, searching and writing.
+    pub judging_s: f64,
+    /// Checking included.
+    pub rss_mib_max: u64,
 }
 
 /// What the timed part cost. `None` for what is on other machines.
@@ -131,6 +159,7 @@ pub(crate) struct Costs {
     pub driver_cpu_ms: Option<u64>,
     pub sequenced_bytes: Option<u64>,
     pub rss_kib_max: Vec<(String, u64)>,
+    pub nodes: Vec<Spent>,
 }
 
 /// What the driver measured beside the record.
@@ -138,6 +167,7 @@ pub(crate) struct Timed {
     pub setup_s: f64,
     /// Zero on the trace's clock, on the record's.
     pub start_us: u64,
+    pub ended_at: Instant,
     pub late_ms: Vec<f32>,
     pub costs: Costs,
     /// One for each of the trace's, in its order.
@@ -163,13 +193,21 @@ pub(crate) struct Run<'a> {
 impl Run<'_> {
     /// The report comes last, so that a folder which has one is complete.
     pub fn write(&self, fates: &Fates, dir: &Path) -> Result<Report, ReplayError> {
-        let hot = rows::hottest(self.trace);
-        let rows = Row::all(self, fates, hot);
-        let timeline = Timeline::new(self.trace, &rows);
-        let report = figures::report(self, &timeline, hot);
-        files::write(&dir.join("outcomes.jsonl"), |out| files::outcomes(self, fates, out))?;
-        files::write(&dir.join("balances.jsonl"), |out| files::balances(self, out))?;
-        plots::write(&timeline, &report, &self.trace.faults, &dir.join("plots"))?;
+        let (outcomes, report) = rayon::join(
+            || files::write(&dir.join("outcomes.jsonl"), |out| files::outcomes(self, fates, out)),
+            || {
+                let hot = rows::hottest(self.trace);
+                let rows = Row::all(self, fates, hot);
+                let timeline = Timeline::new(self.trace, &rows);
+                let report = figures::report(self, &timeline, hot);
+                files::write(&dir.join("balances.jsonl"), |out| files::balances(self, out))?;
+                plots::write(&timeline, &report, &self.trace.faults, &dir.join("plots"))?;
+                Ok(report)
+            },
+        );
+        let mut report = outcomes.and(report)?;
+        report.driver.judging_s = self.timed.ended_at.elapsed().as_secs_f64();
+        report.driver.rss_mib_max = crate::driver::own_usage().rss_kib_max.div_ceil(1024);
         files::write(&dir.join("report.json"), |out| {
             serde_json::to_writer_pretty(&mut *out, &report)?;
             writeln!(out)
@@ -184,45 +222,5 @@ impl Run<'_> {
     fn reason(&self, trade: usize, status: Status) -> Option<&'static str> {
         let code = self.reasons[trade].get().copied().unwrap_or(Code::Unavailable);
         (status != Status::Committed).then(|| code.as_str())
-    }
-}
-
-/// A summary for people. Scripts read its last line, whose form never changes.
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Counts { offered, fundable, committed, aborted, refused, unknown } = self.trades;
-        writeln!(
-            f,
-            "{offered} trades in {:.0} s, {fundable} of them fundable: {committed} committed, \
-             {aborted} aborted, {refused} refused, {unknown} unknown",
-            self.seconds
-        )?;
-        for (reason, count) in self.aborts_by_reason.iter().chain(&self.refusals_by_reason) {
-            writeln!(f, "  {count} {reason}")?;
-        }
-        for (name, waits) in [("fundable", self.wait_ms), ("committed", self.committed_wait_ms)] {
-            let Percentiles { p50, p99, p999, max, .. } = waits;
-            writeln!(
-                f,
-                "waits of {name} trades: p50 {p50:.1}, p99 {p99:.1}, p99.9 {p999:.1}, max {max:.1} ms"
-            )?;
-        }
-        if let (Some(cpu_ms), Some(bytes)) = (self.cpu_ms_per_trade, self.sequenced_bytes_per_trade)
-        {
-            writeln!(f, "per trade offered: {cpu_ms:.2} ms of CPU, {bytes:.0} bytes sequenced")?;
-        }
-        for fault in &self.faults {
-            let Struck { action, node, at_ms, ready_after_ms, .. } = &fault.struck;
-            let after_ms = ready_after_ms.unwrap_or(f64::INFINITY);
-            writeln!(f, "{action} {node} at {at_ms:.0} ms: ready {after_ms:.0} ms after its end")?;
-        }
-        if self.audit.contains_key(&Source::Health) {
-            f.write_str(&audit::describe(&self.audit))?;
-        }
-        if self.violations.is_empty() {
-            writeln!(f, "every guarantee held")?;
-        }
-        self.violations.iter().try_for_each(|violation| writeln!(f, "BROKEN {violation}"))?;
-        write!(f, "goodput {:.0}/s, p99 {:.1} ms", self.goodput_per_s, self.wait_ms.p99)
     }
 }

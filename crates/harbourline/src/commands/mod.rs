@@ -14,6 +14,7 @@ pub mod instruct;
 pub mod issue;
 pub mod mandate;
 pub mod node;
+pub mod plot;
 pub mod redeem;
 pub mod registry;
 pub mod replay;

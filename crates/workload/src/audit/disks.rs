@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 
 use cluster::{Cluster, Node, Role};
+use participant::Inspection;
 use rayon::prelude::*;
 
 use super::{Source, Tally};
@@ -12,6 +13,8 @@ use crate::driver::ReplayError;
 use crate::trace::TradeIndex;
 
 const CHUNK_BYTES: usize = 512 << 10;
+/// One thread reads this many, and then all search them.
+const CHUNKS_AT_ONCE: usize = 32;
 /// A running node may delete a file of its store just as it is being opened.
 const OPEN_ATTEMPTS: usize = 5;
 
@@ -50,22 +53,31 @@ pub fn search_disks(
 fn search_store(canaries: &Canaries, node: &str, data_dir: &Path) -> io::Result<Searched> {
     let open = || participant::inspect(data_dir);
     let store = (1..OPEN_ATTEMPTS).fold(open(), |store, _| store.or_else(|_| open()));
-    let (mut chunk, mut results) = (Vec::new(), Vec::new());
-    let mut search = |chunk: &mut Vec<u8>| {
-        results.push(canaries.examine(node, &format!("{node}'s store"), &chunk[..]));
-        chunk.clear();
-    };
-    let scanned = store.and_then(|store| {
-        store.for_each_row(|(key, value)| {
+    let store = store.map_err(io::Error::other)?;
+    let place = format!("{node}'s store");
+    let search_part = |part| {
+        let (mut chunks, mut results) = (Vec::<Vec<u8>>::new(), Vec::new());
+        let mut search = |chunks: &mut Vec<Vec<u8>>| {
+            let search = |chunk: Vec<u8>| canaries.examine(node, &place, &chunk[..]);
+            results.par_extend(chunks.par_drain(..).map(search));
+        };
+        let scanned = store.for_each_row_in(part, |(key, value)| {
+            if chunks.last().is_none_or(|chunk| chunk.len() >= CHUNK_BYTES) {
+                if chunks.len() == CHUNKS_AT_ONCE {
+                    search(&mut chunks);
+                }
+                chunks.push(Vec::new());
+            }
+            let chunk = chunks.last_mut().expect("there is one with room");
             chunk.extend_from_slice(&key);
             chunk.extend_from_slice(&value);
-            if chunk.len() >= CHUNK_BYTES {
-                search(&mut chunk);
-            }
-        })
-    });
-    scanned.map_err(io::Error::other)?;
-    search(&mut chunk);
+        });
+        search(&mut chunks);
+        results.extend(scanned.err().map(|error| Err(io::Error::other(error))));
+        results
+    };
+    let parts = Inspection::PARTS.into_par_iter().with_max_len(1);
+    let results: Vec<_> = parts.flat_map_iter(search_part).collect();
     let mut all = Searched::default();
     results.into_iter().try_for_each(|chunk| chunk.map(|chunk| all.merge(chunk)))?;
     Ok(all)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledger::{MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MANDATE_CHANGES};
-use rustc_hash::FxHashSet;
+use rayon::prelude::*;
 
 use crate::trace::{Holding, InstrumentId, Leg, LegKind, MAX_AMOUNT, PartyId, Trace, World};
 
@@ -88,15 +88,17 @@ pub fn grants(trace: &Trace, issues: &[Issue]) -> Vec<Grant> {
     let issued = issues.iter().flat_map(|issue| issue.legs.iter().map(|(leg, _)| (leg.from, leg)));
     let traded = (trace.trades.iter().filter(|trade| !trade.blind))
         .flat_map(|trade| trade.legs.iter().map(|leg| (trade.submitter, leg)));
-    let mut needed = vec![FxHashSet::default(); trace.world.parties().len()];
+    let mut needed = vec![Vec::new(); trace.world.parties().len()];
     for (submitter, leg) in issued.chain(traded) {
         for side in [leg.from, leg.to].into_iter().filter(|&side| side != submitter) {
-            needed[side.index()].insert((submitter, leg.instrument));
+            needed[side.index()].push((submitter, leg.instrument));
         }
     }
+    needed.par_iter_mut().with_max_len(1).for_each(|pairs| {
+        pairs.par_sort_unstable();
+        pairs.dedup();
+    });
     interleave(trace.world.party_ids().zip(needed).map(|(grantor, pairs)| {
-        let mut pairs = Vec::from_iter(pairs);
-        pairs.sort_unstable();
         let calls = pairs.chunks(MAX_MANDATE_CHANGES);
         calls.map(|pairs| Grant { grantor, pairs: pairs.to_vec() }).collect()
     }))

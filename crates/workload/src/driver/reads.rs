@@ -3,15 +3,16 @@
 use std::time::{Duration, Instant};
 
 use client::{Holdings, PageToken, ReadAt};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use ledger::{Offset, Problem};
 use rand::{RngExt, seq::IndexedRandom};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::desk::{Desk, Line};
 use super::names::{self, Stranger};
 use crate::check::{Found, Read};
-use crate::trace::{InstrumentId, PartyId};
+use crate::trace::{Fault, InstrumentId, PartyId, Target};
 
 const READ_INTERVAL: Duration = Duration::from_millis(25);
 const READS_AT_ONCE: usize = 128;
@@ -51,6 +52,33 @@ pub async fn throughout(desk: &Desk, start: Instant) {
         }
     };
     ticks.for_each_concurrent(READS_AT_ONCE, read).await;
+}
+
+/// Asks each participant that a fault has killed for a current read, from when it is due to start
+/// again until it has given one. The ordinary reads come too seldom to time that.
+pub async fn after_restarts(desk: &Desk, start: Instant) {
+    let world = &desk.trace.world;
+    let watch = async |fault: &Fault| {
+        let participant = fault.target.participant().filter(|_| fault.action.kills())?;
+        let party = world.party_ids().find(|&party| world[party].participant == participant)?;
+        let replica = if let Target::Replica(_, replica) = fault.target { replica } else { 0 };
+        let line = desk.host(party).replicas.get(usize::from(replica))?;
+        let instrument = world.instrument_ids().next();
+        let restart = start + Duration::from_secs_f64((fault.at_ms + fault.for_ms) / 1e3);
+        sleep_until(restart.into()).await;
+        loop {
+            sleep(READ_INTERVAL).await;
+            let at = ReadAt::AtLeast(desk.head());
+            match balances(desk, line, Query { party, as_issuer: false, instrument, at }).await {
+                Ok(read) => {
+                    desk.reads.lock().push(read);
+                    return Some(());
+                }
+                Err(problem) => desk.note_error(&problem),
+            }
+        }
+    };
+    join_all(desk.trace.faults.iter().map(watch)).await;
 }
 
 fn draw(desk: &Desk, start: Instant) -> Option<(Query, &Line)> {

@@ -132,8 +132,9 @@ impl Site {
 
     pub fn sample_usage(&self, node: NodeIndex) -> Usage {
         let usage = &mut self.usage.lock()[node];
-        if let Some(pid) = self.pid(node) {
-            usage.sample(pid);
+        match self.pid(node) {
+            Some(pid) => usage.sample(pid),
+            None => usage.rss_kib = 0,
         }
         *usage
     }

@@ -12,14 +12,18 @@ pub struct Usage {
     earlier_cpu_ms: u64,
     current_cpu_ms: u64,
     pub rss_kib_max: u64,
+    /// At the last sample, and 0 if that found no process.
+    pub rss_kib: u64,
 }
 
 impl Usage {
     /// What a process spends after its last sample is lost, so take one before killing it.
     pub fn sample(&mut self, pid: u32) {
         let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
+        let status = read("status");
+        self.rss_kib = size_kib(&status, "VmRSS:").unwrap_or(0);
         if let Some(cpu_ms) = cpu_ms(&read("stat")) {
-            self.note(pid, cpu_ms, peak_rss_kib(&read("status")).unwrap_or(0));
+            self.note(pid, cpu_ms, size_kib(&status, "VmHWM:").unwrap_or(0));
         }
     }
 
@@ -45,8 +49,8 @@ fn cpu_ms(stat: &str) -> Option<u64> {
     Some((ticks()? + ticks()?) * TICK_MS)
 }
 
-fn peak_rss_kib(status: &str) -> Option<u64> {
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+fn size_kib(status: &str, field: &str) -> Option<u64> {
+    let line = status.lines().find_map(|line| line.strip_prefix(field))?;
     line.split_whitespace().next()?.parse().ok()
 }
 
@@ -58,7 +62,7 @@ mod tests {
     fn user_and_system_time_are_found_whatever_the_process_is_called() {
         let stat = "7 (a) b) S 1 7 7 0 -1 4194304 90 0 0 0 31 12 5 5 20 0 1 0 100";
         assert_eq!(cpu_ms(stat), Some(430));
-        assert_eq!(peak_rss_kib("VmPeak:\t 9 kB\nVmHWM:\t  2048 kB\n"), Some(2048));
+        assert_eq!(size_kib("VmPeak:\t 9 kB\nVmHWM:\t  2048 kB\n", "VmHWM:"), Some(2048));
     }
 
     #[test]

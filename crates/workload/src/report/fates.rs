@@ -42,6 +42,8 @@ pub struct Fates {
     /// Where each trade's sightings begin, and where the last one's end.
     starts: Vec<usize>,
     told: Vec<Status>,
+    /// When the last call that handed each trade in ended.
+    last_call_us: Vec<u64>,
     /// When a call first said so, by trade.
     told_aborted_us: FxHashMap<usize, u64>,
     turned_away_us: FxHashMap<usize, u64>,
@@ -49,7 +51,8 @@ pub struct Fates {
 
 impl Fates {
     pub fn gather(record: &Record) -> Self {
-        let mut sightings = Vec::new();
+        let batches = record.streams.iter().flat_map(|stream| &stream.batches);
+        let mut sightings = Vec::with_capacity(batches.map(|batch| batch.updates.len()).sum());
         for stream in &record.streams {
             for batch in &stream.batches {
                 sightings.extend(batch.updates.iter().map(|update| Sighting {
@@ -70,7 +73,13 @@ impl Fates {
         for trade in 0..record.trades.len() {
             starts[trade + 1] += starts[trade];
         }
+        let mut last_call_us = vec![0; record.trades.len()];
+        for answer in record.answers.iter().filter(|answer| answer.request == Request::Submit) {
+            let last_us = &mut last_call_us[answer.trade.index()];
+            *last_us = answer.call.ended_us.max(*last_us);
+        }
         Self {
+            last_call_us,
             sightings,
             starts,
             told: told(record),
@@ -104,6 +113,12 @@ impl Fates {
         let seen = self.sightings(trade).iter().find(|seen| seen.party == submitter);
         let seen_us = seen.filter(|seen| seen.outcome == Outcome::Aborted).map(|seen| seen.seen_us);
         seen_us.into_iter().chain(self.told_aborted_us.get(&trade).copied()).min()
+    }
+
+    /// When the last party showed an outcome or, if none did, when its sender stopped trying.
+    pub fn over_us(&self, trade: usize) -> u64 {
+        let seen_us = self.sightings(trade).iter().map(|seen| seen.seen_us);
+        seen_us.max().unwrap_or(self.last_call_us[trade])
     }
 
     pub fn first_turned_away_us(&self, trade: usize) -> Option<u64> {

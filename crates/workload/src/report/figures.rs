@@ -5,16 +5,14 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 
 use super::fates::Status;
-use super::rows::{Position, Row, rounded};
+use super::recovery::{self, Dependants, Recovery, Restart};
+use super::rows::{Position, Row, ratio, rounded};
 use super::timeline::Timeline;
 use super::waits::{Percentiles, Window};
-use super::{Classes, Counts, Driver, Hot, Impact, Report, Run};
+use super::{Classes, Counts, Driver, Hot, Impact, Report, Run, footprint, load};
 use crate::check::{Answer, Breach, Request, Violation};
 use crate::faults::Struck;
 use crate::trace::{Fault, Funding};
-
-/// A trade counts towards goodput if it has committed within this.
-const PROMPT_MS: f64 = 1_000.0;
 
 pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
     let (trace, costs, rows) = (run.trace, &run.timed.costs, timeline.rows);
@@ -36,7 +34,8 @@ pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
     let per_offered = |total: Option<u64>| ratio(total? as f64, trades.offered);
     let fundable = rows.iter().filter(|row| row.is_fundable());
     let fundable: Vec<_> = fundable.map(|row| (row.due_ms, row.wait_ms)).collect();
-    let prompt = count(&|row| row.is_fundable() && row.wait_ms <= PROMPT_MS);
+    let prompt = count(&|row| row.is_fundable() && row.is_prompt());
+    let turned_away = count(&|row| row.first_turned_away_ms.is_finite());
     let hot_trades = count(&|row| row.hot && row.is_fundable());
     let hot_aborts = count(&|row| row.hot && row.is_fundable() && row.status == Status::Aborted);
 
@@ -56,10 +55,12 @@ pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
         unfundable_abort_wait_ms: unfundable_abort_waits(rows),
         longest_commit_gap_ms: timeline.longest_commit_gap_ms(&(0.0..f64::INFINITY)),
         fundable_within_1s_share: ratio(prompt as f64, trades.fundable),
-        goodput_per_s: count(&|row| row.wait_ms <= PROMPT_MS) as f64 / seconds,
+        goodput_per_s: count(&|row| row.is_prompt()) as f64 / seconds,
         committed_per_s: trades.committed as f64 / seconds,
         aborts_by_reason: by_reason(run, rows, Status::Aborted),
         refusals_by_reason: by_reason(run, rows, Status::Refused),
+        turned_away_share: ratio(turned_away as f64, trades.offered),
+        bursts: load::bursts(rows),
         hot: hot.map(|(owner, instrument)| Hot {
             owner: trace.world[owner].name.clone(),
             instrument: trace.world[instrument].name.clone(),
@@ -68,6 +69,7 @@ pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
         cpu_ms_per_trade: per_offered(costs.nodes_cpu_ms),
         cpu_ms_per_committed_trade: (costs.nodes_cpu_ms)
             .and_then(|cpu_ms| ratio(cpu_ms as f64, trades.committed)),
+        cpu_ms_per_trade_by_role: footprint::cpu_by_role(&costs.nodes, trades.offered),
         sequenced_bytes_per_trade: per_offered(costs.sequenced_bytes),
         rss_mib_max: (costs.rss_kib_max.iter().filter(|(_, rss_kib)| *rss_kib > 0))
             .map(|(node, rss_kib)| (node.clone(), rss_kib.div_ceil(1024)))
@@ -77,6 +79,9 @@ pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
             late_ms: Percentiles::of(run.timed.late_ms.iter().map(|&late| rounded(late.into()))),
             reads_checked: run.record.reads.len() + run.record.closing.len(),
             canaries_searched: run.canaries_searched,
+            // Known only once the files are written.
+            judging_s: 0.0,
+            rss_mib_max: 0,
         },
         faults: (trace.faults.par_iter().zip(&run.timed.faults))
             .map(|(fault, struck)| impact(run, timeline, fault, struck))
@@ -84,6 +89,9 @@ pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
         audit: run.audit.clone(),
         violations: violations(run),
         violation_counts: run.findings.counts().clone(),
+        nodes: footprint::by_node(&costs.nodes, trades.offered),
+        members: load::members(timeline, seconds),
+        by_second: load::by_second(timeline),
         trades,
     }
 }
@@ -97,11 +105,19 @@ fn unfundable_abort_waits(rows: &[Row]) -> Percentiles {
 }
 
 fn impact(run: &Run, timeline: &Timeline, fault: &Fault, struck: &Struck) -> Impact {
-    let bystanders = |participant| timeline.bystanders(&struck.lasted_ms(), participant);
+    let (before_ms, lasted_ms) = (recovery::before_ms(struck), struck.lasted_ms());
+    let participant = fault.target.participant();
+    let restart = || {
+        Restart::of(timeline, struck, fault.target, &run.record.reads, |at| run.trace_time_ms(at))
+    };
     Impact {
         struck: with_flights(run, struck),
         longest_commit_gap_ms: timeline.longest_commit_gap_ms(&struck.until_ready_ms()),
-        bystanders: fault.target.participant().map(bystanders),
+        recovery: Recovery::of(timeline, &before_ms, lasted_ms.end),
+        bystanders: participant.map(|it| timeline.bystanders(&lasted_ms, it)),
+        bystanders_before: participant.map(|it| timeline.bystanders(&before_ms, it)),
+        dependants: participant.map(|it| Dependants::of(timeline, &lasted_ms, it)),
+        restart: fault.action.kills().then(restart).flatten(),
     }
 }
 
@@ -127,10 +143,6 @@ fn violations(run: &Run) -> Vec<Violation> {
     let failures = run.failures.iter().cloned();
     let failures = failures.map(|message| Violation { kind: Breach::IncompleteRecord, message });
     failures.chain(run.findings.violations().cloned()).collect()
-}
-
-fn ratio(total: f64, count: usize) -> Option<f64> {
-    (count > 0).then(|| total / count as f64)
 }
 
 #[cfg(test)]

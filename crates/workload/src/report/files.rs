@@ -45,10 +45,12 @@ pub fn write(
     path: &Path,
     content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
 ) -> Result<(), ReplayError> {
-    let written = File::create(path).map(BufWriter::new).and_then(|mut file| {
-        content(&mut file)?;
-        file.flush()
-    });
+    let written = File::create(path).map(|file| BufWriter::with_capacity(1 << 20, file)).and_then(
+        |mut file| {
+            content(&mut file)?;
+            file.flush()
+        },
+    );
     written.map_err(ReplayError::io("write", path))
 }
 
@@ -67,7 +69,8 @@ pub fn outcomes(run: &Run, fates: &Fates, out: &mut impl Write) -> io::Result<()
     for first in (0..trades).step_by(LINES_AT_ONCE) {
         let lines = (first..trades.min(first + LINES_AT_ONCE)).into_par_iter().map(line);
         for line in lines.collect::<Result<Vec<_>, _>>()? {
-            writeln!(out, "{line}")?;
+            out.write_all(line.as_bytes())?;
+            out.write_all(b"\n")?;
         }
     }
     Ok(())

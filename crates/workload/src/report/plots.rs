@@ -2,6 +2,7 @@
 //!
 //! This file chooses what they show, and `draw` how they look.
 
+pub mod curves;
 mod draw;
 
 use std::ops::Range;

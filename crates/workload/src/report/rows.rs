@@ -9,6 +9,8 @@ use super::Run;
 use super::fates::{Fates, Status};
 use crate::trace::{Funding, InstrumentId, PartyId, Trace, Trade};
 
+/// A trade counts towards goodput if it has committed within this.
+const PROMPT_MS: f64 = 1_000.0;
 const WIDE_PARTIES: usize = 8;
 
 pub type Position = (PartyId, InstrumentId);
@@ -22,6 +24,8 @@ pub struct Row {
     pub abort_wait_ms: f64,
     /// On the trace's clock, and infinite if it never was. A resend may have committed since.
     pub first_turned_away_ms: f64,
+    /// On the trace's clock: when nobody was waiting for it any more, whatever its fate.
+    pub over_ms: f64,
     pub status: Status,
     pub funding: Funding,
     pub hot: bool,
@@ -40,6 +44,7 @@ impl Row {
                 wait_ms: wait_ms(fates.settled_us(index, &parties)),
                 abort_wait_ms: wait_ms(fates.aborted_us(index, trade.submitter)),
                 first_turned_away_ms: time_ms(fates.first_turned_away_us(index)),
+                over_ms: run.trace_time_ms(fates.over_us(index)),
                 status: fates.status(index),
                 funding,
                 hot: debits(trade).any(|position| Some(position) == hot),
@@ -54,6 +59,10 @@ impl Row {
         self.funding == Funding::Fundable
     }
 
+    pub fn is_prompt(&self) -> bool {
+        self.wait_ms <= PROMPT_MS
+    }
+
     /// A fundable trade with this wait, which is still unknown if that is infinite.
     #[cfg(test)]
     pub fn waiting(due_ms: f64, wait_ms: f64) -> Self {
@@ -62,6 +71,7 @@ impl Row {
             wait_ms,
             abort_wait_ms: f64::INFINITY,
             first_turned_away_ms: f64::INFINITY,
+            over_ms: due_ms + wait_ms.min(15_000.0),
             status: if wait_ms.is_finite() { Status::Committed } else { Status::Unknown },
             funding: Funding::Fundable,
             hot: false,
@@ -86,6 +96,10 @@ pub fn hottest(trace: &Trace) -> Option<Position> {
 
 fn debits(trade: &Trade) -> impl Iterator<Item = Position> {
     trade.legs.iter().filter(|leg| leg.lot.is_none()).map(|leg| (leg.from, leg.instrument))
+}
+
+pub fn ratio(total: f64, count: usize) -> Option<f64> {
+    (count > 0).then(|| total / count as f64)
 }
 
 /// To the microsecond.

@@ -34,7 +34,7 @@ pub struct Bystanders {
 }
 
 pub struct Timeline<'a> {
-    trace: &'a Trace,
+    pub trace: &'a Trace,
     pub rows: &'a [Row],
     pub offered: Moments,
     /// When the last party showed it.
@@ -67,13 +67,10 @@ impl<'a> Timeline<'a> {
         time_ms: &Range<f64>,
         without: Option<ParticipantId>,
     ) -> impl Iterator<Item = f64> + use<'a> {
-        let (rows, Trace { world, trades, .. }) = (self.rows, self.trace);
-        let needs = move |trade: usize, host| {
-            trades[trade].parties(world).iter().any(|&party| world[party].participant == host)
-        };
+        let (rows, trace) = (self.rows, self.trace);
         due_in(rows, time_ms)
             .filter(move |&trade| rows[trade].is_fundable())
-            .filter(move |&trade| !without.is_some_and(|host| needs(trade, host)))
+            .filter(move |&trade| !without.is_some_and(|host| needs(trace, trade, host)))
             .map(move |trade| rows[trade].wait_ms)
     }
 
@@ -105,6 +102,12 @@ impl<'a> Timeline<'a> {
             .map(|(start_ms, end_ms)| rounded(end_ms - start_ms))
             .reduce(f64::max)
     }
+}
+
+/// Whether the trade has a party at this participant.
+pub fn needs(Trace { world, trades, .. }: &Trace, trade: usize, host: ParticipantId) -> bool {
+    let stakeholders = trades[trade].legs.iter().flat_map(|leg| leg.stakeholders(world));
+    stakeholders.chain([trades[trade].submitter]).any(|party| world[party].participant == host)
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! Exact percentiles of waits, some of which never ended. JSON has `null` for infinity.
 
+use rayon::prelude::*;
 use serde::Serialize;
 
 const WINDOW_MS: f64 = 10_000.0;
@@ -47,16 +48,12 @@ impl Window {
             Self { from_ms, wait_ms: Percentiles::of(inside.iter().map(|&(_, wait_ms)| wait_ms)) }
         };
         let last_due_ms = waits.last().map_or(0.0, |&(due_ms, _)| due_ms);
-        (1..)
-            .map(|step| f64::from(step) * WINDOW_STEP_MS)
-            .take_while(|from_ms| from_ms + WINDOW_MS - WINDOW_STEP_MS <= last_due_ms)
-            .map(window)
-            .fold(
-                window(0.0),
-                |worst, next| {
-                    if next.wait_ms.p99 > worst.wait_ms.p99 { next } else { worst }
-                },
-            )
+        let starts_ms = (0..).map(|step| f64::from(step) * WINDOW_STEP_MS).take_while(|&from_ms| {
+            from_ms == 0.0 || from_ms + WINDOW_MS - WINDOW_STEP_MS <= last_due_ms
+        });
+        let worse = |a: Self, b: Self| if b.wait_ms.p99 > a.wait_ms.p99 { b } else { a };
+        let windows = Vec::from_iter(starts_ms).into_par_iter().map(window);
+        windows.reduce_with(worse).expect("there is a first window")
     }
 }
 

@@ -71,6 +71,10 @@ impl Action {
         }
     }
 
+    pub fn kills(self) -> bool {
+        self == Self::Kill || self.damages_disk()
+    }
+
     pub fn damages_disk(self) -> bool {
         matches!(self, Self::Wipe | Self::Rollback | Self::Corrupt)
     }

@@ -1,7 +1,7 @@
 //! Finds any of many millions of memos, of any lengths, in one pass over some bytes.
 //!
 //! An automaton such as Aho-Corasick needs a state for nearly every byte of every random memo.
-//! This needs about 20 bytes a memo: a list sorted by hash, behind three ever finer sieves.
+//! This needs about 24 bytes a memo: a list sorted by hash, behind three ever finer sieves.
 //!
 //! 1. A memo lies within a stretch of bytes that all occur in memos. Most ciphertext is skipped
 //!    by this without being looked at.
@@ -24,6 +24,7 @@ const MIN_BYTES: usize = 8;
 const ORDINARY_BYTES: usize = 20;
 const MIN_DISTINCT_BYTES: usize = 5;
 const SIEVE_BITS_PER_MEMO: usize = 32;
+const USES_PER_BUCKET: usize = 4;
 
 /// A leg whose memo is a canary.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +44,9 @@ pub(super) struct Index<'a> {
     trades: &'a [&'a Trade],
     /// Sorted by hash and then by memo, so that the uses of one memo are neighbours.
     uses: Vec<Use>,
+    /// Where the uses of each [`bucket`] begin. A binary search of millions would miss the cache at
+    /// nearly every step.
+    buckets: Vec<usize>,
     alphabet: [bool; 256],
     /// Ascending.
     lengths: Vec<usize>,
@@ -77,7 +81,11 @@ impl<'a> Index<'a> {
         uses.par_sort_unstable_by(|a, b| {
             a.hash.cmp(&b.hash).then_with(|| (memo(a), a).cmp(&(memo(b), b)))
         });
-        Self { trades, uses, alphabet, lengths: lengths.into_iter().collect(), sieve }
+        let mut buckets = vec![0; uses.len() / USES_PER_BUCKET + 2];
+        let count = buckets.len() - 1;
+        uses.iter().for_each(|used| buckets[bucket(used.hash, count) + 1] += 1);
+        (0..count).for_each(|bucket| buckets[bucket + 1] += buckets[bucket]);
+        Self { trades, uses, buckets, alphabet, lengths: lengths.into_iter().collect(), sieve }
     }
 
     pub fn uses(&self) -> &[Use] {
@@ -142,7 +150,9 @@ impl<'a> Index<'a> {
             return None;
         }
         let hash = hash(candidate);
-        let first = self.uses.partition_point(|used| used.hash < hash);
+        let bucket = bucket(hash, self.buckets.len() - 1);
+        let (start, end) = (self.buckets[bucket], self.buckets[bucket + 1]);
+        let first = start + self.uses[start..end].partition_point(|used| used.hash < hash);
         let mut same_hash = self.uses[first..].iter().take_while(|used| used.hash == hash);
         Some(first + same_hash.position(|used| self.memo(used) == candidate)?)
     }
@@ -155,6 +165,11 @@ impl<'a> Index<'a> {
 
 fn hash(value: impl Hash) -> u64 {
     FxBuildHasher.hash_one(value)
+}
+
+/// Grows with the hash, so that a bucket's uses are neighbours.
+fn bucket(hash: u64, buckets: usize) -> usize {
+    ((u128::from(hash) * buckets as u128) >> u64::BITS) as usize
 }
 
 fn start_key(memo: &[u8]) -> u64 {

@@ -23,14 +23,14 @@ const MAX_LANES: usize = 6;
 const LANE_HEIGHT: i32 = 22;
 const CHARACTER_WIDTH: i32 = 7;
 
-const TEXT: RGBColor = RGBColor(0x1f, 0x29, 0x37);
-const FAINT_TEXT: RGBColor = RGBColor(0x5b, 0x65, 0x73);
-const GRID: RGBColor = RGBColor(0xe5, 0xe7, 0xeb);
+pub(super) const TEXT: RGBColor = RGBColor(0x1f, 0x29, 0x37);
+pub(super) const FAINT_TEXT: RGBColor = RGBColor(0x5b, 0x65, 0x73);
+pub(super) const GRID: RGBColor = RGBColor(0xe5, 0xe7, 0xeb);
 const FAULT: RGBColor = RGBColor(0xe6, 0x9f, 0x00);
 const FAULT_TEXT: RGBColor = RGBColor(0x8a, 0x5a, 0x00);
 
-type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
-type Drawn = Result<(), DrawingAreaErrorKind<io::Error>>;
+pub(super) type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
+pub(super) type Drawn = Result<(), DrawingAreaErrorKind<io::Error>>;
 
 pub struct Plot<'a> {
     pub title: String,
@@ -72,7 +72,7 @@ pub enum Ink {
 }
 
 impl Ink {
-    fn style(self) -> ShapeStyle {
+    pub fn style(self) -> ShapeStyle {
         match self {
             // Wider, so that it shows around the line that usually lies on top of it.
             Self::Grey => RGBColor(0xc3, 0xc9, 0xd2).stroke_width(4),
@@ -85,7 +85,7 @@ impl Ink {
 }
 
 /// A vertical axis.
-enum Scale {
+pub(super) enum Scale {
     /// In powers of ten of a millisecond. Infinite waits lie one step above the highest.
     Decades {
         lowest: f64,
@@ -98,14 +98,14 @@ enum Scale {
 }
 
 impl Scale {
-    fn decades(panel: &Panel) -> Self {
-        let finite = || panel.values().filter(|value| value.is_finite());
+    pub fn decades(values: &[f64]) -> Self {
+        let finite = || values.iter().copied().filter(|value| value.is_finite());
         let lowest = finite().fold(10.0, f64::min).max(0.1).log10().floor();
         let highest = finite().fold(100.0, f64::max).log10().ceil().max(lowest + 2.0);
-        Self::Decades { lowest, highest, has_never: panel.values().any(f64::is_infinite) }
+        Self::Decades { lowest, highest, has_never: values.contains(&f64::INFINITY) }
     }
 
-    fn range(&self) -> Range<f64> {
+    pub fn range(&self) -> Range<f64> {
         match *self {
             Self::Decades { lowest, highest, has_never } => {
                 lowest..highest + if has_never { 1.1 } else { 0.1 }
@@ -114,14 +114,14 @@ impl Scale {
         }
     }
 
-    fn most_labels(&self) -> usize {
+    pub fn most_labels(&self) -> usize {
         match self {
             Self::Decades { .. } => (self.range().end - self.range().start) as usize + 1,
             Self::Linear { .. } => 7,
         }
     }
 
-    fn place(&self, value: f64) -> f64 {
+    pub fn place(&self, value: f64) -> f64 {
         match *self {
             Self::Decades { lowest, highest, .. } => {
                 value.max(0.0).log10().clamp(lowest, highest + 1.0)
@@ -130,7 +130,7 @@ impl Scale {
         }
     }
 
-    fn label(&self, place: f64) -> String {
+    pub fn label(&self, place: f64) -> String {
         match *self {
             Self::Decades { highest, .. } if place > highest + 0.5 => "never".into(),
             Self::Decades { .. } => super::spelled(10_f64.powf(place)),
@@ -190,7 +190,13 @@ impl Plot<'_> {
         }
         let (waits, rates) = (&self.waits, &self.rates);
         waits.draw_heading(&area, TITLE_HEIGHT)?;
-        self.draw_panel(&area, waits, &Scale::decades(waits), waits_top, WAITS_HEIGHT)?;
+        self.draw_panel(
+            &area,
+            waits,
+            &Scale::decades(&Vec::from_iter(waits.values())),
+            waits_top,
+            WAITS_HEIGHT,
+        )?;
         rates.draw_heading(&area, rates_top - HEADING_HEIGHT)?;
         let linear = Scale::Linear { highest: rates.values().fold(5.0, f64::max) };
         self.draw_panel(&area, rates, &linear, rates_top, RATES_HEIGHT)?;
@@ -279,10 +285,10 @@ impl Plot<'_> {
 }
 
 /// Placed by the middle of its left edge.
-fn text(size: i32, colour: &RGBColor, style: FontStyle) -> TextStyle<'static> {
+pub(super) fn text(size: i32, colour: &RGBColor, style: FontStyle) -> TextStyle<'static> {
     ("sans-serif", size, style).into_font().color(colour).pos(Pos::new(HPos::Left, VPos::Center))
 }
 
-fn text_width(text: &str) -> i32 {
+pub(super) fn text_width(text: &str) -> i32 {
     text.len() as i32 * CHARACTER_WIDTH
 }

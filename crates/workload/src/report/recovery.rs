@@ -1,0 +1,189 @@
+//! How a fault was felt, and how soon it was got over. docs/measuring.md defines each figure.
+
+use std::ops::Range;
+
+use serde::Serialize;
+
+use super::rows::{due_in, ratio, rounded};
+use super::timeline::{Timeline, needs};
+use super::waits::Percentiles;
+use crate::check::Read;
+use crate::faults::Struck;
+use crate::trace::{ParticipantId, Target};
+
+/// One whole swing of the load, so that "before" is neither its top nor its bottom.
+const BEFORE_MS: f64 = 20_000.0;
+const NORMAL_FACTOR: f64 = 2.0;
+const WINDOW_MS: f64 = 1_000.0;
+const WINDOW_STEP_MS: f64 = 250.0;
+/// A lull between two waves of retries is not a recovery.
+const NORMAL_WINDOWS: u32 = 3;
+
+/// Times are from the fault's end.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Recovery {
+    /// Of all fundable trades. `None` if none was due before the fault.
+    pub p99_before_ms: Option<f64>,
+    /// Until nobody was waiting any more for a trade that had been due before the end.
+    pub backlog_gone_after_ms: f64,
+    /// Until the first of three seconds in a row whose p99 was within twice that before.
+    pub waits_normal_after_ms: Option<f64>,
+    /// The later of the two.
+    pub normal_after_ms: Option<f64>,
+}
+
+/// The trades that needed a participant, and fell due while it was struck.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Dependants {
+    /// From the fault's start until one of them was first turned away.
+    pub first_turned_away_after_ms: Option<f64>,
+    pub sealed: TurnedAway,
+    pub blind: TurnedAway,
+    /// Their own node could not even turn these away, and they are in neither class.
+    pub submitted_there: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct TurnedAway {
+    pub trades: usize,
+    pub share: Option<f64>,
+    /// Of those that were, from when each was due.
+    pub after_due_ms: Percentiles,
+}
+
+/// Of a participant that was killed. Times are from the start of its new process.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Restart {
+    /// Until a trade that needed it, and was due since, had committed at all of its parties.
+    pub first_commit_after_ms: Option<f64>,
+    /// Until it answered a read that asked for at least the highest offset of any node.
+    pub first_current_read_after_ms: Option<f64>,
+    /// The time that it had to make up, over the time until it was ready.
+    pub replay_speed: Option<f64>,
+}
+
+pub fn before_ms(struck: &Struck) -> Range<f64> {
+    struck.began_ms - BEFORE_MS..struck.began_ms
+}
+
+impl Recovery {
+    pub(super) fn of(timeline: &Timeline, before_ms: &Range<f64>, end_ms: f64) -> Self {
+        let p99_ms = |time_ms: &Range<f64>| {
+            let waits = Percentiles::of(timeline.waits_ms(time_ms, None));
+            (waits.trades > 0).then_some(waits.p99)
+        };
+        let p99_before_ms = p99_ms(before_ms);
+        let earlier = &timeline.rows[due_in(timeline.rows, &(0.0..end_ms))];
+        let backlog_gone_ms = earlier.iter().map(|row| row.over_ms).fold(end_ms, f64::max);
+        let backlog_gone_after_ms = rounded(backlog_gone_ms - end_ms);
+
+        let last_due_ms = timeline.rows.last().map_or(0.0, |row| row.due_ms);
+        let waits_normal_after_ms = p99_before_ms.filter(|it| it.is_finite()).and_then(|usual| {
+            let is_normal = |from_ms: f64| {
+                p99_ms(&(from_ms..from_ms + WINDOW_MS))
+                    .is_some_and(|p99| p99 <= NORMAL_FACTOR * usual)
+            };
+            let stays_normal = |after_ms: &f64| {
+                (0..NORMAL_WINDOWS)
+                    .all(|it| is_normal(end_ms + after_ms + f64::from(it) * WINDOW_MS))
+            };
+            let steps_ms = (0..).map(|step| f64::from(step) * WINDOW_STEP_MS);
+            steps_ms.take_while(|after_ms| end_ms + after_ms < last_due_ms).find(stays_normal)
+        });
+        let normal_after_ms = waits_normal_after_ms.map(|it| it.max(backlog_gone_after_ms));
+        Self { p99_before_ms, backlog_gone_after_ms, waits_normal_after_ms, normal_after_ms }
+    }
+}
+
+impl Dependants {
+    pub(super) fn of(timeline: &Timeline, lasted_ms: &Range<f64>, struck: ParticipantId) -> Self {
+        let Timeline { trace, rows, .. } = *timeline;
+        let (there, elsewhere): (Vec<_>, Vec<_>) = due_in(rows, lasted_ms)
+            .filter(|&trade| needs(trace, trade, struck))
+            .partition(|&trade| trace.world[trace.trades[trade].submitter].participant == struck);
+        let elsewhere = || elsewhere.iter().map(|&trade| &rows[trade]);
+        let class = |blind| {
+            let rows = || elsewhere().filter(|row| row.blind == blind);
+            let after_ms = rows().map(|row| rounded(row.first_turned_away_ms - row.due_ms));
+            let (trades, after_due_ms) =
+                (rows().count(), Percentiles::of(after_ms.filter(|it| it.is_finite())));
+            TurnedAway { trades, share: ratio(after_due_ms.trades as f64, trades), after_due_ms }
+        };
+        Self {
+            first_turned_away_after_ms: first_after(
+                lasted_ms.start,
+                elsewhere().map(|row| row.first_turned_away_ms),
+            ),
+            sealed: class(false),
+            blind: class(true),
+            submitted_there: there.len(),
+        }
+    }
+}
+
+impl Restart {
+    /// `None` unless the target is a participant or its replica. `clock_ms` turns the record's
+    /// times into the trace's.
+    pub(super) fn of(
+        timeline: &Timeline,
+        struck: &Struck,
+        target: Target,
+        reads: &[Read],
+        clock_ms: impl Fn(u64) -> f64,
+    ) -> Option<Self> {
+        let Timeline { trace, rows, .. } = *timeline;
+        let (participant, started_ms) = (target.participant()?, struck.lasted_ms().end);
+        let since = due_in(rows, &(started_ms..f64::INFINITY));
+        let commits_ms = (since.filter(|&trade| needs(trace, trade, participant)))
+            .map(|trade| rows[trade].due_ms + rows[trade].wait_ms);
+        let is_current = |read: &&Read| {
+            let is_struck = read.call.node.is_some_and(|node| {
+                [
+                    Target::Participant(node.participant),
+                    Target::Replica(node.participant, node.replica),
+                ]
+                .contains(&target)
+            });
+            is_struck
+                && read.at_least > 0
+                && !read.exactly
+                && clock_ms(read.call.began_us) >= started_ms
+        };
+        let reads_ms = reads.iter().filter(is_current).map(|read| clock_ms(read.call.ended_us));
+        let speed = |ready_ms: f64| rounded((struck.for_ms + ready_ms) / ready_ms);
+        Some(Self {
+            first_commit_after_ms: first_after(started_ms, commits_ms),
+            first_current_read_after_ms: first_after(started_ms, reads_ms),
+            replay_speed: struck.ready_after_ms.map(speed),
+        })
+    }
+}
+
+fn first_after(start_ms: f64, moments_ms: impl Iterator<Item = f64>) -> Option<f64> {
+    let first_ms = moments_ms.filter(|it| it.is_finite()).reduce(f64::min)?;
+    Some(rounded(first_ms - start_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::rows::Row;
+    use super::*;
+    use crate::trace::Trace;
+
+    /// A trade every 100 ms for 30 s, and a fault from 5 s until 10 s.
+    fn recovery(wait_ms: impl Fn(u32) -> f64) -> Recovery {
+        let rows = (0..30_000).step_by(100).map(|due| Row::waiting(due.into(), wait_ms(due)));
+        Recovery::of(&Timeline::new(&Trace::default(), &Vec::from_iter(rows)), &(0.0..5e3), 1e4)
+    }
+
+    #[test]
+    fn nothing_is_normal_while_an_old_trade_waits_or_during_a_mere_lull() {
+        let straggler = recovery(|due| if due == 9_000 { 8_000.0 } else { 10.0 });
+        assert_eq!(straggler.waits_normal_after_ms, Some(0.0));
+        assert_eq!(straggler.normal_after_ms, Some(7_000.0));
+        let waves = recovery(|due| if [10_500, 12_900].contains(&due) { 21.0 } else { 10.0 });
+        assert_eq!(waves.normal_after_ms, Some(3_000.0));
+        let never = recovery(|due| if due >= 5_000 { 21.0 } else { 10.0 });
+        assert_eq!(never.normal_after_ms, None);
+    }
+}
