@@ -34,17 +34,17 @@ use commit::{Decision, Keyring, Message, MissingKey, Reason, Roster, SealedVerdi
 use envelope::{PublicKeys, SecretKeys};
 use ledger::{Code, Offset, Party, TradeKey};
 use seal::Directory;
-use store::{Changes, Store, StoreError, Transaction};
+use store::{Overlay, Store, StoreError, Transaction};
 use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission};
 
 pub use self::flights::Flight;
 use self::flights::{Flights, Stance};
 use self::needs::Resource;
 use self::queues::Queues;
-use crate::Context;
-use crate::schema::{DIRECTORY, FLIGHTS, POSITION, ROSTER};
+use crate::schema::{DIRECTORY, FLIGHTS, LAST_DELIVERY, POSITION, ROSTER};
+use crate::{Context, State};
 
-/// After any of these, the [`Participant`] must be dropped. Its store is as of the last whole batch.
+/// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
     #[error(transparent)]
@@ -75,7 +75,7 @@ pub struct Effects {
 }
 
 pub struct Participant {
-    store: Arc<dyn Store>,
+    state: Arc<State>,
     governance: PublicKeys,
     context: Context,
     position: Position,
@@ -125,7 +125,7 @@ impl Participant {
         }
         drop(db);
         Ok(Self {
-            store,
+            state: State::new(store, position.offset).into(),
             governance,
             context: Context { keyring: keyring.into(), directory: directory.into() },
             position,
@@ -139,6 +139,11 @@ impl Participant {
     /// Where the stream must resume.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// Nothing reaches the disk until the caller flushes it.
+    pub fn state(&self) -> &Arc<State> {
+        &self.state
     }
 
     pub fn context(&self) -> &Context {
@@ -159,7 +164,7 @@ impl Participant {
 
     pub fn on_batch(&mut self, batch: &Batch) -> Result<Effects, Fault> {
         let mut step = Step {
-            db: Transaction::new(self.store.snapshot()),
+            db: Transaction::new(self.state.snapshot()),
             context: &mut self.context,
             flights: &mut self.flights,
             queues: &mut self.queues,
@@ -173,7 +178,7 @@ impl Participant {
         }
         step.pass_time(|alarm| alarm <= batch.through.offset)?;
         let (changes, touched) = step.finish(batch);
-        self.store.write(&changes)?;
+        self.state.stage(changes);
         self.position = batch.through;
         Ok(Effects { votes: self.votes_due(), touched })
     }
@@ -199,7 +204,8 @@ impl Step<'_> {
         match decode(&delivery.common) {
             Ok(Message::Request) => {
                 let flight = self.confirm(delivery)?;
-                self.keep(flight);
+                FLIGHTS.insert(&mut self.db, &flight.requested_at, &flight);
+                self.flights.insert(flight);
             }
             Ok(Message::Verdict(verdict)) => self.on_verdict(delivery, &verdict)?,
             Ok(Message::Notice) => self.on_notices(delivery)?,
@@ -240,7 +246,7 @@ impl Step<'_> {
             }
             (Decision::Commit, ..) => return Err(Fault::UnapprovedCommit(requested_at)),
             (Decision::Abort(reason), Some(trade), _) => {
-                self.abort(&trade, code(reason), requested_at, at);
+                self.abort(&trade, code(reason), requested_at, at)?;
             }
             (Decision::Abort(_), None, _) => {}
         }
@@ -255,22 +261,19 @@ impl Step<'_> {
             if flight.stance == Stance::Waiting {
                 self.end_wait(requested_at, Stance::Rejected(Reason::Contended));
             } else if let Some(trade) = self.land(requested_at).trade {
-                self.abort(&trade, Code::TimedOut, requested_at, alarm);
+                self.abort(&trade, Code::TimedOut, requested_at, alarm)?;
             }
             self.review()?;
         }
         Ok(())
     }
 
-    fn finish(mut self, batch: &Batch) -> (Changes, Vec<Topic>) {
-        // Even an envelope that changed nothing stays in the log until a backup has passed it.
-        let is_quiet = batch.deliveries.is_empty() && self.db.is_empty();
-        POSITION.put(&mut self.db, &(), &(self.context.me(), batch.through));
-        let mut changes = self.db.into_changes();
-        if !is_quiet {
-            backup::record(&mut changes, batch.through.offset);
+    fn finish(mut self, batch: &Batch) -> (Overlay, Vec<Topic>) {
+        if let Some(last) = batch.deliveries.last() {
+            LAST_DELIVERY.put(&mut self.db, &(), &last.timestamp);
         }
-        (changes, self.touched)
+        POSITION.put(&mut self.db, &(), &(self.context.me(), batch.through));
+        (self.db.into_changes(), self.touched)
     }
 
     /// Ends a flight, and with it its reservations.

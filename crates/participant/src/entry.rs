@@ -18,6 +18,8 @@ type Other = Option<Party>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
+    /// The two offsets of the party's entry that was made just before.
+    pub previous: Option<(Offset, Offset)>,
     submitter: Other,
     trade_id: TradeId,
     outcome: Outcome,
@@ -98,7 +100,7 @@ impl Entry {
             })
         });
         let (submitter, trade_id) = (other(&key.submitter), key.id.clone());
-        Self { submitter, trade_id, outcome, legs: legs.collect() }
+        Self { previous: None, submitter, trade_id, outcome, legs: legs.collect() }
     }
 
     pub fn into_update(self, (party, offset, requested_at): EntryKey) -> Update {

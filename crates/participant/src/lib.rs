@@ -17,6 +17,7 @@ mod node;
 mod notice;
 mod pool;
 mod schema;
+mod state;
 mod table;
 
 pub use context::Context;
@@ -24,5 +25,6 @@ pub use desk::{Cursor, Desk, DeskError, Errand, Holdings, MandateChange, Page, P
 pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};
 pub use notice::Notice;
+pub use state::State;
 
 pub use crate::core::{Effects, Fault, Participant, Topic};

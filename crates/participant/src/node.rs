@@ -1,9 +1,10 @@
-//! The participant's shell. One thread has the link and the core, another takes backups, and the
-//! API's tasks take their questions to the desk.
+//! The participant's shell. One thread has the link and the core, another flushes the state, a
+//! third takes backups, and the API's tasks take their questions to the desk.
 
 mod backups;
 mod calls;
 mod exchange;
+mod flusher;
 mod reader;
 mod recovery;
 mod service;

@@ -174,7 +174,7 @@ mod tests {
     struct Counted<'a>(&'a dyn Read, Cell<u32>);
 
     impl Read for Counted<'_> {
-        fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        fn get(&self, key: &[u8]) -> Result<Option<std::borrow::Cow<'_, [u8]>>, StoreError> {
             self.1.update(|reads| reads + 1);
             self.0.get(key)
         }

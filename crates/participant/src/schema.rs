@@ -17,6 +17,8 @@ use crate::table::Table;
 
 /// Whose store this is, and how far into that member's stream the rest of it reflects.
 pub const POSITION: Table<(), (MemberId, Position)> = Table::new(b'P');
+/// Even an envelope that changed nothing else stays in the log until a backup has passed it.
+pub const LAST_DELIVERY: Table<(), Offset> = Table::new(b'T');
 pub const ROSTER: Table<(), Roster> = Table::new(b'R');
 pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
 
@@ -26,6 +28,8 @@ pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
 pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
 /// Each party's history, by the offset of the outcome and then of the request.
 pub const UPDATES: Table<EntryKey, Entry> = Table::new(b'u');
+/// The newest of those. Each names the one before, so a client that keeps up costs no scan.
+pub const LATEST_UPDATES: Table<Party, (Offset, Offset)> = Table::new(b'U');
 
 pub const HOLDINGS: Table<Account, Holding> = Table::new(b'h');
 /// The keys of [`HOLDINGS`] the other way round, for issuers.
@@ -49,6 +53,8 @@ pub const RECEIPTS: Table<OnceTag, Offset> = Table::new(b'r');
 pub const INSTRUCTIONS: Table<(TradeKey, Party), Instructed> = Table::new(b'i');
 /// At the coordinator's node, until their trade is sequenced.
 pub const CONTRIBUTIONS: Table<(TradeKey, Party), Contribution> = Table::new(b'k');
+/// The parties that have a row of [`CONTRIBUTIONS`] for a trade.
+pub const CONTRIBUTORS: Table<TradeKey, BTreeSet<Party>> = Table::new(b'K');
 
 #[derive(Serialize, Deserialize)]
 pub struct TradeRecord {

@@ -7,7 +7,7 @@ use commit::codec::{decode, encode};
 use ledger::{ContractId, Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use store::{Read, StoreError, Transaction};
+use store::{Changes, Read, StoreError, Transaction};
 use stream::OnceTag;
 
 pub struct Table<K, V> {
@@ -26,11 +26,21 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     }
 
     pub fn put(&self, transaction: &mut Transaction, key: &K, value: &V) {
-        transaction.put(self.encode(key), encode(value));
+        transaction.put(&self.encode(key), &encode(value));
+    }
+
+    /// See [`Transaction::insert`].
+    pub fn insert(&self, transaction: &mut Transaction, key: &K, value: &V) {
+        transaction.insert(&self.encode(key), &encode(value));
+    }
+
+    /// The value that `changes` give this key, if they give it one.
+    pub fn among(&self, changes: &Changes, key: &K) -> Option<V> {
+        decode(changes.get(&self.encode(key))?.as_ref()?).ok()
     }
 
     pub fn delete(&self, transaction: &mut Transaction, key: &K) {
-        transaction.delete(self.encode(key));
+        transaction.delete(&self.encode(key));
     }
 
     /// The rows whose keys begin with `prefix`, which is some of the key's leading fields.
@@ -75,18 +85,6 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
             let key = key.get(1..).and_then(|mut bytes| K::read(&mut bytes));
             key.zip(decode(&value).ok()).ok_or_else(|| table.damaged())
         })
-    }
-
-    /// Deletes the rows whose keys begin with `prefix`.
-    pub fn clear(
-        &self,
-        transaction: &mut Transaction,
-        prefix: &impl Key,
-    ) -> Result<(), StoreError> {
-        for (key, _) in self.with_prefix(transaction, prefix).collect::<Result<Vec<_>, _>>()? {
-            self.delete(transaction, &key);
-        }
-        Ok(())
     }
 
     fn encode(&self, key: &impl Key) -> Vec<u8> {

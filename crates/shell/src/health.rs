@@ -26,6 +26,8 @@ pub struct Health {
     pub leader: bool,
     /// Sequencers only: the bytes of all submissions in the committed log.
     pub sequenced_bytes: u64,
+    /// Participants only: how far its store on disk reaches, which is up to a second behind.
+    pub flushed: u64,
     /// Participants only: how far the newest backup reaches. It stands still while nothing happens.
     pub backed_up: u64,
     /// Something that an operator should see to, though the node can work meanwhile.

@@ -70,6 +70,8 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     let Simulation { mut env, mut nodes, clients } = simulation;
     narrate!(env, "the run is over");
     ended?;
+    // As the closing reads make a real node do, so that the disks hold all there is to search.
+    nodes.participants.iter().try_for_each(|node| node.flush())?;
     clients.close(&mut env, &mut nodes)?;
     // Reading a stream afresh is the dearest check, so each run makes it of one process.
     let chosen = env.dice.below(nodes.participants.len());

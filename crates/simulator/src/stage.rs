@@ -314,7 +314,8 @@ impl Node {
     fn read(&mut self, batch_after: impl Fn(Timestamp) -> Batch) -> Vec<Submission> {
         let Ok(core) = &mut self.core else { return Vec::new() };
         let effects = core.on_batch(&batch_after(core.position().offset));
-        effects.map(|effects| effects.votes).unwrap_or_else(|fault| {
+        let votes = effects.and_then(|it| Ok(core.state().flush().map(|()| it.votes)?));
+        votes.unwrap_or_else(|fault| {
             self.core = Err(fault);
             Vec::new()
         })

@@ -1,17 +1,23 @@
 //! An ordered key-value store: RocksDB in production, memory in tests.
 //!
 //! A write is atomic but not durable. The log is everyone's write-ahead log, so all that a node
-//! needs of its disk is that after a crash it holds some prefix of the writes.
+//! needs of its disk is that after a crash it holds some prefix of the writes. For the same
+//! reason a [`Transaction`] may wait in a [`StagedStore`], and be written with many others.
 
 mod memory;
+mod overlay;
 mod rocks;
+mod staged;
 mod transaction;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 pub use memory::MemoryStore;
+pub use overlay::Overlay;
 pub use rocks::RocksStore;
+pub use staged::StagedStore;
 pub use transaction::Transaction;
 
 /// New values by key. `None` deletes.
@@ -31,7 +37,7 @@ pub enum StoreError {
 }
 
 pub trait Read {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
+    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError>;
 
     /// The rows in a range, in ascending order of key.
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_>;

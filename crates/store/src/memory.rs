@@ -1,5 +1,6 @@
 //! A store without a disk, for tests and the simulator.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -43,8 +44,8 @@ impl Store for MemoryStore {
 }
 
 impl Read for Contents {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(BTreeMap::get(self, key).cloned())
+    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        Ok(BTreeMap::get(self, key).map(Cow::from))
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {

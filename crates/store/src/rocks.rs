@@ -1,5 +1,6 @@
 //! RocksDB, bounded so that 150 nodes can share a machine.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::path::Path;
 
@@ -98,8 +99,8 @@ impl Store for RocksStore {
 }
 
 impl Read for Snapshot<'_> {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(Snapshot::get(self, key)?)
+    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        Ok(Snapshot::get(self, key)?.map(Cow::Owned))
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {

@@ -1,66 +1,47 @@
-//! Changes that are not yet written, and that reads already see.
+//! Changes that are not yet staged, and that their maker's reads already see.
 
-use std::cmp::Ordering;
+use std::borrow::Cow;
 use std::iter;
 use std::ops::Range;
 
-use crate::{Changes, Read, Rows, StoreError};
+use crate::{Overlay, Read, Rows, StoreError};
 
 pub struct Transaction<'a> {
     base: Box<dyn Read + 'a>,
-    changes: Changes,
+    changes: Overlay,
 }
 
 impl<'a> Transaction<'a> {
     pub fn new(base: Box<dyn Read + 'a>) -> Self {
-        Self { base, changes: Changes::new() }
+        Self { base, changes: Overlay::small() }
     }
 
-    pub fn put(&mut self, key: Vec<u8>, value: Vec<u8>) {
-        self.changes.insert(key, Some(value));
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.changes.set(key, Some(value), false);
     }
 
-    pub fn delete(&mut self, key: Vec<u8>) {
-        self.changes.insert(key, None);
+    /// For a key that is known to have no row. If it is deleted before the next flush, the disk
+    /// never hears of it.
+    pub fn insert(&mut self, key: &[u8], value: &[u8]) {
+        debug_assert!(!matches!(self.get(key), Ok(Some(_))), "there is such a row");
+        self.changes.set(key, Some(value), true);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.changes.is_empty()
+    pub fn delete(&mut self, key: &[u8]) {
+        self.changes.set(key, None, false);
     }
 
-    pub fn into_changes(self) -> Changes {
+    pub fn into_changes(self) -> Overlay {
         self.changes
     }
 }
 
 impl Read for Transaction<'_> {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        match self.changes.get(key) {
-            Some(change) => Ok(change.clone()),
-            None => self.base.get(key),
-        }
+    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        Overlay::get(iter::once(&self.changes), &*self.base, key)
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
-        let mut stored = self.base.scan(keys.clone()).peekable();
-        let changed = self.changes.range(keys.start..);
-        let mut changed = changed.take_while(move |(key, _)| **key < keys.end).peekable();
-        Box::new(iter::from_fn(move || {
-            loop {
-                let order = match (stored.peek(), changed.peek()) {
-                    (Some(Ok((stored_key, _))), Some((key, _))) => stored_key.cmp(key),
-                    (None, Some(_)) => Ordering::Greater,
-                    (Some(Err(_)), _) | (_, None) => Ordering::Less,
-                };
-                match order {
-                    Ordering::Less => return stored.next(),
-                    Ordering::Equal => drop(stored.next()),
-                    Ordering::Greater => {}
-                }
-                if let (key, Some(value)) = changed.next()? {
-                    return Some(Ok((key.clone(), value.clone())));
-                }
-            }
-        }))
+        self.changes.scan(self.base.scan(keys.clone()), &keys)
     }
 }

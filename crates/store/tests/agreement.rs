@@ -1,7 +1,12 @@
 //! The simulator's findings carry over to production only if the stores behave alike.
 #![allow(clippy::unwrap_used)]
 
-use harbourline_store::{Changes, MemoryStore, Read, RocksStore, Row, Store, Transaction};
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use harbourline_store::{
+    Changes, MemoryStore, Read, RocksStore, Row, StagedStore, Store, Transaction,
+};
 use proptest::prelude::*;
 
 fn key() -> impl Strategy<Value = Vec<u8>> {
@@ -14,35 +19,86 @@ fn changes() -> impl Strategy<Value = Changes> {
 
 fn look(reader: &dyn Read, from: &[u8], until: &[u8]) -> (Option<Vec<u8>>, Vec<Row>) {
     let rows = reader.scan(from.to_vec()..until.to_vec()).map(Result::unwrap).collect();
-    (reader.get(from).unwrap(), rows)
+    (reader.get(from).unwrap().map(Cow::into_owned), rows)
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Stage(Changes),
+    /// With what is staged while the flush is under way.
+    Flush(Changes),
+    HoldSnapshot,
+    DropSnapshot,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        3 => changes().prop_map(Step::Stage),
+        1 => changes().prop_map(Step::Flush),
+        1 => Just(Step::HoldSnapshot),
+        1 => Just(Step::DropSnapshot),
+    ]
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(64))]
+    #![proptest_config(ProptestConfig::with_cases(256))]
 
     #[test]
-    fn disk_memory_and_an_open_transaction_read_alike(
-        first in changes(), second in changes(), from in key(), until in key(),
+    fn a_staged_store_reads_as_if_every_write_had_gone_to_the_disk_at_once(
+        steps in prop::collection::vec(step(), 1..24), from in key(), until in key(),
     ) {
         let directory = tempfile::tempdir().unwrap();
-        let (disk, memory) = (RocksStore::open(directory.path()).unwrap(), MemoryStore::default());
-        disk.write(&first).unwrap();
-        memory.write(&first).unwrap();
-        let (earlier, expected_earlier) = (disk.snapshot(), look(&*memory.snapshot(), &from, &until));
+        let disk = Arc::new(RocksStore::open(directory.path()).unwrap());
+        let (staged, model) = (StagedStore::new(disk.clone()), MemoryStore::default());
+        let see = |reader: &dyn Read| (look(reader, &from, &until), look(reader, &[], &[9]));
+        let stage = |changes: &Changes| {
+            let mut transaction = Transaction::new(staged.snapshot());
+            for (key, value) in changes {
+                match value {
+                    Some(value) if transaction.get(key).unwrap().is_none() => {
+                        transaction.insert(key, value);
+                    }
+                    Some(value) => transaction.put(key, value),
+                    None => transaction.delete(key),
+                }
+            }
+            model.write(changes).unwrap();
+            assert_eq!(see(&transaction), see(&*model.snapshot()));
+            staged.stage(transaction.into_changes());
+        };
 
-        let mut transaction = Transaction::new(disk.snapshot());
-        for (key, value) in second.clone() {
-            match value {
-                Some(value) => transaction.put(key, value),
-                None => transaction.delete(key),
+        let mut held = Vec::new();
+        for step in &steps {
+            match step {
+                Step::Stage(changes) => stage(changes),
+                Step::Flush(meanwhile) => {
+                    let expected = see(&*model.snapshot());
+                    staged.flush(|_| stage(meanwhile)).unwrap();
+                    prop_assert_eq!(see(&*disk.snapshot()), expected);
+                }
+                Step::HoldSnapshot => held.push((staged.snapshot(), see(&*model.snapshot()))),
+                Step::DropSnapshot => drop(held.pop()),
+            }
+            prop_assert_eq!(see(&*staged.snapshot()), see(&*model.snapshot()));
+            for (snapshot, expected) in &held {
+                prop_assert_eq!(&see(&**snapshot), expected);
             }
         }
-        memory.write(&second).unwrap();
-        let expected = look(&*memory.snapshot(), &from, &until);
-        prop_assert_eq!(&look(&transaction, &from, &until), &expected);
-
-        disk.write(&transaction.into_changes()).unwrap();
-        prop_assert_eq!(look(&*disk.snapshot(), &from, &until), expected);
-        prop_assert_eq!(look(&*earlier, &from, &until), expected_earlier);
     }
+}
+
+#[test]
+fn a_row_that_comes_and_goes_between_two_flushes_never_reaches_the_disk() {
+    let staged = StagedStore::new(Arc::new(MemoryStore::default()));
+    let mut first = Transaction::new(staged.snapshot());
+    first.insert(b"flight", b"waiting");
+    first.insert(b"trade", b"pending");
+    staged.stage(first.into_changes());
+    let mut second = Transaction::new(staged.snapshot());
+    second.delete(b"flight");
+    staged.stage(second.into_changes());
+
+    let mut written = Vec::new();
+    staged.flush(|changes| written.extend(changes.keys().cloned())).unwrap();
+    assert_eq!(written, [b"trade"]);
 }

@@ -99,8 +99,9 @@ impl Node {
 }
 
 pub fn position(disk: &MemoryStore) -> u64 {
-    let row = disk.snapshot().get(POSITION).unwrap();
-    row.map_or(0, |bytes| u64::from_be_bytes(bytes.try_into().unwrap()))
+    let snapshot = disk.snapshot();
+    let row = snapshot.get(POSITION).unwrap();
+    row.map_or(0, |bytes| u64::from_be_bytes(bytes[..].try_into().unwrap()))
 }
 
 /// Few enough keys that the state stops growing, and enough that a copy takes several pieces.

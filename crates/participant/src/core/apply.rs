@@ -12,8 +12,8 @@ use super::{Step, Topic};
 use crate::entry::{Entry, Move};
 use crate::pool::{self, Taken};
 use crate::schema::{
-    Account, HOLDERS, HOLDINGS, Holding, INSTRUCTIONS, LOT_LABELS, LOTS, Lot, TRADES, TradeRecord,
-    UNDO, UPDATES, Undo,
+    Account, HOLDERS, HOLDINGS, Holding, INSTRUCTIONS, LATEST_UPDATES, LOT_LABELS, LOTS, Lot,
+    TRADES, TradeRecord, UNDO, UPDATES, Undo,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
@@ -51,12 +51,17 @@ impl Step<'_> {
                 INSTRUCTIONS.delete(&mut self.db, &(trade.key.clone(), party));
             }
         }
-        self.publish(trade, Outcome::Committed, &moves, requested_at, at);
-        Ok(())
+        self.publish(trade, Outcome::Committed, &moves, requested_at, at)
     }
 
-    pub(super) fn abort(&mut self, trade: &Part, code: Code, requested_at: Offset, at: Offset) {
-        self.publish(trade, Outcome::Aborted(code), &Moves::new(), requested_at, at);
+    pub(super) fn abort(
+        &mut self,
+        trade: &Part,
+        code: Code,
+        requested_at: Offset,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        self.publish(trade, Outcome::Aborted(code), &Moves::new(), requested_at, at)
     }
 
     fn move_pooled(
@@ -129,11 +134,13 @@ impl Step<'_> {
         moves: &Moves,
         requested_at: Offset,
         at: Offset,
-    ) {
+    ) -> Result<(), StoreError> {
         let parties = self.hosted_parties(trade);
         for party in &parties {
             let is_issuer = |leg: &Leg| self.context.is_issuer(party, &leg.instrument);
-            let entry = Entry::new(party, &trade.key, outcome, &trade.legs, moves, is_issuer);
+            let mut entry = Entry::new(party, &trade.key, outcome, &trade.legs, moves, is_issuer);
+            entry.previous = LATEST_UPDATES.get(&self.db, party)?;
+            LATEST_UPDATES.put(&mut self.db, party, &(at, requested_at));
             UPDATES.put(&mut self.db, &(party.clone(), at, requested_at), &entry);
             self.touched.push(Topic::Updates(party.clone()));
         }
@@ -141,6 +148,7 @@ impl Step<'_> {
         let record = TradeRecord { requested_at, decided, parties, terms: trade.terms };
         TRADES.put(&mut self.db, &trade.key, &record);
         self.touched.push(Topic::Trade(trade.key.clone()));
+        Ok(())
     }
 
     /// A trade's parties are its legs' stakeholders and its submitter.

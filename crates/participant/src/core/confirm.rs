@@ -11,7 +11,7 @@ use stream::Delivery;
 use super::flights::{Part, Stance};
 use super::needs::{Needs, needs};
 use super::{Flight, Step, Topic, authority};
-use crate::schema::{CONTRIBUTIONS, TRADES, TradeRecord};
+use crate::schema::{TRADES, TradeRecord};
 
 /// Why a check did not pass.
 pub enum Objection {
@@ -100,7 +100,7 @@ impl Step<'_> {
         };
         TRADES.put(&mut self.db, &trade.key, &record);
         if trade.authority == seal::Authority::Instructions && request.sender == self.context.me() {
-            CONTRIBUTIONS.clear(&mut self.db, &trade.key)?;
+            self.forget_contributions(&trade.key)?;
         }
         self.touched.push(Topic::Trade(trade.key.clone()));
         Ok(())

@@ -1,14 +1,17 @@
 //! Files the mandates and instructions that come through the log. A member speaks only for the
 //! parties that it hosts.
 
-use ledger::{Instruction, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation};
+use ledger::{Instruction, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, TradeKey};
 use seal::Contribution;
 use store::StoreError;
 use stream::Delivery;
 
 use super::{Step, Topic};
 use crate::Notice;
-use crate::schema::{CONTRIBUTIONS, INSTRUCTIONS, Instructed, MANDATES, RECEIPTS, TRADES};
+use crate::schema::{
+    CONTRIBUTIONS, CONTRIBUTORS, INSTRUCTIONS, Instructed, MANDATES, RECEIPTS, TRADES,
+};
+use crate::table::Table;
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
 const MAX_NOTICES: usize = 2;
@@ -72,22 +75,40 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let key = (instruction.key.clone(), instruction.party.clone());
-        if INSTRUCTIONS.get(&self.db, &key)?.is_none_or(|earlier| earlier.expires_at < now) {
-            let instruction = instruction.clone();
-            INSTRUCTIONS.put(&mut self.db, &key, &Instructed { instruction, expires_at });
+        let instructed = Instructed { instruction: instruction.clone(), expires_at };
+        match INSTRUCTIONS.get(&self.db, &key)? {
+            None => INSTRUCTIONS.insert(&mut self.db, &key, &instructed),
+            Some(it) if it.expires_at < now => INSTRUCTIONS.put(&mut self.db, &key, &instructed),
+            Some(_) => {}
         }
         self.touched.push(Topic::Trade(key.0));
         Ok(())
     }
 
     fn file_contribution(&mut self, side: &Contribution, now: Offset) -> Result<(), StoreError> {
+        if !side.is_plausible() || TRADES.get(&self.db, &side.key)?.is_some() {
+            return Ok(());
+        }
         let key = (side.key.clone(), side.party.clone());
-        if side.is_plausible()
-            && TRADES.get(&self.db, &side.key)?.is_none()
-            && CONTRIBUTIONS.get(&self.db, &key)?.is_none_or(|earlier| earlier.expires_at < now)
-        {
+        let contributors = CONTRIBUTORS.get(&self.db, &side.key)?;
+        let is_first = contributors.is_none();
+        let mut contributors = contributors.unwrap_or_default();
+        if contributors.insert(side.party.clone()) {
+            CONTRIBUTIONS.insert(&mut self.db, &key, side);
+            let write = if is_first { Table::insert } else { Table::put };
+            write(&CONTRIBUTORS, &mut self.db, &side.key, &contributors);
+        } else if CONTRIBUTIONS.get(&self.db, &key)?.is_none_or(|it| it.expires_at < now) {
             CONTRIBUTIONS.put(&mut self.db, &key, side);
-            self.touched.push(Topic::Trade(key.0));
+        }
+        self.touched.push(Topic::Trade(key.0));
+        Ok(())
+    }
+
+    pub(super) fn forget_contributions(&mut self, trade: &TradeKey) -> Result<(), StoreError> {
+        let Some(contributors) = CONTRIBUTORS.get(&self.db, trade)? else { return Ok(()) };
+        CONTRIBUTORS.delete(&mut self.db, trade);
+        for party in contributors {
+            CONTRIBUTIONS.delete(&mut self.db, &(trade.clone(), party));
         }
         Ok(())
     }

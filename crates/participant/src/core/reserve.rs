@@ -65,10 +65,6 @@ impl Step<'_> {
         if stance != Stance::Approved {
             self.release(&mut flight);
         }
-        self.keep(flight);
-    }
-
-    pub(super) fn keep(&mut self, flight: Flight) {
         FLIGHTS.put(&mut self.db, &flight.requested_at, &flight);
         self.flights.insert(flight);
     }

@@ -4,7 +4,7 @@ use ledger::{Offset, Party, TradeKey, TradeState, TradeStatus, Update};
 use store::StoreError;
 
 use super::{Answer, Desk};
-use crate::schema::{TRADES, TradeRecord, UPDATES};
+use crate::schema::{LATEST_UPDATES, TRADES, TradeRecord, UPDATES};
 
 /// A batch of updates ends once it has about this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
@@ -43,6 +43,9 @@ impl Desk<'_> {
     /// share an offset, as a timeout and a verdict can, are never parted.
     pub fn updates(&self, party: &Party, after: Offset) -> Answer<(Vec<Update>, Offset)> {
         self.check_hosts(party)?;
+        if let Some(updates) = self.latest_updates(party, after)? {
+            return Ok((updates, self.offset));
+        }
         let (mut updates, mut bytes) = (Vec::<Update>::new(), 0);
         let first = (party.clone(), Offset(after.0.saturating_add(1)));
         for row in UPDATES.between(self.db, &first, party) {
@@ -57,6 +60,24 @@ impl Desk<'_> {
             updates.push(update);
         }
         Ok((updates, self.offset))
+    }
+
+    /// Walks back from the newest. `None` if there are more than make one batch.
+    fn latest_updates(&self, party: &Party, after: Offset) -> Answer<Option<Vec<Update>>> {
+        let (mut updates, mut bytes) = (Vec::new(), 0);
+        let mut next = LATEST_UPDATES.get(self.db, party)?;
+        while let Some((at, requested_at)) = next.filter(|(at, _)| *at > after) {
+            let key = (party.clone(), at, requested_at);
+            let Some(entry) = UPDATES.get(self.db, &key)?.filter(|_| bytes < BATCH_BYTES) else {
+                return Ok(None);
+            };
+            next = entry.previous;
+            let update = entry.into_update(key);
+            bytes += rough_bytes(&update);
+            updates.push(update);
+        }
+        updates.sort_unstable_by_key(|update| (update.offset, update.requested_at));
+        Ok(Some(updates))
     }
 }
 

@@ -56,6 +56,7 @@ pub fn block_until<T>(stop: &CancellationToken, work: impl Future<Output = T>) -
 pub async fn keep_backing_up(
     config: &Config,
     keys: &SecretKeys,
+    disk: &dyn Store,
     serving: &Serving,
     shared: &Shared,
 ) -> StoreError {
@@ -64,7 +65,10 @@ pub async fn keep_backing_up(
     // Or nodes that started together would go on taking their backups at the same moment.
     let mut pause = interval.mul_f64(rand::random());
     loop {
-        match taker.advance(&*serving.store).await {
+        if let Err(error) = serving.state.flush() {
+            return error;
+        }
+        match taker.advance(disk).await {
             Err(error) => return error,
             // An object store that never makes us wait must not keep us from being stopped.
             Ok(Ok(Advanced::Partly)) => {

@@ -110,7 +110,7 @@ impl Shared {
         self.reach(earliest).await?;
         let shared = self.clone();
         let reading = tokio::task::spawn_blocking(move || {
-            shared.ask(|desk| {
+            shared.ask_at_length(|desk| {
                 let at = if at == ReadAt::Exactly(earliest) { earliest } else { desk.offset() };
                 Ok((at, read(desk, at)?))
             })

@@ -13,10 +13,12 @@ use shell::NodeError;
 use store::{Store, StoreError};
 use stream::{Batch, Event, Start, StreamError};
 use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use super::Config;
 use super::backups::{block_until, keep_backing_up};
+use super::flusher::Flusher;
 use super::recovery::{self, Finding};
 use super::shared::{Serving, Shared};
 use crate::{Fault, Participant};
@@ -47,8 +49,13 @@ pub async fn keep_reading(
     let stop = shutdown.child_token();
     let _stop_when_dropped = stop.clone().drop_guard();
     let (config, shared) = (config.clone(), shared.clone());
-    let reading = tokio::task::spawn_blocking(move || read_until(&stop, &config, &shared));
-    reading.await.expect("a panic ends the process")
+    let ((ended, ending), runtime) = (oneshot::channel(), Handle::current());
+    let reader = named("core").spawn(move || {
+        let _runtime = runtime.enter();
+        ended.send(read_until(&stop, &config, &shared))
+    });
+    reader.expect("a node can have a few threads");
+    ending.await.expect("a panic ends the process")
 }
 
 fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Result<(), NodeError> {
@@ -113,23 +120,32 @@ fn read_and_back_up(
     let (link, events) = this_thread
         .block_on(async { stream::connect(config.sequencers.clone(), &config.tls, start) })?;
     let context = RwLock::new(core.context().clone());
-    let serving = Arc::new(Serving { store, link, context, failure: OnceLock::new(), stop });
+    let (state, flusher, failure) = (core.state().clone(), Flusher::default(), OnceLock::new());
+    let serving = Arc::new(Serving { state, flusher, link, context, failure, stop });
     let runtime = Handle::current();
     std::thread::scope(|threads| {
-        threads.spawn(|| {
-            let _runtime = runtime.enter();
-            let backups = keep_backing_up(config, keys, &serving, shared);
-            if let Some(error) = block_until(&serving.stop, backups) {
-                serving.fail(error);
-            }
-        });
+        named("backups")
+            .spawn_scoped(threads, || {
+                serving.rely_on(&runtime, keep_backing_up(config, keys, &*store, &serving, shared));
+            })
+            .expect("a node can have a few threads");
+        named("flusher")
+            .spawn_scoped(threads, || {
+                serving.rely_on(&runtime, serving.flusher.keep_flushing(&serving.state));
+            })
+            .expect("a node can have a few threads");
         let result = this_thread.block_on(read(core, events, &serving, shared));
         shared.set_serving(None);
         serving.stop.cancel();
         // It may be looking up a name, which cannot be interrupted.
         this_thread.shutdown_background();
-        result
+        result.and_then(|()| Ok(serving.state.flush()?))
     })
+}
+
+/// The name shows in `top` and in profiles.
+fn named(name: &str) -> std::thread::Builder {
+    std::thread::Builder::new().name(name.to_owned())
 }
 
 async fn read(
@@ -147,6 +163,7 @@ async fn read(
             (true, true) => None,
         };
         shared.report(core.position().offset, waiting_for);
+        shared.report_flush(core.state().flushed_through());
         if next.is_some() || !events.is_empty() {
             // Or the last batch's votes would wait for the whole backlog.
             tokio::task::yield_now().await;
@@ -203,10 +220,12 @@ fn apply(
     serving.link.has_read(batch);
     *serving.context.write() = core.context().clone();
     if core.has_caught_up() && !had_caught_up {
+        // So a node whose disk is full does not serve for a moment after each attempt.
+        serving.state.flush()?;
         shared.set_serving(Some(serving.clone()));
     }
     shared.signals.raise(&effects.touched);
-    Ok(())
+    Ok(serving.flusher.keep_up(&serving.state)?)
 }
 
 impl From<NodeError> for Stop {

@@ -196,9 +196,8 @@ impl Ledger for Service {
             let submitter = optional(&body.submitter)?.unwrap_or_else(|| party.clone());
             let key = TradeKey { submitter, id: body.trade_id.parse()? };
             let expires_at = (body.expires_at > 0).then_some(Offset(body.expires_at));
-            let at = ReadAt::AtLeast(Offset(body.min_offset));
-            let read = self.shared.read(at, move |desk, _| desk.status(&party, &key, expires_at));
-            Ok(read.await?.1)
+            self.shared.reach(Offset(body.min_offset)).await?;
+            self.shared.ask(|desk| desk.status(&party, &key, expires_at))
         })
         .await
     }

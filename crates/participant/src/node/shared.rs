@@ -6,13 +6,16 @@ use std::time::Duration;
 use ledger::{Code, Offset, Problem};
 use parking_lot::RwLock;
 use shell::Health;
-use store::{Store, StoreError};
+use store::StoreError;
 use stream::Submission;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use super::backups::block_until;
+use super::flusher::Flusher;
 use super::signals::Signals;
-use crate::{Context, Desk, DeskError};
+use crate::{Context, Desk, DeskError, State};
 
 const NOT_READY_DELAY: Duration = Duration::from_millis(200);
 
@@ -26,7 +29,8 @@ pub struct Shared {
 
 /// One opening of the store, with its link to the sequencer.
 pub struct Serving {
-    pub store: Arc<dyn Store>,
+    pub state: Arc<State>,
+    pub flusher: Flusher,
     pub link: stream::Sender,
     pub context: RwLock<Context>,
     /// What a client's read or a backup ran into. The reader deals with it as if it had met it itself.
@@ -35,6 +39,14 @@ pub struct Serving {
 }
 
 impl Serving {
+    /// Spends this thread on work that ends only if the store fails, until it is time to stop.
+    pub fn rely_on(&self, runtime: &Handle, work: impl Future<Output = StoreError>) {
+        let _runtime = runtime.enter();
+        if let Some(error) = block_until(&self.stop, work) {
+            self.fail(error);
+        }
+    }
+
     pub fn fail(&self, error: StoreError) {
         self.failure.get_or_init(|| error);
         self.stop.cancel();
@@ -65,6 +77,13 @@ impl Shared {
         });
     }
 
+    pub fn report_flush(&self, through: Offset) {
+        self.health.send_if_modified(|health| {
+            health.flushed = through.0;
+            false
+        });
+    }
+
     pub fn report_backup(&self, through: Offset) {
         self.health.send_modify(|health| health.backed_up = through.0);
     }
@@ -90,7 +109,7 @@ impl Shared {
         question: impl FnOnce(&Desk) -> Result<T, DeskError>,
     ) -> Result<T, Problem> {
         let serving = self.serving()?;
-        let (snapshot, context) = (serving.store.snapshot(), serving.context.read().clone());
+        let (snapshot, context) = (serving.state.snapshot(), serving.context.read().clone());
         match Desk::new(&*snapshot, &context).and_then(|desk| question(&desk)) {
             Ok(answer) => Ok(answer),
             Err(DeskError::Problem(problem)) => Err(problem),
@@ -99,6 +118,18 @@ impl Shared {
                 Err(not_ready("its store"))
             }
         }
+    }
+
+    /// As [`Self::ask`], for a question that scans. It may wait for the disk.
+    pub fn ask_at_length<T>(
+        &self,
+        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+    ) -> Result<T, Problem> {
+        let serving = self.serving()?;
+        if let Err(error) = serving.state.flush() {
+            serving.fail(error);
+        }
+        self.ask(question)
     }
 
     pub fn send(&self, submission: Submission) -> Result<(), Problem> {

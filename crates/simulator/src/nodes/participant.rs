@@ -6,7 +6,6 @@ use std::time::Duration;
 use backup::{Advanced, BackupError, Restored, Vault, Writer};
 use ledger::{Code, Problem};
 use participant::{Desk, DeskError, Participant, Topic};
-use store::Store;
 use stream::{Batch, Event, Start, StreamError, Submission, Timestamp};
 use workload::check::Node;
 
@@ -34,6 +33,7 @@ struct Reading {
     core: Participant,
     link: Link,
     store: Arc<ForgetfulStore>,
+    flush_at: Duration,
     /// `None` while it is at work.
     writer: Option<Writer>,
 }
@@ -78,7 +78,7 @@ impl ParticipantNode {
             Phase::Reading(reading) if reading.core.has_caught_up() => reading,
             _ => return Ok(Err(Code::NotReady.into())),
         };
-        let snapshot = reading.store.snapshot();
+        let snapshot = reading.core.state().snapshot();
         match Desk::new(&*snapshot, reading.core.context()).and_then(|desk| question(&desk)) {
             Ok(answer) => Ok(Ok(answer)),
             Err(DeskError::Problem(problem)) => Ok(Err(problem)),
@@ -94,6 +94,11 @@ impl ParticipantNode {
     pub fn silence(&mut self, env: &Environment, submission: &Submission) -> Option<Duration> {
         let Phase::Reading(reading) = &mut self.phase else { return None };
         reading.link.silence(env, submission)
+    }
+
+    pub fn flush(&self) -> Checked {
+        let Phase::Reading(reading) = &self.phase else { return Ok(()) };
+        reading.core.state().flush().map_err(|error| self.halted(error))
     }
 
     /// For the end of a run.
@@ -120,7 +125,8 @@ impl ParticipantNode {
         let core = core.map_err(|fault| self.halted(fault))?;
         let link = Link::open(env, self.process, member, Start::After(core.position()));
         let writer = Some(Writer::new(env.scenario.backup_limits));
-        self.phase = Phase::Reading(Reading { core, link, store, writer }.into());
+        let flush_at = env.schedule.now;
+        self.phase = Phase::Reading(Reading { core, link, store, flush_at, writer }.into());
         self.wake_after(env, Duration::ZERO);
         Ok(())
     }
@@ -242,7 +248,13 @@ impl Process for ParticipantNode {
                     self.come_back(env, done)?;
                 }
             }
-            (Step::Tick, Phase::Reading(reading)) => reading.link.tick(env),
+            (Step::Tick, Phase::Reading(reading)) => {
+                reading.link.tick(env);
+                if env.schedule.now >= reading.flush_at {
+                    reading.flush_at = env.schedule.now + env.scenario.backup_interval / 3;
+                    self.flush()?;
+                }
+            }
             (Step::Packet(connection, packet), Phase::Reading(reading)) => {
                 reading.link.receive(env, connection, packet);
             }

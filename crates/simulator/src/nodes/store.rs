@@ -7,7 +7,6 @@ use store::{Changes, MemoryStore, Read, Store, StoreError};
 use super::Loss;
 use crate::dice::Dice;
 
-/// About a second's worth.
 const CACHED_WRITES: usize = 12;
 
 #[derive(Default)]

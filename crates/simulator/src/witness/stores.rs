@@ -30,7 +30,10 @@ pub fn check_state(
     let stream = stream.filter_map(|it| it.submission.delivery_to(member, it.sender, it.timestamp));
     let (keys, fresh) = (env.consortium.keys(member).clone(), Arc::new(MemoryStore::default()));
     Participant::open(member, keys, env.consortium.governance.public(), fresh.clone())
-        .and_then(|mut core| core.on_batch(&Batch { deliveries: stream.collect(), through: at }))
+        .and_then(|mut core| {
+            core.on_batch(&Batch { deliveries: stream.collect(), through: at })?;
+            Ok(core.state().flush()?)
+        })
         .map_err(|fault| {
             Breach(format!("{member} halts if it reads its stream afresh: {fault}"))
         })?;

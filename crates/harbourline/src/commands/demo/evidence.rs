@@ -72,10 +72,14 @@ pub async fn gather(cluster: &Cluster, settled: &Settled) -> Result<Vec<Evidence
 
 /// Or a node could seem to hold nothing only because it is behind.
 async fn wait_until_all_have_read(cluster: &Cluster, offset: Offset) -> Result<(), Failure> {
+    let reach = |it: &cluster::NodeStatus| {
+        let health = it.health.as_ref()?;
+        Some(if it.node.role == Role::Participant { health.flushed } else { health.offset })
+    };
     let deadline = Instant::now() + PATIENCE;
     loop {
         let mut statuses = cluster::status(cluster).await?.into_iter();
-        match statuses.find(|it| it.health.as_ref().is_none_or(|health| health.offset < offset.0)) {
+        match statuses.find(|it| reach(it).is_none_or(|reached| reached < offset.0)) {
             None => return Ok(()),
             Some(behind) if Instant::now() >= deadline => {
                 return Err(unreadable(format!("{} has not caught up", behind.node.name)));

@@ -1,0 +1,87 @@
+//! A store whose writes gather in memory, and go to the disk many at a time.
+//!
+//! **Invariant:** a snapshot shows every whole transaction staged before it and no other, and the
+//! disk holds some prefix of those. It holds because an overlay is never changed while a snapshot
+//! or a flush shares it, and is dropped only once the disk has all of it, in one write.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use crate::{Changes, Overlay, Read, Rows, Store, StoreError};
+
+pub struct StagedStore {
+    disk: Arc<dyn Store>,
+    /// Oldest first. There is more than one only while a snapshot or a flush holds the older.
+    overlays: Mutex<Vec<Arc<Overlay>>>,
+    flushing: Mutex<()>,
+}
+
+struct Snapshot<'a> {
+    overlays: Vec<Arc<Overlay>>,
+    disk: Box<dyn Read + 'a>,
+}
+
+impl StagedStore {
+    /// Others may go on writing to `disk`, but only under keys that are never staged.
+    pub fn new(disk: Arc<dyn Store>) -> Self {
+        Self { disk, overlays: Mutex::default(), flushing: Mutex::default() }
+    }
+
+    /// A point read is cheap. A scan also costs a look at all that is staged.
+    pub fn snapshot(&self) -> Box<dyn Read + '_> {
+        let overlays = lock(&self.overlays);
+        Box::new(Snapshot { overlays: overlays.clone(), disk: self.disk.snapshot() })
+    }
+
+    pub fn stage(&self, changes: Overlay) {
+        let mut overlays = lock(&self.overlays);
+        let mut newest = changes;
+        while let Some(unshared) = overlays.pop_if(|it| Arc::get_mut(it).is_some()) {
+            let mut older = Arc::into_inner(unshared).expect("nobody else has it");
+            older.absorb(&newest);
+            newest = older;
+        }
+        overlays.push(Arc::new(newest));
+    }
+
+    /// About the memory that a flush would free.
+    pub fn weight(&self) -> usize {
+        lock(&self.overlays).iter().map(|overlay| overlay.weight()).sum()
+    }
+
+    /// Writes all that is staged, if anything is, together with whatever `amend` adds. Staging and
+    /// reading go on meanwhile.
+    pub fn flush(&self, amend: impl FnOnce(&mut Changes)) -> Result<(), StoreError> {
+        let _one_at_a_time = lock(&self.flushing);
+        let due = lock(&self.overlays).clone();
+        let mut changes = match &due[..] {
+            [] => return Ok(()),
+            [only] => only.to_changes(),
+            several => {
+                let mut all = Overlay::default();
+                several.iter().for_each(|overlay| all.absorb(overlay));
+                all.to_changes()
+            }
+        };
+        amend(&mut changes);
+        self.disk.write(&changes)?;
+        lock(&self.overlays).drain(..due.len());
+        Ok(())
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of this lock panics")
+}
+
+impl Read for Snapshot<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        Overlay::get(self.overlays.iter().rev().map(Arc::as_ref), &*self.disk, key)
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
+        let stored = self.disk.scan(keys.clone());
+        self.overlays.iter().fold(stored, |rows, overlay| overlay.scan(rows, &keys))
+    }
+}
