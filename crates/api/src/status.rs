@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{Code, Problem};
+use ledger::{Code, Offset, Problem};
 use prost::Message;
 use tonic::Status;
 use tonic::codegen::http;
@@ -62,7 +62,7 @@ fn grpc_code(code: Code) -> tonic::Code {
     use tonic::Code as Grpc;
     match code {
         Code::InvalidName | Code::InvalidAmount | Code::InvalidRequest => Grpc::InvalidArgument,
-        Code::TooLarge => Grpc::OutOfRange,
+        Code::TooLarge | Code::HistoryPruned => Grpc::OutOfRange,
         Code::UnknownParty | Code::UnknownInstrument => Grpc::NotFound,
         Code::Unauthenticated => Grpc::Unauthenticated,
         Code::PermissionDenied => Grpc::PermissionDenied,
@@ -82,6 +82,7 @@ impl From<Problem> for v1::Problem {
             retryable: problem.retryable(),
             message: problem.message,
             retry_after_ms: delay_ms.try_into().unwrap_or(u32::MAX),
+            earliest_offset: problem.earliest_offset.unwrap_or_default().0,
         }
     }
 }
@@ -89,7 +90,8 @@ impl From<Problem> for v1::Problem {
 impl From<v1::Problem> for Problem {
     /// A code from a newer node keeps its name in the message, and whether a retry can help.
     fn from(problem: v1::Problem) -> Self {
-        let v1::Problem { code, message, retryable, retry_after_ms } = problem;
+        let v1::Problem { code, message, retryable, retry_after_ms, earliest_offset } = problem;
+        let earliest_offset = (earliest_offset > 0).then_some(Offset(earliest_offset));
         let retry_after =
             (retry_after_ms > 0).then(|| Duration::from_millis(retry_after_ms.into()));
         let (code, message) = match code.parse() {
@@ -97,7 +99,7 @@ impl From<v1::Problem> for Problem {
             Err(_) if retryable => (Code::Internal, format!("{code}: {message}")),
             Err(_) => (Code::InvalidRequest, format!("{code}: {message}")),
         };
-        Self { code, message, retry_after }
+        Self { code, message, retry_after, earliest_offset }
     }
 }
 

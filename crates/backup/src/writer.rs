@@ -52,12 +52,19 @@ pub struct Writer {
     checked: usize,
     /// How much of the journal has been measured since it was last trimmed: up to where, and bytes.
     backlog: Option<(Place, u64)>,
+    /// Of the chain, about how much the store has deleted since.
+    removed_bytes: u64,
 }
 
 impl Writer {
     /// A writer serves one store, from one opening of it until it is closed.
     pub fn new(limits: Limits) -> Self {
-        Self { limits, chain: None, checked: 0, backlog: None }
+        Self { limits, chain: None, checked: 0, backlog: None, removed_bytes: 0 }
+    }
+
+    /// The store has shrunk by about this much, which a chain does only by beginning afresh.
+    pub fn note_removed(&mut self, bytes: u64) {
+        self.removed_bytes += bytes;
     }
 
     /// Stores at most one piece. The store's owner may go on writing meanwhile.
@@ -91,7 +98,8 @@ impl Writer {
             },
         };
 
-        if self.is_long(&chain) && !is_idle(store, &bookmark)? {
+        if self.is_stale(&chain) || (self.is_long(&chain) && !is_idle(store, &bookmark)?) {
+            self.removed_bytes = 0;
             (bookmark, chain) = (Bookmark::new_chain(bookmark.journal_from), Vec::new());
         }
         let is_first = !chain.iter().any(|piece| piece.name.is_backup);
@@ -128,6 +136,13 @@ impl Writer {
         };
         let first = chain.iter().position(|piece| piece.name.is_backup);
         first.is_some_and(|first| cost(chain) > 2 * cost(&chain[..=first]) + SLACK * piece_bytes)
+    }
+
+    /// Whether a third of it, and more than a piece, is of rows that have been deleted since.
+    fn is_stale(&self, chain: &[Piece]) -> bool {
+        let bytes: u64 = chain.iter().map(|piece| piece.bytes).sum();
+        chain.iter().any(|piece| piece.name.is_backup)
+            && self.removed_bytes > (bytes / 3).max(self.limits.piece_bytes as u64)
     }
 
     async fn extend(

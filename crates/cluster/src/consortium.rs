@@ -28,6 +28,9 @@ pub struct Consortium {
     /// How often each participant that has anything new backs it up.
     #[serde(default = "default_backup_interval_ms")]
     pub backup_interval_ms: NonZero<u32>,
+    /// For how long each participant keeps updates, and holdings as of past offsets.
+    #[serde(default = "participant::Config::default_history_seconds")]
+    pub history_seconds: NonZero<u32>,
     #[serde(default)]
     pub retention: Retention,
     /// Three or five.
@@ -133,6 +136,7 @@ impl Consortium {
             decision_timeout_ms: DEFAULT_DECISION_TIMEOUT_MS,
             objects: None,
             backup_interval_ms: default_backup_interval_ms(),
+            history_seconds: participant::Config::default_history_seconds(),
             retention: Retention::default(),
             sequencers: Vec::new(),
             mediators: Vec::new(),

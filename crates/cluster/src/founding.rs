@@ -42,6 +42,7 @@ pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), Cl
         sequencers: sequencers.collect(),
         objects: consortium.objects.clone().unwrap_or(local_objects),
         backup_interval_ms: consortium.backup_interval_ms,
+        history_seconds: consortium.history_seconds,
     };
     founding.write_governance(&governance)?;
 
@@ -69,6 +70,7 @@ struct Founding<'a> {
     sequencers: Vec<String>,
     objects: ObjectStoreConfig,
     backup_interval_ms: NonZero<u32>,
+    history_seconds: NonZero<u32>,
 }
 
 impl Founding<'_> {
@@ -160,6 +162,7 @@ impl Founding<'_> {
                 seed: keys.secret("seed", &seed.to_hex())?,
                 governance: self.governance,
                 data_dir: "data".into(),
+                history_seconds: self.history_seconds,
                 api: participant::ApiConfig {
                     listen: replica.api.listen.to_string(),
                     certificate,

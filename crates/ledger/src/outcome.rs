@@ -24,6 +24,9 @@ pub struct Update {
     /// Contracts that the party owns or has issued.
     pub consumed: Vec<ContractRun>,
     pub created: Vec<ContractRun>,
+    /// The trade is older than the node's history, so its legs and contracts are left out. Only a
+    /// trade's status can be like this, and never a stream of updates.
+    pub is_pruned: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use crate::Offset;
+
 macro_rules! codes {
     ($($variant:ident $name:literal $retryable:literal $advice:literal,)*) => {
         /// A code's name never changes, in the API or on disk.
@@ -47,6 +49,7 @@ codes! {
     WrongNode "WRONG_NODE" false "Call the node that hosts this party.",
     ForeignLeg "FOREIGN_LEG" false "Seal the trade with the client library, or have each side instruct its own node.",
     IdConflict "ID_CONFLICT" false "To retry, send the same terms with the same sealing key. For another trade, take a new id.",
+    HistoryPruned "HISTORY_PRUNED" false "Ask from the earliest offset given or a later one. To start afresh, list the contracts, and follow the updates after that listing's offset.",
     InvalidProfile "INVALID_PROFILE" false "Correct the client's profile, or ask the node's operator for a new one.",
     // This send did not go out, or its fate is not known.
     NotReady "NOT_READY" true "Try again after the delay given.",
@@ -102,12 +105,19 @@ pub struct Problem {
     /// What went wrong, and what to do about it.
     pub message: String,
     pub retry_after: Option<Duration>,
+    /// With [`Code::HistoryPruned`], the lowest offset for which the node can still answer the call.
+    pub earliest_offset: Option<Offset>,
 }
 
 impl Problem {
     /// `what` is a sentence without its full stop. The code's advice follows it.
     pub fn new(code: Code, what: impl fmt::Display) -> Self {
-        Self { code, message: format!("{what}. {}", code.advice()), retry_after: None }
+        Self { message: format!("{what}. {}", code.advice()), ..code.into() }
+    }
+
+    pub fn history_pruned(earliest: Offset) -> Self {
+        let what = format!("This node's history now begins at offset {earliest}");
+        Self { earliest_offset: Some(earliest), ..Self::new(Code::HistoryPruned, what) }
     }
 
     pub fn retry_after(self, delay: Duration) -> Self {
@@ -121,6 +131,6 @@ impl Problem {
 
 impl From<Code> for Problem {
     fn from(code: Code) -> Self {
-        Self { code, message: code.advice().to_owned(), retry_after: None }
+        Self { code, message: code.advice().to_owned(), retry_after: None, earliest_offset: None }
     }
 }

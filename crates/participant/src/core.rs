@@ -8,7 +8,8 @@
 //! **Invariant:** the stored state and every vote are a function of the stream up to the stored
 //! position, and of this node's keys. It holds because nothing here reads a clock, a configuration
 //! or a random number, and because state and position are one atomic write. So the store need not
-//! be synced: a node that lost writes reads them again, and repeats its old votes.
+//! be synced: a node that lost writes reads them again, and repeats its old votes. Only
+//! how much history is left depends on more than that, and nothing here reads it ([`Pruning`]).
 //!
 //! **Why no contract is consumed twice:** a commit consumes contracts that are live at that moment.
 //! There are enough, because it needs the approval of the nodes that store them, and a node approves
@@ -42,7 +43,7 @@ use self::flights::{Flights, Stance};
 use self::needs::Resource;
 use self::queues::Queues;
 use crate::schema::{DIRECTORY, FLIGHTS, LAST_DELIVERY, POSITION, ROSTER};
-use crate::{Context, State};
+use crate::{Context, Pruning, State};
 
 /// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -84,6 +85,8 @@ pub struct Participant {
     /// The head of the log when the link last connected.
     head: Option<Offset>,
     has_caught_up: bool,
+    /// Goes with the next batch.
+    pruning: Option<Pruning>,
 }
 
 /// The work of one batch, which is written as a whole or not at all.
@@ -133,6 +136,7 @@ impl Participant {
             queues,
             head: None,
             has_caught_up: false,
+            pruning: None,
         })
     }
 
@@ -162,6 +166,15 @@ impl Participant {
         self.flights.mark_all_unsent();
     }
 
+    pub fn is_pruning(&self) -> bool {
+        self.pruning.is_some()
+    }
+
+    /// Has the next batch remove what a sweep has found.
+    pub fn prune(&mut self, pruning: Pruning) {
+        assert!(self.pruning.replace(pruning).is_none(), "a sweep's steps go one at a time");
+    }
+
     pub fn on_batch(&mut self, batch: &Batch) -> Result<Effects, Fault> {
         let mut step = Step {
             db: Transaction::new(self.state.snapshot()),
@@ -177,6 +190,11 @@ impl Participant {
             step.read(delivery, &self.governance)?;
         }
         step.pass_time(|alarm| alarm <= batch.through.offset)?;
+        // The backups' journal needs a later offset for each write.
+        if let Some(pruning) = self.pruning.take_if(|_| batch.through.offset > self.position.offset)
+        {
+            pruning.carry_out(&mut step.db)?;
+        }
         let (changes, touched) = step.finish(batch);
         self.state.stage(changes);
         self.position = batch.through;

@@ -103,6 +103,11 @@ impl Entry {
         Self { previous: None, submitter, trade_id, outcome, legs: legs.collect() }
     }
 
+    /// About what it takes of a disk.
+    pub fn rough_bytes(&self) -> usize {
+        32 + self.legs.iter().map(|line| 40 + line.memo.as_str().len()).sum::<usize>()
+    }
+
     pub fn into_update(self, (party, offset, requested_at): EntryKey) -> Update {
         let name = |other: Other| other.unwrap_or_else(|| party.clone());
         let mut update = Update {
@@ -114,6 +119,7 @@ impl Entry {
             legs: Vec::with_capacity(self.legs.len()),
             consumed: Vec::new(),
             created: Vec::new(),
+            is_pruned: false,
         };
         for line in self.legs {
             let Line { place, kind, instrument, amount, lot, memo, .. } = line;

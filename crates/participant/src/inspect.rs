@@ -6,7 +6,7 @@ use std::path::Path;
 use ledger::{Contract, Party, Update};
 use store::{RocksStore, Row, Store, StoreError};
 
-use crate::schema::{CONTRACTS, HOLDINGS, LOTS, UPDATES};
+use crate::schema::{CONTRACTS, HOLDINGS, LOTS, PRUNED_THROUGH, UPDATES};
 
 /// The store as it was when [`inspect`] opened it. Its node may be running.
 pub struct Inspection(RocksStore);
@@ -21,6 +21,12 @@ impl Inspection {
         let db = self.0.snapshot();
         let rows = UPDATES.with_prefix(&*db, &());
         rows.map(|row| row.map(|(key, entry)| (key.0.clone(), entry.into_update(key)))).collect()
+    }
+
+    /// Whether some updates, and with them their memos, are gone.
+    pub fn is_pruned(&self) -> Result<bool, StoreError> {
+        let first = PRUNED_THROUGH.with_prefix(&*self.0.snapshot(), &()).next();
+        Ok(first.transpose()?.is_some())
     }
 
     pub fn contracts(&self) -> Result<Vec<Contract>, StoreError> {

@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | [`Participant`] | reads the node's stream: confirms, votes, applies. The only writer | none but its store |
 //! | [`Desk`] | answers clients, and turns their calls into submissions. Changes nothing | none but a snapshot |
+//! | [`Sweep`] | finds history that is past its time, for the core to remove | none but a snapshot |
 //! | [`run`] | the shell: sockets, threads, tokens, waiting | all of it |
 //!
 //! A client's call never touches the state. It goes out to the log, and counts when it comes back.
@@ -18,6 +19,7 @@ mod notice;
 mod pool;
 mod schema;
 mod state;
+mod sweep;
 mod table;
 
 pub use context::Context;
@@ -26,5 +28,6 @@ pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};
 pub use notice::Notice;
 pub use state::State;
+pub use sweep::{Pruning, Sweep};
 
 pub use crate::core::{Effects, Fault, Participant, Topic};

@@ -10,8 +10,10 @@ mod recovery;
 mod service;
 mod shared;
 mod signals;
+mod sweeper;
 
 use std::fs;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,8 +56,18 @@ pub struct Config {
     pub data_dir: PathBuf,
     pub tls: TlsFiles,
     pub governance: PublicKeys,
+    /// For how long updates, and holdings as of past offsets, can be read. Outcomes stay for ever.
+    #[serde(default = "Config::default_history_seconds")]
+    pub history_seconds: NonZero<u32>,
     pub api: ApiConfig,
     pub backup: BackupConfig,
+}
+
+impl Config {
+    /// A week, so that an application that fails before a long weekend can still catch up.
+    pub fn default_history_seconds() -> NonZero<u32> {
+        NonZero::new(7 * 24 * 3600).expect("it is not zero")
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

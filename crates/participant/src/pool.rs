@@ -96,7 +96,8 @@ fn covering(
     Ok((place, contract))
 }
 
-/// The holding as it was at `at`, given what it is `now`.
+/// The holding as it was at `at`, given what it is `now`. `at` is not before the horizon, so a
+/// contract that has been pruned is older than it.
 pub fn holding_at(
     db: &dyn Read,
     account: &Account,
@@ -163,6 +164,7 @@ fn lost() -> StoreError {
 
 #[cfg(test)]
 mod tests {
+    use std::borrow::Cow;
     use std::cell::Cell;
     use std::collections::VecDeque;
 
@@ -174,7 +176,7 @@ mod tests {
     struct Counted<'a>(&'a dyn Read, Cell<u32>);
 
     impl Read for Counted<'_> {
-        fn get(&self, key: &[u8]) -> Result<Option<std::borrow::Cow<'_, [u8]>>, StoreError> {
+        fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
             self.1.update(|reads| reads + 1);
             self.0.get(key)
         }

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use commit::Roster;
+use commit::codec::encode;
 use ledger::{
-    Amount, Contract, ContractId, Instruction, Instrument, LotLabel, LotName, MandateTerms, Offset,
-    Outcome, Party, TradeKey,
+    Amount, Contract, ContractId, Instruction, Instrument, Leg, LotLabel, LotName, MandateTerms,
+    Offset, Outcome, Party, TradeKey,
 };
 use seal::{Contribution, Directory, Terms};
 use serde::{Deserialize, Serialize};
@@ -24,12 +25,16 @@ pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
 
 /// Undecided requests, by their timestamp.
 pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
-/// Every trade id that this node has met.
+/// Every trade id that this node has met. None is ever pruned.
 pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
 /// Each party's history, by the offset of the outcome and then of the request.
 pub const UPDATES: Table<EntryKey, Entry> = Table::new(b'u');
 /// The newest of those. Each names the one before, so a client that keeps up costs no scan.
 pub const LATEST_UPDATES: Table<Party, (Offset, Offset)> = Table::new(b'U');
+/// The offset of the last of a party's updates that has been pruned.
+pub const PRUNED_THROUGH: Table<Party, Offset> = Table::new(b'G');
+/// Holdings can be read as of this offset and later ones.
+pub const HORIZON: Table<(), Offset> = Table::new(b'Z');
 
 pub const HOLDINGS: Table<Account, Holding> = Table::new(b'h');
 /// The keys of [`HOLDINGS`] the other way round, for issuers.
@@ -47,10 +52,13 @@ pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
 
 /// By grantor, grantee and instrument, at the grantor's node and the issuer's.
 pub const MANDATES: Table<(Party, Party, Instrument), MandateTerms> = Table::new(b'm');
-/// When each change of mandates took effect, by its receipt, at the grantor's node.
+/// When each change of mandates took effect, by its receipt, at the grantor's node. None is ever
+/// pruned, since a change may be sent again with any expiry.
 pub const RECEIPTS: Table<OnceTag, Offset> = Table::new(b'r');
 /// At the instructing party's node, until a commit consumes them.
 pub const INSTRUCTIONS: Table<(TradeKey, Party), Instructed> = Table::new(b'i');
+/// What a party instructed for a trade that is decided, once [`INSTRUCTIONS`] no longer says.
+pub const SIDES: Table<(TradeKey, Party), Side> = Table::new(b's');
 /// At the coordinator's node, until their trade is sequenced.
 pub const CONTRIBUTIONS: Table<(TradeKey, Party), Contribution> = Table::new(b'k');
 /// The parties that have a row of [`CONTRIBUTIONS`] for a trade.
@@ -71,6 +79,18 @@ pub struct TradeRecord {
 pub struct Instructed {
     pub instruction: Instruction,
     pub expires_at: Offset,
+}
+
+/// A hash of a party's legs, in whatever order. It is enough to tell a retry from a conflict.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub struct Side([u8; 16]);
+
+impl Side {
+    pub fn of<'a>(legs: impl IntoIterator<Item = &'a Leg>) -> Self {
+        let mut legs = Vec::from_iter(legs);
+        legs.sort();
+        Self(*blake3::hash(&encode(&legs)).as_bytes().first_chunk().expect("it has 32 bytes"))
+    }
 }
 
 /// An owner and an instrument.

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use commit::codec::{decode, encode};
-use ledger::{ContractId, Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
+use ledger::{Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use store::{Changes, Read, StoreError, Transaction};
@@ -59,7 +59,12 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         first: &F,
         last: &L,
     ) -> impl Iterator<Item = Result<(K, V), StoreError>> + use<'a, K, V, F, L> {
-        self.scan(db, self.encode(first)..just_after(self.encode(last)))
+        self.scan(db, self.keys(first, last))
+    }
+
+    /// The keys of the rows of [`Self::between`].
+    pub fn keys(&self, first: &impl Key, last: &impl Key) -> Range<Vec<u8>> {
+        self.encode(first)..just_after(self.encode(last))
     }
 
     /// The rows whose keys begin with `prefix`, from `first` on if it is given.
@@ -164,7 +169,6 @@ macro_rules! struct_keys {
 struct_keys! {
     Offset { 0 }
     TradeKey { submitter, id }
-    ContractId { offset, leg, serial }
     LotName { label, transfers }
 }
 

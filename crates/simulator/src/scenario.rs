@@ -14,6 +14,9 @@ use crate::hostile::Attack;
 
 pub const DECISION_TIMEOUTS: [Duration; 3] = [millis(400), millis(2_000), millis(2_000)];
 
+/// Seeds take these in turn. The first is shorter than a trade may be in flight.
+const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub sequencers: usize,
@@ -28,6 +31,8 @@ pub struct Scenario {
     pub retention: Retention,
     pub backup_interval: Duration,
     pub backup_limits: Limits,
+    /// How much of it participants keep, if not all.
+    pub history: Option<Duration>,
 
     /// The least that a packet, a sync and a turn of the processor take.
     pub network_delay: Duration,
@@ -68,7 +73,7 @@ impl Scenario {
         !self.attacks.is_empty()
     }
 
-    pub fn draw(dice: &mut Dice) -> Self {
+    pub fn draw(seed: u64, dice: &mut Dice) -> Self {
         let participants = dice.between(2, 5);
         let twin_percent = dice.pick(&[0, 25, 60]);
         let fault_percent = dice.pick(&[15, 35, 70]);
@@ -99,6 +104,7 @@ impl Scenario {
                 piece_bytes: dice.pick(&[400, 2_000, 4 << 20]),
                 journal_bytes: dice.pick(&[2_000, 1 << 30]),
             },
+            history: HISTORIES[(seed % HISTORIES.len() as u64) as usize],
             network_delay: dice.span(micros(40), millis(6)),
             disk_delay: dice.span(micros(100), millis(12)),
             work_delay: dice.span(micros(10), millis(2)),

@@ -39,7 +39,7 @@ struct Simulation<'a> {
 
 pub fn simulate(seed: u64) -> Checked<Run> {
     let mut dice = Dice::new(seed);
-    let scenario = Scenario::draw(&mut dice);
+    let scenario = Scenario::draw(seed, &mut dice);
     let consortium = Consortium::draw(&scenario, &mut dice);
     let process_count = scenario.process_count();
     let mut env = Environment {

@@ -48,4 +48,8 @@ pub trait Store: Send + Sync {
     fn snapshot(&self) -> Box<dyn Read + '_>;
 
     fn write(&self, changes: &Changes) -> Result<(), StoreError>;
+
+    /// Gives back the space of what has been deleted among `keys` now, rather than in the course of
+    /// later writes. It may take long, and holds up nobody else.
+    fn reclaim(&self, _keys: Range<Vec<u8>>) {}
 }

@@ -86,6 +86,10 @@ impl Store for RocksStore {
         Box::new(self.0.snapshot())
     }
 
+    fn reclaim(&self, keys: Range<Vec<u8>>) {
+        self.0.compact_range(Some(keys.start), Some(keys.end));
+    }
+
     fn write(&self, changes: &Changes) -> Result<(), StoreError> {
         let mut batch = WriteBatch::default();
         for (key, value) in changes {

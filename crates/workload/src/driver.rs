@@ -24,6 +24,7 @@ pub(crate) mod site;
 mod usage;
 
 use std::fs;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -58,7 +59,7 @@ const RESTART_READ_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub enum Venue {
     /// A new cluster in the replay's own folder, whose nodes are this program.
-    Own { binary: PathBuf, sequencers: usize },
+    Own { binary: PathBuf, sequencers: usize, history_seconds: Option<NonZero<u32>> },
     /// The running cluster that this file describes. Nobody else may use it meanwhile.
     Running { file: PathBuf },
 }
@@ -103,7 +104,9 @@ pub async fn replay(
     allow_many_sockets();
     let starting = progress::spinner("starting");
     let mut site = match &venue {
-        Venue::Own { binary, sequencers } => Site::found(&trace.world, *sequencers, &dir, binary)?,
+        Venue::Own { binary, sequencers, history_seconds } => {
+            Site::found(&trace.world, *sequencers, *history_seconds, &dir, binary)?
+        }
         Venue::Running { file } => Site::borrow(&trace.world, file).await?,
     };
     earlier::widen(&mut trace.world, &site.cluster);

@@ -107,6 +107,7 @@ impl From<Update> for v1::Update {
             legs: convert_all(update.legs),
             consumed: convert_all(update.consumed),
             created: convert_all(update.created),
+            pruned: update.is_pruned,
         }
     }
 }
@@ -132,6 +133,7 @@ impl TryFrom<v1::Update> for Update {
             legs: try_convert_all(update.legs)?,
             consumed: try_convert_all(update.consumed)?,
             created: try_convert_all(update.created)?,
+            is_pruned: update.pruned,
         })
     }
 }
@@ -209,6 +211,7 @@ mod tests {
                 legs: vec![Leg { kind, ..leg.clone() }],
                 consumed: vec![run.clone()],
                 created: vec![ContractRun { lot: None, ..run.clone() }],
+                is_pruned: kind == LegKind::Redeem,
             })
         };
         for state in [

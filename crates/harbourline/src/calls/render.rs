@@ -47,6 +47,9 @@ pub fn update_text(update: &Update) -> String {
         Outcome::Aborted(code) => format!("aborted ({code})"),
     };
     let headline = format!("Trade {trade_id} of {submitter} {outcome} at offset {offset}.");
+    if update.is_pruned {
+        return format!("{headline} Its legs are older than the node's history.");
+    }
     if update.legs.is_empty() {
         return headline;
     }
@@ -80,6 +83,7 @@ pub fn update_json(update: &Update) -> Value {
         "legs": Value::from_iter(update.legs.iter().map(leg_json)),
         "consumed": Value::from_iter(update.consumed.iter().map(run_json)),
         "created": Value::from_iter(update.created.iter().map(run_json)),
+        "pruned": update.is_pruned,
     })
 }
 

@@ -1,5 +1,6 @@
 //! `harbourline replay`: runs a trace against real nodes, and judges what their clients saw.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -36,6 +37,9 @@ pub struct Setting {
     /// Sequencer replicas of the new cluster: 3 or 5
     #[arg(long, default_value_t = SEQUENCERS, conflicts_with = "cluster")]
     sequencers: usize,
+    /// Have the new cluster's participants prune history that is older than this [default: a week]
+    #[arg(long, value_name = "SECONDS", conflicts_with = "cluster")]
+    history: Option<NonZero<u32>>,
     /// Also search memory, traffic, backups, health checks and errors for canaries. This is slower
     #[arg(long)]
     audit: bool,
@@ -51,13 +55,15 @@ pub fn replay(
     trace: Trace,
     seed: Option<u64>,
     dir: PathBuf,
-    Setting { cluster, sequencers, audit }: Setting,
+    Setting { cluster, sequencers, history, audit }: Setting,
     output: Output,
 ) -> Result<ExitCode, Failure> {
     let replay = || {
         let venue = match cluster {
             Some(file) => Venue::Running { file },
-            None => Venue::Own { binary: super::this_binary()?, sequencers },
+            None => {
+                Venue::Own { binary: super::this_binary()?, sequencers, history_seconds: history }
+            }
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();

@@ -4,6 +4,7 @@
 mod business;
 mod catching_up;
 mod disks;
+mod history;
 mod mediators;
 mod participants;
 mod s3;

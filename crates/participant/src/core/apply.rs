@@ -13,7 +13,7 @@ use crate::entry::{Entry, Move};
 use crate::pool::{self, Taken};
 use crate::schema::{
     Account, HOLDERS, HOLDINGS, Holding, INSTRUCTIONS, LATEST_UPDATES, LOT_LABELS, LOTS, Lot,
-    TRADES, TradeRecord, UNDO, UPDATES, Undo,
+    SIDES, Side, TRADES, TradeRecord, UNDO, UPDATES, Undo,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
@@ -48,7 +48,12 @@ impl Step<'_> {
         }
         if trade.authority == Authority::Instructions {
             for party in self.hosted_parties(trade) {
-                INSTRUCTIONS.delete(&mut self.db, &(trade.key.clone(), party));
+                let own_legs = Vec::from_iter(trade.legs().filter(|leg| leg.has_side(&party)));
+                let key = (trade.key.clone(), party);
+                INSTRUCTIONS.delete(&mut self.db, &key);
+                if !own_legs.is_empty() {
+                    SIDES.put(&mut self.db, &key, &Side::of(own_legs));
+                }
             }
         }
         self.publish(trade, Outcome::Committed, &moves, requested_at, at)

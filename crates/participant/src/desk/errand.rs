@@ -10,7 +10,7 @@ use commit::codec::encode;
 use envelope::Seed;
 use ledger::{
     Code, Coordination, Instruction, Offset, Outcome, Party, Problem, Trade, TradeKey, TradeState,
-    TradeStatus,
+    TradeStatus, Update,
 };
 use rand::{CryptoRng, RngExt};
 use seal::{Authority, Contribution, Draft, Opened, Sealed, Terms};
@@ -18,7 +18,7 @@ use stream::{Class, MemberId, Submission};
 
 use super::{Answer, Desk, check_size, missing_key};
 use crate::Notice;
-use crate::schema::{CONTRIBUTIONS, INSTRUCTIONS, TRADES};
+use crate::schema::{CONTRIBUTIONS, INSTRUCTIONS, SIDES, Side, TRADES};
 
 /// The bounds on the longest time to retry, which in between is as long as the silence has lasted.
 /// So a hiccup costs little, and what piles up over a long pause comes back spread out.
@@ -175,7 +175,7 @@ impl Desk<'_> {
         match TRADES.get(self.db, key)? {
             None => Ok(Standing::Absent),
             Some(record) if record.terms != Some(terms) => Err(conflict(key).into()),
-            Some(record) => Ok(Standing::Sequenced(self.state(&key.submitter, &record)?)),
+            Some(record) => Ok(Standing::Sequenced(self.state(&key.submitter, key, &record)?)),
         }
     }
 
@@ -193,12 +193,8 @@ impl Desk<'_> {
             return Err(conflict(key).into());
         }
         Ok(Standing::Sequenced(match (record, filed) {
-            (Some(record), _) => match self.state(party, &record)? {
-                TradeState::Decided(update)
-                    if update.outcome == Outcome::Committed
-                        && !instruction
-                            .matches(update.legs.iter().filter(|it| it.has_side(party))) =>
-                {
+            (Some(record), _) => match self.state(party, key, &record)? {
+                TradeState::Decided(update) if !self.could_be(instruction, &update)? => {
                     return Err(conflict(key).into());
                 }
                 state => state,
@@ -207,6 +203,19 @@ impl Desk<'_> {
             (None, Some(_)) => TradeState::Refused,
             (None, None) => return Ok(Standing::Absent),
         }))
+    }
+
+    /// Whether nothing that the node still knows of a trade says that the party's side was another.
+    fn could_be(&self, instruction: &Instruction, update: &Update) -> Answer<bool> {
+        let Instruction { party, key, legs } = instruction;
+        Ok(match (SIDES.get(self.db, &(key.clone(), party.clone()))?, update.outcome) {
+            (Some(side), _) => side == Side::of(legs),
+            (None, Outcome::Aborted(_)) => true,
+            // It committed under mandates. Once its legs are pruned, no instruction matches them.
+            (None, Outcome::Committed) => {
+                instruction.matches(update.legs.iter().filter(|leg| leg.has_side(party)))
+            }
+        })
     }
 
     fn instruction_notice(

@@ -1,10 +1,10 @@
 //! What became of a party's trades.
 
-use ledger::{Offset, Party, TradeKey, TradeState, TradeStatus, Update};
+use ledger::{Offset, Party, Problem, TradeKey, TradeState, TradeStatus, Update};
 use store::StoreError;
 
 use super::{Answer, Desk};
-use crate::schema::{LATEST_UPDATES, TRADES, TradeRecord, UPDATES};
+use crate::schema::{LATEST_UPDATES, PRUNED_THROUGH, TRADES, TradeRecord, UPDATES};
 
 /// A batch of updates ends once it has about this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
@@ -22,21 +22,42 @@ impl Desk<'_> {
         self.context.directory.host(&key.submitter)?;
         let has_expired = expires_at.is_some_and(|expires_at| self.offset >= expires_at);
         let state = match TRADES.get(self.db, key)? {
-            Some(record) if record.parties.contains(party) => self.state(party, &record)?,
+            Some(record) if record.parties.contains(party) => self.state(party, key, &record)?,
             None if has_expired && *party == key.submitter => TradeState::Refused,
             _ => TradeState::Unknown,
         };
         Ok(TradeStatus { offset: self.offset, state })
     }
 
-    pub(super) fn state(&self, party: &Party, record: &TradeRecord) -> Answer<TradeState> {
-        let Some((_, after_us)) = record.decided else {
+    pub(super) fn state(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+        record: &TradeRecord,
+    ) -> Answer<TradeState> {
+        let Some((outcome, after_us)) = record.decided else {
             return Ok(TradeState::Pending);
         };
-        let key = (party.clone(), Offset(record.requested_at.0 + after_us), record.requested_at);
-        let update = UPDATES.get(self.db, &key)?.map(|entry| entry.into_update(key));
-        let lost = || StoreError::Damaged("a decided trade has no update".into());
-        Ok(TradeState::Decided(update.ok_or_else(lost)?))
+        let (requested_at, offset) =
+            (record.requested_at, Offset(record.requested_at.0 + after_us));
+        let row = (party.clone(), offset, requested_at);
+        if let Some(entry) = UPDATES.get(self.db, &row)? {
+            return Ok(TradeState::Decided(entry.into_update(row)));
+        }
+        if PRUNED_THROUGH.get(self.db, party)? < Some(offset) {
+            return Err(StoreError::Damaged("a decided trade has no update".into()).into());
+        }
+        Ok(TradeState::Decided(Update {
+            offset,
+            requested_at,
+            submitter: key.submitter.clone(),
+            trade_id: key.id.clone(),
+            outcome,
+            legs: Vec::new(),
+            consumed: Vec::new(),
+            created: Vec::new(),
+            is_pruned: true,
+        }))
     }
 
     /// The next of a party's updates, and the offset through which they are complete. Updates that
@@ -45,6 +66,9 @@ impl Desk<'_> {
         self.check_hosts(party)?;
         if let Some(updates) = self.latest_updates(party, after)? {
             return Ok((updates, self.offset));
+        }
+        if let Some(earliest) = PRUNED_THROUGH.get(self.db, party)?.filter(|it| after < *it) {
+            return Err(Problem::history_pruned(earliest).into());
         }
         let (mut updates, mut bytes) = (Vec::<Update>::new(), 0);
         let first = (party.clone(), Offset(after.0.saturating_add(1)));
@@ -62,7 +86,8 @@ impl Desk<'_> {
         Ok((updates, self.offset))
     }
 
-    /// Walks back from the newest. `None` if there are more than make one batch.
+    /// Walks back from the newest. `None` if there are more than make one batch, or one has
+    /// been pruned.
     fn latest_updates(&self, party: &Party, after: Offset) -> Answer<Option<Vec<Update>>> {
         let (mut updates, mut bytes) = (Vec::new(), 0);
         let mut next = LATEST_UPDATES.get(self.db, party)?;

@@ -1,4 +1,4 @@
-//! Balances and contracts, as of any offset that the node has reached.
+//! Balances and contracts, as of any offset from the node's horizon to where it has read.
 //!
 //! An account's past is in its queue ([`pool::holding_at`]). Only for lots does a read cost much
 //! more the further back it goes.
@@ -11,7 +11,7 @@ use store::StoreError;
 
 use super::{Answer, Desk};
 use crate::pool;
-use crate::schema::{Account, CONTRACTS, HOLDERS, HOLDINGS, Holding, LOTS};
+use crate::schema::{Account, CONTRACTS, HOLDERS, HOLDINGS, HORIZON, Holding, LOTS};
 
 /// Which accounts a party asks about.
 pub struct Holdings {
@@ -101,6 +101,9 @@ impl Desk<'_> {
         }
         let Holdings { party, instrument, as_issuer } = holdings;
         self.check_hosts(party)?;
+        if let Some(earliest) = HORIZON.get(self.db, &())?.filter(|it| at < *it) {
+            return Err(Problem::history_pruned(earliest).into());
+        }
         if let Some(instrument) = instrument {
             self.context.directory.issuer(instrument)?;
         }

@@ -68,6 +68,7 @@ pub async fn keep_backing_up(
         if let Err(error) = serving.state.flush() {
             return error;
         }
+        taker.writer.note_removed(serving.sweeper.take_removed_bytes());
         match taker.advance(disk).await {
             Err(error) => return error,
             // An object store that never makes us wait must not keep us from being stopped.

@@ -21,6 +21,7 @@ use super::backups::{block_until, keep_backing_up};
 use super::flusher::Flusher;
 use super::recovery::{self, Finding};
 use super::shared::{Serving, Shared};
+use super::sweeper::Sweeper;
 use crate::{Fault, Participant};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
@@ -121,7 +122,15 @@ fn read_and_back_up(
         .block_on(async { stream::connect(config.sequencers.clone(), &config.tls, start) })?;
     let context = RwLock::new(core.context().clone());
     let (state, flusher, failure) = (core.state().clone(), Flusher::default(), OnceLock::new());
-    let serving = Arc::new(Serving { state, flusher, link, context, failure, stop });
+    let serving = Arc::new(Serving {
+        state,
+        flusher,
+        sweeper: Sweeper::default(),
+        link,
+        context,
+        failure,
+        stop,
+    });
     let runtime = Handle::current();
     std::thread::scope(|threads| {
         named("backups")
@@ -132,6 +141,13 @@ fn read_and_back_up(
         named("flusher")
             .spawn_scoped(threads, || {
                 serving.rely_on(&runtime, serving.flusher.keep_flushing(&serving.state));
+            })
+            .expect("a node can have a few threads");
+        named("sweeper")
+            .spawn_scoped(threads, || {
+                let history = Duration::from_secs(config.history_seconds.get().into());
+                let sweeps = serving.sweeper.keep_sweeping(&*store, &serving.state, history);
+                serving.rely_on(&runtime, sweeps);
             })
             .expect("a node can have a few threads");
         let result = this_thread.block_on(read(core, events, &serving, shared));
@@ -212,6 +228,11 @@ fn apply(
     shared: &Shared,
 ) -> Result<(), Fault> {
     let had_caught_up = core.has_caught_up();
+    if !core.is_pruning()
+        && let Some(pruning) = serving.sweeper.take()
+    {
+        core.prune(pruning);
+    }
     let effects = core.on_batch(batch)?;
     for vote in effects.votes {
         // A vote that cannot be sent costs its trade a timeout, and nothing more.

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use super::backups::block_until;
 use super::flusher::Flusher;
 use super::signals::Signals;
+use super::sweeper::Sweeper;
 use crate::{Context, Desk, DeskError, State};
 
 const NOT_READY_DELAY: Duration = Duration::from_millis(200);
@@ -31,6 +32,7 @@ pub struct Shared {
 pub struct Serving {
     pub state: Arc<State>,
     pub flusher: Flusher,
+    pub sweeper: Sweeper,
     pub link: stream::Sender,
     pub context: RwLock<Context>,
     /// What a client's read or a backup ran into. The reader deals with it as if it had met it itself.

@@ -272,6 +272,11 @@ impl Clients {
         );
         match result.map(|status| status.state) {
             Ok(TradeState::Decided(update)) => {
+                env.tally.add(
+                    Group::Calls,
+                    "answered from pruned history",
+                    update.is_pruned.into(),
+                );
                 let outcome = (order.terms, update.outcome);
                 if deal.outcome.is_none() && update.outcome == ledger::Outcome::Committed {
                     self.market.committed(trade);

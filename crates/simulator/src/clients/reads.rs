@@ -15,12 +15,29 @@ fn stranger(what: Stranger) -> Breach {
     Breach(format!("a node showed {what}, which no client knows"))
 }
 
-/// `None` if the node is not ready, which is the only reason that a read may fail.
+/// `None` if the node is not ready, which is the only reason that a read of what it keeps may fail.
 fn if_ready<T>(answer: Result<T, Problem>) -> Checked<Option<T>> {
     if let Err(problem) = &answer {
         require!(problem.code == ledger::Code::NotReady, "a read failed: {problem}");
     }
     Ok(answer.ok())
+}
+
+/// The earliest offset, if the node says that it has pruned what came after `asked`, and may have.
+fn pruned_through<T>(
+    env: &Environment,
+    node: &ParticipantNode,
+    asked: Option<Offset>,
+    answer: &Result<T, Problem>,
+) -> Checked<Option<Offset>> {
+    let Err(Problem { earliest_offset: Some(earliest), .. }) = *answer else { return Ok(None) };
+    let now = node.ask(|desk| Ok(desk.offset()))?.unwrap_or_default();
+    require!(
+        asked.is_some_and(|asked| asked < earliest)
+            && env.scenario.history.is_some_and(|history| earliest.plus(history) <= now),
+        "at {now} a node will not read from {asked:?}, as its history begins at {earliest}"
+    );
+    Ok(Some(earliest))
 }
 
 fn call(env: &Environment, node: &ParticipantNode, offset: Offset) -> check::Call {
@@ -81,7 +98,8 @@ impl Clients {
         for node in &nodes.participants {
             let parties = env.consortium.world.party_ids();
             for party in parties.filter(|it| env.consortium.host(*it) == node.node.participant) {
-                let (mut batches, mut after) = (Vec::new(), Offset::ZERO);
+                let mut batches = Vec::from_iter(self.pruned_updates(env, node, party)?);
+                let mut after = Offset(batches.last().map_or(0, |batch| batch.offset));
                 while let Some(batch) = self.follow(env, node, party, after)? {
                     after = Offset(batch.offset);
                     batches.push(batch);
@@ -101,7 +119,29 @@ impl Clients {
         Ok(closing)
     }
 
-    /// `None` if the node has nothing to add.
+    /// What the node no longer has of a party's history, made afresh from the log. The checker holds
+    /// it against what was shown at the time, and the rest must follow on from it.
+    fn pruned_updates(
+        &self,
+        env: &Environment,
+        node: &ParticipantNode,
+        party: PartyId,
+    ) -> Checked<Option<Batch>> {
+        let name = env.consortium.names.party(party);
+        let answer = node.ask(|desk| desk.updates(&name, Offset::ZERO))?;
+        let Some(through) = pruned_through(env, node, Some(Offset::ZERO), &answer)? else {
+            return Ok(None);
+        };
+        let unpruned = node.unpruned(env)?;
+        let db = unpruned.state().snapshot();
+        let all =
+            Desk::new(&*db, unpruned.context()).and_then(|it| it.updates(&name, Offset::ZERO));
+        let (mut updates, _) = all.map_err(|error| Breach(error.to_string()))?;
+        updates.retain(|update| update.offset <= through);
+        self.batch(env, node, updates, through).map(Some)
+    }
+
+    /// `None` if the node has nothing to add, or has pruned what comes next.
     fn follow(
         &self,
         env: &Environment,
@@ -110,10 +150,21 @@ impl Clients {
         after: Offset,
     ) -> Checked<Option<Batch>> {
         let name = env.consortium.names.party(party);
-        let batch = if_ready(node.ask(|desk| desk.updates(&name, after))?)?;
-        let Some((shown, through)) = batch.filter(|(_, through)| *through > after) else {
+        let answer = node.ask(|desk| desk.updates(&name, after))?;
+        if pruned_through(env, node, Some(after), &answer)?.is_some() {
             return Ok(None);
-        };
+        }
+        let news = if_ready(answer)?.filter(|(_, through)| *through > after);
+        news.map(|(shown, through)| self.batch(env, node, shown, through)).transpose()
+    }
+
+    fn batch(
+        &self,
+        env: &Environment,
+        node: &ParticipantNode,
+        shown: Vec<ledger::Update>,
+        through: Offset,
+    ) -> Checked<Batch> {
         let mut updates = Vec::new();
         for update in shown {
             env.witness.log.explains(&update)?;
@@ -124,7 +175,7 @@ impl Clients {
             }
         }
         let (node, received_us) = (Some(node.node), now_us(env));
-        Ok(Some(Batch { node, received_us, offset: through.0, updates: updates.into() }))
+        Ok(Batch { node, received_us, offset: through.0, updates: updates.into() })
     }
 
     fn describe(&self, env: &Environment, update: ledger::Update) -> Result<Update, Stranger> {
@@ -187,7 +238,11 @@ fn read(env: &Environment, node: &ParticipantNode, query: Query) -> Checked<Opti
         let contracts = each(contracts, |it| ids.contract(it));
         Ok((at, contracts.map(|contracts| Found::Contracts { contracts, whole: true })))
     };
-    let Some((offset, found)) = if_ready(node.ask(find)?)? else { return Ok(None) };
+    let answer = node.ask(find)?;
+    if pruned_through(env, node, at, &answer)?.is_some() {
+        return Ok(None);
+    }
+    let Some((offset, found)) = if_ready(answer)? else { return Ok(None) };
     Ok(Some(Read {
         party,
         as_issuer,

@@ -1,11 +1,13 @@
 //! One process of a participant, with its store and its backups.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
 use backup::{Advanced, BackupError, Restored, Vault, Writer};
 use ledger::{Code, Problem};
-use participant::{Desk, DeskError, Participant, Topic};
+use participant::{Desk, DeskError, Participant, Sweep, Topic};
+use store::{Store, StoreError};
 use stream::{Batch, Event, Start, StreamError, Submission, Timestamp};
 use workload::check::Node;
 
@@ -18,7 +20,7 @@ use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::objects::{Bucket, Errands};
 use crate::schedule::{ProcessId, Step};
 use crate::tally::Group;
-use crate::witness::stores::check_state;
+use crate::witness::stores::{check_state, replay};
 
 const RETRY_RESTORE: Duration = millis(300);
 
@@ -36,6 +38,33 @@ struct Reading {
     flush_at: Duration,
     /// `None` while it is at work.
     writer: Option<Writer>,
+    sweep: Option<Sweep>,
+    removed_bytes: u64,
+}
+
+impl Reading {
+    /// Hands the core the next step that removes anything, if there is one before the sweep's end.
+    fn sweep(&mut self, env: &mut Environment) -> Result<(), StoreError> {
+        let Some(history) = env.scenario.history.filter(|_| !self.core.is_pruning()) else {
+            return Ok(());
+        };
+        let disk = self.store.snapshot();
+        let mut sweep = match self.sweep.take() {
+            Some(sweep) => sweep,
+            None => Sweep::begin(&*disk, Timestamp(u64::MAX), history)?,
+        };
+        let rows = NonZero::new(env.dice.pick(&[1, 2, 100])).expect("none is zero");
+        while let Some(pruning) = sweep.step(&*disk, rows)? {
+            if pruning.bytes() > 0 {
+                env.tally.count(Group::Recovery, "steps that pruned history");
+                self.removed_bytes += pruning.bytes();
+                self.core.prune(pruning);
+                self.sweep = Some(sweep);
+                break;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// What comes back from the object store.
@@ -101,6 +130,12 @@ impl ParticipantNode {
         reading.core.state().flush().map_err(|error| self.halted(error))
     }
 
+    /// What the node would be if it had never pruned anything.
+    pub fn unpruned(&self, env: &Environment) -> Checked<Participant> {
+        let Phase::Reading(reading) = &self.phase else { return Err(self.halted("it is down")) };
+        replay(env, member_of(self.node.participant), reading.core.position())
+    }
+
     /// For the end of a run.
     pub fn audit(&self, env: &Environment) -> Checked {
         let Phase::Reading(reading) = &self.phase else { return Err(self.halted("it is down")) };
@@ -126,7 +161,9 @@ impl ParticipantNode {
         let link = Link::open(env, self.process, member, Start::After(core.position()));
         let writer = Some(Writer::new(env.scenario.backup_limits));
         let flush_at = env.schedule.now;
-        self.phase = Phase::Reading(Reading { core, link, store, flush_at, writer }.into());
+        self.phase = Phase::Reading(
+            Reading { core, link, store, flush_at, writer, sweep: None, removed_bytes: 0 }.into(),
+        );
         self.wake_after(env, Duration::ZERO);
         Ok(())
     }
@@ -149,6 +186,7 @@ impl ParticipantNode {
             }),
             Phase::Reading(reading) => {
                 let mut writer = reading.writer.take().expect("backups are taken one at a time");
+                writer.note_removed(std::mem::take(&mut reading.removed_bytes));
                 let store = reading.store.clone();
                 self.errands.start(env, async move {
                     let advanced = writer.advance(&vault, &*store).await;
@@ -250,6 +288,9 @@ impl Process for ParticipantNode {
             }
             (Step::Tick, Phase::Reading(reading)) => {
                 reading.link.tick(env);
+                if let Err(error) = reading.sweep(env) {
+                    return Err(self.halted(error));
+                }
                 if env.schedule.now >= reading.flush_at {
                     reading.flush_at = env.schedule.now + env.scenario.backup_interval / 3;
                     self.flush()?;

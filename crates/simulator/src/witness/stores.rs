@@ -1,12 +1,14 @@
 //! A participant's state is a function of its stream, and can always be had again.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::sync::Arc;
+use std::time::Duration;
 
 use backup::Vault;
 use futures::executor::block_on;
-use participant::Participant;
-use store::{MemoryStore, Row, Store};
+use participant::{Participant, Sweep};
+use store::{MemoryStore, Read, Row, Store, StoreError, Transaction};
 use stream::{Batch, Class, MemberId, Position, Timestamp};
 
 use super::TrueLog;
@@ -18,27 +20,45 @@ pub fn rows(store: &dyn Store) -> Vec<Row> {
     rows.expect("memory does not fail")
 }
 
-/// The store must be just what a node would hold that had never failed, and had read the whole of
-/// its stream in one batch.
+/// A node that has never failed or pruned, and has read the whole of its stream in one batch.
+pub fn replay(env: &Environment, member: MemberId, at: Position) -> Checked<Participant> {
+    let stream = env.witness.log.between(Timestamp::ZERO, at.offset).iter();
+    let stream = stream.filter_map(|it| it.submission.delivery_to(member, it.sender, it.timestamp));
+    let (keys, fresh) = (env.consortium.keys(member).clone(), Arc::new(MemoryStore::default()));
+    Participant::open(member, keys, env.consortium.governance.public(), fresh)
+        .and_then(|mut core| {
+            core.on_batch(&Batch { deliveries: stream.collect(), through: at })?;
+            core.state().flush()?;
+            Ok(core)
+        })
+        .map_err(|fault| Breach(format!("{member} halts if it reads its stream afresh: {fault}")))
+}
+
+/// The store must be just what a [`replay`] makes, once both have been pruned up to date.
 pub fn check_state(
     env: &Environment,
     member: MemberId,
     store: &dyn Store,
     at: Position,
 ) -> Checked {
-    let stream = env.witness.log.between(Timestamp::ZERO, at.offset).iter();
-    let stream = stream.filter_map(|it| it.submission.delivery_to(member, it.sender, it.timestamp));
-    let (keys, fresh) = (env.consortium.keys(member).clone(), Arc::new(MemoryStore::default()));
-    Participant::open(member, keys, env.consortium.governance.public(), fresh.clone())
-        .and_then(|mut core| {
-            core.on_batch(&Batch { deliveries: stream.collect(), through: at })?;
-            Ok(core.state().flush()?)
-        })
-        .map_err(|fault| {
-            Breach(format!("{member} halts if it reads its stream afresh: {fault}"))
-        })?;
-    require!(rows(store) == rows(&*fresh), "the store of {member} is not what its stream makes");
+    let fresh = replay(env, member, at)?;
+    let [held, due] = [store.snapshot(), fresh.state().snapshot()].map(|db| {
+        pruned_rows(db, env.scenario.history)
+            .map_err(|error| Breach(format!("{member} cannot be pruned: {error}")))
+    });
+    require!(held? == due?, "the store of {member} is not what its stream makes");
     Ok(())
+}
+
+fn pruned_rows(db: Box<dyn Read + '_>, history: Option<Duration>) -> Result<Vec<Row>, StoreError> {
+    let mut db = Transaction::new(db);
+    if let Some(history) = history {
+        let mut sweep = Sweep::begin(&db, Timestamp(u64::MAX), history)?;
+        while let Some(pruning) = sweep.step(&db, NonZero::new(1_000).expect("it is not zero"))? {
+            pruning.carry_out(&mut db)?;
+        }
+    }
+    db.scan(vec![]..vec![backup::OWN_ROWS]).collect()
 }
 
 /// How far each member has said that its backups reach.

@@ -21,7 +21,8 @@ const OPEN_ATTEMPTS: usize = 5;
 /// Searches every file as it is, and each participant's store again decompressed.
 ///
 /// The search must also find each committed canary in the store of each stakeholder that is here.
-/// Otherwise a search that can see nothing would pass.
+/// Otherwise a search that can see nothing would pass. A store that has pruned its history is
+/// searched for leaks like any other, but cannot be held to that.
 pub fn search_disks(
     cluster: &Cluster,
     canaries: &Canaries,
@@ -38,11 +39,12 @@ pub fn search_disks(
         let data_dir = cluster.data_dir(&node.name);
         search_store(canaries, &node.name, &data_dir).map_err(ReplayError::io("search", &data_dir))
     });
-    for store in stores.collect::<Result<Vec<_>, _>>()? {
-        tally.add(Source::Stores, store);
+    let mut hosts = Vec::new();
+    for (node, (searched, is_pruned)) in here.iter().zip(stores.collect::<Result<Vec<_>, _>>()?) {
+        tally.add(Source::Stores, searched);
+        hosts.extend(canaries.host(&node.name).filter(|_| !is_pruned));
     }
     // Before the files, so that a memo in some other file cannot stand in for one in the store.
-    let hosts: Vec<_> = here.iter().filter_map(|node| canaries.host(&node.name)).collect();
     tally.findings.merge(canaries.unseen_at(|host| hosts.contains(&host), is_committed));
 
     let files = canaries.examine_nodes(&nodes).map_err(ReplayError::io("search", &nodes))?;
@@ -50,7 +52,8 @@ pub fn search_disks(
     Ok(tally)
 }
 
-fn search_store(canaries: &Canaries, node: &str, data_dir: &Path) -> io::Result<Searched> {
+/// Also says whether the store has been pruned.
+fn search_store(canaries: &Canaries, node: &str, data_dir: &Path) -> io::Result<(Searched, bool)> {
     let open = || participant::inspect(data_dir);
     let store = (1..OPEN_ATTEMPTS).fold(open(), |store, _| store.or_else(|_| open()));
     let store = store.map_err(io::Error::other)?;
@@ -78,7 +81,8 @@ fn search_store(canaries: &Canaries, node: &str, data_dir: &Path) -> io::Result<
     };
     let parts = Inspection::PARTS.into_par_iter().with_max_len(1);
     let results: Vec<_> = parts.flat_map_iter(search_part).collect();
+    let is_pruned = store.is_pruned().map_err(io::Error::other)?;
     let mut all = Searched::default();
     results.into_iter().try_for_each(|chunk| chunk.map(|chunk| all.merge(chunk)))?;
-    Ok(all)
+    Ok((all, is_pruned))
 }

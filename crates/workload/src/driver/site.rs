@@ -1,5 +1,6 @@
 //! The cluster that a trace is replayed against, seen as processes rather than through its API.
 
+use std::num::NonZero;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -65,10 +66,13 @@ impl Site {
     pub fn found(
         world: &World,
         sequencers: usize,
+        history_seconds: Option<NonZero<u32>>,
         dir: &Path,
         binary: &Path,
     ) -> Result<Self, ReplayError> {
-        let cluster = cluster::init(&consortium(world, sequencers)?, dir)?;
+        let mut consortium = consortium(world, sequencers)?;
+        consortium.history_seconds = history_seconds.unwrap_or(consortium.history_seconds);
+        let cluster = cluster::init(&consortium, dir)?;
         Ok(Self::new(cluster.clone(), Keeper::Driver(Supervisor::new(binary, cluster))))
     }
 

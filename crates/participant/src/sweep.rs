@@ -1,0 +1,337 @@
+//! Pruning: a sweep finds the history that is older than its *horizon*, a little at a time, and the
+//! core removes it together with a later batch.
+//!
+//! **Invariant:** pruning changes no vote and no commit, so replicas may prune at different moments,
+//! or not at all. It holds because the core reads none of what goes: updates, undo rows and contracts
+//! behind the front of their queue. It does read instructions and contributions, but takes one that
+//! has lapsed for none at all, and the horizon is never later than what it has read.
+//!
+//! **Why a sweep may look at an old snapshot:** history up to the horizon never changes. An
+//! instruction or a contribution can be replaced, so those are looked at again as they are removed.
+//!
+//! **Why no answer is silently incomplete:** each write that removes something also moves the mark
+//! before which the desk refuses to read. A trade's record and outcome are never removed.
+
+use std::num::NonZero;
+use std::ops::Range;
+use std::time::Duration;
+
+use ledger::{Offset, Outcome, Party, TradeKey};
+use store::{Read, StoreError, Transaction};
+
+use crate::entry::EntryKey;
+use crate::pool;
+use crate::schema::{
+    Account, CONTRACTS, CONTRIBUTIONS, CONTRIBUTORS, DIRECTORY, HOLDINGS, HORIZON, INSTRUCTIONS,
+    POSITION, PRUNED_THROUGH, SIDES, Side, TRADES, UNDO, UPDATES,
+};
+
+/// About what a row other than an update takes of a disk.
+const SMALL_ROW_BYTES: u64 = 32;
+
+/// One pass over a store.
+pub struct Sweep {
+    horizon: Offset,
+    parties: Vec<Party>,
+    stage: Stage,
+}
+
+/// Each with where it carries on.
+enum Stage {
+    Updates {
+        party: usize,
+        after: Offset,
+    },
+    /// With a place up to which that account's contracts have been dealt with.
+    Contracts(Option<(Account, u64)>),
+    Undo(Option<(Account, Offset)>),
+    Instructions(Option<(TradeKey, Party)>),
+    Contributions(Option<(TradeKey, Party)>),
+    Done,
+}
+
+/// What one step found. The core must be given a sweep's in order, and may be spared only those
+/// that remove nothing.
+#[derive(Default)]
+pub struct Pruning {
+    horizon: Offset,
+    /// Of one party, oldest first.
+    updates: Vec<EntryKey>,
+    contracts: Vec<(Account, Range<u64>)>,
+    undo: Vec<(Account, Offset)>,
+    instructions: Vec<(TradeKey, Party)>,
+    contributions: Vec<(TradeKey, Party)>,
+    bytes: u64,
+}
+
+impl Sweep {
+    /// Keeps the last `history` before what the store has read, or before `now` if that is earlier.
+    /// So it takes two wrong clocks, the sequencer's and the node's, to prune too much.
+    pub fn begin(db: &dyn Read, now: Offset, history: Duration) -> Result<Self, StoreError> {
+        let mut sweep = Self { horizon: Offset::ZERO, parties: Vec::new(), stage: Stage::Done };
+        let Some((me, position)) = POSITION.get(db, &())? else { return Ok(sweep) };
+        let history_us = u64::try_from(history.as_micros()).unwrap_or(u64::MAX);
+        let horizon = Offset(position.offset.min(now).0.saturating_sub(history_us));
+        sweep.horizon = horizon.max(HORIZON.get(db, &())?.unwrap_or_default());
+        let directory = DIRECTORY.get(db, &())?.unwrap_or_default();
+        let hosted = directory.parties.iter().filter(|(_, host)| **host == me);
+        sweep.parties.extend(hosted.map(|(party, _)| party.clone()));
+        sweep.stage = Stage::Updates { party: 0, after: Offset::ZERO };
+        Ok(sweep)
+    }
+
+    /// Looks at about `rows` rows of a snapshot that is no older than the last. `None` at the end.
+    pub fn step(
+        &mut self,
+        db: &dyn Read,
+        rows: NonZero<usize>,
+    ) -> Result<Option<Pruning>, StoreError> {
+        let (horizon, rows) = (self.horizon, rows.get());
+        let mut found = Pruning { horizon, ..Pruning::default() };
+        self.stage = match &self.stage {
+            &Stage::Updates { party, after } => match self.parties.get(party) {
+                None => Stage::Contracts(None),
+                Some(name) => match found.find_updates(db, name, after, rows)? {
+                    Some(after) => Stage::Updates { party, after },
+                    None => Stage::Updates { party: party + 1, after: Offset::ZERO },
+                },
+            },
+            Stage::Contracts(from) => match found.find_contracts(db, from.as_ref(), rows)? {
+                None => Stage::Undo(None),
+                next => Stage::Contracts(next),
+            },
+            Stage::Undo(from) => {
+                let scan = UNDO.resume(db, &(), from.as_ref());
+                match sift(scan, rows, &mut found.undo, |(_, at), _| *at <= horizon)? {
+                    None => Stage::Instructions(None),
+                    next => Stage::Undo(next),
+                }
+            }
+            Stage::Instructions(from) => {
+                let scan = INSTRUCTIONS.resume(db, &(), from.as_ref());
+                match sift(scan, rows, &mut found.instructions, |_, it| it.expires_at < horizon)? {
+                    None => Stage::Contributions(None),
+                    next => Stage::Instructions(next),
+                }
+            }
+            Stage::Contributions(from) => {
+                let scan = CONTRIBUTIONS.resume(db, &(), from.as_ref());
+                match sift(scan, rows, &mut found.contributions, |_, it| it.expires_at < horizon)? {
+                    None => Stage::Done,
+                    next => Stage::Contributions(next),
+                }
+            }
+            Stage::Done => return Ok(None),
+        };
+        Ok(Some(found))
+    }
+
+    /// Where the updates were that it has found. They are the bulk of all that is pruned.
+    pub fn emptied(&self) -> impl Iterator<Item = Range<Vec<u8>>> {
+        let keys = |party: &Party| UPDATES.keys(party, &(party.clone(), self.horizon));
+        self.parties.iter().map(keys)
+    }
+}
+
+/// Collects the keys of the stale among the first `rows`, and returns the key that comes next.
+fn sift<K, V>(
+    scan: impl Iterator<Item = Result<(K, V), StoreError>>,
+    rows: usize,
+    stale: &mut Vec<K>,
+    is_stale: impl Fn(&K, &V) -> bool,
+) -> Result<Option<K>, StoreError> {
+    for (seen, row) in scan.enumerate() {
+        let (key, value) = row?;
+        if seen == rows {
+            return Ok(Some(key));
+        }
+        if is_stale(&key, &value) {
+            stale.push(key);
+        }
+    }
+    Ok(None)
+}
+
+impl Pruning {
+    /// About how much it removes, which is zero only if it removes nothing.
+    pub fn bytes(&self) -> u64 {
+        let others = self.undo.len() + self.instructions.len() + self.contributions.len();
+        self.bytes + SMALL_ROW_BYTES * others as u64
+    }
+
+    /// Returns the offset after which there are more. Updates that share an offset are never parted.
+    fn find_updates(
+        &mut self,
+        db: &dyn Read,
+        party: &Party,
+        after: Offset,
+        rows: usize,
+    ) -> Result<Option<Offset>, StoreError> {
+        // Starting at the mark saves a walk over the tombstones of earlier sweeps.
+        let after = after.max(PRUNED_THROUGH.get(db, party)?.unwrap_or_default());
+        let (first, last) = ((party.clone(), Offset(after.0 + 1)), (party.clone(), self.horizon));
+        for row in UPDATES.between(db, &first, &last) {
+            let (key, entry) = row?;
+            if let Some(&(_, through, _)) = self.updates.last()
+                && self.updates.len() >= rows
+                && key.1 > through
+            {
+                return Ok(Some(through));
+            }
+            self.bytes += entry.rough_bytes() as u64;
+            self.updates.push(key);
+        }
+        Ok(None)
+    }
+
+    /// An account's contracts go oldest first, so those that are left are always one range.
+    fn find_contracts(
+        &mut self,
+        db: &dyn Read,
+        from: Option<&(Account, u64)>,
+        rows: usize,
+    ) -> Result<Option<(Account, u64)>, StoreError> {
+        let mut left = rows as u64;
+        for row in HOLDINGS.resume(db, &(), from.map(|(account, _)| account)) {
+            let (account, holding) = row?;
+            let done = from.filter(|(it, _)| *it == account).map_or(0, |(_, place)| *place);
+            let front = pool::holding_at(db, &account, holding, self.horizon)?.front;
+            let is_stored = |place| Ok(CONTRACTS.get(db, &(account.clone(), place))?.is_some());
+            let first = pool::first_where(done..front, is_stored)?;
+            let end = front.min(first + left);
+            if first < end {
+                self.bytes += SMALL_ROW_BYTES * (end - first);
+                self.contracts.push((account.clone(), first..end));
+            }
+            if end < front || left == 0 {
+                return Ok(Some((account, end)));
+            }
+            left = left.saturating_sub(1 + end - first);
+        }
+        Ok(None)
+    }
+
+    /// For the one writer, whose state may be far ahead of the snapshot that the sweep saw.
+    pub fn carry_out(self, db: &mut Transaction) -> Result<(), StoreError> {
+        if HORIZON.get(db, &())?.unwrap_or_default() < self.horizon {
+            HORIZON.put(db, &(), &self.horizon);
+        }
+        if let Some((party, through, _)) = self.updates.last()
+            && PRUNED_THROUGH.get(db, party)? < Some(*through)
+        {
+            PRUNED_THROUGH.put(db, party, through);
+        }
+        self.updates.iter().for_each(|key| UPDATES.delete(db, key));
+        self.undo.iter().for_each(|key| UNDO.delete(db, key));
+        for (account, places) in self.contracts {
+            places.for_each(|place| CONTRACTS.delete(db, &(account.clone(), place)));
+        }
+        self.instructions.iter().try_for_each(|key| drop_instruction(db, key, self.horizon))?;
+        self.contributions.iter().try_for_each(|key| drop_contribution(db, key, self.horizon))
+    }
+}
+
+/// If its trade aborted, a hash stays, so that other legs under that id are still a conflict.
+fn drop_instruction(
+    db: &mut Transaction,
+    key: &(TradeKey, Party),
+    horizon: Offset,
+) -> Result<(), StoreError> {
+    let Some(filed) = INSTRUCTIONS.get(db, key)?.filter(|it| it.expires_at < horizon) else {
+        return Ok(());
+    };
+    let record = TRADES.get(db, &key.0)?.filter(|it| it.requested_at <= filed.expires_at);
+    match record.map(|record| record.decided) {
+        Some(None) => return Ok(()),
+        Some(Some((Outcome::Aborted(_), _))) => {
+            SIDES.put(db, key, &Side::of(&filed.instruction.legs));
+        }
+        Some(Some((Outcome::Committed, _))) | None => {}
+    }
+    INSTRUCTIONS.delete(db, key);
+    Ok(())
+}
+
+fn drop_contribution(
+    db: &mut Transaction,
+    key @ (trade, party): &(TradeKey, Party),
+    horizon: Offset,
+) -> Result<(), StoreError> {
+    if CONTRIBUTIONS.get(db, key)?.is_some_and(|it| it.expires_at < horizon) {
+        CONTRIBUTIONS.delete(db, key);
+        let mut contributors = CONTRIBUTORS.get(db, trade)?.unwrap_or_default();
+        contributors.remove(party);
+        match contributors.is_empty() {
+            true => CONTRIBUTORS.delete(db, trade),
+            false => CONTRIBUTORS.put(db, trade, &contributors),
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Amount, ContractId, Instruction};
+    use store::{MemoryStore, Store};
+    use stream::{MemberId, Position};
+
+    use super::*;
+    use crate::schema::{Holding, Instructed};
+
+    /// All the steps of a sweep to the horizon 100, none of which has been carried out.
+    fn find(db: &mut Transaction, rows: usize) -> Vec<Pruning> {
+        let position = Position { offset: Offset(100), ..Position::default() };
+        POSITION.put(db, &(), &(MemberId::FIRST_PARTICIPANT, position));
+        let mut sweep = Sweep::begin(db, Offset(u64::MAX), Duration::ZERO).unwrap();
+        std::iter::from_fn(|| sweep.step(db, NonZero::new(rows).unwrap()).unwrap()).collect()
+    }
+
+    #[test]
+    fn an_instruction_that_was_renewed_after_the_sweep_saw_it_stays() {
+        let store = MemoryStore::default();
+        let mut db = Transaction::new(store.snapshot());
+        let file = |db: &mut Transaction, id: &str, expires_at| {
+            let party: Party = "a".parse().unwrap();
+            let key = TradeKey { submitter: party.clone(), id: id.parse().unwrap() };
+            let instruction = Instruction { party: party.clone(), key: key.clone(), legs: vec![] };
+            let instructed = Instructed { instruction, expires_at: Offset(expires_at) };
+            INSTRUCTIONS.put(db, &(key, party), &instructed);
+        };
+        for (id, expires_at) in [("lapsed", 99), ("live", 100), ("renewed", 99)] {
+            file(&mut db, id, expires_at);
+        }
+        let found = find(&mut db, 1);
+        file(&mut db, "renewed", 500);
+        found.into_iter().for_each(|it| it.carry_out(&mut db).unwrap());
+        let left = INSTRUCTIONS.with_prefix(&db, &()).map(|row| row.unwrap().0.0.id.to_string());
+        assert_eq!(Vec::from_iter(left), ["live", "renewed"]);
+    }
+
+    #[test]
+    fn consumed_contracts_go_in_bounded_steps_and_those_live_at_the_horizon_stay() {
+        let store = MemoryStore::default();
+        let mut db = Transaction::new(store.snapshot());
+        let account: Account = ("a".parse().unwrap(), "EUR".parse().unwrap());
+        let mut holding = Holding::default();
+        for (at, paid, received) in [(10, 0, 1_000), (100, 700, 1), (101, 200, 1)] {
+            let (offset, front) = (Offset(at), holding.front);
+            if paid > 0 {
+                pool::consume(&db, &account, &mut holding, paid).unwrap();
+            }
+            let ids = (0..received).map(|serial| ContractId { offset, leg: 1, serial });
+            let contracts = ids.map(|id| (id, Amount::new(1).unwrap()));
+            pool::append(&mut db, &account, &mut holding, front, contracts);
+            holding.changed_at = offset;
+        }
+        HOLDINGS.put(&mut db, &account, &holding);
+
+        for pruning in find(&mut db, 64) {
+            assert!(pruning.bytes() <= 64 * SMALL_ROW_BYTES);
+            pruning.carry_out(&mut db).unwrap();
+        }
+        let left = CONTRACTS.with_prefix(&db, &()).map(|row| row.unwrap().0.1);
+        assert!(left.eq(700..1_002));
+        let then = pool::holding_at(&db, &account, holding, Offset(100)).unwrap();
+        assert_eq!((then.pooled.amount, then.pooled.contracts), (301, 301));
+    }
+}
