@@ -11,7 +11,6 @@ mod desk;
 mod earlier;
 mod error;
 mod follow;
-mod lanes;
 pub mod names;
 mod opening;
 mod pile;
@@ -39,7 +38,6 @@ use self::desk::{Desk, Host, persist};
 use self::earlier::Earlier;
 pub use self::error::ReplayError;
 use self::follow::Followers;
-use self::lanes::Lanes;
 use self::play::Start;
 use self::site::Site;
 pub use self::site::consortium;
@@ -116,11 +114,7 @@ pub async fn replay(
     if let Some(supervisor) = site.supervisor() {
         supervisor.start_all().await?;
     }
-    let (lanes, _threads) = Lanes::start(&trace).map_err(|error| {
-        let message = format!("cannot start a thread: {error}. Raise the process's limits.");
-        ReplayError::new("OUT_OF_RESOURCES", message)
-    })?;
-    let hosts = Host::connect_all(&site.cluster, &trace.world, &lanes).await?;
+    let hosts = Host::connect_all(&site.cluster, &trace.world).await?;
     let earlier = match venue {
         Venue::Own { .. } => Earlier::default(),
         Venue::Running { .. } => Earlier::read(&trace.world, &hosts).await?,
@@ -130,7 +124,7 @@ pub async fn replay(
     // No trace can have guessed it, so no id that starts with it is taken.
     let tag = format!("{:016x}", rand::random::<u64>());
     let own_ids = earlier.was_used.then(|| earlier::rename(&mut trace, &tag));
-    let desk = Arc::new(Desk::new(trace, hosts, lanes.clone(), site.auditor.clone()));
+    let desk = Arc::new(Desk::new(trace, hosts, site.auditor.clone()));
     let mut others = earlier.commits;
     note_as_sent(&desk, &others);
     let set_up = setup::run(&desk, &tag, &mut others).await;

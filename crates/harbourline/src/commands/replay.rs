@@ -14,8 +14,8 @@ use crate::output::Output;
 /// As against 1, which says that a guarantee broke.
 pub const COULD_NOT_RUN: u8 = 2;
 pub const SEQUENCERS: usize = 3;
-/// For faults, relays and reads. The driver has threads of its own for trades and updates.
-const MAX_THREADS: usize = 8;
+/// The driver shares its machine with the nodes, and idle threads cost them time too.
+const MAX_THREADS: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {

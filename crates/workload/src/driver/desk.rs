@@ -10,7 +10,6 @@ use ledger::{Code, Offset, Problem};
 use parking_lot::Mutex;
 
 use super::ReplayError;
-use super::lanes::Lanes;
 use super::names::{Ids, Names, Stranger};
 use super::pile::Pile;
 use crate::audit::Auditor;
@@ -40,11 +39,7 @@ pub struct Host {
 
 impl Host {
     /// One for each participant. Each has connected, and has the registry that it will seal with.
-    pub async fn connect_all(
-        cluster: &Cluster,
-        world: &World,
-        lanes: &Lanes,
-    ) -> Result<Vec<Self>, ReplayError> {
+    pub async fn connect_all(cluster: &Cluster, world: &World) -> Result<Vec<Self>, ReplayError> {
         let hosts = world.participant_ids().map(async |participant| {
             let name = &world[participant].name;
             let failed = |problem| ReplayError::call(&format!("connect to {name}"), &problem);
@@ -59,10 +54,7 @@ impl Host {
                 [only] => only.clone(),
                 _ => Line { client: connect(&profile).await.map_err(failed)?, node: None },
             };
-            // A connection lives on the thread that dials it.
-            let client = any.client.clone();
-            let dial = async move { persist(|| client.registry()).await };
-            lanes.home(participant).spawn(dial).await.expect("the lanes run").map_err(failed)?;
+            persist(|| any.client.registry()).await.map_err(failed)?;
             Ok(Self { any, replicas })
         });
         futures::future::try_join_all(hosts).await
@@ -78,7 +70,6 @@ pub struct Desk {
     pub trace: Trace,
     pub names: Names,
     pub hosts: Vec<Host>,
-    pub lanes: Lanes,
     pub answers: Mutex<Pile<Answer>>,
     pub reads: Mutex<Pile<Read>>,
     pub strangers: Mutex<Vec<Stranger>>,
@@ -92,11 +83,10 @@ pub struct Desk {
 }
 
 impl Desk {
-    pub fn new(trace: Trace, hosts: Vec<Host>, lanes: Lanes, auditor: Option<Auditor>) -> Self {
+    pub fn new(trace: Trace, hosts: Vec<Host>, auditor: Option<Auditor>) -> Self {
         Self {
             names: Names::of(&trace.world),
             hosts,
-            lanes,
             answers: Mutex::default(),
             reads: Mutex::default(),
             strangers: Mutex::default(),

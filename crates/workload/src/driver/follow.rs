@@ -47,11 +47,7 @@ impl Followers {
             reached: parties.clone().map(|_| AtomicU64::new(0)).collect(),
         });
         let stop = CancellationToken::new();
-        let mut tasks = JoinSet::new();
-        for party in parties {
-            let lane = desk.lanes.home(desk.trace.world[party].participant);
-            tasks.spawn_on(follow(shared.clone(), party, stop.clone()), lane);
-        }
+        let tasks = parties.map(|party| follow(shared.clone(), party, stop.clone())).collect();
         Self { shared, tasks, stop }
     }
 

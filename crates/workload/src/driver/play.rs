@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use ledger::Offset;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -70,8 +71,8 @@ pub async fn run(desk: &Arc<Desk>, start: Start) -> Played {
     let (tasks, stop) = (TaskTracker::new(), CancellationToken::new());
     let _stop_when_dropped = stop.clone().drop_guard();
 
-    let pacer = (shared.clone(), tasks.clone(), stop.clone());
-    tasks.spawn_blocking(move || pace(&pacer.0, &pacer.1, &pacer.2));
+    let (pacer, runtime) = ((shared.clone(), tasks.clone(), stop.clone()), Handle::current());
+    tasks.spawn_blocking(move || pace(&pacer.0, &pacer.1, &pacer.2, &runtime));
     tasks.close();
     let reader = desk.clone();
     tokio::spawn(
@@ -94,10 +95,8 @@ pub async fn run(desk: &Arc<Desk>, start: Start) -> Played {
 }
 
 /// Has a thread of its own, because the runtime's timers would add up to a millisecond to each wait.
-fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken) {
-    let Desk { trace, lanes, .. } = &*shared.desk;
-    for &due in &trace.sends {
-        let host = trace.world[trace.trades[due.trade.index()].submitter].participant;
+fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken, runtime: &Handle) {
+    for &due in &shared.desk.trace.sends {
         let moment = shared.start.moment + since_start(due.at_ms);
         while !stop.is_cancelled()
             && let Some(early) = moment.checked_duration_since(Instant::now())
@@ -107,7 +106,7 @@ fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken) {
         if stop.is_cancelled() {
             return;
         }
-        tasks.spawn_on(send(shared.clone(), due, moment), lanes.for_send(host, due.trade));
+        tasks.spawn_on(send(shared.clone(), due, moment), runtime);
     }
 }
 
