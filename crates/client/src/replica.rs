@@ -9,6 +9,7 @@ use hyper_util::rt::TokioIo;
 use ledger::Problem;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tonic::Request;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
@@ -21,11 +22,16 @@ const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 /// So large that streams whose readers have fallen behind cannot starve the other calls.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
+/// Calls that find no connection meanwhile share one dial. Otherwise the thousands of retries a
+/// second that a dead node causes would each make a socket.
+const LEAST_TIME_BETWEEN_DIALS: Duration = Duration::from_millis(10);
+
 pub(crate) struct Replica {
     address: Arc<str>,
     endpoint: Arc<Endpoint>,
     patience: Duration,
     connection: Cached<Arc<Connection>>,
+    next_dial_at: Arc<Mutex<Instant>>,
 }
 
 pub(crate) struct Connection {
@@ -63,8 +69,14 @@ impl Replica {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_keep_alive_interval(patience / 2)
             .keep_alive_timeout(patience);
-        let connection = Cached::default();
-        Ok(Self { address: address.into(), endpoint: Arc::new(endpoint), patience, connection })
+        let (connection, next_dial_at) = (Cached::default(), Arc::new(Mutex::new(Instant::now())));
+        Ok(Self {
+            address: address.into(),
+            endpoint: Arc::new(endpoint),
+            patience,
+            connection,
+            next_dial_at,
+        })
     }
 
     pub async fn connection(&self) -> Result<Arc<Connection>, Problem> {
@@ -72,8 +84,13 @@ impl Replica {
             return Ok(connection);
         }
         let (address, endpoint) = (self.address.clone(), self.endpoint.clone());
-        let patience = self.patience;
+        let (patience, next_dial_at) = (self.patience, self.next_dial_at.clone());
         let dialling = async move {
+            let dial_at = *next_dial_at.lock();
+            if dial_at > Instant::now() {
+                tokio::time::sleep_until(dial_at).await;
+            }
+            *next_dial_at.lock() = Instant::now() + LEAST_TIME_BETWEEN_DIALS;
             let dialled = tokio::time::timeout(patience, dial(&address, &endpoint)).await;
             let dialled = dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
             dialled.map_err(|error| problems::cannot_dial(&address, &error))
