@@ -2,12 +2,12 @@
 
 use client::Wait;
 use cluster::{Consortium, Retention, Role};
-use ledger::{Code, Offset, Outcome, Problem};
+use ledger::{Code, Instruction, Offset, Outcome, Problem};
 
 use crate::business::{Business, Objects, consortium};
 use crate::disks::{bytes_in, limit_files};
-use crate::support::eventually;
-use crate::support::trading::{leg, trade};
+use crate::support::trading::{leg, party, trade};
+use crate::support::{PATIENCE, TestCluster, eventually};
 
 fn sequencers(business: &Business) -> Vec<String> {
     business.cluster().nodes_with(Role::Sequencer).map(|node| node.name.clone()).collect()
@@ -126,4 +126,28 @@ async fn with_s3_away_for_long_the_sequencer_refuses_work_loses_nothing_and_carr
     let at = business.more_commits(10).await;
     business.pruned_past(at).await;
     business.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_call_whose_send_went_out_before_the_disk_filled_is_not_told_that_it_did_not() {
+    let test = TestCluster::start_with(&consortium()).await;
+    let client = test.client("bank-c").await;
+    // Nobody coordinates it, so the call waits for as long as its node serves.
+    let order = trade("bank-a", "waiting", vec![leg("bank-a", "bank-c", "EUR", 1)]);
+    let side = Instruction { party: party("bank-c"), key: order.key, legs: order.legs };
+    let expires_at = client.offset().await.unwrap().plus(PATIENCE);
+    let fill_the_disk = async {
+        let store = test.cluster().data_dir("bank-c");
+        eventually("the instruction has come back from the log", async || {
+            let mut is_filed = false;
+            let store = participant::inspect(&store).ok()?;
+            store.for_each_row(|(key, _)| is_filed |= key[0] == b'i').ok()?;
+            is_filed.then_some(())
+        })
+        .await;
+        limit_files(test.nodes.pid("bank-c").unwrap(), Some(0));
+    };
+    let (answer, ()) =
+        tokio::join!(client.instruct(&side, expires_at, Wait::ForOutcome), fill_the_disk);
+    assert_eq!(answer.unwrap_err().code, Code::Unavailable);
 }

@@ -58,6 +58,11 @@ impl Errand {
         &self.key
     }
 
+    /// Whether what it last sent has gone out, for all that the node knows.
+    pub fn was_sent(&self) -> bool {
+        self.sent_until.is_some()
+    }
+
     pub fn was_not_sent(&mut self) {
         self.sent_until = None;
     }

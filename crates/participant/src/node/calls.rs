@@ -27,12 +27,22 @@ pub enum Until {
     Final,
 }
 
+/// `NOT_READY` promises that the send did not go out, but a node can stop serving after it has.
+fn after_send(problem: Problem) -> Problem {
+    if problem.code != Code::NotReady {
+        return problem;
+    }
+    Problem::new(Code::Unavailable, "The node stopped serving after this send had gone out")
+}
+
 impl Shared {
     pub async fn run_errand(&self, errand: &mut Errand, until: Until) -> Result<Progress, Problem> {
         let mut listener = self.signals.listen(Topic::Trade(errand.key().clone()));
         let (mut offset, mut moved_at) = (Offset::ZERO, Instant::now());
         loop {
-            let mut progress = self.ask(|desk| desk.advance(errand, &mut rand::rng()))?;
+            let was_sent = errand.was_sent();
+            let progress = self.ask(|desk| desk.advance(errand, &mut rand::rng()));
+            let mut progress = progress.map_err(|it| if was_sent { after_send(it) } else { it })?;
             if let Some(submission) = progress.send.take() {
                 errand.admit(self.silence(&submission), &mut rand::rng())?;
                 self.send(submission).inspect_err(|_| errand.was_not_sent())?;
@@ -86,7 +96,10 @@ impl Shared {
         let mut listener = self.signals.listen(Topic::Mandates(change.receipt));
         self.send(change.submission)?;
         loop {
-            match self.ask(|desk| Ok((desk.receipt(change.receipt)?, desk.offset())))? {
+            match self
+                .ask(|desk| Ok((desk.receipt(change.receipt)?, desk.offset())))
+                .map_err(after_send)?
+            {
                 (Some(offset), _) => return Ok(offset),
                 (None, now) if now < sent_until => listener.wait(LOOK_AGAIN).await,
                 (None, _) => {
