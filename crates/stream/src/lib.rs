@@ -8,14 +8,17 @@
 //! sockets.
 
 mod attendance;
+mod door;
 mod link;
 mod log;
 mod outbox;
+mod own_pace;
 mod route;
 mod subscription;
 pub mod wire;
 
 pub use attendance::Attendance;
+pub use door::{Shut, Work};
 pub use link::{Receiver, Sender, connect};
 pub use log::*;
 pub use outbox::{Busy, Outbox};

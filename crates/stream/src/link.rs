@@ -12,7 +12,8 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
-    Batch, Busy, Event, MemberId, Outbox, Route, Start, Submission, Subscription, TICK, Timestamp,
+    Batch, Busy, Event, MemberId, Outbox, Route, Shut, Start, Submission, Subscription, TICK,
+    Timestamp, Work,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.
@@ -121,9 +122,9 @@ impl Sender {
         self.link.has_requests.notify_one();
     }
 
-    /// See [`Outbox::silence`].
-    pub fn silence(&self, submission: &Submission) -> Option<Duration> {
-        self.link.outbox().silence(self.link.now(), submission)
+    /// See [`Outbox::admit`].
+    pub fn admit(&self, submission: &Submission, work: Work) -> Result<(), Shut> {
+        self.link.outbox().admit(self.link.now(), submission, work)
     }
 }
 

@@ -6,11 +6,13 @@
 //! unsettled is sent again, in its old order, on the next. The sequencer knows a resend by its number
 //! for [`crate::ONCE_WINDOW`], so only an outage longer than that can sequence one twice.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::door::Door;
+use crate::own_pace::OwnPace;
 use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
-use crate::{Attendance, Batch, MemberId, Route, Submission, Timestamp};
+use crate::{Batch, Route, Shut, Submission, Timestamp, Work};
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
 const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
@@ -63,10 +65,8 @@ pub struct Outbox {
     read_through: Timestamp,
     unreported_deliveries: usize,
     unreported_for: Duration,
-    /// As the leader on this connection last gave it.
-    attendance: Option<Attendance>,
-    /// When each member that is still silent was first found to be.
-    missed_since: BTreeMap<MemberId, Duration>,
+    door: Door,
+    own_pace: OwnPace,
 }
 
 impl Outbox {
@@ -86,8 +86,8 @@ impl Outbox {
             read_through: Timestamp::ZERO,
             unreported_deliveries: 0,
             unreported_for: Duration::ZERO,
-            attendance: None,
-            missed_since: BTreeMap::new(),
+            door: Door::default(),
+            own_pace: OwnPace::default(),
         }
     }
 
@@ -97,11 +97,10 @@ impl Outbox {
         if lane == Lane::Starts && !self.reaches_leader() {
             return Err(Busy::UNREACHABLE);
         }
-        let queue = &mut self.queues[lane as usize];
-        let full = queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize];
-        if full || (lane == Lane::Starts && self.shedding) {
+        if self.is_full(lane) {
             return Err(Busy::OVERLOADED);
         }
+        let queue = &mut self.queues[lane as usize];
         queue.unsent_weight += submission.weight();
         self.taken += 1;
         queue.unsent.push_back((self.taken, submission));
@@ -135,13 +134,21 @@ impl Outbox {
             || (self.unreported_for >= REPORT_AFTER && self.read_through > Timestamp::ZERO)
     }
 
-    /// `None` unless the leader says that a recipient is silent. Otherwise, for how long this
-    /// outbox has been finding it so.
-    pub fn silence(&mut self, now: Duration, submission: &Submission) -> Option<Duration> {
-        let attendance = self.attendance.as_ref()?;
-        let silent = submission.parts.iter().filter(|(member, _)| !attendance.has(*member));
-        let since = silent.map(|(member, _)| *self.missed_since.entry(*member).or_insert(now));
-        since.min().map(|since| now.saturating_sub(since))
+    /// Whether new work should be [sent](Self::send), or turned away because it could only wait.
+    pub fn admit(
+        &mut self,
+        now: Duration,
+        submission: &Submission,
+        work: Work,
+    ) -> Result<(), Shut> {
+        let is_full = self.reaches_leader() && self.is_full(Lane::Starts);
+        self.door.admit(now, submission, work, is_full)
+    }
+
+    fn is_full(&self, lane: Lane) -> bool {
+        let queue = &self.queues[lane as usize];
+        queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize]
+            || (lane == Lane::Starts && self.shedding)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -164,7 +171,9 @@ impl Outbox {
         let replica = self.route.dial(now)?;
         self.stage = Stage::Dialled;
         self.backup_reported = Timestamp::ZERO;
-        (self.unreported_for, self.attendance) = (REPORT_AFTER, None);
+        self.unreported_for = REPORT_AFTER;
+        self.door.forget_advice(now);
+        self.own_pace = OwnPace::default();
         for queue in &mut self.queues {
             queue.sent.append(&mut queue.unsent);
             std::mem::swap(&mut queue.sent, &mut queue.unsent);
@@ -201,14 +210,22 @@ impl Outbox {
         }
         self.route.heard();
         match reply {
-            Reply::Status(status) => self.settle(status),
-            Reply::Attendance(attendance) => {
-                self.missed_since.retain(|member, _| !attendance.has(*member));
-                self.attendance = Some(attendance);
+            Reply::Status(status) => {
+                self.pace(now, &status);
+                self.settle(status);
             }
+            Reply::Attendance(attendance) => self.door.set_attendance(attendance),
             Reply::Redirect(leader) => self.route.redirect(now, leader),
             _ => self.route.close(now),
         }
+    }
+
+    fn pace(&mut self, now: Duration, status: &Status) {
+        self.door.set_paces(now, &status.paces);
+        let queue = &self.queues[Lane::Starts as usize];
+        let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
+        let waiting = (queue.sent.len() + queue.unsent.len()).saturating_sub(taken as usize);
+        self.door.set_own_pace(now, self.own_pace.judge(status, taken, waiting));
     }
 
     fn settle(&mut self, status: Status) {
@@ -248,7 +265,7 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Class, TICK};
+    use crate::{Class, MemberId, TICK};
 
     const NOW: Duration = Duration::ZERO;
 

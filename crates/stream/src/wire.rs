@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attendance, Batch, Class, MAX_SUBMISSION_BYTES, Position, Submission, Timestamp};
+use crate::{
+    Attendance, Batch, Class, MAX_SUBMISSION_BYTES, MemberId, Position, Submission, Timestamp,
+};
 
 /// Room for the largest submission and its recipients.
 pub const MAX_REQUEST_BYTES: usize = MAX_SUBMISSION_BYTES + (64 << 10);
@@ -75,7 +77,7 @@ pub enum Reply {
 }
 
 /// The leader's report on one connection's submissions. It stops coming when commits stop.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     /// By [`Lane`], how many need never be sent again: committed, expired, or beaten by a committed
     /// submission with the same tag.
@@ -84,6 +86,19 @@ pub struct Status {
     pub time: Timestamp,
     /// New work from this member would only wait.
     pub shedding: bool,
+    /// Some of this member's new work is waiting for its turn, or for a reader.
+    pub is_holding: bool,
+    /// For the readers that cannot keep up, in ascending order.
+    pub paces: Vec<Pace>,
+}
+
+/// How much new work any one sender should give a reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    pub reader: MemberId,
+    pub per_s: u32,
+    /// It is so far behind that even what could wait in the log should keep to this.
+    pub is_swamped: bool,
 }
 
 /// A mistake of the member's, which no retry can mend.

@@ -3,8 +3,6 @@
 //! An errand is safe to repeat, on any replica and after any crash. It sends only while the node has
 //! not met the id, and under a tag that lets the sequencer drop a rival which is still on its way.
 
-use std::time::Duration;
-
 use commit::Message;
 use commit::codec::encode;
 use envelope::Seed;
@@ -12,17 +10,13 @@ use ledger::{
     Code, Coordination, Instruction, Offset, Outcome, Party, Problem, Trade, TradeKey, TradeState,
     TradeStatus, Update,
 };
-use rand::{CryptoRng, RngExt};
+use rand::CryptoRng;
 use seal::{Authority, Contribution, Draft, Opened, Sealed, Terms};
-use stream::{Class, MemberId, Submission};
+use stream::{Class, MemberId, Shut, Submission, Work};
 
 use super::{Answer, Desk, check_size, missing_key};
 use crate::Notice;
 use crate::schema::{CONTRIBUTIONS, INSTRUCTIONS, SIDES, Side, TRADES};
-
-/// The bounds on the longest time to retry, which in between is as long as the silence has lasted.
-/// So a hiccup costs little, and what piles up over a long pause comes back spread out.
-const RETRY_SPAN: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(3));
 
 /// A client's call that is not over until something has come back from the log.
 pub struct Errand {
@@ -67,22 +61,30 @@ impl Errand {
         self.sent_until = None;
     }
 
-    /// Turns away a request that could only time out, given for how long one of its recipients has
-    /// been silent. An instruction needs no vote, and can wait in the log for its reader.
+    /// Asks at the `door`, which turns away what could only wait or time out.
     pub fn admit(
         &mut self,
-        silence: Option<Duration>,
+        door: impl FnOnce(Work) -> Result<(), Shut>,
         rng: &mut impl CryptoRng,
     ) -> Result<(), Problem> {
-        let Some(silence) = silence.filter(|_| !matches!(self.task, Task::Instruct(_))) else {
-            return Ok(());
+        let work = match self.task {
+            Task::Submit { .. } => Work::New,
+            Task::Instruct(_) => Work::Preparing,
+            Task::Coordinate(_) => Work::Prepared,
         };
+        let Err(shut) = door(work) else { return Ok(()) };
         self.was_not_sent();
-        let longest = silence.clamp(RETRY_SPAN.0, RETRY_SPAN.1);
-        // Which one is not said: a coordinator's user does not know whom the trade needs.
-        let what = "A node that the trade needs is not keeping up, so this send did not go out";
-        Err(Problem::new(Code::NodeSilent, what)
-            .retry_after(rng.random_range(longest / 4..longest)))
+        // Which node is not said: a coordinator's user does not know whom the trade needs.
+        let (code, what) = match shut {
+            Shut::Silent(_) => (
+                Code::NodeSilent,
+                "A node that the trade needs is not keeping up, so this send did not go out",
+            ),
+            Shut::Overloaded(_) => {
+                (Code::Overloaded, "The ledger cannot take more now, so this send did not go out")
+            }
+        };
+        Err(Problem::new(code, what).retry_after(shut.retry_after(rng)))
     }
 
     fn new(key: &TradeKey, expires_at: Offset, task: Task) -> Self {

@@ -44,7 +44,7 @@ impl Shared {
             let progress = self.ask(|desk| desk.advance(errand, &mut rand::rng()));
             let mut progress = progress.map_err(|it| if was_sent { after_send(it) } else { it })?;
             if let Some(submission) = progress.send.take() {
-                errand.admit(self.silence(&submission), &mut rand::rng())?;
+                errand.admit(|work| self.admit(&submission, work), &mut rand::rng())?;
                 self.send(submission).inspect_err(|_| errand.was_not_sent())?;
             }
             let is_far_enough = match until {

@@ -146,9 +146,9 @@ impl Shared {
         })
     }
 
-    /// For how long one of its recipients has been silent, if one is.
-    pub fn silence(&self, submission: &Submission) -> Option<Duration> {
-        self.serving.read().as_ref()?.link.silence(submission)
+    /// A node that is not serving says so when it is asked to [send](Self::send).
+    pub fn admit(&self, submission: &Submission, work: stream::Work) -> Result<(), stream::Shut> {
+        self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.admit(submission, work))
     }
 
     /// Returns once the node has read this far, however long that takes.

@@ -65,6 +65,7 @@ impl Connections {
         let contents = match &reply {
             Reply::Batch { batch, .. } => batch.deliveries.iter().map(Delivery::weight).sum(),
             Reply::Attendance(attendance) => attendance.bytes(),
+            Reply::Status(status) => size_of_val(&status.paces[..]),
             _ => 0,
         };
         let weight = REPLY_WEIGHT + contents;

@@ -4,7 +4,8 @@
 //! members take turns by weight (self-clocked fair queueing). Between the lanes, Finishes go first,
 //! but past a burst they yield a quarter to Starts, since anybody can call a flood Finishes.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use stream::wire::Lane;
@@ -34,57 +35,64 @@ impl Waiting {
     }
 }
 
+/// What an emptied queue keeps of its memory.
+const IDLE_CAPACITY: usize = 16;
+
 #[derive(Default)]
 struct Turns {
     /// The turn that was served last.
     clock: u64,
-    /// Never empty, each with the turn of its first.
-    queues: BTreeMap<MemberId, (u64, VecDeque<Waiting>)>,
-    order: BTreeSet<(u64, MemberId)>,
-    /// Members with a queue, and for now no turn.
-    held: BTreeSet<MemberId>,
+    /// By member. One that is not empty is either in `order` or `held`.
+    queues: Vec<VecDeque<Waiting>>,
+    /// With the turn of each one's first.
+    order: BinaryHeap<Reverse<(u64, MemberId)>>,
+    /// Members that for now have no turn, each with the reader that it waits for.
+    held: Vec<(MemberId, MemberId)>,
 }
 
 impl Turns {
+    fn queue(&mut self, member: MemberId) -> &mut VecDeque<Waiting> {
+        let index = usize::from(member.0);
+        if index >= self.queues.len() {
+            self.queues.resize_with(index + 1, VecDeque::new);
+        }
+        &mut self.queues[index]
+    }
+
     fn push(&mut self, waiting: Waiting) {
-        let (_, queue) = self.queues.entry(waiting.origin.sender).or_insert_with(|| {
-            let turn = self.clock + waiting.cost();
-            self.order.insert((turn, waiting.origin.sender));
-            (turn, VecDeque::new())
-        });
-        queue.push_back(waiting);
-    }
-
-    fn pop(&mut self) -> Option<Waiting> {
-        let (turn, member) = self.order.pop_first()?;
-        self.clock = turn;
-        let (_, mut queue) = self.queues.remove(&member)?;
-        let waiting = queue.pop_front();
-        self.requeue(member, queue);
-        waiting
-    }
-
-    fn hold(&mut self, waiting: Waiting) {
         let member = waiting.origin.sender;
-        let (turn, queue) = self.queues.entry(member).or_default();
-        self.order.remove(&(*turn, member));
-        queue.push_front(waiting);
-        self.held.insert(member);
-    }
-
-    fn release(&mut self) {
-        while let Some(member) = self.held.pop_first() {
-            if let Some((_, queue)) = self.queues.remove(&member) {
-                self.requeue(member, queue);
-            }
+        let queue = self.queue(member);
+        queue.push_back(waiting);
+        if queue.len() == 1 {
+            self.give_turn(member);
         }
     }
 
-    fn requeue(&mut self, member: MemberId, queue: VecDeque<Waiting>) {
-        if let Some(first) = queue.front() {
-            let turn = self.clock + first.cost();
-            self.order.insert((turn, member));
-            self.queues.insert(member, (turn, queue));
+    fn pop(&mut self) -> Option<Waiting> {
+        let Reverse((turn, member)) = self.order.pop()?;
+        self.clock = turn;
+        let waiting = self.queue(member).pop_front();
+        self.give_turn(member);
+        waiting
+    }
+
+    fn hold(&mut self, waiting: Waiting, reader: MemberId) {
+        let member = waiting.origin.sender;
+        self.order.retain(|Reverse((_, other))| *other != member);
+        self.queue(member).push_front(waiting);
+        self.held.push((member, reader));
+    }
+
+    fn release(&mut self, reader: Option<MemberId>) {
+        let is_free = |(_, awaited): &mut (_, _)| reader.is_none_or(|reader| reader == *awaited);
+        let freed: Vec<_> = self.held.extract_if(.., is_free).collect();
+        freed.into_iter().for_each(|(member, _)| self.give_turn(member));
+    }
+
+    fn give_turn(&mut self, member: MemberId) {
+        match self.queue(member).front().map(Waiting::cost) {
+            Some(cost) => self.order.push(Reverse((self.clock + cost, member))),
+            None => self.queue(member).shrink_to(IDLE_CAPACITY),
         }
     }
 }
@@ -121,28 +129,27 @@ impl FairQueue {
     }
 
     /// Puts back what was just popped. Its sender has no turn in that lane until [`Self::release`].
-    pub fn hold(&mut self, waiting: Waiting) {
-        self.lanes[Lane::from(waiting.submission.class) as usize].hold(waiting);
+    pub fn hold(&mut self, waiting: Waiting, reader: MemberId) {
+        self.lanes[Lane::from(waiting.submission.class) as usize].hold(waiting, reader);
     }
 
-    pub fn release(&mut self) {
-        self.lanes.iter_mut().for_each(Turns::release);
+    /// Those that wait for `reader`, or else all.
+    pub fn release(&mut self, reader: Option<MemberId>) {
+        self.lanes.iter_mut().for_each(|lane| lane.release(reader));
     }
 
     /// When `member`'s oldest waiting Starts arrived.
     pub fn oldest_starts(&self, member: MemberId) -> Option<Duration> {
-        let (_, queue) = self.lanes[Lane::Starts as usize].queues.get(&member)?;
+        let queue = self.lanes[Lane::Starts as usize].queues.get(usize::from(member.0))?;
         queue.front().map(|waiting| waiting.since)
     }
 
     pub fn remove(&mut self, member: MemberId, connection: ConnectionId) {
         for lane in &mut self.lanes {
-            if let Some((turn, mut queue)) = lane.queues.remove(&member) {
-                lane.order.remove(&(turn, member));
-                lane.held.remove(&member);
-                queue.retain(|waiting| waiting.connection != connection);
-                lane.requeue(member, queue);
-            }
+            lane.order.retain(|Reverse((_, other))| *other != member);
+            lane.held.retain(|(other, _)| *other != member);
+            lane.queue(member).retain(|waiting| waiting.connection != connection);
+            lane.give_turn(member);
         }
     }
 }

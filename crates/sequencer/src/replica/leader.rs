@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use stream::wire::{Lane, Refusal, Reply, Status, WINDOW_WEIGHT};
+use stream::wire::{Lane, Pace, Refusal, Reply, Status, WINDOW_WEIGHT};
 use stream::{MemberId, Submission, Timestamp};
 
 use super::HEARTBEAT;
@@ -29,6 +29,10 @@ const MAX_ENTRY_WEIGHT: usize = 512 << 10;
 const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
 /// A member whose new work has waited this long is told to send no more.
 const SHED_AFTER: Duration = Duration::from_millis(250);
+/// A member whose new work has waited this long is told to send no faster than it is taken.
+const HOLDING_AFTER: Duration = Duration::from_millis(25);
+/// Bounds how often readers can make the leader tell everybody.
+const PACE_EVERY: Duration = Duration::from_millis(50);
 
 /// A member reports many times a second. If it falls quiet, it may still hear us and suspect nothing,
 /// so we hang up: it then either gets through on a new connection, or says that it cannot.
@@ -55,10 +59,12 @@ struct Proposal {
 
 pub struct Leader {
     pub term: u64,
-    pub roll: Roll,
+    roll: Roll,
     inlets: BTreeMap<ConnectionId, Inlet>,
     queue: FairQueue,
     unread: Unread,
+    paces: Vec<Pace>,
+    paced_at: Duration,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
     /// Including what is in flight.
@@ -79,6 +85,8 @@ impl Leader {
             inlets: BTreeMap::new(),
             queue: FairQueue::default(),
             unread: Unread::default(),
+            paces: Vec::new(),
+            paced_at: Duration::ZERO,
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
             resends: history.resends.clone(),
@@ -152,14 +160,14 @@ impl Leader {
         &mut self,
         now: Duration,
         connection: ConnectionId,
-        reader: MemberId,
+        head: Timestamp,
         through: Timestamp,
     ) {
-        if let Some(inlet) = self.inlets.get_mut(&connection) {
-            inlet.heard_at = Some(now);
-        }
-        self.unread.has_read(reader, through);
-        self.queue.release();
+        let Some(inlet) = self.inlets.get_mut(&connection) else { return };
+        inlet.heard_at = Some(now);
+        self.roll.hear(now, inlet.member, head.since(through));
+        self.unread.has_read(now, head, inlet.member, through.min(head));
+        self.queue.release(Some(inlet.member));
     }
 
     pub fn wants_entry(&mut self, now: Duration, backlog: Backlog) -> bool {
@@ -182,7 +190,7 @@ impl Leader {
         history: &History,
     ) -> Vec<u8> {
         // Time alone may have made room.
-        self.queue.release();
+        self.queue.release(None);
         let (mut draft, mut settles, mut taken_weight) =
             (Draft::new(self.tip, time), Vec::new(), 0);
         while self.backlog < Backlog::Full
@@ -190,20 +198,16 @@ impl Leader {
             && !draft.is_ended()
             && let Some(waiting) = self.queue.pop(self.backlog == Backlog::Clear)
         {
-            if !self.unread.admit(
-                draft.next_timestamp(),
-                waiting.origin.sender,
-                &waiting.submission,
-            ) {
-                self.queue.hold(waiting);
+            let (timestamp, sender) = (draft.next_timestamp(), waiting.origin.sender);
+            if let Err(reader) = self.unread.admit(timestamp, sender, &waiting.submission) {
+                self.queue.hold(waiting, reader);
                 continue;
             }
             let Waiting { connection, origin, submission, .. } = waiting;
             settles.push((connection, submission.class.into(), submission.weight()));
             taken_weight += submission.weight();
-            let (timestamp, class) = (draft.next_timestamp(), submission.class);
-            let tagged =
-                submission.once.map(|tag| Tagged { timestamp, sender: origin.sender, tag });
+            let class = submission.class;
+            let tagged = submission.once.map(|tag| Tagged { timestamp, sender, tag });
             let is_second = |it| history.tags.forbids(it) || self.tags_in_flight.forbids(it);
             if timestamp <= submission.expires_at
                 && !self.resends.is_repeat(origin, class)
@@ -248,13 +252,21 @@ impl Leader {
 
     pub fn heartbeat(&mut self, now: Duration, time: Timestamp, connections: &mut Connections) {
         self.roll.call(now);
+        // A reader that has just been given a pace is news. The rest rides on heartbeats.
+        let mut has_news = false;
+        if now >= self.paced_at + PACE_EVERY {
+            let (old, new) = (std::mem::take(&mut self.paces), self.unread.paces(now));
+            let is_known = |pace: &Pace| old.binary_search_by_key(&pace.reader, |it| it.reader);
+            has_news = new.iter().any(|pace| is_known(pace).is_err());
+            (self.paces, self.paced_at) = (new, now);
+        }
         for (connection, inlet) in &self.inlets {
             if inlet.heard_at.is_some_and(|heard_at| now >= heard_at + HANG_UP_AFTER) {
                 connections.close(*connection);
             }
         }
         let due = self.inlets.iter().filter(|(_, inlet)| {
-            now >= inlet.reported_at + HEARTBEAT || inlet.edition < self.roll.edition()
+            has_news || now >= inlet.reported_at + HEARTBEAT || inlet.edition < self.roll.edition()
         });
         for connection in due.map(|(connection, _)| *connection).collect::<Vec<_>>() {
             self.report(now, connection, time, connections);
@@ -272,10 +284,15 @@ impl Leader {
         let Some(inlet) = inlet else { return };
         (inlet.reported_at, inlet.unreported_weight) = (now, 0);
         let oldest = self.queue.oldest_starts(inlet.member);
-        let shedding =
-            self.backlog != Backlog::Clear || oldest.is_some_and(|since| now >= since + SHED_AFTER);
-        connections
-            .send(connection, Reply::Status(Status { settled: inlet.settled, time, shedding }));
+        let has_waited = |span| oldest.is_some_and(|since| now >= since + span);
+        let status = Status {
+            settled: inlet.settled,
+            time,
+            shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
+            is_holding: has_waited(HOLDING_AFTER),
+            paces: self.paces.clone(),
+        };
+        connections.send(connection, Reply::Status(status));
         if let Some(attendance) = self.roll.attendance()
             && inlet.edition < self.roll.edition()
         {

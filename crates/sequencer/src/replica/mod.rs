@@ -17,6 +17,7 @@ mod heads;
 mod history;
 mod leader;
 mod once;
+mod pacing;
 mod readers;
 mod resends;
 mod roll;
@@ -189,13 +190,7 @@ impl Replica {
                 leader.submit(now.monotonic, connection, number, submission)?;
             }
             (Request::HasRead(through), Some(leader)) => {
-                leader.roll.hear(now.monotonic, member, self.history.offset().since(through));
-                leader.has_read(
-                    now.monotonic,
-                    connection,
-                    member,
-                    through.min(self.history.offset()),
-                );
+                leader.has_read(now.monotonic, connection, self.history.offset(), through);
             }
             (Request::BackedUp(through), Some(_)) => {
                 self.archiving.backed_up(member, through.min(self.history.offset()));

@@ -8,74 +8,139 @@
 //! reader that is down, or lies, still gets that many from each sender in each such span.
 //! Votes have an allowance of their own, so that neither kind can hold up the other.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use stream::wire::REPORT_READ_EVERY;
+use rustc_hash::FxHashMap;
+use stream::wire::Pace;
 use stream::{MemberId, Submission, Timestamp};
 
-const MAX_UNREAD: usize = 512;
-/// Far more than an honest node has outstanding, and some milliseconds of the mediator's time.
-const MAX_UNREAD_VOTES: usize = 4096;
+use super::pacing::Gauge;
+
+/// By [`Kind`]. That for votes is far more than an honest node has outstanding, and some
+/// milliseconds of the mediator's time.
+const MAX_UNREAD: [u16; 2] = [512, 4096];
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// Some consecutive envelopes, of which only the last's time is kept.
-struct Run {
-    count: usize,
-    last: Timestamp,
+#[derive(Clone, Copy)]
+enum Kind {
+    Request = 0,
+    Vote = 1,
+}
+
+/// One reader's unread envelopes of one kind.
+#[derive(Default)]
+struct Line {
+    oldest_first: VecDeque<(Timestamp, MemberId)>,
+    /// Never zero. Whatever is taken from it as a whole is sorted first.
+    by_sender: FxHashMap<MemberId, u16>,
+}
+
+impl Line {
+    /// Returns how many went.
+    fn forget_through(&mut self, time: Timestamp) -> usize {
+        let before = self.oldest_first.len();
+        while let Some(&(_, sender)) = self.oldest_first.front().filter(|(at, _)| *at <= time) {
+            self.oldest_first.pop_front();
+            match self.by_sender.entry(sender) {
+                Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
+                Entry::Occupied(count) => _ = count.remove(),
+                Entry::Vacant(_) => unreachable!("each envelope in line is counted"),
+            }
+        }
+        before - self.oldest_first.len()
+    }
+}
+
+#[derive(Default)]
+struct Reader {
+    lines: [Line; 2],
+    gauge: Gauge,
 }
 
 #[derive(Default)]
 pub struct Unread {
-    /// By sender, recipient and allowance, oldest first.
-    runs: BTreeMap<(MemberId, MemberId, usize), VecDeque<Run>>,
-    read_through: BTreeMap<MemberId, Timestamp>,
+    /// By member. Boxed, since a sender may name any member at all.
+    readers: Vec<Option<Box<Reader>>>,
     swept_at: Timestamp,
 }
 
 /// Verdicts answer requests, which are counted, and must never wait. Whatever goes to the mediator
 /// alone passes for a vote, and costs it no public-key operation.
-fn allowance(sender: MemberId, submission: &Submission) -> Option<usize> {
+fn kind(sender: MemberId, submission: &Submission) -> Option<Kind> {
     let is_vote = matches!(submission.parts[..], [(MemberId::MEDIATOR, _)]);
-    (sender >= MemberId::FIRST_PARTICIPANT).then_some(if is_vote {
-        MAX_UNREAD_VOTES
-    } else {
-        MAX_UNREAD
-    })
+    let kind = if is_vote { Kind::Vote } else { Kind::Request };
+    (sender >= MemberId::FIRST_PARTICIPANT).then_some(kind)
 }
 
 impl Unread {
-    /// Of a member's replicas, the one that is furthest counts.
-    pub fn has_read(&mut self, reader: MemberId, through: Timestamp) {
-        let known = self.read_through.entry(reader).or_default();
-        *known = through.max(*known);
+    fn reader(&mut self, member: MemberId) -> &mut Reader {
+        let index = usize::from(member.0);
+        if index >= self.readers.len() {
+            self.readers.resize_with(index + 1, || None);
+        }
+        self.readers[index].get_or_insert_default()
     }
 
-    /// Counts the submission, unless one of its recipients has no room for it.
-    pub fn admit(&mut self, now: Timestamp, sender: MemberId, submission: &Submission) -> bool {
-        let Some(allowance) = allowance(sender, submission) else { return true };
-        let horizon = now.minus(PATIENCE);
-        if self.swept_at < horizon {
-            self.swept_at = now;
-            self.runs.retain(|_, runs| runs.back().is_some_and(|run| run.last > horizon));
-        }
-        let mut recipients = submission.parts.iter().map(|(recipient, _)| *recipient);
-        let has_room = recipients.clone().all(|recipient| {
-            let Some(runs) = self.runs.get_mut(&(sender, recipient, allowance)) else {
-                return true;
-            };
-            let read = self.read_through.get(&recipient).map_or(horizon, |it| horizon.max(*it));
-            runs.retain(|run| run.last > read);
-            runs.iter().map(|run| run.count).sum::<usize>() < allowance
+    /// Of a member's replicas, the one that is furthest counts. `through` is at most `head`.
+    pub fn has_read(
+        &mut self,
+        now: Duration,
+        head: Timestamp,
+        reader: MemberId,
+        through: Timestamp,
+    ) {
+        let Reader { lines: [requests, votes], gauge } = self.reader(reader);
+        votes.forget_through(through);
+        gauge.read += requests.forget_through(through);
+        let lag = requests.oldest_first.front().map_or(Duration::ZERO, |(at, _)| head.since(*at));
+        gauge.judge(now, (requests.oldest_first.len(), lag), || {
+            requests.by_sender.values().map(|count| usize::from(*count)).collect()
         });
-        while has_room && let Some(recipient) = recipients.next() {
-            let runs = self.runs.entry((sender, recipient, allowance)).or_default();
-            match runs.back_mut().filter(|run| run.count < REPORT_READ_EVERY) {
-                Some(run) => *run = Run { count: run.count + 1, last: now },
-                None => runs.push_back(Run { count: 1, last: now }),
+    }
+
+    pub fn paces(&self, now: Duration) -> Vec<Pace> {
+        let paces = (0..=u16::MAX).zip(&self.readers).filter_map(|(member, reader)| {
+            let (per_s, is_swamped) = reader.as_ref()?.gauge.pace(now)?;
+            Some(Pace { reader: MemberId(member), per_s, is_swamped })
+        });
+        paces.collect()
+    }
+
+    /// Counts the submission, or names a recipient that has no room for it.
+    pub fn admit(
+        &mut self,
+        time: Timestamp,
+        sender: MemberId,
+        submission: &Submission,
+    ) -> Result<(), MemberId> {
+        let Some(kind) = kind(sender, submission) else { return Ok(()) };
+        let horizon = time.minus(PATIENCE);
+        if self.swept_at < horizon {
+            self.swept_at = time;
+            for line in self.readers.iter_mut().flatten().flat_map(|reader| &mut reader.lines) {
+                line.forget_through(horizon);
+                line.oldest_first.shrink_to(2 * line.oldest_first.len() + 8);
             }
         }
-        has_room
+        let allowance = MAX_UNREAD[kind as usize];
+        for (recipient, _) in &submission.parts {
+            let line = &mut self.reader(*recipient).lines[kind as usize];
+            line.forget_through(horizon);
+            if line.oldest_first.len() >= allowance.into()
+                && line.by_sender.get(&sender).is_some_and(|count| *count >= allowance)
+            {
+                return Err(*recipient);
+            }
+        }
+        for (recipient, _) in &submission.parts {
+            let Reader { lines, gauge } = self.reader(*recipient);
+            lines[kind as usize].oldest_first.push_back((time, sender));
+            *lines[kind as usize].by_sender.entry(sender).or_default() += 1;
+            gauge.sent += usize::from(matches!(kind, Kind::Request));
+        }
+        Ok(())
     }
 }
 
@@ -85,6 +150,8 @@ mod tests {
 
     use super::*;
 
+    const MAX_UNREAD: usize = 512;
+    const MAX_UNREAD_VOTES: usize = 4096;
     const SENDER: MemberId = MemberId(2);
     const START: Timestamp = Timestamp(5_000_000);
 
@@ -97,18 +164,20 @@ mod tests {
             common: Default::default(),
             parts: to.iter().map(|member| (MemberId(*member), Default::default())).collect(),
         };
-        (0..2_000).filter(|n| unread.admit(Timestamp(from.0 + n), sender, &submission)).count()
+        (0..2_000)
+            .filter(|n| unread.admit(Timestamp(from.0 + n), sender, &submission).is_ok())
+            .count()
     }
 
     #[test]
     fn a_sender_goes_as_fast_as_its_slowest_recipient_and_holds_up_no_other() {
         let (mut unread, later) = (Unread::default(), Timestamp(START.0 + 2_000));
         assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);
-        unread.has_read(MemberId(1), later);
+        unread.has_read(Duration::ZERO, later, MemberId(1), later);
         assert_eq!(admitted(&mut unread, later, SENDER, &[1, 3]), 0);
         assert_eq!(admitted(&mut unread, later, MemberId(4), &[1, 3]), MAX_UNREAD);
-        unread.has_read(MemberId(3), Timestamp(START.0 + REPORT_READ_EVERY as u64));
-        assert_eq!(admitted(&mut unread, later, SENDER, &[1, 3]), REPORT_READ_EVERY);
+        unread.has_read(Duration::ZERO, later, MemberId(3), Timestamp(START.0 + 63));
+        assert_eq!(admitted(&mut unread, later, SENDER, &[1, 3]), 64);
     }
 
     #[test]
@@ -137,7 +206,7 @@ mod tests {
         assert_eq!(admitted(&mut unread, START, SENDER, &[1, 3]), MAX_UNREAD);
         assert_eq!(admitted(&mut unread, START, MemberId(3), &[1]), 2_000);
         let later = Timestamp(START.0 + 2_000);
-        unread.has_read(MemberId::MEDIATOR, later);
+        unread.has_read(Duration::ZERO, later, MemberId::MEDIATOR, later);
         assert_eq!(admitted(&mut unread, later, SENDER, &[1]), 2_000);
     }
 }

@@ -3,6 +3,7 @@
 mod disk;
 mod faults;
 mod ordering;
+mod overload;
 mod recovery;
 mod silence;
 mod world;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stream::Class;
+use stream::{Class, Shut, Work};
 
 use super::world::World;
 use super::{SMALL, submission};
@@ -21,7 +21,8 @@ fn idle(replica_count: usize, twins: usize) -> World {
 
 fn is_silent(world: &mut World, member: u16) -> bool {
     let request = submission(Class::Starts, "", &[member]);
-    world.members[WATCHER].outbox.silence(world.now, &request).is_some()
+    let answer = world.members[WATCHER].outbox.admit(world.now, &request, Work::New);
+    matches!(answer, Err(Shut::Silent(_)))
 }
 
 #[track_caller]

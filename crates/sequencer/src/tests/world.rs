@@ -59,6 +59,11 @@ pub struct Member {
     pub is_digesting: bool,
     /// What its outbox sends is lost.
     pub is_muted: bool,
+    /// How many envelopes it applies in a second, if that is bounded.
+    pub reads_per_s: Option<u64>,
+    /// What has arrived and is yet to be applied, and how long it has been at the first, in its
+    /// thousandths of an envelope.
+    inbox: (VecDeque<Batch>, u64),
     pub position: Position,
     pub heads: Vec<Timestamp>,
     pub read: Vec<Delivery>,
@@ -71,6 +76,29 @@ impl Member {
 
     pub fn has_read(&self, text: &str) -> bool {
         self.read.iter().rev().any(|delivery| delivery.common == text)
+    }
+
+    /// A millisecond's work.
+    fn apply(&mut self) {
+        let (batches, done) = &mut self.inbox;
+        *done = self.reads_per_s.map_or(u64::MAX, |per_s| *done + per_s);
+        let cost = |batch: &Batch| 1000 * batch.deliveries.len() as u64;
+        while batches.front().is_some_and(|batch| cost(batch) <= *done)
+            && let Some(batch) = batches.pop_front()
+        {
+            *done -= cost(&batch);
+            if !self.is_digesting {
+                self.outbox.has_read(&batch);
+            }
+            self.position = batch.through;
+            self.read.extend(batch.deliveries);
+        }
+        if batches.is_empty() {
+            *done = 0;
+        }
+        if !self.is_digesting {
+            self.outbox.has_read(&Batch { deliveries: Vec::new(), through: self.position });
+        }
     }
 
     pub fn unread_weight(&self) -> usize {
@@ -164,6 +192,8 @@ impl World {
             is_frozen: false,
             is_digesting: false,
             is_muted: false,
+            reads_per_s: None,
+            inbox: Default::default(),
             position: Position::default(),
             heads: Vec::new(),
             read: Vec::new(),
@@ -355,16 +385,11 @@ impl World {
         for event in events {
             match event {
                 Event::Head(head) => member.heads.push(head),
-                Event::Batch(batch) => {
-                    member.position = batch.through;
-                    member.read.extend(batch.deliveries);
-                }
+                Event::Batch(batch) => member.inbox.0.push_back(batch),
                 event => panic!("{}: {event:?}", member.id),
             }
         }
-        if !member.is_digesting {
-            member.outbox.has_read(&Batch { deliveries: Vec::new(), through: member.position });
-        }
+        member.apply();
         if let Some(Wire { id: connection, replica, .. }) = member.wires[0] {
             let requests = std::iter::from_fn(|| member.outbox.next_request());
             let requests = requests.filter(|_| !member.is_muted);

@@ -239,7 +239,8 @@ impl Clients {
         let Some(node) = nodes.participant(life.process) else { return Ok(()) };
         let status = node.ask(|desk| desk.advance(errand, &mut env.dice.0))?.and_then(|progress| {
             if let Some(submission) = progress.send {
-                errand.admit(node.silence(env, &submission), &mut env.dice.0)?;
+                let now = env.schedule.uptime(life.process);
+                errand.admit(|work| node.admit(now, &submission, work), &mut env.dice.0)?;
                 node.send(env, submission)?;
             }
             Ok(progress.status)

@@ -6,7 +6,8 @@ use std::time::Duration;
 use rand::RngExt;
 use sequencer::ConnectionId;
 use stream::{
-    Busy, Event, MemberId, Outbox, Route, Start, Submission, Subscription, TICK, Timestamp,
+    Busy, Event, MemberId, Outbox, Route, Shut, Start, Submission, Subscription, TICK, Timestamp,
+    Work,
 };
 
 use crate::environment::Environment;
@@ -58,8 +59,13 @@ impl Link {
         Ok(())
     }
 
-    pub fn silence(&mut self, env: &Environment, submission: &Submission) -> Option<Duration> {
-        self.outbox.silence(env.schedule.uptime(self.process), submission)
+    pub fn admit(
+        &mut self,
+        now: Duration,
+        submission: &Submission,
+        work: Work,
+    ) -> Result<(), Shut> {
+        self.outbox.admit(now, submission, work)
     }
 
     pub fn log_time(&self) -> Timestamp {

@@ -120,9 +120,14 @@ impl ParticipantNode {
         reading.link.send(env, submission).map_err(|_| Code::Overloaded.into())
     }
 
-    pub fn silence(&mut self, env: &Environment, submission: &Submission) -> Option<Duration> {
-        let Phase::Reading(reading) = &mut self.phase else { return None };
-        reading.link.silence(env, submission)
+    pub fn admit(
+        &mut self,
+        now: Duration,
+        submission: &Submission,
+        work: stream::Work,
+    ) -> Result<(), stream::Shut> {
+        let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
+        reading.link.admit(now, submission, work)
     }
 
     pub fn flush(&self) -> Checked {

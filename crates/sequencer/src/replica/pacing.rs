@@ -1,0 +1,108 @@
+//! How fast each sender should go for a reader that cannot keep up.
+//!
+//! **Invariant.** A reader's pace is one number for all senders, and never less than an equal share
+//! of half of what the reader gets through. So those who send little are not touched, those who
+//! send most give way first, and a sender that ignores its pace cannot take away another's.
+
+use std::time::Duration;
+
+/// Reports come ten times a second, or more often. Fewer envelopes than that say little.
+const JUDGE_EVERY: Duration = Duration::from_millis(75);
+/// A trade passes each reader twice, so a ledger that keeps its p99 under 250 ms never gets here.
+const PACE_FROM: Duration = Duration::from_millis(300);
+/// A shorter line that is slow to move is one expensive envelope, and no overload.
+const PACE_FROM_UNREAD: usize = 128;
+/// Enough that the reader is never idle, and little enough for a trade to be final within a second.
+const AIM: Duration = Duration::from_millis(150);
+const SWAMPED_FROM: Duration = Duration::from_millis(600);
+/// How soon a wait should be back at its aim. Well over the time that a new pace takes to act.
+const CORRECT_WITHIN: Duration = Duration::from_millis(500);
+/// A reader that has waited less than this could have done more than it did.
+const IDLE_BELOW: Duration = Duration::from_millis(50);
+const RELEASE_AFTER: Duration = Duration::from_secs(1);
+
+/// What the leader has seen of one reader.
+#[derive(Default)]
+pub struct Gauge {
+    /// Since it was last judged.
+    pub sent: usize,
+    pub read: usize,
+    judged_at: Duration,
+    read_per_s: f64,
+    busy_at: Duration,
+    per_sender_per_s: Option<f64>,
+    is_swamped: bool,
+}
+
+impl Gauge {
+    /// With whether it is swamped. A reader that no longer reports is the roll's business.
+    pub fn pace(&self, now: Duration) -> Option<(u32, bool)> {
+        let per_s = self.per_sender_per_s.filter(|_| now < self.judged_at + RELEASE_AFTER)?;
+        Some((per_s.ceil() as u32, self.is_swamped))
+    }
+
+    /// The reader has just reported. It has `unread` envelopes, of which the oldest has waited `lag`,
+    /// and `by_sender` gives how many are from each sender.
+    pub fn judge(
+        &mut self,
+        now: Duration,
+        (unread, lag): (usize, Duration),
+        by_sender: impl FnOnce() -> Vec<usize>,
+    ) {
+        let elapsed = now.saturating_sub(self.judged_at);
+        if elapsed < JUDGE_EVERY {
+            return;
+        }
+        let per_s = |count: &mut usize| std::mem::take(count) as f64 / elapsed.as_secs_f64();
+        let (sent_per_s, read_per_s) = (per_s(&mut self.sent).max(1.0), per_s(&mut self.read));
+        // It falls slowly, since a reader that stops for a moment has not become a slow one.
+        let weight = if read_per_s > self.read_per_s { 0.5 } else { 0.2 };
+        self.read_per_s = (self.read_per_s + weight * (read_per_s - self.read_per_s)).max(1.0);
+        self.per_sender_per_s.take_if(|_| elapsed >= RELEASE_AFTER);
+        self.judged_at = now;
+
+        // What the newest will wait shows a burst long before the oldest has waited that long.
+        let is_idle = lag < IDLE_BELOW;
+        let wait_s = if is_idle { 0.0 } else { unread as f64 / self.read_per_s };
+        self.busy_at = if is_idle { self.busy_at } else { now };
+        self.is_swamped = wait_s >= SWAMPED_FROM.as_secs_f64();
+        let is_overloaded = unread >= PACE_FROM_UNREAD
+            && lag >= 2 * IDLE_BELOW
+            && wait_s >= PACE_FROM.as_secs_f64();
+        if now >= self.busy_at + RELEASE_AFTER {
+            self.per_sender_per_s = None;
+        } else if is_overloaded || self.per_sender_per_s.is_some() {
+            let correction = (AIM.as_secs_f64() - wait_s) / CORRECT_WITHIN.as_secs_f64();
+            let wanted = self.read_per_s * if is_idle { 2.0 } else { (1.0 + correction).max(0.25) };
+            self.steer(wanted, sent_per_s, by_sender());
+        }
+    }
+
+    fn steer(&mut self, wanted_per_s: f64, sent_per_s: f64, by_sender: Vec<usize>) {
+        let (senders, unread) = (by_sender.len().max(1), by_sender.iter().sum::<usize>());
+        let factor = wanted_per_s / sent_per_s;
+        let mut per_s = self.per_sender_per_s.map_or(wanted_per_s, |it| it * factor.min(2.0));
+        if factor < 1.0 && unread > 0 {
+            let level = level(by_sender, unread as f64 * factor);
+            per_s = per_s.min(level * sent_per_s / unread as f64);
+        }
+        // A reader that is still busy with its first large batch has not shown what it can do, so
+        // it is trusted to get through its line in a second.
+        let shared_per_s = wanted_per_s.max(self.read_per_s.max(unread as f64) / 2.0);
+        // Of a line that is all but empty, the senders say nothing about how many others there are.
+        let equal_share = if factor < 1.0 { shared_per_s / senders as f64 } else { 0.0 };
+        self.per_sender_per_s = Some(per_s.max(equal_share).max(1.0));
+    }
+}
+
+/// The cap at which `demands`, each cut down to it, come to `total`.
+fn level(mut demands: Vec<usize>, mut total: f64) -> f64 {
+    demands.sort_unstable_by(|a, b| b.cmp(a));
+    while let [_, .., least] = demands[..]
+        && (least * demands.len()) as f64 <= total
+    {
+        total -= least as f64;
+        demands.pop();
+    }
+    total / demands.len() as f64
+}

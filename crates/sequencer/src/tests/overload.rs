@@ -1,0 +1,237 @@
+//! What the door lets in when a reader cannot keep up, and how long that then waits.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Buf;
+use rand::RngExt;
+use stream::{Class, OnceTag, Shut, Submission, Work};
+
+use super::submission;
+use super::world::World;
+use crate::Retention;
+
+/// Of member 2, which most trades need. The others read as fast as it comes.
+const CAPACITY_PER_S: u64 = 3000;
+const SENDERS: usize = 20;
+/// In the world's list: that member, one that every trade needs, and then the senders.
+const BUSY: usize = 0;
+const WITNESS: usize = 1;
+/// How long a client goes on trying.
+const GIVE_UP_MS: u64 = 15_000;
+
+struct Trade {
+    sender: usize,
+    needs_busy: bool,
+    due_ms: u64,
+    refusals: u64,
+    sent_ms: Option<u64>,
+    read_ms: Option<u64>,
+}
+
+/// Clients that try again when they are told to.
+struct Market {
+    world: World,
+    now_ms: u64,
+    trades: Vec<Trade>,
+    to_send: BTreeMap<u64, Vec<usize>>,
+    silences: usize,
+}
+
+impl Market {
+    fn new() -> Self {
+        let mut world = World::new(3, Retention::default(), 0);
+        (2..4 + SENDERS).for_each(|id| _ = world.join_from_the_beginning(id as u16, id));
+        world.members[BUSY].reads_per_s = Some(CAPACITY_PER_S);
+        world.run_ms(3000);
+        world.members.iter_mut().for_each(|member| member.read.clear());
+        Self { world, now_ms: 0, trades: Vec::new(), to_send: BTreeMap::new(), silences: 0 }
+    }
+
+    /// From the first `senders`, by Zipf's law.
+    fn offer(&mut self, count: u64, span_ms: Range<u64>, senders: usize, needs_busy: bool) {
+        for _ in 0..count {
+            let rank = (senders as f64 + 1.0).powf(self.world.rng.random()) as usize;
+            let (sender, due_ms) = (WITNESS + rank, self.world.rng.random_range(span_ms.clone()));
+            self.to_send.entry(due_ms).or_default().push(self.trades.len());
+            let (sent_ms, read_ms) = (None, None);
+            self.trades.push(Trade { sender, needs_busy, due_ms, refusals: 0, sent_ms, read_ms });
+        }
+    }
+
+    fn send(&mut self, number: usize) {
+        let trade = &mut self.trades[number];
+        let recipients: &[u16] = if trade.needs_busy { &[2, 3] } else { &[3] };
+        let request = Submission {
+            once: Some(OnceTag((number as u128).to_le_bytes())),
+            ..submission(Class::Starts, (number as u64).to_be_bytes().to_vec(), recipients)
+        };
+        let outbox = &mut self.world.members[trade.sender].outbox;
+        let Err(shut) = outbox.admit(self.world.now, &request, Work::New) else {
+            trade.sent_ms = Some(self.now_ms);
+            return outbox.send(request).unwrap();
+        };
+        trade.refusals += 1;
+        self.silences += usize::from(matches!(shut, Shut::Silent(_)));
+        let again_ms = self.now_ms + shut.retry_after(&mut self.world.rng).as_millis() as u64;
+        if again_ms < trade.due_ms + GIVE_UP_MS {
+            self.to_send.entry(again_ms).or_default().push(number);
+        }
+    }
+
+    fn run_until(&mut self, end_ms: u64) {
+        while self.now_ms < end_ms {
+            let due = self.to_send.remove(&self.now_ms).unwrap_or_default();
+            due.into_iter().for_each(|number| self.send(number));
+            self.world.run_ms(1);
+            self.now_ms += 1;
+            for reader in [BUSY, WITNESS] {
+                for mut delivery in self.world.members[reader].read.drain(..) {
+                    let Ok(number) = delivery.common.try_get_u64() else { continue };
+                    let trade = &mut self.trades[number as usize];
+                    if trade.needs_busy == (reader == BUSY) {
+                        trade.read_ms = Some(self.now_ms);
+                    }
+                }
+            }
+        }
+    }
+
+    /// A real trade passes its reader twice, so it has half of its second for each.
+    fn goodput_share(&self, span_ms: Range<u64>) -> f64 {
+        let good = self
+            .trades
+            .iter()
+            .filter(|it| it.needs_busy && span_ms.contains(&it.due_ms) && it.wait_ms() <= 500);
+        good.count() as f64 / (CAPACITY_PER_S * (span_ms.end - span_ms.start) / 1000) as f64
+    }
+
+    fn longest_admitted_ms(&self) -> u64 {
+        let waits = self
+            .trades
+            .iter()
+            .filter_map(|it| Some(it.read_ms.unwrap_or(self.now_ms) - it.sent_ms?));
+        waits.max().unwrap()
+    }
+
+    fn last_read_ms(&self, due_ms: Range<u64>) -> u64 {
+        let trades = self.trades.iter().filter(|it| due_ms.contains(&it.due_ms));
+        trades.map(|it| it.read_ms.unwrap_or(u64::MAX)).max().unwrap()
+    }
+
+    fn refusals(&self) -> u64 {
+        self.trades.iter().map(|it| it.refusals).sum()
+    }
+
+    fn assert_untouched(&self, is_meant: impl Fn(&Trade) -> bool, longest_ms: u64) {
+        let meant: Vec<_> = self.trades.iter().filter(|it| is_meant(it)).collect();
+        let touched = meant.iter().filter(|it| it.refusals > 0 || it.wait_ms() > longest_ms);
+        assert!(meant.len() > 100);
+        assert_eq!(touched.count(), 0, "of {}", meant.len());
+    }
+}
+
+impl Trade {
+    fn wait_ms(&self) -> u64 {
+        self.read_ms.map_or(u64::MAX, |read_ms| read_ms - self.due_ms)
+    }
+}
+
+#[test]
+fn at_twice_a_readers_capacity_most_of_it_goes_to_trades_that_are_on_time() {
+    for senders in [SENDERS, 1] {
+        let mut market = Market::new();
+        market.offer(2 * CAPACITY_PER_S * 20, 0..20_000, senders, true);
+        market.run_until(21_000);
+        let (share, longest_ms) = (market.goodput_share(0..20_000), market.longest_admitted_ms());
+        let refusals = market.refusals() as f64 / market.trades.len() as f64;
+        println!("{senders}: goodput {share:.2}, longest {longest_ms} ms, refusals {refusals:.2}");
+        assert!(share > 0.85 && longest_ms < 1000 && refusals < 1.5);
+        assert_eq!(market.silences, 0);
+    }
+}
+
+#[test]
+fn nothing_is_turned_away_below_capacity_even_if_the_reader_stalls_now_and_then() {
+    for senders in [SENDERS, 1] {
+        let mut market = Market::new();
+        market.offer(CAPACITY_PER_S * 8, 0..10_000, senders, true);
+        for second in 1..=10 {
+            for (until_ms, per_s) in [(880, CAPACITY_PER_S), (1000, 0)] {
+                market.world.members[BUSY].reads_per_s = Some(per_s);
+                market.run_until((second - 1) * 1000 + until_ms);
+            }
+        }
+        market.assert_untouched(|trade| trade.due_ms < 9000, 250);
+    }
+}
+
+#[test]
+fn a_burst_of_most_of_two_seconds_work_is_read_within_five() {
+    let mut market = Market::new();
+    market.offer(CAPACITY_PER_S / 3 * 8, 0..8000, SENDERS, true);
+    // A node takes some time to work through its calls.
+    market.offer(CAPACITY_PER_S * 5 / 3, 2000..2500, SENDERS, true);
+    market.run_until(9000);
+    let (last_ms, longest_ms) = (market.last_read_ms(0..2500), market.longest_admitted_ms());
+    println!("last {last_ms} ms, longest {longest_ms} ms, refusals {}", market.refusals());
+    assert!(last_ms < 2000 + 4500 && longest_ms < 1500);
+}
+
+#[test]
+fn the_backlog_of_a_pause_is_read_within_five_seconds_of_waking() {
+    let mut market = Market::new();
+    market.offer(CAPACITY_PER_S / 5 * 18, 0..18_000, SENDERS, true);
+    market.offer(10_000, 0..18_000, SENDERS, false);
+    for (until_ms, is_frozen) in [(1000, false), (11_000, true), (19_000, false)] {
+        market.world.members[BUSY].is_frozen = is_frozen;
+        market.run_until(until_ms);
+    }
+    let last_ms = market.last_read_ms(0..11_000);
+    println!("last {last_ms} ms, refusals {}", market.refusals());
+    assert!(last_ms < 11_000 + 4500);
+    market.assert_untouched(|trade| !trade.needs_busy, 10);
+}
+
+#[test]
+fn a_reader_that_is_slow_or_says_so_holds_up_only_the_trades_that_need_it() {
+    let mut market = Market::new();
+    market.world.members[BUSY].reads_per_s = Some(300);
+    market.offer(10_000, 0..10_000, SENDERS, true);
+    market.offer(10_000, 0..10_000, SENDERS, false);
+    market.run_until(10_100);
+    assert!(market.refusals() > 5000);
+    market.assert_untouched(|trade| !trade.needs_busy, 10);
+}
+
+#[test]
+fn a_sender_that_ignores_its_pace_starves_nobody() {
+    let mut market = Market::new();
+    let flooder = market.world.join_from_the_beginning(100, 0);
+    market.world.members[BUSY].reads_per_s = Some(1000);
+    market.offer(1000, 0..10_000, SENDERS, true);
+    for step in 1..=120 {
+        let outbox = &mut market.world.members[flooder].outbox;
+        (0..500).for_each(|_| _ = outbox.send(submission(Class::Finishes, "", &[2])));
+        market.run_until(step * 100);
+    }
+    let late = market.trades.iter().filter(|trade| trade.wait_ms() > 1000).count();
+    assert_eq!(late, 0);
+}
+
+#[test]
+fn work_that_others_have_prepared_goes_before_new_work_and_that_before_retries() {
+    let mut market = Market::new();
+    market.offer(2 * CAPACITY_PER_S * 3, 0..3000, SENDERS, true);
+    market.run_until(3000);
+    let now = market.world.now + Duration::from_secs(1);
+    let outbox = &mut market.world.members[WITNESS + 1].outbox;
+    let mut admits = |number: u128, work| {
+        let once = Some(OnceTag((!number).to_le_bytes()));
+        outbox.admit(now, &Submission { once, ..submission(Class::Starts, "", &[2]) }, work).is_ok()
+    };
+    let refused = (0..10_000).find(|number| !admits(*number, Work::New)).unwrap();
+    assert!(admits(10_000, Work::Prepared) && admits(10_001, Work::Preparing));
+    assert!(!admits(refused, Work::Prepared));
+}

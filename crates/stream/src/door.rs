@@ -1,0 +1,208 @@
+//! Where a member turns new work away, before it has cost anybody else anything.
+//!
+//! **Invariant.** What is said of one reader turns away only work for that reader. Each has a
+//! [`Gate`] of its own, and a submission that any gate stops is charged to none. All of this is
+//! advice from the leader, so a mistake costs a retry or a timeout, and never a wrong outcome.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::wire::Pace;
+use crate::{Attendance, MemberId, OnceTag, Submission};
+
+/// How far ahead of its pace a gate lets work run. Work that was turned away before is late already,
+/// so it gets only the room that the rest leaves. Otherwise, under a lasting overload, nearly all
+/// that got in would be retries, and nothing would be on time.
+const LEAD_OF_REPEATS: Duration = Duration::from_millis(50);
+const LEAD_OF_NEW_WORK: Duration = Duration::from_millis(200);
+const LEAD_OF_PREPARED_WORK: Duration = Duration::from_millis(400);
+/// The bounds on the longest time to retry after a silence, which in between is as long as it has
+/// lasted. So a hiccup costs little, and what piles up over a long pause comes back spread out.
+const AFTER_SILENCE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(3));
+const SHORTEST_AFTER_OVERLOAD: Duration = Duration::from_millis(200);
+/// The longest time to retry is the first of these in a burst, and grows to the second if the overload
+/// lasts. Retries are work too, and ten for each trade would leave little for anything else.
+const LONGEST_AFTER_OVERLOAD: (Duration, Duration) =
+    (Duration::from_millis(1500), Duration::from_secs(16));
+/// A gate that has stopped nothing for this long has seen the end of an overload.
+const CALM_AFTER: Duration = Duration::from_secs(1);
+/// Twice this many refusals are remembered at most. One that is forgotten passes for new work.
+const REFUSALS_PER_GENERATION: usize = 1 << 16;
+
+/// What a submission is to the trade that it serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// A request, for which nothing has been sequenced yet.
+    New,
+    /// One side of a trade. It needs no vote, so it can wait in the log, and to stop it would waste
+    /// the other sides. It is stopped only where stopping requests has not been enough.
+    Preparing,
+    /// A request whose sides are all in the log.
+    Prepared,
+}
+
+/// Why the door is shut, and the longest that the caller should be told to wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shut {
+    Silent(Duration),
+    Overloaded(Duration),
+}
+
+/// A leaky bucket, and the line of those whom it has stopped.
+#[derive(Default)]
+struct Gate {
+    /// `None` while it stands open.
+    per_s: Option<f64>,
+    is_swamped: bool,
+    /// How many it has let through, and how many it has stopped, that its pace has yet to cover.
+    ahead: f64,
+    line: f64,
+    leaked_at: Duration,
+    /// The first and the last refusal of this overload.
+    overload: Option<(Duration, Duration)>,
+}
+
+impl Gate {
+    fn leak(&mut self, now: Duration) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.leaked_at, now));
+        let leaked = self.per_s.map_or(f64::INFINITY, |per_s| per_s * elapsed.as_secs_f64());
+        (self.ahead, self.line) = ((self.ahead - leaked).max(0.0), (self.line - leaked).max(0.0));
+        self.overload.take_if(|(_, last)| now >= *last + CALM_AFTER);
+    }
+
+    fn set(&mut self, now: Duration, per_s: Option<u32>) {
+        self.leak(now);
+        self.per_s = per_s.map(|per_s| per_s.max(1).into());
+    }
+
+    fn has_room(&self, lead: Duration) -> bool {
+        self.per_s.is_none_or(|per_s| self.ahead < 1.0 + per_s * lead.as_secs_f64())
+    }
+
+    /// Returns about when those in line, this one included, could all have got through.
+    fn stop(&mut self, now: Duration) -> Duration {
+        let began = self.overload.map_or(now, |(began, _)| began);
+        self.overload = Some((began, now));
+        let lasted_s = now.saturating_sub(began).as_secs_f64();
+        let (early, late) = LONGEST_AFTER_OVERLOAD;
+        let per_s = self.per_s.unwrap_or(1.0);
+        self.line = (self.line + 1.0).min(per_s * late.as_secs_f64());
+        let longest_s = (lasted_s * lasted_s / 8.0).clamp(early.as_secs_f64(), late.as_secs_f64());
+        Duration::from_secs_f64(longest_s.min(self.line / per_s)).max(SHORTEST_AFTER_OVERLOAD)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Door {
+    /// As the leader on this connection last gave it.
+    attendance: Option<Attendance>,
+    /// When each member that is still silent was first found to be.
+    missed_since: BTreeMap<MemberId, Duration>,
+    gates: BTreeMap<MemberId, Gate>,
+    /// For when the leader is not taking this member's work as fast as it comes, whoever it is for.
+    own_gate: Gate,
+    /// The newer generation, and the older.
+    refused: [BTreeSet<OnceTag>; 2],
+}
+
+impl Door {
+    /// Another leader may know better.
+    pub fn forget_advice(&mut self, now: Duration) {
+        self.attendance = None;
+        self.set_paces(now, &[]);
+        self.own_gate.set(now, None);
+    }
+
+    pub fn set_attendance(&mut self, attendance: Attendance) {
+        self.missed_since.retain(|member, _| !attendance.has(*member));
+        self.attendance = Some(attendance);
+    }
+
+    pub fn set_paces(&mut self, now: Duration, paces: &[Pace]) {
+        self.gates.values_mut().for_each(|gate| gate.set(now, None));
+        for pace in paces {
+            let gate = self.gates.entry(pace.reader).or_default();
+            (gate.per_s, gate.is_swamped) = (Some(pace.per_s.max(1).into()), pace.is_swamped);
+            gate.leaked_at = now;
+        }
+        self.gates.retain(|_, gate| gate.per_s.is_some() || gate.overload.is_some());
+    }
+
+    pub fn set_own_pace(&mut self, now: Duration, per_s: Option<u32>) {
+        self.own_gate.set(now, per_s);
+    }
+
+    /// With `is_full`, the outbox would not take it anyway.
+    pub fn admit(
+        &mut self,
+        now: Duration,
+        submission: &Submission,
+        work: Work,
+        is_full: bool,
+    ) -> Result<(), Shut> {
+        let silence = self.silence(now, submission).filter(|_| work != Work::Preparing);
+        let answer = match silence {
+            Some(lasted) => Err(Shut::Silent(lasted.clamp(AFTER_SILENCE.0, AFTER_SILENCE.1))),
+            None => self.pass_gates(now, submission, work, is_full).map_err(Shut::Overloaded),
+        };
+        match (submission.once, answer) {
+            (None, _) => {}
+            (Some(tag), Ok(())) => self.refused.iter_mut().for_each(|tags| _ = tags.remove(&tag)),
+            (Some(tag), Err(_)) => {
+                if self.refused[0].len() == REFUSALS_PER_GENERATION {
+                    self.refused[1] = std::mem::take(&mut self.refused[0]);
+                }
+                self.refused[0].insert(tag);
+            }
+        }
+        answer
+    }
+
+    fn silence(&mut self, now: Duration, submission: &Submission) -> Option<Duration> {
+        let attendance = self.attendance.as_ref()?;
+        let silent = submission.parts.iter().filter(|(member, _)| !attendance.has(*member));
+        let since = silent.map(|(member, _)| *self.missed_since.entry(*member).or_insert(now));
+        since.min().map(|since| now.saturating_sub(since))
+    }
+
+    fn pass_gates(
+        &mut self,
+        now: Duration,
+        submission: &Submission,
+        work: Work,
+        is_full: bool,
+    ) -> Result<(), Duration> {
+        let is_repeat = |tag| self.refused.iter().any(|tags| tags.contains(&tag));
+        let lead = match work {
+            _ if submission.once.is_some_and(is_repeat) => LEAD_OF_REPEATS,
+            Work::New => LEAD_OF_NEW_WORK,
+            Work::Preparing | Work::Prepared => LEAD_OF_PREPARED_WORK,
+        };
+        if is_full {
+            return Err(self.own_gate.stop(now));
+        }
+        let gates = self.gates.iter_mut().filter(|(reader, gate)| {
+            (work != Work::Preparing || gate.is_swamped)
+                && submission.parts.binary_search_by_key(*reader, |(member, _)| *member).is_ok()
+        });
+        let mut gates: Vec<_> = gates.map(|(_, gate)| gate).collect();
+        gates.extend(self.own_gate.per_s.is_some().then_some(&mut self.own_gate));
+        gates.iter_mut().for_each(|gate| gate.leak(now));
+        let shut = gates.iter_mut().filter(|gate| !gate.has_room(lead));
+        if let Some(longest) = shut.map(|gate| gate.stop(now)).max() {
+            return Err(longest);
+        }
+        gates.into_iter().for_each(|gate| gate.ahead += 1.0);
+        Ok(())
+    }
+}
+
+impl Shut {
+    /// A time to retry, spread out so that those who were stopped together do not come back together.
+    pub fn retry_after(self, rng: &mut impl rand::RngExt) -> Duration {
+        match self {
+            Self::Silent(longest) => rng.random_range(longest / 2..longest),
+            Self::Overloaded(longest) => rng.random_range(longest / 4..longest),
+        }
+    }
+}
