@@ -3,7 +3,6 @@
 //! The index is a few flat vectors of offsets into the entries' own bytes, so that building it
 //! copies nothing and dropping it frees next to nothing.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -22,9 +21,16 @@ pub struct Segment {
     entries: Vec<(Position, Bytes)>,
     submissions: Vec<Located>,
     parts: Vec<(MemberId, Range<u32>)>,
-    /// For each recipient, indices into `submissions` and `parts`.
-    by_recipient: BTreeMap<MemberId, Vec<(u32, u32)>>,
+    /// By member.
+    by_recipient: Vec<Vec<Slot>>,
     weight: usize,
+}
+
+/// One envelope. The time is here too, so that a search stays within one vector.
+struct Slot {
+    timestamp: Timestamp,
+    submission: u32,
+    part: u32,
 }
 
 struct Located {
@@ -47,13 +53,20 @@ impl Segment {
             entries: Vec::new(),
             submissions: Vec::new(),
             parts: Vec::new(),
-            by_recipient: BTreeMap::new(),
+            by_recipient: Vec::new(),
             weight: 0,
         }
     }
 
-    /// `records` must have been read from `data`.
-    pub(crate) fn push(&mut self, position: Position, data: &Bytes, records: &[Record<'_>]) {
+    /// `records` must have been read from `data`. Each of their recipients is added to `addressed` once.
+    pub(crate) fn push(
+        &mut self,
+        position: Position,
+        data: &Bytes,
+        records: &[Record<'_>],
+        addressed: &mut Vec<MemberId>,
+    ) {
+        let first_submission = self.submissions.len() as u32;
         let locate = |bytes: &[u8]| {
             let start = (bytes.as_ptr().addr() - data.as_ptr().addr()) as u32;
             start..start + bytes.len() as u32
@@ -62,8 +75,19 @@ impl Segment {
             let first_part = self.parts.len() as u32;
             let mut payload_bytes = record.common.len();
             for (recipient, part) in &record.parts {
-                let slot = (self.submissions.len() as u32, self.parts.len() as u32);
-                self.by_recipient.entry(*recipient).or_default().push(slot);
+                let index = usize::from(recipient.0);
+                if index >= self.by_recipient.len() {
+                    self.by_recipient.resize_with(index + 1, Vec::new);
+                }
+                let slots = &mut self.by_recipient[index];
+                if slots.last().is_none_or(|slot| slot.submission < first_submission) {
+                    addressed.push(*recipient);
+                }
+                slots.push(Slot {
+                    timestamp: record.timestamp,
+                    submission: self.submissions.len() as u32,
+                    part: self.parts.len() as u32,
+                });
                 self.parts.push((*recipient, locate(part)));
                 payload_bytes += part.len();
             }
@@ -104,10 +128,12 @@ impl Segment {
 
     /// Each recipient, with the time of its last envelope that is not a change to the registry.
     pub(crate) fn recipients(&self) -> impl Iterator<Item = (MemberId, Timestamp)> {
-        self.by_recipient.iter().map(|(recipient, slots)| {
-            let mut submissions = slots.iter().map(|slot| &self.submissions[slot.0 as usize]);
+        let members = (0..=u16::MAX).map(MemberId).zip(&self.by_recipient);
+        members.filter(|(_, slots)| !slots.is_empty()).map(|(recipient, slots)| {
+            let mut submissions =
+                slots.iter().map(|slot| &self.submissions[slot.submission as usize]);
             let last = submissions.rfind(|submission| submission.class != Class::Registry);
-            (*recipient, last.map_or(Timestamp::ZERO, |submission| submission.timestamp))
+            (recipient, last.map_or(Timestamp::ZERO, |submission| submission.timestamp))
         })
     }
 
@@ -123,11 +149,10 @@ impl Segment {
 
     /// The next of `reader`'s envelopes later than `from`. The work is in proportion to those.
     pub(crate) fn batch(&self, reader: MemberId, from: Timestamp) -> Batch {
-        let slots = self.by_recipient.get(&reader).map_or(&[][..], Vec::as_slice);
-        let first =
-            slots.partition_point(|slot| self.submissions[slot.0 as usize].timestamp <= from);
+        let slots = self.by_recipient.get(usize::from(reader.0)).map_or(&[][..], Vec::as_slice);
+        let first = slots.partition_point(|slot| slot.timestamp <= from);
         let (mut deliveries, mut weight, mut last_entry) = (Vec::new(), 0, 0);
-        for &(submission, part) in &slots[first..] {
+        for &Slot { submission, part, .. } in &slots[first..] {
             let submission = &self.submissions[submission as usize];
             if weight >= BATCH_WEIGHT && submission.entry != last_entry {
                 return Batch { deliveries, through: self.entries[last_entry as usize].0 };

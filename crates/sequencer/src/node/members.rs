@@ -6,18 +6,21 @@ use std::time::Duration;
 use shell::frame;
 use shell::tls::Connection;
 use stream::MemberId;
-use stream::wire::{MAX_REQUEST_BYTES, Reply};
+use stream::wire::{MAX_REQUEST_BYTES, Reply, Request};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{ConnectionId, Input};
 
 /// Well inside the core's window, and rare enough to cost it nothing.
 const REPORT_FLUSHED_WEIGHT: usize = 128 << 10;
+/// What one read brought goes to the core together, up to this many.
+const REQUESTS_PER_INPUT: usize = 32;
 /// How long a closed connection has to write its last word.
 const LAST_WORD: Duration = Duration::from_millis(200);
 
 pub enum FromMember {
     Connected { connection: ConnectionId, member: MemberId, replies: ToMember },
+    Requests(ConnectionId, Vec<Request>),
     Input(Input),
 }
 
@@ -51,8 +54,13 @@ pub async fn serve(
     let read = async {
         let mut requests = frame::Reader::new(reader, MAX_REQUEST_BYTES);
         loop {
-            let request = requests.next().await?;
-            tell(FromMember::Input(Input::Request { connection, request })).await?;
+            let mut arrived = vec![requests.next().await?];
+            while arrived.len() < REQUESTS_PER_INPUT
+                && let Some(request) = requests.buffered()?
+            {
+                arrived.push(request);
+            }
+            tell(FromMember::Requests(connection, arrived)).await?;
         }
     };
     let write = async {

@@ -127,6 +127,11 @@ impl Node {
                 self.members.insert(connection, replies);
                 self.replica.handle(now, Input::Connected { connection, member });
             }
+            FromMember::Requests(connection, requests) => {
+                for request in requests {
+                    self.replica.handle(now, Input::Request { connection, request });
+                }
+            }
             FromMember::Input(input) => self.replica.handle(now, input),
         }
     }

@@ -1,8 +1,9 @@
 //! Members' connections, and the two bounds on what they can make a replica hold: how many a member
 //! may have, and how much may be waiting to be written to each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use rustc_hash::FxHashMap;
 use stream::wire::Reply;
 use stream::{Delivery, MemberId};
 
@@ -24,7 +25,8 @@ struct Connection {
 
 #[derive(Default)]
 pub struct Connections {
-    open: BTreeMap<ConnectionId, Connection>,
+    /// Never iterated.
+    open: FxHashMap<ConnectionId, Connection>,
     by_member: BTreeSet<(MemberId, ConnectionId)>,
     /// For the other parts of the replica to forget.
     pub closed: Vec<ConnectionId>,

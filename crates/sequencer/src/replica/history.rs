@@ -1,7 +1,7 @@
 //! The committed log, as far as this replica holds it: the registry from the beginning, the tags of
 //! the last window, and whole segments since the base.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use shell::NodeError;
@@ -46,11 +46,7 @@ impl History {
     }
 
     /// Adds the entry's recipients to `addressed`.
-    pub fn apply(
-        &mut self,
-        entry: &Entry,
-        addressed: &mut BTreeSet<MemberId>,
-    ) -> Result<(), NodeError> {
+    pub fn apply(&mut self, entry: &Entry, addressed: &mut Vec<MemberId>) -> Result<(), NodeError> {
         assert_eq!(entry.id.index, self.applied_index + 1, "entries are applied in order");
         self.applied_index = entry.id.index;
         if entry.data.is_empty() {
@@ -66,7 +62,6 @@ impl History {
             return Err(NodeError::permanent("LOG_FORKED", message));
         };
         for record in &records {
-            addressed.extend(record.parts.iter().map(|(recipient, _)| *recipient));
             let (timestamp, origin) = (record.timestamp, record.origin);
             self.resends.insert(Reached { timestamp, origin, class: record.class });
             if let Some(tag) = record.once {
@@ -79,7 +74,7 @@ impl History {
         }
         self.head = stamp;
         self.tags.forget_through(self.offset().minus(ONCE_WINDOW));
-        self.open.push(stamp.position, &entry.data, &records);
+        self.open.push(stamp.position, &entry.data, &records, addressed);
         if stamp.closes_segment {
             self.resends.forget_idle(stamp.position.offset);
             let next = Segment::new(Checkpoint { id: entry.id, stamp });

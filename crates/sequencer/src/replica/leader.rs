@@ -31,6 +31,8 @@ const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
 const SHED_AFTER: Duration = Duration::from_millis(250);
 /// A member whose new work has waited this long is told to send no faster than it is taken.
 const HOLDING_AFTER: Duration = Duration::from_millis(25);
+/// For a member that has nothing unsettled. It leaves a quarter of a second of the member's patience.
+const QUIET_HEARTBEAT: Duration = Duration::from_millis(145);
 /// Bounds how often readers can make the leader tell everybody.
 const PACE_EVERY: Duration = Duration::from_millis(50);
 
@@ -265,8 +267,11 @@ impl Leader {
                 connections.close(*connection);
             }
         }
+        let is_calm = self.paces.is_empty() && self.backlog == Backlog::Clear;
         let due = self.inlets.iter().filter(|(_, inlet)| {
-            has_news || now >= inlet.reported_at + HEARTBEAT || inlet.edition < self.roll.edition()
+            let is_quiet = inlet.unreported_weight == 0 && inlet.unsettled_weight == [0; 2];
+            let every = if is_quiet && is_calm { QUIET_HEARTBEAT } else { HEARTBEAT };
+            has_news || now >= inlet.reported_at + every || inlet.edition < self.roll.edition()
         });
         for connection in due.map(|(connection, _)| *connection).collect::<Vec<_>>() {
             self.report(now, connection, time, connections);

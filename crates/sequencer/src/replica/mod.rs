@@ -23,7 +23,7 @@ mod resends;
 mod roll;
 mod unread;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use archiving::{Archiving, Backlog};
@@ -261,7 +261,7 @@ impl Replica {
         if let Some(stamp) = progress.received.and_then(|entry| entry.stamp()) {
             self.clock.saw(now, stamp.position.offset);
         }
-        let mut addressed = BTreeSet::new();
+        let mut addressed = Vec::new();
         for entry in &progress.committed {
             self.history.apply(entry, &mut addressed)?;
             self.committed_at = Some(now.monotonic);

@@ -1,7 +1,7 @@
 //! How far the log has got with each outbox, so that what a member sends again after a change of
 //! leader is not sequenced again. An outbox sends each lane in order, so one number says it all.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use stream::wire::Lane;
 use stream::{Class, MemberId, ONCE_WINDOW, Timestamp};
@@ -10,7 +10,8 @@ use crate::entry::{Origin, Reached};
 
 #[derive(Clone, Default)]
 pub struct Resends {
-    reached: BTreeMap<(MemberId, u64, usize), Reached>,
+    /// Whatever is taken from it as a whole is sorted first.
+    reached: HashMap<(MemberId, u64, usize), Reached>,
 }
 
 fn key(origin: Origin, class: Class) -> (MemberId, u64, usize) {
@@ -33,6 +34,9 @@ impl Resends {
 
     /// Those that no entry after `time` would restore.
     pub fn through(&self, time: Timestamp) -> Vec<Reached> {
-        self.reached.values().copied().filter(|reached| reached.timestamp <= time).collect()
+        let reached = self.reached.values().copied().filter(|reached| reached.timestamp <= time);
+        let mut reached: Vec<_> = reached.collect();
+        reached.sort_unstable_by_key(|it| key(it.origin, it.class));
+        reached
     }
 }
