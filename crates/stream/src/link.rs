@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use shell::tls::{Connection, Tls};
 use shell::{Identity, NodeError, TlsFiles, frame};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::{sleep, timeout};
 
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
@@ -18,6 +18,10 @@ use crate::{
 
 /// A batch is about a megabyte at most, and only while catching up.
 const EVENT_CAPACITY: usize = 64;
+/// Most of what an idle member costs is waking up. So while batches keep coming, they are its clock:
+/// the first one after this long is a tick, and a timer goes off only when one is overdue.
+const TICK_ON_ARRIVAL_AFTER: Duration = Duration::from_millis(75);
+const OVERDUE_AFTER: Duration = Duration::from_millis(100);
 
 /// Dropping it ends the reading connection. Not reading it holds up nobody else.
 pub type Receiver = mpsc::Receiver<Event>;
@@ -37,6 +41,8 @@ struct Link {
     started: Instant,
     outbox: Mutex<Outbox>,
     has_requests: Notify,
+    /// From the reading task to the sending one.
+    tick: Notify,
     broken: AtomicBool,
 }
 
@@ -64,6 +70,7 @@ pub fn connect(
         started: Instant::now(),
         outbox: Mutex::new(Outbox::new(route.clone(), rand::random())),
         has_requests: Notify::new(),
+        tick: Notify::new(),
         broken: AtomicBool::new(false),
     });
     let (events, receiver) = mpsc::channel(EVENT_CAPACITY);
@@ -143,16 +150,16 @@ impl Link {
 
     async fn keep_sending(self: Arc<Self>, abandoned: impl Fn(&Outbox) -> bool) {
         let stopped = || self.broken.load(Ordering::Relaxed) || abandoned(&self.outbox());
-        let mut ticks = ticks();
         while !stopped() {
             let Some(replica) = self.outbox().dial(self.now()) else {
-                ticks.tick().await;
+                sleep(TICK).await;
                 self.outbox().tick(self.now());
                 continue;
             };
             let watch = async {
+                let mut patience = TICK;
                 while !stopped() && self.outbox().route().is_open() {
-                    ticks.tick().await;
+                    patience = next_patience(timeout(patience, self.tick.notified()).await.is_ok());
                     self.outbox().tick(self.now());
                     self.has_requests.notify_one();
                 }
@@ -177,7 +184,10 @@ impl Link {
                 if let Reply::Refused(refusal) = reply {
                     tracing::error!(%refusal, "the sequencer hung up");
                 }
-                self.outbox().receive(self.now(), reply);
+                let (mut outbox, now) = (self.outbox(), self.now());
+                // Or the time since the last tick would count towards the next silence.
+                outbox.tick(now);
+                outbox.receive(now, reply);
                 self.has_requests.notify_one();
             }
             Ok(())
@@ -208,14 +218,13 @@ impl Link {
     }
 
     async fn keep_reading(self: Arc<Self>, mut core: Subscription, events: mpsc::Sender<Event>) {
-        let mut ticks = ticks();
         while !events.is_closed() && !core.is_broken() {
             if let Some((replica, request)) = core.dial(self.now()) {
-                let ended = self.read_from(replica, request, &mut core, &mut ticks, &events).await;
+                let ended = self.read_from(replica, request, &mut core, &events).await;
                 tracing::debug!(replica, ?ended, "stopped reading");
                 core.route().close(self.now());
             } else {
-                ticks.tick().await;
+                sleep(TICK).await;
             }
             self.hand_on(core.tick(self.now()), &events).await;
         }
@@ -226,7 +235,6 @@ impl Link {
         replica: u8,
         request: Request,
         core: &mut Subscription,
-        ticks: &mut Interval,
         events: &mpsc::Sender<Event>,
     ) -> io::Result<()> {
         let mut subscribe = std::pin::pin!(async {
@@ -239,21 +247,26 @@ impl Link {
             tokio::select! {
                 biased;
                 replies = &mut subscribe => break replies?,
-                _ = ticks.tick() => self.hand_on(core.tick(self.now()), events).await,
+                () = sleep(TICK) => self.hand_on(core.tick(self.now()), events).await,
             }
             if !core.route().is_open() {
                 return Err(io::ErrorKind::TimedOut.into());
             }
         };
+        let (mut patience, mut ticked_at) = (TICK, self.now());
         while core.route().is_open() && !events.is_closed() {
-            tokio::select! {
-                biased;
-                _ = ticks.tick() => self.hand_on(core.tick(self.now()), events).await,
-                filled = replies.fill() => {
-                    filled?;
-                    core.route().heard();
+            let filled = timeout(patience, replies.fill()).await.ok().transpose()?;
+            let now = self.now();
+            let event = core.tick(now);
+            patience = next_patience(filled.is_some());
+            if filled.is_some() {
+                core.route().heard();
+                if now >= ticked_at + TICK_ON_ARRIVAL_AFTER {
+                    ticked_at = now;
+                    self.tick.notify_one();
                 }
             }
+            self.hand_on(event, events).await;
             while let Some(reply) = replies.buffered()? {
                 self.hand_on(core.receive(self.now(), reply), events).await;
             }
@@ -272,8 +285,6 @@ impl Link {
     }
 }
 
-fn ticks() -> Interval {
-    let mut ticks = tokio::time::interval(TICK);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    ticks
+fn next_patience(has_arrived: bool) -> Duration {
+    if has_arrived { OVERDUE_AFTER } else { TICK }
 }

@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-/// How often the cores that follow a [`Route`] should be ticked.
+/// How often the cores that follow a [`Route`] should be ticked. While replies come, half as often will do.
 pub const TICK: Duration = Duration::from_millis(50);
 
-/// Five missed heartbeats.
+/// Five missed heartbeats, or nearly three of a leader that has nothing to report.
 const PATIENCE: Duration = Duration::from_millis(400);
 const MAX_DOUBLINGS: u32 = 3;
 /// A longer gap between ticks means that we were the slow one, which is not the replica's fault.
