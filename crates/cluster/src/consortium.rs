@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use shell::ObjectStoreConfig;
 
 use crate::loopback::Loopback;
-use crate::{ClusterError, Endpoint, Node, Role, files};
+use crate::{ClusterError, Endpoint, Machine, Node, Role, files};
 
 const DEFAULT_DECISION_TIMEOUT_MS: u32 = Roster::DEFAULT_DECISION_TIMEOUT.as_millis() as u32;
 
@@ -33,9 +33,15 @@ pub struct Consortium {
     pub history_seconds: NonZero<u32>,
     #[serde(default)]
     pub retention: Retention,
+    /// With any, `init` makes a bundle for each, and every node must name one.
+    #[serde(rename = "machine", default, skip_serializing_if = "Vec::is_empty")]
+    pub machines: Vec<Machine>,
+    /// In place of `objects`. The first has the archive, and they take turns at the participants.
+    #[serde(rename = "object_server", default, skip_serializing_if = "Vec::is_empty")]
+    pub object_servers: Vec<ServerPlan>,
     /// Three or five.
     #[serde(rename = "sequencer")]
-    pub sequencers: Vec<SequencerPlan>,
+    pub sequencers: Vec<ServerPlan>,
     /// Two.
     #[serde(rename = "mediator")]
     pub mediators: Vec<MediatorPlan>,
@@ -53,10 +59,13 @@ fn default_decision_timeout_ms() -> u32 {
     DEFAULT_DECISION_TIMEOUT_MS
 }
 
+/// A sequencer replica, or an object server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct SequencerPlan {
-    /// For members and for the other replicas.
+pub struct ServerPlan {
+    /// Needed if the consortium lists machines.
+    pub machine: Option<String>,
+    /// Where other nodes dial it.
     pub address: Endpoint,
     pub health: Endpoint,
 }
@@ -65,6 +74,8 @@ pub struct SequencerPlan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MediatorPlan {
+    /// Needed if the consortium lists machines.
+    pub machine: Option<String>,
     pub health: Endpoint,
 }
 
@@ -80,6 +91,8 @@ pub struct ParticipantPlan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReplicaPlan {
+    /// Needed if the consortium lists machines.
+    pub machine: Option<String>,
     pub api: Endpoint,
     pub health: Endpoint,
 }
@@ -118,11 +131,10 @@ impl InstrumentPlan {
 impl Consortium {
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
         let consortium: Self = files::read_toml(path)?;
-        consortium.check().map_err(|error| ClusterError {
+        consortium.checked().map_err(|error| ClusterError {
             message: format!("{}: {}", path.display(), error.message),
             ..error
-        })?;
-        Ok(consortium)
+        })
     }
 
     /// A consortium on this machine, at loopback addresses that no other cluster has.
@@ -138,6 +150,8 @@ impl Consortium {
             backup_interval_ms: default_backup_interval_ms(),
             history_seconds: participant::Config::default_history_seconds(),
             retention: Retention::default(),
+            machines: Vec::new(),
+            object_servers: Vec::new(),
             sequencers: Vec::new(),
             mediators: Vec::new(),
             participants: Vec::new(),
@@ -145,34 +159,45 @@ impl Consortium {
         };
         for _ in 0..sequencers {
             let (address, health) = (loopback.take()?, loopback.take()?);
-            consortium.sequencers.push(SequencerPlan { address, health });
+            consortium.sequencers.push(ServerPlan { machine: None, address, health });
         }
         for _ in 0..2 {
-            consortium.mediators.push(MediatorPlan { health: loopback.take()? });
+            consortium.mediators.push(MediatorPlan { machine: None, health: loopback.take()? });
         }
         for LocalParticipant { name, parties, replicas } in participants {
             let replicas = (0..replicas)
-                .map(|_| Ok(ReplicaPlan { api: loopback.take()?, health: loopback.take()? }))
+                .map(|_| {
+                    Ok(ReplicaPlan {
+                        machine: None,
+                        api: loopback.take()?,
+                        health: loopback.take()?,
+                    })
+                })
                 .collect::<Result<_, ClusterError>>()?;
             consortium.participants.push(ParticipantPlan { name, parties, replicas });
         }
-        consortium.check()?;
-        Ok(consortium)
+        consortium.checked()
     }
 
-    /// Sequencers, then mediators, then participants.
+    /// Sequencers, then mediators, then participants, then object servers.
     pub(crate) fn nodes(&self) -> Vec<Node> {
-        let sequencers = self.sequencers.iter().enumerate().map(|(replica, plan)| Node {
-            name: format!("sequencer-{replica}"),
-            role: Role::Sequencer,
-            participant: None,
-            replica,
-            address: Some(plan.address.advertised.to_string()),
-            health: plan.health.advertised.to_string(),
-        });
+        let server = |role: Role| {
+            move |(replica, plan): (usize, &ServerPlan)| Node {
+                name: format!("{role}-{replica}"),
+                role,
+                machine: plan.machine.clone(),
+                participant: None,
+                replica,
+                address: Some(plan.address.advertised.to_string()),
+                health: plan.health.advertised.to_string(),
+            }
+        };
+        let sequencers = self.sequencers.iter().enumerate().map(server(Role::Sequencer));
+        let object_servers = self.object_servers.iter().enumerate().map(server(Role::Objects));
         let mediators = self.mediators.iter().enumerate().map(|(replica, plan)| Node {
             name: format!("mediator-{replica}"),
             role: Role::Mediator,
+            machine: plan.machine.clone(),
             participant: None,
             replica,
             address: None,
@@ -185,18 +210,26 @@ impl Consortium {
                     _ => format!("{}-{replica}", participant.name),
                 },
                 role: Role::Participant,
+                machine: plan.machine.clone(),
                 participant: Some(participant.name.clone()),
                 replica,
                 address: Some(plan.api.advertised.to_string()),
                 health: plan.health.advertised.to_string(),
             })
         });
-        sequencers.chain(mediators).chain(participants).collect()
+        sequencers.chain(mediators).chain(participants).chain(object_servers).collect()
     }
 
-    /// Everything that the file's shape alone does not guarantee.
-    pub(crate) fn check(&self) -> Result<(), ClusterError> {
+    /// Fills in the addresses that follow from the machines, and checks everything that the file's
+    /// shape alone does not guarantee.
+    pub(crate) fn checked(self) -> Result<Self, ClusterError> {
+        let placed = self.placed().map_err(ClusterError::config)?;
+        placed.check().map(|()| placed)
+    }
+
+    fn check(&self) -> Result<(), ClusterError> {
         self.check_counts()
+            .and_then(|()| self.check_machines())
             .and_then(|()| self.retention.check().map_err(|error| error.message))
             .and_then(|()| self.check_names())
             .and_then(|()| self.check_addresses())
@@ -264,15 +297,16 @@ impl Consortium {
 
     /// Listen addresses may repeat, since they can be on different machines.
     fn check_addresses(&self) -> Result<(), String> {
-        let sequencers = self.sequencers.iter().flat_map(|plan| [&plan.address, &plan.health]);
+        let servers = self.sequencers.iter().chain(&self.object_servers);
+        let servers = servers.flat_map(|plan| [&plan.address, &plan.health]);
         let mediators = self.mediators.iter().map(|plan| &plan.health);
         let replicas = self.participants.iter().flat_map(|participant| &participant.replicas);
         let replicas = replicas.flat_map(|plan| [&plan.api, &plan.health]);
         let mut seen = BTreeSet::new();
-        for Endpoint { advertised, .. } in sequencers.chain(mediators).chain(replicas) {
+        for Endpoint { advertised, .. } in servers.chain(mediators).chain(replicas) {
             if advertised.ip().is_some_and(|ip| ip.is_unspecified()) {
                 return Err(format!(
-                    "nobody can dial {advertised}. Write {{ advertised = \"HOST:PORT\", listen = \"{advertised}\" }}."
+                    "nobody can dial {advertised}. Name its `machine`, or write {{ advertised = \"HOST:PORT\", listen = \"{advertised}\" }}."
                 ));
             }
             if !seen.insert(advertised) {
@@ -283,7 +317,10 @@ impl Consortium {
     }
 }
 
-fn check_name<Name: FromStr<Err = Problem>>(kind: &str, name: &str) -> Result<(), String> {
+pub(crate) fn check_name<Name: FromStr<Err = Problem>>(
+    kind: &str,
+    name: &str,
+) -> Result<(), String> {
     let wrong = |problem: Problem| format!("`{name}` cannot name {kind}. {}", problem.message);
     name.parse::<Name>().map(drop).map_err(wrong)
 }

@@ -30,6 +30,10 @@ pub async fn up(
     cluster: &Cluster,
     patience: Duration,
 ) -> Result<usize, ClusterError> {
+    if !cluster.machines.is_empty() {
+        let message = "this cluster has machines. Start each with `harbourline run BUNDLE`.";
+        return Err(ClusterError::config(message));
+    }
     let deadline = Instant::now() + patience;
     let already_up = running(cluster, cluster.nodes.iter())?;
     let is_down = |node: &&Node| already_up.iter().all(|(up, _)| up.name != node.name);

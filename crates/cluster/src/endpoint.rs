@@ -1,12 +1,14 @@
 //! Where a node listens, and where others reach it.
 
 use std::fmt;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZero;
 use std::str::FromStr;
 
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, MapAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// `host:port`, where the host is a name, an IPv4 address or an IPv6 address in brackets.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,11 +82,35 @@ impl From<Address> for String {
 }
 
 /// Written `"host:port"`, or `{ advertised = "host:port", listen = "0.0.0.0:port" }` where the two
-/// differ, as they do behind a load balancer or in a container.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+/// differ, as they do behind a load balancer or in a container. A node that has a machine needs
+/// only the port.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Endpoint {
     pub advertised: Address,
     pub listen: Address,
+}
+
+impl Endpoint {
+    /// A port that has yet to be given its machine's address.
+    pub(crate) fn bare(port: NonZero<u16>) -> Self {
+        Address::from(SocketAddr::from((Ipv4Addr::UNSPECIFIED, port.get()))).into()
+    }
+
+    pub(crate) fn bare_port(&self) -> Option<u16> {
+        NonZero::new(self.listen.port).filter(|port| *self == Self::bare(*port)).map(NonZero::get)
+    }
+}
+
+impl Serialize for Endpoint {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if let Some(port) = self.bare_port() {
+            return serializer.serialize_u16(port);
+        }
+        let mut table = serializer.serialize_struct("Endpoint", 2)?;
+        table.serialize_field("advertised", &self.advertised)?;
+        table.serialize_field("listen", &self.listen)?;
+        table.end()
+    }
 }
 
 impl From<Address> for Endpoint {
@@ -106,7 +132,12 @@ impl<'de> Visitor<'de> for EitherForm {
     type Value = Endpoint;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("\"HOST:PORT\", or a table with `advertised` and `listen`")
+        f.write_str("a port, \"HOST:PORT\", or a table with `advertised` and `listen`")
+    }
+
+    fn visit_i64<E: de::Error>(self, number: i64) -> Result<Endpoint, E> {
+        let port = u16::try_from(number).ok().and_then(NonZero::new);
+        port.map(Endpoint::bare).ok_or_else(|| E::custom("a port is from 1 to 65535"))
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Endpoint, E> {

@@ -3,6 +3,7 @@
 //! A node's folder gets that node's secrets and nobody else's. A participant's sealing key goes to
 //! its clients' profiles and to no node, and the authority's and governance keys to no node either.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -24,10 +25,11 @@ use crate::{Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, 
 /// For the tokens in the profiles that `init` writes. `harbourline token` issues others.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
-/// Every member's traffic passes through a sequencer, while a thousand members may share a machine.
-const SEQUENCER_THREADS: NonZero<usize> = NonZero::new(2).unwrap();
+/// Every member's traffic passes through a server, while a thousand members may share a machine.
+const SERVER_THREADS: NonZero<usize> = NonZero::new(2).unwrap();
 const MEMBER_THREADS: NonZero<usize> = NonZero::new(1).unwrap();
 
+const ARCHIVE: &str = "archive";
 const BACKUPS: &str = "backups";
 
 pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), ClusterError> {
@@ -36,13 +38,13 @@ pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), Cl
     let sequencers = cluster.nodes_with(Role::Sequencer).filter_map(|node| node.address.clone());
     let local_objects = ObjectStoreConfig::Directory { path: "../../objects".into() };
     let founding = Founding {
+        consortium,
         cluster,
         authority: Authority::generate()?,
         governance: governance_keys.public(),
         sequencers: sequencers.collect(),
         objects: consortium.objects.clone().unwrap_or(local_objects),
-        backup_interval_ms: consortium.backup_interval_ms,
-        history_seconds: consortium.history_seconds,
+        tenants: RefCell::new(vec![Vec::new(); consortium.object_servers.len()]),
     };
     founding.write_governance(&governance)?;
 
@@ -60,17 +62,19 @@ pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), Cl
     let decision_timeout = Duration::from_millis(consortium.decision_timeout_ms.into());
     let registry = Registry { roster: Roster { decision_timeout, members }, directory };
     founding.write_sequencers(consortium, &registry, &governance_keys)?;
+    founding.write_object_servers()?;
     founding.make_folder_for_backups()
 }
 
 struct Founding<'a> {
+    consortium: &'a Consortium,
     cluster: &'a Cluster,
     authority: Authority,
     governance: PublicKeys,
     sequencers: Vec<String>,
     objects: ObjectStoreConfig,
-    backup_interval_ms: NonZero<u32>,
-    history_seconds: NonZero<u32>,
+    /// For each object server, the credentials that were given out, and the folder that each opens.
+    tenants: RefCell<Vec<Vec<(String, String)>>>,
 }
 
 impl Founding<'_> {
@@ -90,6 +94,9 @@ impl Founding<'_> {
     /// not mounted. If this machine does not have the share, an operator makes it.
     fn make_folder_for_backups(&self) -> Result<(), ClusterError> {
         let ObjectStoreConfig::Directory { path } = &self.objects else { return Ok(()) };
+        if !self.consortium.object_servers.is_empty() {
+            return Ok(());
+        }
         let share = self.cluster.node_dir(&self.cluster.nodes[0].name).join(path);
         if share.is_dir() { files::create_folder(&share.join(BACKUPS)) } else { Ok(()) }
     }
@@ -108,14 +115,14 @@ impl Founding<'_> {
 
         let nodes = self.cluster.nodes_with(Role::Sequencer).zip(&consortium.sequencers);
         for (replica, (node, plan)) in (0..count).zip(nodes) {
-            let (_, tls) = self.write_identity(node, Identity::Sequencer(replica))?;
+            let (keys, tls) = self.write_identity(node, Identity::Sequencer(replica))?;
             let config = sequencer::Config {
                 replica,
                 listen: plan.address.listen.to_string(),
                 replicas: self.sequencers.clone(),
                 tls,
                 data_dir: "data".into(),
-                archive: self.objects("archive"),
+                archive: self.objects(node, &keys, None)?,
                 retention: consortium.retention,
             };
             self.write_node_file(node, &plan.health, RoleConfig::Sequencer(config))?;
@@ -130,6 +137,7 @@ impl Founding<'_> {
         for (node, plan) in self.cluster.nodes_with(Role::Mediator).zip(&consortium.mediators) {
             let (keys, tls) = self.write_identity(node, member(MemberId::MEDIATOR))?;
             let config = mediator::Config {
+                nearest_sequencer: self.consortium.sequencer_near(node, node.replica),
                 sequencers: self.sequencers.clone(),
                 tls,
                 seed: keys.secret("seed", &seed.to_hex())?,
@@ -157,12 +165,13 @@ impl Founding<'_> {
             let (certificate, key) = keys.credentials("api", &credentials)?;
             let config = participant::Config {
                 member: id,
+                nearest_sequencer: self.consortium.sequencer_near(node, id.0.into()),
                 sequencers: self.sequencers.clone(),
                 tls,
                 seed: keys.secret("seed", &seed.to_hex())?,
                 governance: self.governance,
                 data_dir: "data".into(),
-                history_seconds: self.history_seconds,
+                history_seconds: self.consortium.history_seconds,
                 api: participant::ApiConfig {
                     listen: replica.api.listen.to_string(),
                     certificate,
@@ -171,8 +180,8 @@ impl Founding<'_> {
                 },
                 backup: participant::BackupConfig {
                     replica: node.replica as u8,
-                    interval_ms: self.backup_interval_ms,
-                    store: self.objects(BACKUPS),
+                    interval_ms: self.consortium.backup_interval_ms,
+                    store: self.objects(node, &keys, Some(id))?,
                 },
             };
             self.write_node_file(node, &replica.health, RoleConfig::Participant(config))?;
@@ -202,16 +211,56 @@ impl Founding<'_> {
         write(self.cluster.participant_profile(&plan.name), "../authority.pem", None)
     }
 
-    /// A part of the object store that nothing else uses.
-    fn objects(&self, part: &str) -> ObjectStoreConfig {
-        let mut store = self.objects.clone();
-        match &mut store {
-            ObjectStoreConfig::Directory { path } => path.push(part),
-            ObjectStoreConfig::S3 { prefix, .. } => {
-                *prefix = format!("{prefix}/{part}").trim_start_matches('/').to_owned();
+    /// Where a participant's backups go, or without a `member`, the archive.
+    fn objects(
+        &self,
+        node: &Node,
+        keys: &Keys,
+        member: Option<MemberId>,
+    ) -> Result<ObjectStoreConfig, ClusterError> {
+        let part = member.map_or(ARCHIVE, |_| BACKUPS);
+        let servers = &self.consortium.object_servers;
+        if servers.is_empty() {
+            let mut store = self.objects.clone();
+            match &mut store {
+                ObjectStoreConfig::Directory { path } => path.push(part),
+                ObjectStoreConfig::S3 { prefix, .. } => {
+                    *prefix = format!("{prefix}/{part}").trim_start_matches('/').to_owned();
+                }
             }
+            return Ok(store);
         }
-        store
+        let turn = member.map_or(0, |id| 1 + usize::from(id.0 - MemberId::FIRST_PARTICIPANT.0));
+        let server = turn % servers.len();
+        let credentials = format!("{}:{}", node.name, Seed::random(&mut rand::rng()).to_hex());
+        let file = keys.secret("objects.key", &credentials)?;
+        let folder = member.map_or(part.to_owned(), |id| format!("{part}/{id}"));
+        self.tenants.borrow_mut()[server].push((credentials, folder));
+        Ok(ObjectStoreConfig::S3 {
+            bucket: objects::BUCKET.to_owned(),
+            prefix: part.to_owned(),
+            region: None,
+            endpoint: Some(format!("http://{}", servers[server].address.advertised)),
+            credentials: Some(file),
+        })
+    }
+
+    /// Call it once every other node has its credentials.
+    fn write_object_servers(&self) -> Result<(), ClusterError> {
+        let nodes = self.cluster.nodes_with(Role::Objects).zip(&self.consortium.object_servers);
+        for ((node, plan), given_out) in nodes.zip(self.tenants.take()) {
+            files::create_folder(&self.cluster.data_dir(&node.name).join(objects::BUCKET))?;
+            let keys = Keys::create(&self.cluster.node_dir(&node.name), "keys")?;
+            let mut tenants = Vec::new();
+            for (index, (credentials, folder)) in given_out.into_iter().enumerate() {
+                let credentials = keys.secret(&format!("tenant-{index}.key"), &credentials)?;
+                tenants.push(objects::Tenant { credentials, folder });
+            }
+            let listen = plan.address.listen.to_string();
+            let config = objects::Config { listen, data_dir: "data".into(), tenants };
+            self.write_node_file(node, &plan.health, RoleConfig::Objects(config))?;
+        }
+        Ok(())
     }
 
     fn write_identity(
@@ -237,7 +286,10 @@ impl Founding<'_> {
             name: node.name.clone(),
             health: health.listen.to_string(),
             pid_file: self.cluster.pid_file(&node.name).file_name().map(PathBuf::from),
-            threads: if node.role == Role::Sequencer { SEQUENCER_THREADS } else { MEMBER_THREADS },
+            threads: match node.role {
+                Role::Sequencer | Role::Objects => SERVER_THREADS,
+                Role::Mediator | Role::Participant => MEMBER_THREADS,
+            },
             role,
         };
         file.save(&self.cluster.node_file(&node.name))

@@ -5,10 +5,10 @@ use std::path::Path;
 
 use crate::files::{self, Readers};
 use crate::layout::CLUSTER_FILE;
-use crate::{Cluster, ClusterError, Consortium, Participant, founding, pid_file};
+use crate::{Cluster, ClusterError, Consortium, Participant, bundle, founding, pid_file};
 
 /// All that `init` makes beside the cluster file. Other things may share the folder.
-const FOLDERS: [&str; 4] = ["nodes", "clients", "governance", "objects"];
+const FOLDERS: [&str; 6] = ["nodes", "clients", "governance", "objects", "machines", "founding"];
 
 /// Makes the cluster in `dir`, or changes nothing. It never replaces a cluster, or part of one.
 pub fn init(consortium: &Consortium, dir: &Path) -> Result<Cluster, ClusterError> {
@@ -42,7 +42,7 @@ fn erase(cluster: &Cluster) -> Result<(), ClusterError> {
 }
 
 fn create(consortium: &Consortium, dir: &Path, disposable: bool) -> Result<Cluster, ClusterError> {
-    consortium.check()?;
+    let consortium = &consortium.clone().checked()?;
     let dir = std::path::absolute(dir).map_err(ClusterError::io("find", dir))?;
     let cluster_file = dir.join(CLUSTER_FILE);
     let folders = FOLDERS.map(|name| dir.join(name));
@@ -59,7 +59,10 @@ fn create(consortium: &Consortium, dir: &Path, disposable: bool) -> Result<Clust
 
     let cluster = describe(consortium, &dir, disposable);
     let made = founding::found(consortium, &cluster)
-        .and_then(|()| files::sync_trees(&folders))
+        .and_then(|()| if cluster.machines.is_empty() { Ok(()) } else { bundle::split(&cluster) })
+        .and_then(|()| {
+            files::sync_trees(&Vec::from_iter(folders.iter().filter(|it| it.exists()).cloned()))
+        })
         // The cluster file comes last, so that a folder which has one is complete.
         .and_then(|()| files::create(&cluster_file, &files::to_toml(&cluster)?, Readers::Anyone))
         .and_then(|()| files::sync(&cluster_file))
@@ -77,6 +80,9 @@ fn describe(consortium: &Consortium, dir: &Path, disposable: bool) -> Cluster {
     Cluster {
         dir: dir.to_owned(),
         disposable,
+        id: format!("{:016x}", rand::random::<u64>()),
+        this_machine: None,
+        machines: consortium.machines.clone(),
         decision_timeout_ms: consortium.decision_timeout_ms,
         nodes: consortium.nodes(),
         participants: participants

@@ -2,11 +2,18 @@
 //!
 //! ```text
 //! cluster.toml                    the nodes and their addresses; no secrets
-//! nodes/NAME/                     all that one machine needs: node.toml, keys/, data/, node.log
+//! nodes/NAME/                     all that one node needs: node.toml, keys/, data/, node.log
 //! clients/PARTY.toml              a client profile for one party
 //! clients/participants/NAME.toml  one for all the parties of a participant
 //! governance/                     the keys that sign the registry and certificates; no node has them
 //! objects/                        backups and archived log, apart from every data disk
+//! ```
+//!
+//! If the consortium lists machines, `nodes` and `objects` give way to:
+//!
+//! ```text
+//! machines/NAME/                  a bundle: that machine's nodes, without any data
+//! founding/                       the first entries of the log, for the first start alone
 //! ```
 
 use std::fmt;
@@ -14,7 +21,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterError, InstrumentPlan, files};
+use crate::{ClusterError, InstrumentPlan, Machine, files};
 
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
 
@@ -24,6 +31,8 @@ pub enum Role {
     Sequencer,
     Mediator,
     Participant,
+    /// Serves a folder as an object store.
+    Objects,
 }
 
 impl fmt::Display for Role {
@@ -32,6 +41,7 @@ impl fmt::Display for Role {
             Self::Sequencer => "sequencer",
             Self::Mediator => "mediator",
             Self::Participant => "participant",
+            Self::Objects => "objects",
         })
     }
 }
@@ -40,14 +50,16 @@ impl fmt::Display for Role {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Node {
-    /// `sequencer-N`, `mediator-N`, a participant's name, or that and `-1` for its second replica.
+    /// `sequencer-N`, `mediator-N`, `objects-N`, a participant's name, or that and `-1` for its
+    /// second replica.
     pub name: String,
     pub role: Role,
+    pub machine: Option<String>,
     /// The participant of which this is a replica.
     pub participant: Option<String>,
     /// Counted from 0 among the sequencers, the mediators or one participant's replicas.
     pub replica: usize,
-    /// Where a sequencer is dialled, or a participant's API. A mediator has none.
+    /// Where a server is dialled, or a participant's API. A mediator has none.
     pub address: Option<String>,
     pub health: String,
 }
@@ -68,8 +80,15 @@ pub struct Cluster {
     /// Marks a demo's cluster, which the next demo deletes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) disposable: bool,
+    /// Drawn by `init`, so that one cluster's folders are told from another's.
+    #[serde(default)]
+    pub(crate) id: String,
+    /// Set in a bundle: the machine whose nodes are in this folder.
+    pub this_machine: Option<String>,
     pub decision_timeout_ms: u32,
-    /// Sequencers, then mediators, then participants.
+    #[serde(rename = "machine", default, skip_serializing_if = "Vec::is_empty")]
+    pub machines: Vec<Machine>,
+    /// Sequencers, then mediators, then participants, then object servers.
     #[serde(rename = "node")]
     pub nodes: Vec<Node>,
     #[serde(rename = "participant")]
@@ -107,6 +126,19 @@ impl Cluster {
 
     pub fn nodes_with(&self, role: Role) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// The nodes that this folder is for: all of them, unless they were dealt out to machines.
+    pub fn nodes_here(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.machine == self.this_machine)
+    }
+
+    pub fn bundle_dir(&self, machine: &str) -> PathBuf {
+        self.dir.join("machines").join(machine)
+    }
+
+    pub fn founding_dir(&self) -> PathBuf {
+        self.dir.join("founding")
     }
 
     pub fn replicas_of<'a>(&'a self, participant: &'a str) -> impl Iterator<Item = &'a Node> {

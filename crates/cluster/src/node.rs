@@ -69,6 +69,7 @@ async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), Clu
             RoleConfig::Sequencer(config) => sequencer::run(config, report, stop.clone()).await,
             RoleConfig::Mediator(config) => mediator::run(config, report, stop.clone()).await,
             RoleConfig::Participant(config) => participant::run(config, report, stop.clone()).await,
+            RoleConfig::Objects(config) => objects::run(config, report, stop.clone()).await,
         }
     };
     let told_to_stop = async {
@@ -130,7 +131,7 @@ fn raise_open_files_limit() {
     }
 }
 
-fn out_of_resources(error: std::io::Error) -> ClusterError {
+pub(crate) fn out_of_resources(error: std::io::Error) -> ClusterError {
     let message = format!("cannot start: {error}. Raise the limits on threads and open files.");
     ClusterError::new("OUT_OF_RESOURCES", message).retryable()
 }

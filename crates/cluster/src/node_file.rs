@@ -30,6 +30,7 @@ pub enum RoleConfig {
     Sequencer(sequencer::Config),
     Mediator(mediator::Config),
     Participant(participant::Config),
+    Objects(objects::Config),
 }
 
 impl NodeFile {
@@ -62,6 +63,7 @@ impl Cluster {
             RoleConfig::Sequencer(config) => config.replicas = sequencers,
             RoleConfig::Mediator(config) => config.sequencers = sequencers,
             RoleConfig::Participant(config) => config.sequencers = sequencers,
+            RoleConfig::Objects(_) => {}
         })
     }
 }

@@ -136,6 +136,11 @@ impl Supervisor {
         self.processes().values_mut().find_map(Process::failure).map_or(Ok(()), Err)
     }
 
+    /// As [`Self::check`], for one node.
+    pub(crate) fn failure(&self, node: &str) -> Option<ClusterError> {
+        self.processes().get_mut(node)?.failure()
+    }
+
     /// `None` unless it is running or paused.
     pub fn pid(&self, node: &str) -> Option<u32> {
         self.processes().get_mut(node).and_then(Process::pid)

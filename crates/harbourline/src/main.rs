@@ -35,6 +35,10 @@ enum Command {
     Demo(commands::demo::Arguments),
     /// Make every node's keys and configuration from one file
     Init(commands::init::Arguments),
+    /// Ready a machine's disk for the ledger's very first start
+    Found(commands::found::Arguments),
+    /// Run a machine's nodes from its bundle, in the foreground, and restart any that ends
+    Run(commands::run::Arguments),
     /// Run one node, in the foreground
     Node(commands::node::Arguments),
     /// Start a whole cluster on this machine, and leave it running
@@ -79,6 +83,8 @@ enum Command {
     Bench(commands::bench::Arguments),
     /// Draw wait against load, from the reports of earlier runs
     Plot(commands::plot::Arguments),
+    /// Show what faults that somebody else injected did to a replay
+    Impact(commands::impact::Arguments),
     /// Search the nodes on this machine for a trace's memos, and fail if one has leaked
     Audit(commands::audit::Arguments),
     /// Print a consortium file for `init` that has all that a trace needs
@@ -93,6 +99,8 @@ impl Command {
             // Running a consortium.
             Self::Demo(arguments) => commands::demo::run(arguments, output),
             Self::Init(arguments) => commands::init::run(arguments, output),
+            Self::Found(arguments) => commands::found::run(arguments, output),
+            Self::Run(arguments) => commands::run::run(arguments, output),
             Self::Node(arguments) => commands::node::run(arguments, output),
             Self::Up(arguments) => commands::up::run(arguments, output),
             Self::Down(arguments) => commands::down::run(arguments, output),
@@ -117,6 +125,7 @@ impl Command {
             Self::Replay(arguments) => commands::replay::run(arguments, output),
             Self::Bench(arguments) => commands::bench::run(arguments, output),
             Self::Plot(arguments) => commands::plot::run(arguments, output),
+            Self::Impact(arguments) => commands::impact::run(arguments, output),
             Self::Audit(arguments) => commands::audit::run(arguments, output),
             Self::Consortium(arguments) => commands::consortium::run(arguments, output),
             Self::Simulate(arguments) => commands::simulate::run(arguments, output),

@@ -75,7 +75,7 @@ async fn a_second_process_on_a_data_directory_is_refused_and_harms_nothing() {
         match &mut copy.role {
             RoleConfig::Sequencer(config) => config.listen = spare.address.listen.to_string(),
             RoleConfig::Participant(config) => config.api.listen = spare.address.listen.to_string(),
-            RoleConfig::Mediator(_) => unreachable!("a mediator keeps no data"),
+            _ => unreachable!("no other node here keeps data"),
         }
         let file = file.with_file_name("copy.toml");
         copy.save(&file).unwrap();

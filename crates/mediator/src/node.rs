@@ -15,6 +15,8 @@ use crate::Mediator;
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub sequencers: Vec<String>,
+    /// The replica to read from at first. Without one, it is drawn at random.
+    pub nearest_sequencer: Option<u8>,
     pub seed: PathBuf,
     pub tls: TlsFiles,
     pub governance: PublicKeys,
@@ -38,8 +40,12 @@ async fn mediate(
     shutdown: &CancellationToken,
 ) -> Result<(), NodeError> {
     let mut mediator = Mediator::new(commit::read_keys(&config.seed)?, config.governance);
-    let (sender, mut events) =
-        stream::connect(config.sequencers.clone(), &config.tls, Mediator::START)?;
+    let (sender, mut events) = stream::connect_near(
+        config.sequencers.clone(),
+        config.nearest_sequencer,
+        &config.tls,
+        Mediator::START,
+    )?;
     let mut is_connected = false;
     loop {
         let offset = mediator.offset().0;

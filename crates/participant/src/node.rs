@@ -52,6 +52,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 4 * 256 * service::MAX_WAITING_CALLS as u32
 pub struct Config {
     pub member: MemberId,
     pub sequencers: Vec<String>,
+    /// The replica to read from at first. Without one, it is drawn at random.
+    pub nearest_sequencer: Option<u8>,
     pub seed: PathBuf,
     pub data_dir: PathBuf,
     pub tls: TlsFiles,

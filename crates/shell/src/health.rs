@@ -12,6 +12,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
+use crate::Usage;
+
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_RESPONSE_BYTES: u64 = 64 << 10;
 
@@ -32,6 +34,8 @@ pub struct Health {
     pub backed_up: u64,
     /// Something that an operator should see to, though the node can work meanwhile.
     pub warning: Option<String>,
+    /// Filled in as the answer goes out.
+    pub usage: Option<Usage>,
 }
 
 impl Health {
@@ -46,7 +50,8 @@ pub async fn serve(listener: TcpListener, health: watch::Receiver<Health>) -> io
 }
 
 async fn report(State(health): State<watch::Receiver<Health>>) -> (StatusCode, Json<Health>) {
-    let health = health.borrow().clone();
+    let usage = Usage::of(std::process::id());
+    let health = Health { usage, ..health.borrow().clone() };
     (if health.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(health))
 }
 
@@ -73,7 +78,9 @@ mod tests {
         let address = listener.local_addr().unwrap().to_string();
         let (node, health) = watch::channel(Health::waiting("a leader"));
         tokio::spawn(serve(listener, health));
-        assert_eq!(probe(&address).await.unwrap(), Health::waiting("a leader"));
+        let answer = probe(&address).await.unwrap();
+        assert!(answer.usage.is_some_and(|usage| usage.rss_kib > 0));
+        assert_eq!(Health { usage: None, ..answer }, Health::waiting("a leader"));
         node.send_replace(Health { ready: true, ..Health::default() });
         assert!(probe(&address).await.unwrap().ready);
     }

@@ -8,11 +8,13 @@ pub mod health;
 mod net;
 mod objects;
 pub mod tls;
+mod usage;
 
 pub use authority::{Authority, Credentials, Identity};
 pub use data_dir::DataDir;
 pub use error::NodeError;
 pub use health::Health;
 pub use net::listen;
-pub use objects::ObjectStoreConfig;
+pub use objects::{ObjectStoreConfig, S3Credentials};
 pub use tls::TlsFiles;
+pub use usage::Usage;

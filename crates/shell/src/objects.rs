@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +17,6 @@ pub enum ObjectStoreConfig {
     Directory {
         path: PathBuf,
     },
-    /// Credentials come from the usual `AWS_*` environment variables, or from the machine's role.
     S3 {
         bucket: String,
         #[serde(default)]
@@ -25,7 +24,28 @@ pub enum ObjectStoreConfig {
         region: Option<String>,
         /// For a server other than Amazon's.
         endpoint: Option<String>,
+        /// A file that holds `KEY_ID:SECRET`. Without one, credentials come from the usual `AWS_*`
+        /// environment variables, or from the machine's role.
+        credentials: Option<PathBuf>,
     },
+}
+
+pub struct S3Credentials {
+    pub key_id: String,
+    pub secret: String,
+}
+
+impl S3Credentials {
+    pub fn load(path: &Path) -> Result<Self, NodeError> {
+        let unusable = |why: &dyn std::fmt::Display| {
+            let message = format!("cannot use {} ({why}); restore the file", path.display());
+            NodeError::permanent("OBJECT_STORE_UNUSABLE", message)
+        };
+        let text = std::fs::read_to_string(path).map_err(|error| unusable(&error))?;
+        let parts = text.trim().split_once(':');
+        let (key_id, secret) = parts.ok_or_else(|| unusable(&"it is not KEY_ID:SECRET"))?;
+        Ok(Self { key_id: key_id.to_owned(), secret: secret.to_owned() })
+    }
 }
 
 impl ObjectStoreConfig {
@@ -52,7 +72,7 @@ impl ObjectStoreConfig {
                 let store = LocalFileSystem::new_with_prefix(path).map_err(|e| unusable(&e))?;
                 Ok(Arc::new(store.with_fsync(true)))
             }
-            Self::S3 { bucket, prefix, region, endpoint } => {
+            Self::S3 { bucket, prefix, region, endpoint, credentials } => {
                 // Callers retry for ever, and want to say meanwhile that the store is away.
                 let retry_timeout = Duration::from_secs(5);
                 let retry = RetryConfig { max_retries: 2, retry_timeout, ..RetryConfig::default() };
@@ -62,6 +82,10 @@ impl ObjectStoreConfig {
                 }
                 if let Some(endpoint) = endpoint {
                     s3 = s3.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http:"));
+                }
+                if let Some(path) = credentials {
+                    let S3Credentials { key_id, secret } = S3Credentials::load(path)?;
+                    s3 = s3.with_access_key_id(key_id).with_secret_access_key(secret);
                 }
                 let store = s3.build().map_err(|error| unusable(&error))?;
                 Ok(Arc::new(PrefixStore::new(store, prefix.as_str())))

@@ -19,7 +19,7 @@ pub mod wire;
 
 pub use attendance::Attendance;
 pub use door::{Shut, Work};
-pub use link::{Receiver, Sender, connect};
+pub use link::{Receiver, Sender, connect, connect_near};
 pub use log::*;
 pub use outbox::{Busy, Outbox};
 pub use route::{Route, TICK};

@@ -53,6 +53,16 @@ pub fn connect(
     tls: &TlsFiles,
     start: Start,
 ) -> Result<(Sender, Receiver), NodeError> {
+    connect_near(sequencers, None, tls, start)
+}
+
+/// As [`connect`], but it tries the replica `nearest` first, and so reads from it while that works.
+pub fn connect_near(
+    sequencers: Vec<String>,
+    nearest: Option<u8>,
+    tls: &TlsFiles,
+    start: Start,
+) -> Result<(Sender, Receiver), NodeError> {
     let tls = Tls::load(tls)?;
     let Identity::Member(member) = tls.identity() else {
         let message = format!("{} is not a member; give a member's certificate", tls.identity());
@@ -62,7 +72,7 @@ pub fn connect(
         let message = "list the address of every sequencer replica, in replica order";
         return Err(NodeError::permanent("BAD_CONFIG", message));
     };
-    let route = Route::new(replica_count, rand::random_range(..replica_count));
+    let route = Route::new(replica_count, nearest.unwrap_or(rand::random_range(..replica_count)));
     let link = Arc::new(Link {
         member: MemberId(member),
         sequencers,

@@ -35,7 +35,7 @@ pub struct Route {
 }
 
 impl Route {
-    /// Members choose `first` at random, which spreads readers over the replicas.
+    /// Members choose `first` in their own site or at random, which spreads readers over the replicas.
     pub fn new(replica_count: u8, first: u8) -> Self {
         assert!(replica_count > 0, "a route needs a replica");
         Self {

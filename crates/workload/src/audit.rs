@@ -104,12 +104,11 @@ pub(crate) struct Audit {
 }
 
 impl Audit {
-    pub fn start(trace: &Trace) -> Self {
-        let (world, trades) = (trace.world.clone(), trace.trades.clone());
+    pub fn start(trace: Arc<Trace>) -> Self {
         let (searches, queue) = mpsc::sync_channel::<Search>(WAITING_SEARCHES);
         let searchers = thread::spawn(move || {
-            let trades = Vec::from_iter(&trades);
-            let canaries = Canaries::new(&world, &trades);
+            let trades = Vec::from_iter(&trace.trades);
+            let canaries = Canaries::new(&trace.world, &trades);
             let (queue, tally) = (Mutex::new(queue), Mutex::default());
             let next = || queue.lock().recv().ok();
             thread::scope(|threads| {
@@ -189,10 +188,10 @@ impl Auditor {
 /// Audits the nodes of a cluster that are on this machine, as they are now. They need not be running.
 pub async fn audit_machine(
     cluster: &Cluster,
-    trace: &Trace,
+    trace: &Arc<Trace>,
     is_committed: impl Fn(TradeIndex) -> bool + Sync,
 ) -> Result<Tally, ReplayError> {
-    let audit = Audit::start(trace);
+    let audit = Audit::start(trace.clone());
     for NodeStatus { node, pid, health } in cluster::status(cluster).await? {
         if let Some(pid) = pid {
             audit.auditor.memory(&node.name, pid).await;

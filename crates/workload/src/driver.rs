@@ -26,7 +26,7 @@ use std::fs;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use cluster::{Cluster, Role};
 use ledger::Offset;
@@ -108,7 +108,7 @@ pub async fn replay(
         Venue::Running { file } => Site::borrow(&trace.world, file).await?,
     };
     earlier::widen(&mut trace.world, &site.cluster);
-    let audit = audit.then(|| (Audit::start(&trace), venue.audited_sources()));
+    let audit = audit.then(|| (Audit::start(Arc::new(trace.clone())), venue.audited_sources()));
     site.auditor = audit.as_ref().map(|(audit, _)| audit.auditor.clone());
     let mut faults = Faults::prepare(&site, &trace).await?;
     if let Some(supervisor) = site.supervisor() {
@@ -141,7 +141,13 @@ pub async fn replay(
     drop(settling);
 
     let start = Start { moment: Instant::now(), offset };
-    let play = async { Ok((play::run(&desk, start).await, Meters::read(&site).await)) };
+    let started_at = SystemTime::now();
+    if site.supervisor().is_none() {
+        // Whoever injects faults from outside waits for this.
+        eprintln!("the clock starts at {}", humantime::format_rfc3339_millis(started_at));
+    }
+    let play =
+        async { Ok((site.metered(play::run(&desk, start)).await, Meters::read(&site).await)) };
     let strike = faults.run(start.moment, async |at_ms| desk.reach(at_ms).await);
     let memory = async { Ok(sample_memory(&site, &desk.trace, start.moment).await) };
     let reader = desk.clone();
@@ -160,6 +166,7 @@ pub async fn replay(
         setup_s: (start.moment - began).as_secs_f64(),
         start_us: desk.time_us(start.moment),
         ended_at,
+        started_at,
         late_ms: played.late_ms,
         costs: after.since(&before, &site, rss_kib).await,
         faults: struck,
@@ -235,6 +242,7 @@ struct Meters {
 
 impl Meters {
     async fn read(site: &Site) -> Self {
+        site.ask_for_usage().await;
         let nodes = 0..site.cluster.nodes.len();
         Self {
             nodes_cpu_ms: nodes.map(|node| site.sample_usage(node).cpu_ms()).collect(),
@@ -255,6 +263,7 @@ impl Meters {
             role: match site.cluster.nodes[node].role {
                 Role::Sequencer => "sequencers",
                 Role::Mediator => "mediators",
+                Role::Objects => "object servers",
                 Role::Participant => "participants",
             },
             cpu_ms: spent(self.nodes_cpu_ms[node], before.nodes_cpu_ms[node]),

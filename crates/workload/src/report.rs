@@ -6,6 +6,7 @@ mod files;
 mod footprint;
 mod load;
 mod plots;
+pub mod pulse;
 mod recovery;
 mod rows;
 mod summary;
@@ -16,7 +17,7 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 use std::sync::OnceLock;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use ledger::Code;
 use serde::Serialize;
@@ -153,7 +154,7 @@ pub struct Driver {
     pub rss_mib_max: u64,
 }
 
-/// What the timed part cost. `None` for what is on other machines.
+/// What the timed part cost. `None` for what could not be measured.
 pub(crate) struct Costs {
     pub nodes_cpu_ms: Option<u64>,
     pub driver_cpu_ms: Option<u64>,
@@ -168,6 +169,8 @@ pub(crate) struct Timed {
     /// Zero on the trace's clock, on the record's.
     pub start_us: u64,
     pub ended_at: Instant,
+    /// And on this machine's wall clock.
+    pub started_at: SystemTime,
     pub late_ms: Vec<f32>,
     pub costs: Costs,
     /// One for each of the trace's, in its order.
@@ -201,6 +204,9 @@ impl Run<'_> {
                 let timeline = Timeline::new(self.trace, &rows);
                 let report = figures::report(self, &timeline, hot);
                 files::write(&dir.join("balances.jsonl"), |out| files::balances(self, out))?;
+                files::write(&dir.join(pulse::PULSE_FILE), |out| {
+                    pulse::write(&timeline, self.timed.started_at, out)
+                })?;
                 plots::write(&timeline, &report, &self.trace.faults, &dir.join("plots"))?;
                 Ok(report)
             },

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use cluster::Fleet;
 use workload::driver;
 use workload::trace::Trace;
 
@@ -14,12 +15,37 @@ use crate::output::Output;
 pub struct Arguments {
     /// The trace whose participants, parties and instruments the consortium is to have
     trace: PathBuf,
+    /// Spread the nodes over these machines, such as examples/machines.toml, by the trace's traffic
+    #[arg(long, value_name = "FILE")]
+    machines: Option<PathBuf>,
+    /// Sequencer replicas: 3 or 5
+    #[arg(long, default_value_t = SEQUENCERS)]
+    sequencers: usize,
 }
 
-/// The addresses are free ones on this machine. For other machines, edit them before `init`.
+/// Without machines, the addresses are free ones on this one.
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let consortium = driver::consortium(&Trace::load(&arguments.trace)?.world, SEQUENCERS)?;
+    let fleet = arguments.machines.as_deref().map(Fleet::load).transpose()?;
+    let trace = Trace::load(&arguments.trace)?;
+    let mut consortium = driver::consortium(&trace.world, arguments.sequencers)?;
+    if let Some(fleet) = fleet {
+        let legs = legs_by_participant(&trace);
+        let traffic =
+            |name: &str| trace.world.participant_id(name).map_or(0, |id| legs[id.index()]);
+        consortium = fleet.spread(consortium, traffic)?;
+    }
     let text = toml::to_string(&consortium).expect("a consortium is plain data");
     output.print(text, serde_json::to_value(&consortium).expect("a consortium is plain data"))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// How often one of each participant's parties is a stakeholder of a leg.
+fn legs_by_participant(Trace { world, trades, .. }: &Trace) -> Vec<u64> {
+    let mut legs = vec![0; world.participants().len()];
+    for leg in trades.iter().flat_map(|trade| &trade.legs) {
+        for party in leg.stakeholders(world) {
+            legs[world[party].participant.index()] += 1;
+        }
+    }
+    legs
 }

@@ -25,14 +25,18 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, _: Output) -> Result<ExitCode, Failure> {
+    log_to_standard_error(&arguments.log);
+    cluster::run_node(&arguments.file, arguments.owner)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn log_to_standard_error(directives: &str) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
     tracing_subscriber::fmt()
-        .with_env_filter(filter.parse_lossy(&arguments.log))
+        .with_env_filter(filter.parse_lossy(directives))
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         // Its complaint about a full disk would itself be written there, and panic.
         .log_internal_errors(false)
         .init();
-    cluster::run_node(&arguments.file, arguments.owner)?;
-    Ok(ExitCode::SUCCESS)
 }

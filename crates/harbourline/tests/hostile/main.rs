@@ -49,6 +49,7 @@ fn credentials(market: &TestCluster, node: &str) -> TlsFiles {
         RoleConfig::Sequencer(config) => config.tls,
         RoleConfig::Mediator(config) => config.tls,
         RoleConfig::Participant(config) => config.tls,
+        RoleConfig::Objects(_) => panic!("an object server has no certificate"),
     };
     let dir = market.cluster().node_dir(node);
     TlsFiles {

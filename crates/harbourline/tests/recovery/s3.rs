@@ -56,6 +56,7 @@ impl S3 {
             prefix: "test".into(),
             region: Some("eu-west-1".into()),
             endpoint: Some(self.endpoint.clone()),
+            credentials: None,
         }
     }
 

@@ -118,8 +118,14 @@ fn read_and_back_up(
     let this_thread = Builder::new_current_thread().enable_all().build().map_err(|error| {
         Stop::Wait(format!("the process's limit on open files to be raised ({error})"))
     })?;
-    let (link, events) = this_thread
-        .block_on(async { stream::connect(config.sequencers.clone(), &config.tls, start) })?;
+    let (link, events) = this_thread.block_on(async {
+        stream::connect_near(
+            config.sequencers.clone(),
+            config.nearest_sequencer,
+            &config.tls,
+            start,
+        )
+    })?;
     let context = RwLock::new(core.context().clone());
     let (state, flusher, failure) = (core.state().clone(), Flusher::default(), OnceLock::new());
     let serving = Arc::new(Serving {

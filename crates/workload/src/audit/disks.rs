@@ -47,8 +47,9 @@ pub fn search_disks(
     // Before the files, so that a memo in some other file cannot stand in for one in the store.
     tally.findings.merge(canaries.unseen_at(|host| hosts.contains(&host), is_committed));
 
-    let files = canaries.examine_nodes(&nodes).map_err(ReplayError::io("search", &nodes))?;
-    tally.add(Source::Files, files);
+    let is_elsewhere = cluster.nodes_here().next().is_none();
+    let files = if is_elsewhere { Ok(Searched::default()) } else { canaries.examine_nodes(&nodes) };
+    tally.add(Source::Files, files.map_err(ReplayError::io("search", &nodes))?);
     Ok(tally)
 }
 

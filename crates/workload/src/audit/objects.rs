@@ -33,7 +33,7 @@ impl Auditor {
         let (mut store, participant) = match NodeFile::load(&cluster.node_file(&node.name))?.role {
             RoleConfig::Sequencer(config) => (config.archive, None),
             RoleConfig::Participant(config) => (config.backup.store.clone(), Some(config)),
-            RoleConfig::Mediator(_) => return Ok(()),
+            RoleConfig::Mediator(_) | RoleConfig::Objects(_) => return Ok(()),
         };
         if let ObjectStoreConfig::Directory { path } = &mut store {
             *path = match folder.join(&path).canonicalize() {
@@ -42,6 +42,9 @@ impl Auditor {
                 Err(_) if participant.is_none() => return Ok(()),
                 Err(error) => return Err(error.into()),
             };
+        }
+        if let ObjectStoreConfig::S3 { credentials: Some(file), .. } = &mut store {
+            *file = folder.join(&file);
         }
         if !done.contains(&store) {
             self.raw(&store).await?;

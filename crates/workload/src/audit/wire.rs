@@ -28,6 +28,9 @@ pub struct Wiretap {
     mediator: Option<Arc<MediatorKeys>>,
 }
 
+const NO_OBJECT_SERVER: &str =
+    "only the driver's own cluster is tapped, and it has no object server";
+
 struct MediatorKeys {
     keyring: RwLock<Keyring>,
     governance: PublicKeys,
@@ -40,6 +43,7 @@ impl Wiretap {
         let (files, mediator) = match NodeFile::load(&cluster.node_file(&node.name))?.role {
             RoleConfig::Sequencer(config) => (config.tls, None),
             RoleConfig::Participant(config) => (config.tls, None),
+            RoleConfig::Objects(_) => unreachable!("{NO_OBJECT_SERVER}"),
             RoleConfig::Mediator(config) => {
                 let keys = commit::read_keys(&folder.join(config.seed)).map_err(unusable)?;
                 let keyring = RwLock::new(Keyring::new(MemberId::MEDIATOR, keys));
@@ -81,6 +85,7 @@ impl Wiretap {
             Role::Sequencer => Source::ToSequencers,
             Role::Mediator => Source::ToMediators,
             Role::Participant => Source::ToParticipants,
+            Role::Objects => unreachable!("{NO_OBJECT_SERVER}"),
         };
         self.auditor.public(source, format!("what {} received", self.node.name), bytes);
     }

@@ -17,6 +17,8 @@ use crate::audit::Auditor;
 use crate::trace::{InstrumentKind, World};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A node on another machine that dies takes up to this much of its time to the grave.
+const METER_INTERVAL: Duration = Duration::from_secs(2);
 /// A node may take as long as it needs to catch up, but not to stand still.
 pub const STALL_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -56,7 +58,7 @@ pub struct Site {
 
 enum Keeper {
     /// The nodes end when this is dropped.
-    Driver(Supervisor),
+    Driver(Box<Supervisor>),
     /// With the pid of each node that runs on this machine.
     SomebodyElse(Vec<Option<u32>>),
 }
@@ -73,7 +75,7 @@ impl Site {
         let mut consortium = consortium(world, sequencers)?;
         consortium.history_seconds = history_seconds.unwrap_or(consortium.history_seconds);
         let cluster = cluster::init(&consortium, dir)?;
-        Ok(Self::new(cluster.clone(), Keeper::Driver(Supervisor::new(binary, cluster))))
+        Ok(Self::new(cluster.clone(), Keeper::Driver(Box::new(Supervisor::new(binary, cluster)))))
     }
 
     /// Takes a cluster that is running already.
@@ -88,7 +90,7 @@ impl Site {
         let statuses = cluster::status(&cluster).await?;
         if let Some(silent) = statuses.iter().find(|status| status.health.is_none()) {
             let message = format!(
-                "{} does not answer at {}. Start the cluster with `harbourline up`.",
+                "{} does not answer at {}. Start the cluster with `harbourline up` or `run`.",
                 silent.node.name, silent.node.health
             );
             return Err(ReplayError { retryable: true, ..ReplayError::new("NOT_READY", message) });
@@ -143,6 +145,31 @@ impl Site {
         *usage
     }
 
+    /// Asks the nodes on other machines what they have spent. One that is silent keeps its last word.
+    pub async fn ask_for_usage(&self) {
+        let Keeper::SomebodyElse(pids) = &self.keeper else { return };
+        let ask = async |node: NodeIndex| {
+            if let Some(usage) = self.health(node).await.and_then(|health| health.usage) {
+                self.usage.lock()[node].note(usage);
+            }
+        };
+        join_all((0..pids.len()).filter(|&node| pids[node].is_none()).map(ask)).await;
+    }
+
+    /// Keeps [asking](Self::ask_for_usage) until `work` is done.
+    pub async fn metered<T>(&self, work: impl Future<Output = T>) -> T {
+        let meter = async {
+            loop {
+                tokio::time::sleep(METER_INTERVAL).await;
+                self.ask_for_usage().await;
+            }
+        };
+        tokio::select! {
+            done = work => done,
+            never = meter => never,
+        }
+    }
+
     pub async fn health(&self, node: NodeIndex) -> Option<Health> {
         let health = health::probe(&self.cluster.nodes[node].health).await.ok()?;
         self.auditor.iter().for_each(|auditor| auditor.health(self.name(node), &health));
@@ -167,7 +194,8 @@ impl Site {
         let (name, mut reached, mut moved_at) = (self.name(node), 0, Instant::now());
         loop {
             let health = self.health(node).await.unwrap_or(Health::waiting("its health check"));
-            if health.ready && health.offset > offset {
+            let reads_log = self.cluster.nodes[node].role != Role::Objects;
+            if health.ready && (health.offset > offset || !reads_log) {
                 return Ok(());
             }
             if health.offset.min(offset) > reached {

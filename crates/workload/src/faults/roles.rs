@@ -50,7 +50,12 @@ impl Roles {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        join_all(site.select(|node| node.role != Role::Participant).into_iter().map(watch)).await;
+        join_all(
+            site.select(|node| matches!(node.role, Role::Sequencer | Role::Mediator))
+                .into_iter()
+                .map(watch),
+        )
+        .await;
     }
 
     pub fn hear(&self, node: NodeIndex, health: Health) {

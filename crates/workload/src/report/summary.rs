@@ -38,6 +38,9 @@ impl fmt::Display for Report {
         if self.audit.contains_key(&Source::Health) {
             f.write_str(&audit::describe(&self.audit))?;
         }
+        if self.audit.get(&Source::Files).is_some_and(|files| files.bytes == 0) {
+            writeln!(f, "no disk was here to search for canaries: run `audit` on each machine")?;
+        }
         if self.violations.is_empty() {
             writeln!(f, "every guarantee held")?;
         }

@@ -1,0 +1,181 @@
+//! One machine's share of a consortium, and the folder in which that machine keeps its data.
+//!
+//! ```text
+//! BUNDLE/cluster.toml                 as the cluster's, and which machine this is
+//! BUNDLE/nodes/NAME/{node.toml,keys}  for each node of this machine, and no other
+//! DATA/                               a cluster's folder, whose files and keys link to the bundle
+//! ```
+//!
+//! A bundle is only ever read, and holds no log. So it never gets old: with an empty data folder it
+//! is a node that has lost its disk, never one that has a ledger of its own. The first entries of the
+//! log are in a folder apart, which only [`Bundle::found`] reads.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use crate::files::{self, Readers};
+use crate::layout::CLUSTER_FILE;
+use crate::{Cluster, ClusterError, Node, Role};
+
+/// In a data folder: the id of the cluster whose data it is.
+const OWNER_FILE: &str = "cluster.id";
+
+/// Deals the nodes of a cluster that has just been made out to its machines.
+pub(crate) fn split(cluster: &Cluster) -> Result<(), ClusterError> {
+    let rename =
+        |from: &Path, to: &Path| fs::rename(from, to).map_err(ClusterError::io("move", from));
+    files::create_folder(&cluster.founding_dir())?;
+    for machine in &cluster.machines {
+        let dir = cluster.bundle_dir(&machine.name);
+        files::create_folder(&dir.join("nodes"))?;
+        let bundle = Cluster { dir, this_machine: Some(machine.name.clone()), ..cluster.clone() };
+        for Node { name, role, .. } in bundle.nodes_here() {
+            let data_dir = cluster.data_dir(name);
+            if *role == Role::Sequencer {
+                rename(&data_dir, &cluster.founding_dir().join(name))?;
+            } else if data_dir.exists() {
+                fs::remove_dir_all(&data_dir).map_err(ClusterError::io("delete", &data_dir))?;
+            }
+            rename(&cluster.node_dir(name), &bundle.node_dir(name))?;
+        }
+        files::create(&bundle.dir.join(CLUSTER_FILE), &files::to_toml(&bundle)?, Readers::Anyone)?;
+    }
+    let (nodes, objects) = (cluster.dir.join("nodes"), cluster.objects_dir());
+    fs::remove_dir(&nodes).map_err(ClusterError::io("delete", &nodes))?;
+    fs::remove_dir(&objects).map_err(ClusterError::io("delete", &objects))?;
+    let founding = cluster.founding_dir().join(OWNER_FILE);
+    files::create(&founding, &cluster.id, Readers::Anyone)
+}
+
+pub struct Bundle(Cluster);
+
+impl Bundle {
+    pub fn load(path: &Path) -> Result<Self, ClusterError> {
+        let cluster = Cluster::load(path)?;
+        if cluster.this_machine.is_none() {
+            return Err(ClusterError::config(format!(
+                "{} is no machine's bundle. Name one of the folders that `init` made in machines/.",
+                path.display()
+            )));
+        }
+        Ok(Self(cluster))
+    }
+
+    /// Makes `data` the folder of this machine's nodes, if it is not yet, and returns it as a cluster.
+    /// With `logs`, each node's log is kept there.
+    pub fn unpack(&self, data: &Path, logs: Option<&Path>) -> Result<Cluster, ClusterError> {
+        let (bundle, dir) = (&self.0, absolute(data)?);
+        if dir == bundle.dir {
+            return Err(ClusterError::config("the bundle holds no data. Name another folder."));
+        }
+        let home = Cluster { dir, ..bundle.clone() };
+        files::create_folder(&home.dir)?;
+        self.claim(&home.dir)?;
+        link(&bundle.dir.join(CLUSTER_FILE), &home.dir.join(CLUSTER_FILE))?;
+        for Node { name, .. } in bundle.nodes_here() {
+            files::create_folder(&home.node_dir(name))?;
+            if !home.data_dir(name).exists() {
+                files::create_private_folder(&home.data_dir(name))?;
+            }
+            link(&bundle.node_file(name), &home.node_file(name))?;
+            link(&bundle.node_dir(name).join("keys"), &home.node_dir(name).join("keys"))?;
+            if let Some(logs) = logs {
+                files::create_folder(logs)?;
+                link(&absolute(logs)?.join(format!("{name}.log")), &home.log_file(name))?;
+            }
+            // A node syncs what it puts in its directory, but not the way there.
+            home.node_dir(name).ancestors().take(4).try_for_each(files::sync)?;
+        }
+        Ok(home)
+    }
+
+    /// Keeps one consortium's nodes from starting on another's data.
+    fn claim(&self, data: &Path) -> Result<(), ClusterError> {
+        let file = data.join(OWNER_FILE);
+        if !file.exists() {
+            let draft = file.with_extension("new");
+            fs::write(&draft, &self.0.id).map_err(ClusterError::io("write", &draft))?;
+            files::sync(&draft)?;
+            fs::rename(&draft, &file).map_err(ClusterError::io("write", &file))?;
+        }
+        self.check_owner(data)
+    }
+
+    fn check_owner(&self, folder: &Path) -> Result<(), ClusterError> {
+        let file = folder.join(OWNER_FILE);
+        if fs::read_to_string(&file).map_err(ClusterError::io("read", &file))? != self.0.id {
+            return Err(ClusterError::config(format!(
+                "{} belongs to another `init` than this bundle. Name another folder.",
+                folder.display()
+            )));
+        }
+        Ok(())
+    }
+
+    /// Before the ledger's first start: gives this machine's sequencers the first entries of the
+    /// log, and its object servers an empty bucket. Returns the nodes that needed it.
+    pub async fn found(&self, founding: &Path, data: &Path) -> Result<Vec<String>, ClusterError> {
+        self.check_owner(founding)?;
+        let home = self.unpack(data, None)?;
+        let already = |why: String| {
+            let message = format!("{why}. A ledger is founded once: just `run` this machine.");
+            Err(ClusterError::new("ALREADY_FOUNDED", message))
+        };
+        let needs_founding = |node: &&Node| matches!(node.role, Role::Sequencer | Role::Objects);
+        let nodes: Vec<_> = home.nodes_here().filter(needs_founding).collect();
+        for node in &nodes {
+            if !list(&home.data_dir(&node.name))?.is_empty() {
+                return already(format!("{} has data", node.name));
+            }
+        }
+        for node in home.nodes_with(Role::Sequencer).filter(|_| !nodes.is_empty()) {
+            if shell::health::probe(&node.health).await.is_ok_and(|health| health.ready) {
+                return already(format!("{} is serving the log", node.name));
+            }
+        }
+        for Node { name, role, .. } in &nodes {
+            // Whole or not at all, so that it can be tried again.
+            let (data_dir, draft) = (home.data_dir(name), home.node_dir(name).join("founding"));
+            let _ = fs::remove_dir_all(&draft);
+            files::create_private_folder(&draft)?;
+            if *role == Role::Objects {
+                files::create_folder(&draft.join(objects::BUCKET))?;
+            } else {
+                for file in list(&founding.join(name))? {
+                    let copy = draft.join(file.file_name().expect("a listed file has a name"));
+                    fs::copy(&file, copy).map_err(ClusterError::io("copy", &file))?;
+                }
+            }
+            files::sync_trees(std::slice::from_ref(&draft))?;
+            fs::rename(&draft, &data_dir).map_err(ClusterError::io("replace", &data_dir))?;
+            files::sync(&home.node_dir(name))?;
+        }
+        Ok(nodes.iter().map(|node| node.name.clone()).collect())
+    }
+}
+
+fn absolute(path: &Path) -> Result<PathBuf, ClusterError> {
+    std::path::absolute(path).map_err(ClusterError::io("find", path))
+}
+
+fn list(folder: &Path) -> Result<Vec<PathBuf>, ClusterError> {
+    let entries = fs::read_dir(folder).and_then(|it| it.map(|entry| Ok(entry?.path())).collect());
+    entries.map_err(ClusterError::io("list", folder))
+}
+
+/// Writes nothing if the link is right, so that a machine whose disk is full still starts. It
+/// replaces only links: a real file may be somebody's only copy.
+fn link(target: &Path, link: &Path) -> Result<(), ClusterError> {
+    let failed = ClusterError::io("link", link);
+    match fs::read_link(link) {
+        Ok(present) if present == target => return Ok(()),
+        Ok(_) => fs::remove_file(link).map_err(failed)?,
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        Err(_) => {
+            let message = format!("{} is in the way of a link. Move it away.", link.display());
+            return Err(ClusterError::config(message));
+        }
+    }
+    std::os::unix::fs::symlink(target, link).map_err(failed)
+}

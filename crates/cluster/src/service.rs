@@ -1,0 +1,63 @@
+//! A machine's nodes as one service: in the foreground, and started again whenever they end.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use shell::DataDir;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::node::out_of_resources;
+use crate::{Cluster, ClusterError, Supervisor};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+const FIRST_DELAY: Duration = Duration::from_millis(100);
+/// A node that has run for this long is no longer taken to be failing at its start.
+const LONGEST_DELAY: Duration = Duration::from_secs(10);
+
+/// Runs this machine's nodes until SIGTERM or SIGINT. It waits for no other machine, as each node
+/// waits by itself for what it needs. No node outlives this process, however it ends.
+pub async fn serve(binary: &Path, cluster: Cluster) -> Result<(), ClusterError> {
+    let _alone = DataDir::lock(cluster.dir())?;
+    let mut terminate = signal(SignalKind::terminate()).map_err(out_of_resources)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(out_of_resources)?;
+    let supervisor = Supervisor::new(binary, cluster);
+    let nodes = supervisor.cluster().nodes_here().map(|node| keep_running(&supervisor, &node.name));
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        // A machine that has no nodes has nothing to keep, and still waits to be stopped.
+        () = async { futures::future::join_all(nodes).await; std::future::pending().await } => {}
+    }
+    tracing::info!("stopping");
+    supervisor.stop_all().await;
+    Ok(())
+}
+
+async fn keep_running(supervisor: &Supervisor, node: &str) {
+    let mut delay = FIRST_DELAY;
+    loop {
+        let started = Instant::now();
+        let error = match supervisor.start_node(node) {
+            Ok(()) => {
+                tracing::info!(node, pid = supervisor.pid(node), "started");
+                ending(supervisor, node).await
+            }
+            Err(error) => error,
+        };
+        if started.elapsed() > LONGEST_DELAY {
+            delay = FIRST_DELAY;
+        }
+        tracing::error!(node, %error, ?delay, "ended, and will be started again");
+        tokio::time::sleep(delay).await;
+        delay = (delay * 2).min(LONGEST_DELAY);
+    }
+}
+
+async fn ending(supervisor: &Supervisor, node: &str) -> ClusterError {
+    loop {
+        if let Some(error) = supervisor.failure(node) {
+            return error;
+        }
+        tokio::time::sleep(WATCH_INTERVAL).await;
+    }
+}

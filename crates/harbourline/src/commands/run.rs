@@ -1,0 +1,29 @@
+//! `harbourline run`: runs one machine's nodes, in the foreground.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use cluster::Bundle;
+
+use super::{block_on, this_binary};
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// This machine's bundle, which is only read
+    bundle: PathBuf,
+    /// Where the nodes keep their data. If it is empty, they recover it from the other machines
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Where each node's NAME.log goes [default: beside its data]
+    #[arg(long, value_name = "DIR")]
+    logs: Option<PathBuf>,
+}
+
+pub fn run(Arguments { bundle, data, logs }: Arguments, _: Output) -> Result<ExitCode, Failure> {
+    super::node::log_to_standard_error("info");
+    let cluster = Bundle::load(&bundle)?.unpack(&data, logs.as_deref())?;
+    block_on(async { Ok(cluster::serve(&this_binary()?, cluster).await?) })?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,344 @@
+//! A consortium on several machines, played by loopback addresses: each runs from its own bundle.
+
+mod support;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use cluster::{Cluster, Consortium, NodeFile, NodeStatus, ObjectStoreConfig, Role, RoleConfig};
+use futures::TryStreamExt;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use object_store::{Error, ObjectStoreExt};
+use serde_json::json;
+use support::replay::{Results, replay, scratch, write_trace};
+use support::{eventually, failure, harbourline, success};
+use tempfile::TempDir;
+
+const PEAK: [&str; 10] =
+    ["--scale", "0.03", "--contracts", "3000", "--rate", "30", "--seconds", "3", "--replicas", "2"];
+/// Name, site and roles.
+const MACHINES: [(&str, &str, &str); 5] = [
+    ("east-1", "east", r#"["sequencer", "mediator", "participant"]"#),
+    ("east-2", "east", r#"["sequencer", "mediator", "participant"]"#),
+    ("west-1", "west", r#"["sequencer", "mediator", "participant"]"#),
+    ("north-1", "north", r#"["sequencer", "objects"]"#),
+    ("north-2", "north", r#"["objects"]"#),
+];
+
+/// Dropping it cuts the power of every machine.
+struct Estate {
+    /// What the operator has: `cluster.toml` and the clients' profiles.
+    cluster: Cluster,
+    services: BTreeMap<String, Child>,
+    dir: TempDir,
+}
+
+impl Estate {
+    /// Goes from a trace to bundles, each of which has been moved to a folder of its own.
+    fn init() -> Self {
+        let dir = scratch();
+        let path = |name: &str| dir.path().join(name);
+        let into = |name: &str, command: &mut Command| {
+            let file = File::create(path(name)).expect("room for a file");
+            assert!(command.stdout(file).status().expect("the binary runs").success());
+        };
+        into("trace.jsonl", harbourline().args(["trace", "peak", "--seed", "5"]).args(PEAK));
+        let network = format!("127.{}.{}", rand::random_range(1..255), rand::random_range(1..255));
+        let mut fleet = "first_port = 9100\n".to_owned();
+        for (host, (name, site, roles)) in (1..).zip(MACHINES) {
+            fleet += &format!(
+                "[[machine]]\nname = '{name}'\naddress = '{network}.{host}'\nsite = '{site}'\n\
+                 roles = {roles}\n"
+            );
+        }
+        fs::write(path("machines.toml"), fleet).expect("room for a file");
+        let spread = ["consortium", "trace.jsonl", "--machines", "machines.toml"];
+        into("consortium.toml", harbourline().current_dir(&dir).args(spread));
+        let consortium = Consortium {
+            decision_timeout_ms: 20_000,
+            backup_interval_ms: 200.try_into().expect("not zero"),
+            ..Consortium::load(&path("consortium.toml")).expect("what was printed can be read")
+        };
+        let cluster = cluster::init(&consortium, &path("operator")).expect("init succeeds");
+        for (name, ..) in MACHINES {
+            fs::create_dir(path(name)).expect("room for a folder");
+            fs::rename(cluster.bundle_dir(name), path(name).join("bundle")).expect("a bundle");
+        }
+        Self { cluster, services: BTreeMap::new(), dir }
+    }
+
+    async fn start() -> Self {
+        let mut estate = Self::init();
+        for (machine, ..) in MACHINES {
+            success(&mut estate.found(machine));
+        }
+        MACHINES.iter().for_each(|(machine, ..)| estate.boot(machine));
+        estate.all_ready().await;
+        estate
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn on(&self, machine: &str, arguments: &[&str]) -> Command {
+        let mut command = harbourline();
+        command.current_dir(self.path(machine)).env("NO_PROXY", "*").args(arguments);
+        command
+    }
+
+    fn found(&self, machine: &str) -> Command {
+        self.on(machine, &["found", "bundle", "--data", "disk", "--from", "../operator/founding"])
+    }
+
+    fn boot(&mut self, machine: &str) {
+        let service = self.on(machine, &["run", "bundle", "--data", "disk"]).spawn();
+        self.services.insert(machine.to_owned(), service.expect("the binary runs"));
+    }
+
+    /// Leaves it off, with its bundle and an empty disk.
+    async fn lose(&mut self, machine: &str) {
+        let mut service = self.services.remove(machine).expect("it is running");
+        service.kill().and_then(|()| service.wait()).expect("it can be killed");
+        let disk = self.path(machine).join("disk");
+        let home = Cluster::load(&disk).expect("a data folder is a cluster's folder");
+        eventually("its nodes have gone with it", async || {
+            let statuses = cluster::status(&home).await.expect("a status");
+            statuses.iter().all(|status| status.pid.is_none()).then_some(())
+        })
+        .await;
+        fs::remove_dir_all(disk).expect("the disk can be erased");
+    }
+
+    fn machine_of(&self, node: &str) -> String {
+        self.cluster.node(node).expect("a node").machine.clone().expect("a machine")
+    }
+
+    async fn until<T>(&self, what: &str, holds: impl Fn(&[NodeStatus]) -> Option<T>) -> T {
+        eventually(what, async || holds(&cluster::status(&self.cluster).await.ok()?)).await
+    }
+
+    async fn all_ready(&self) {
+        let is_ready = |status: &NodeStatus| status.health.as_ref().is_some_and(|it| it.ready);
+        self.until("all are ready", |all| all.iter().all(is_ready).then_some(())).await;
+    }
+
+    /// On a used cluster, the checker also holds every balance against all the earlier trades.
+    fn replay(&self, name: &str) -> Results {
+        let mut command = replay(&self.path("trace.jsonl"), &self.path(name));
+        let results =
+            Results::of(command.arg("--cluster").arg(self.cluster.dir()), &self.path(name));
+        assert!(results.report["wait_ms"]["max"].is_f64(), "a fundable trade did not commit");
+        results
+    }
+
+    fn node_file(&self, node: &str) -> (PathBuf, RoleConfig) {
+        let folder = self.path(&self.machine_of(node)).join("bundle/nodes").join(node);
+        let file = NodeFile::load(&folder.join("node.toml")).expect("a node's file");
+        (folder, file.role)
+    }
+}
+
+impl Drop for Estate {
+    fn drop(&mut self) {
+        for service in self.services.values_mut() {
+            let _ = service.kill().and_then(|()| service.wait());
+        }
+    }
+}
+
+fn files_under(dir: &Path) -> BTreeMap<PathBuf, String> {
+    let mut files = BTreeMap::new();
+    for entry in fs::read_dir(dir).expect("a folder") {
+        let path = entry.expect("an entry").path();
+        if path.is_dir() {
+            files.append(&mut files_under(&path));
+        } else {
+            let content = fs::read(&path).expect("a file");
+            files.insert(path, String::from_utf8_lossy(&content).into_owned());
+        }
+    }
+    files
+}
+
+fn signal(pid: u32, signal: Signal) {
+    kill(Pid::from_raw(pid as i32), signal).expect("the process is ours");
+}
+
+#[test]
+fn a_bundle_has_no_log_and_no_secret_but_those_of_its_own_nodes() {
+    let estate = Estate::init();
+    let bundles = MACHINES.map(|(name, ..)| (name, files_under(&estate.path(name))));
+    let holders = |secret: &str| -> BTreeSet<_> {
+        let has = |files: &BTreeMap<_, String>| files.values().any(|it| it.contains(secret.trim()));
+        bundles.iter().filter(|(_, files)| has(files)).map(|(name, _)| (*name).to_owned()).collect()
+    };
+    let is_secret =
+        |path: &Path| path.ends_with("seed") || path.extension() == Some("key".as_ref());
+
+    for node in estate.cluster.nodes.iter().filter(|node| node.role != Role::Objects) {
+        let (folder, _) = estate.node_file(&node.name);
+        assert!(!folder.join("data").exists());
+        let secrets: Vec<_> =
+            files_under(&folder).into_iter().filter(|it| is_secret(&it.0)).collect();
+        assert!(secrets.len() >= 2);
+        for (path, secret) in secrets {
+            let mut found = holders(&secret);
+            assert!(found.remove(&estate.machine_of(&node.name)));
+            // Replicas of one member are one identity, and a server must know its tenants' keys.
+            let sharers = estate.cluster.nodes.iter().filter(|other| match path.file_name() {
+                Some(name) if name == "objects.key" => other.role == Role::Objects,
+                Some(name) if name == "seed" || name == "token.key" => {
+                    (other.role, &other.participant) == (node.role, &node.participant)
+                }
+                _ => false,
+            });
+            let allowed = sharers.filter_map(|other| other.machine.clone()).collect();
+            assert!(found.len() <= 1 && found.is_subset(&allowed), "{found:?} have {path:?}");
+        }
+    }
+    let governance = files_under(&estate.path("operator/governance"));
+    let mut others: Vec<_> = governance.into_iter().filter(|it| is_secret(&it.0)).collect();
+    assert_eq!(others.len(), 3);
+    for party in estate.cluster.participants.iter().flat_map(|host| &host.parties) {
+        let path = estate.cluster.party_profile(party);
+        let profile = client::Profile::load(&path).unwrap();
+        others.extend([(path.clone(), profile.sealing_key.to_hex()), (path, profile.token)]);
+    }
+    for (path, secret) in others {
+        assert_eq!(holders(&secret), BTreeSet::new(), "{path:?}");
+    }
+}
+
+#[test]
+fn replicas_are_in_different_sites_and_members_read_in_their_own() {
+    let estate = Estate::init();
+    let site = |node: &cluster::Node| {
+        MACHINES.iter().find(|it| Some(it.0) == node.machine.as_deref()).unwrap().1
+    };
+    let sequencers: Vec<_> = estate.cluster.nodes_with(Role::Sequencer).map(site).collect();
+    assert_eq!(BTreeSet::from_iter(&sequencers).len(), 3);
+    assert_eq!(BTreeSet::from_iter(estate.cluster.nodes_with(Role::Mediator).map(site)).len(), 2);
+    assert_eq!(BTreeSet::from_iter(estate.cluster.replicas_of("p001").map(site)).len(), 2);
+    for node in &estate.cluster.nodes {
+        let nearest = match estate.node_file(&node.name).1 {
+            RoleConfig::Mediator(config) => config.nearest_sequencer,
+            RoleConfig::Participant(config) => config.nearest_sequencer,
+            _ => continue,
+        };
+        assert_eq!(sequencers[usize::from(nearest.unwrap())], site(node), "{}", node.name);
+    }
+}
+
+#[tokio::test]
+async fn a_replaced_machine_comes_back_by_itself_with_every_commit() {
+    let mut estate = Estate::start().await;
+    let first = estate.replay("first");
+    assert!(first.report["cpu_ms_per_trade"].as_f64().unwrap() > 0.0);
+    assert_eq!(first.report["rss_mib_max"].as_object().unwrap().len(), estate.cluster.nodes.len());
+    let has_backup = |it: &NodeStatus| {
+        it.node.role != Role::Participant || it.health.as_ref().is_some_and(|it| it.backed_up > 0)
+    };
+    estate.until("all have a backup", |all| all.iter().all(has_backup).then_some(())).await;
+
+    let bundle = files_under(&estate.path("west-1/bundle"));
+    estate.lose("west-1").await;
+    assert_eq!(failure(&mut estate.found("west-1")).0, "ALREADY_FOUNDED");
+    estate.boot("west-1");
+    estate.all_ready().await;
+    estate.replay("second");
+    assert!(files_under(&estate.path("west-1/bundle")) == bundle);
+
+    let audit = |machine, seed| {
+        let mut command = estate.on(machine, &["audit", "--dir", "disk", "--seed", seed]);
+        command.args(PEAK);
+        command
+    };
+    for (machine, ..) in MACHINES {
+        let report = success(&mut audit(machine, "5"));
+        assert!(report["not_checked"].is_string(), "{report}");
+    }
+    assert_eq!(audit("west-1", "6").output().unwrap().status.code(), Some(2));
+    let trace = fs::read_to_string(estate.path("trace.jsonl")).unwrap();
+    let machine = estate.machine_of("objects-1");
+    fs::write(estate.path(&machine).join("disk/nodes/objects-1/data/leak"), trace).unwrap();
+    assert_eq!(audit(&machine, "5").output().unwrap().status.code(), Some(1));
+
+    let pulse = fs::read_to_string(estate.path("first/pulse.jsonl")).unwrap();
+    let beat: serde_json::Value = serde_json::from_str(pulse.lines().nth(5).unwrap()).unwrap();
+    let fault = json!({"do": "nothing", "node": "west-1", "unix_ms": beat["unix_ms"]});
+    let faults = write_trace(&estate.path("first"), &[fault]);
+    let impact =
+        success(harbourline().arg("impact").arg(faults).arg("--dir").arg(estate.path("first")));
+    let gap_ms = impact["kinds"]["nothing"]["longest_commit_gap_ms"].as_f64().unwrap();
+    assert!(0.0 < gap_ms && gap_ms <= first.report["longest_commit_gap_ms"].as_f64().unwrap());
+}
+
+#[tokio::test]
+async fn empty_disks_neither_found_a_log_nor_pass_for_an_empty_object_store() {
+    let mut estate = Estate::init();
+    MACHINES.iter().for_each(|(machine, ..)| estate.boot(machine));
+    let waits = |status: &NodeStatus| {
+        let cause = status.health.as_ref().and_then(|health| health.waiting_for.as_deref());
+        match status.node.role {
+            Role::Sequencer => cause.is_some_and(|cause| cause.contains("founded")),
+            Role::Objects => cause.is_some_and(|cause| cause.contains("its folder")),
+            _ => cause.is_some(),
+        }
+    };
+    estate.until("all say why they wait", |all| all.iter().all(waits).then_some(())).await;
+
+    let stranger = Estate::init();
+    let mut command = stranger.on("west-1", &["run", "bundle", "--data"]);
+    assert_eq!(failure(command.arg(estate.path("west-1/disk"))).0, "BAD_CONFIG");
+}
+
+#[tokio::test]
+async fn a_node_that_dies_is_started_again_and_all_stop_with_their_service() {
+    let mut estate = Estate::start().await;
+    let pid_of_first = |all: &[NodeStatus]| Some(all[0].health.as_ref()?.usage?.pid);
+    let pid = estate.until("it answers", pid_of_first).await;
+    signal(pid, Signal::SIGKILL);
+    estate.until("it is back", |all| pid_of_first(all).filter(|new| *new != pid)).await;
+    estate.all_ready().await;
+
+    let mut second = estate.on("west-1", &["run", "bundle", "--data", "disk"]);
+    assert_eq!(failure(&mut second).0, "DATA_DIR_IN_USE");
+    for service in estate.services.values_mut() {
+        signal(service.id(), Signal::SIGTERM);
+        assert!(service.wait().unwrap().success());
+    }
+    let statuses = cluster::status(&estate.cluster).await.unwrap();
+    assert!(statuses.iter().all(|status| status.health.is_none()));
+}
+
+#[tokio::test]
+async fn an_object_server_keeps_each_member_to_its_own_backups() {
+    let estate = Estate::start().await;
+    let open = |node| {
+        let (folder, RoleConfig::Participant(config)) = estate.node_file(node) else { panic!() };
+        let mut store = config.backup.store;
+        let ObjectStoreConfig::S3 { credentials: Some(file), .. } = &mut store else { panic!() };
+        *file = folder.join(&file);
+        (store.open().unwrap(), config.member)
+    };
+    // With two servers, these two share one.
+    let ((own, member), (neighbours, _)) = (open("p001"), open("p003"));
+    let path = format!("{member}/note").into();
+    own.put(&path, "0123456789".into()).await.unwrap();
+    assert_eq!(own.get_range(&path, 2..5).await.unwrap(), "234");
+
+    assert!(matches!(neighbours.get(&path).await, Err(Error::PermissionDenied { .. })));
+    neighbours.put(&path, "forged".into()).await.unwrap_err();
+    neighbours.delete(&path).await.unwrap_err();
+    for (store, sees) in [(&own, true), (&neighbours, false)] {
+        let listed: Vec<_> = store.list(None).try_collect().await.unwrap();
+        assert_eq!(listed.iter().any(|object| object.location == path), sees);
+    }
+    assert_eq!(own.get(&path).await.unwrap().bytes().await.unwrap(), "0123456789");
+    own.delete(&path).await.unwrap();
+    assert!(matches!(own.get(&path).await, Err(Error::NotFound { .. })));
+}

@@ -1,0 +1,140 @@
+//! The few calls of S3 that nodes make, each confined to its caller's folder.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt};
+use s3s::dto::{
+    DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, GetObjectInput, GetObjectOutput,
+    ListObjectsV2Input, ListObjectsV2Output, Object, PutObjectInput, PutObjectOutput, Range,
+    StreamingBlob,
+};
+use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+
+/// Twice the largest segment of the log.
+const MAX_OBJECT_BYTES: usize = 512 << 20;
+
+pub(crate) struct Bucket {
+    store: Arc<dyn ObjectStore>,
+    /// By key id. The signature has been checked by the time a call gets here.
+    folders: BTreeMap<String, Path>,
+}
+
+impl Bucket {
+    pub(crate) fn new(store: Arc<dyn ObjectStore>) -> Self {
+        Self { store, folders: BTreeMap::new() }
+    }
+
+    pub(crate) fn admit(&mut self, key_id: String, folder: &str) {
+        self.folders.insert(key_id, folder.into());
+    }
+
+    fn folder_of<T>(&self, request: &S3Request<T>) -> S3Result<&Path> {
+        let credentials = request.credentials.as_ref();
+        let folder = credentials.and_then(|it| self.folders.get(&it.access_key));
+        folder.ok_or_else(|| s3_error!(AccessDenied))
+    }
+
+    fn path<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<Path> {
+        let path = parse(key)?;
+        let is_own = path.prefix_matches(self.folder_of(request)?);
+        if is_own { Ok(path) } else { Err(s3_error!(AccessDenied)) }
+    }
+}
+
+/// Refuses `.` and `..`, so that a prefix cannot be left again.
+fn parse(key: &str) -> S3Result<Path> {
+    Path::parse(key).map_err(|_| s3_error!(InvalidArgument, "that is no object's name"))
+}
+
+/// Only an object that is really absent may be called so: the caller takes it for damage.
+fn failed(error: object_store::Error) -> S3Error {
+    if let object_store::Error::NotFound { .. } = error {
+        return s3_error!(NoSuchKey);
+    }
+    tracing::warn!(%error, "a call failed");
+    s3_error!(InternalError)
+}
+
+#[async_trait::async_trait]
+impl S3 for Bucket {
+    async fn put_object(
+        &self,
+        request: S3Request<PutObjectInput>,
+    ) -> S3Result<S3Response<PutObjectOutput>> {
+        let path = self.path(&request, &request.input.key)?;
+        let mut body = Body::from(request.input.body.ok_or_else(|| s3_error!(IncompleteBody))?);
+        let content = body.store_all_limited(MAX_OBJECT_BYTES).await;
+        let content = content.map_err(|_| s3_error!(IncompleteBody))?;
+        let put = self.store.put(&path, content.into()).await.map_err(failed)?;
+        let e_tag = put.e_tag.map(|tag| s3s::dto::ETag::Strong(tag.replace('"', "")));
+        Ok(S3Response::new(PutObjectOutput { e_tag, ..PutObjectOutput::default() }))
+    }
+
+    async fn get_object(
+        &self,
+        request: S3Request<GetObjectInput>,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
+        let path = self.path(&request, &request.input.key)?;
+        let range = request.input.range.map(|range| match range {
+            Range::Int { first, last: None } => GetRange::Offset(first),
+            Range::Int { first, last: Some(last) } => (first..last.saturating_add(1)).into(),
+            Range::Suffix { length } => GetRange::Suffix(length),
+        });
+        let options = GetOptions::new().with_range(range.clone());
+        let found = self.store.get_opts(&path, options).await.map_err(failed)?;
+        let (part, size) = (found.range.clone(), found.meta.size);
+        let content = found.bytes().await.map_err(failed)?;
+        let last = part.end.saturating_sub(1);
+        Ok(S3Response::new(GetObjectOutput {
+            content_length: Some(content.len() as i64),
+            content_range: range.map(|_| format!("bytes {}-{last}/{size}", part.start)),
+            body: Some(StreamingBlob::from(Body::from(content))),
+            ..GetObjectOutput::default()
+        }))
+    }
+
+    /// In one page, as a tenant has some thousands of objects at most. A prefix is a whole folder.
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> S3Result<S3Response<ListObjectsV2Output>> {
+        let asked = request.input.prefix.as_deref().unwrap_or_default();
+        let own = self.folder_of(&request)?;
+        let folder = match own.prefix_matches(&parse(asked)?) {
+            true => own.clone(),
+            false => self.path(&request, asked)?,
+        };
+        let objects = self.store.list(Some(&folder)).map_ok(|object| Object {
+            key: Some(object.location.into()),
+            size: Some(object.size as i64),
+            last_modified: Some(SystemTime::from(object.last_modified).into()),
+            ..Object::default()
+        });
+        let mut objects: Vec<_> = objects.try_collect().await.map_err(failed)?;
+        objects.sort_by(|a, b| a.key.cmp(&b.key));
+        Ok(S3Response::new(ListObjectsV2Output {
+            contents: Some(objects),
+            is_truncated: Some(false),
+            ..ListObjectsV2Output::default()
+        }))
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> S3Result<S3Response<DeleteObjectsOutput>> {
+        let mut deleted = Vec::new();
+        for object in &request.input.delete.objects {
+            match self.store.delete(&self.path(&request, &object.key)?).await {
+                Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(failed(error)),
+            }
+            deleted.push(DeletedObject { key: Some(object.key.clone()), ..Default::default() });
+        }
+        Ok(S3Response::new(DeleteObjectsOutput { deleted: Some(deleted), ..Default::default() }))
+    }
+}

@@ -1,0 +1,118 @@
+//! A folder served as an S3 bucket, for a consortium that has no object store of its own.
+//!
+//! **Invariant.** An object whose put was answered survives a loss of power, and no object is ever
+//! seen in part: it is synced, renamed into place, and its folder synced, before the answer. The log
+//! is pruned on the strength of that answer.
+//!
+//! It keeps one copy, on one disk. If the bucket's folder is gone, it waits, since an empty bucket
+//! would tell a restoring node that it has no backup.
+
+mod bucket;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use s3s::auth::SimpleAuth;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use serde::{Deserialize, Serialize};
+use shell::{DataDir, Health, NodeError, ObjectStoreConfig, S3Credentials};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use self::bucket::Bucket;
+
+/// The only bucket, and the name of its folder in the data directory.
+pub const BUCKET: &str = "ledger";
+const MAX_CONNECTIONS: usize = 4096;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub listen: String,
+    pub data_dir: PathBuf,
+    #[serde(rename = "tenant", default)]
+    pub tenants: Vec<Tenant>,
+}
+
+/// Whoever holds these credentials may use this folder of the bucket, and sees nothing else of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tenant {
+    pub credentials: PathBuf,
+    pub folder: String,
+}
+
+/// Serves until `shutdown`. There is nothing to flush.
+pub async fn run(
+    config: Config,
+    health: watch::Sender<Health>,
+    shutdown: CancellationToken,
+) -> Result<(), NodeError> {
+    let serve = async {
+        let data_dir = DataDir::lock(&config.data_dir)?;
+        let folder = data_dir.path().join(BUCKET);
+        wait_for(&folder, &health).await;
+        let store = ObjectStoreConfig::Directory { path: folder }.open()?;
+        let service = service(store, &config.tenants)?;
+        let listener = shell::listen(&config.listen)?;
+        health.send_replace(Health { ready: true, ..Health::default() });
+        accept(listener, service).await
+    };
+    shutdown.run_until_cancelled(serve).await.unwrap_or(Ok(()))
+}
+
+async fn wait_for(folder: &Path, health: &watch::Sender<Health>) {
+    while !folder.is_dir() {
+        health.send_replace(Health::waiting(format!(
+            "its folder {} (put it back, or create it if the objects are lost for good)",
+            folder.display()
+        )));
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn service(
+    store: Arc<dyn object_store::ObjectStore>,
+    tenants: &[Tenant],
+) -> Result<S3Service, NodeError> {
+    let (mut bucket, mut auth) = (Bucket::new(store), SimpleAuth::new());
+    for tenant in tenants {
+        let S3Credentials { key_id, secret } = S3Credentials::load(&tenant.credentials)?;
+        bucket.admit(key_id.clone(), &tenant.folder);
+        auth.register(key_id, secret.into());
+    }
+    let mut service = S3ServiceBuilder::new(bucket);
+    service.set_auth(auth);
+    Ok(service.build())
+}
+
+async fn accept(listener: TcpListener, service: S3Service) -> Result<(), NodeError> {
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        if connections.len() >= MAX_CONNECTIONS {
+            connections.join_next().await;
+        }
+        let accepted = listener.accept().await;
+        match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
+            Ok(socket) => {
+                let (http, service) = (Builder::new(TokioExecutor::new()), service.clone());
+                connections.spawn(async move {
+                    if let Err(error) = http.serve_connection(TokioIo::new(socket), service).await {
+                        tracing::debug!(%error, "a connection ended");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What a process has cost its machine, as Linux accounts for it.
+
+use std::fs;
+
+use serde::{Deserialize, Serialize};
+
+/// The unit of `/proc/PID/stat`, which Linux fixes whatever its own timer does.
+const TICK_MS: u64 = 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub pid: u32,
+    /// User and system time, since the process started.
+    pub cpu_ms: u64,
+    pub rss_kib: u64,
+    pub rss_kib_max: u64,
+}
+
+impl Usage {
+    /// `None` if the process has gone, or the system has no `/proc`.
+    pub fn of(pid: u32) -> Option<Self> {
+        let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
+        let (cpu_ms, status) = (cpu_ms(&read("stat")?)?, read("status")?);
+        let kib = |field| kib(&status, field).unwrap_or(0);
+        Some(Self { pid, cpu_ms, rss_kib: kib("VmRSS:"), rss_kib_max: kib("VmHWM:") })
+    }
+}
+
+/// The fields are counted from the end of the name, which may hold anything.
+fn cpu_ms(stat: &str) -> Option<u64> {
+    let mut fields = stat.rsplit_once(") ")?.1.split(' ').skip(11);
+    let mut ticks = || fields.next()?.parse::<u64>().ok();
+    Some((ticks()? + ticks()?) * TICK_MS)
+}
+
+fn kib(status: &str, field: &str) -> Option<u64> {
+    let line = status.lines().find_map(|line| line.strip_prefix(field))?;
+    line.split_whitespace().next()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn user_and_system_time_are_found_whatever_the_process_is_called() {
+        let stat = "7 (a) b) S 1 7 7 0 -1 4194304 90 0 0 0 31 12 5 5 20 0 1 0 100";
+        assert_eq!(cpu_ms(stat), Some(430));
+        assert_eq!(kib("VmPeak:\t 9 kB\nVmHWM:\t  2048 kB\n", "VmHWM:"), Some(2048));
+    }
+}
