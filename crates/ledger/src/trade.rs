@@ -87,13 +87,6 @@ impl Leg {
         matches!(self.kind, LegKind::Issue { .. })
     }
 
-    pub fn contracts_issued(&self) -> u64 {
-        match self.kind {
-            LegKind::Issue { contracts } => contracts.into(),
-            LegKind::Transfer | LegKind::Redeem => 0,
-        }
-    }
-
     pub fn has_side(&self, party: &Party) -> bool {
         self.sender == *party || self.receiver == *party
     }
@@ -130,7 +123,11 @@ impl Leg {
         if legs.len() > MAX_LEGS {
             return Err(Problem::new(Code::TooLarge, "A trade has at most 64 legs"));
         }
-        if legs.map(Self::contracts_issued).sum::<u64>() > MAX_CONTRACTS_ISSUED {
+        let issued = legs.map(|leg| match leg.kind {
+            LegKind::Issue { contracts } => u64::from(contracts),
+            LegKind::Transfer | LegKind::Redeem => 0,
+        });
+        if issued.sum::<u64>() > MAX_CONTRACTS_ISSUED {
             return Err(Problem::new(Code::TooLarge, "A trade issues at most 100,000 contracts"));
         }
         Ok(())

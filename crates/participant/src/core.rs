@@ -166,11 +166,6 @@ impl Participant {
         self.flights.mark_all_unsent();
     }
 
-    /// How many contracts the requests in flight would issue, each of which is a row to write.
-    pub fn contracts_to_issue(&self) -> u64 {
-        self.flights.contracts_to_issue()
-    }
-
     pub fn is_pruning(&self) -> bool {
         self.pruning.is_some()
     }

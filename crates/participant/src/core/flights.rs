@@ -59,10 +59,6 @@ impl Flight {
         }
     }
 
-    fn contracts_to_issue(&self) -> u64 {
-        self.trade.iter().flat_map(Part::legs).map(Leg::contracts_issued).sum()
-    }
-
     /// A flight waits for half of its time at most. Or one that is stuck behind a paused node would
     /// pass the wait on to others, and they to others still.
     fn alarm(&self) -> (Offset, Offset) {
@@ -77,12 +73,10 @@ pub struct Flights {
     alarms: BTreeSet<(Offset, Offset)>,
     /// Those that have changed since their votes were last handed to the link.
     unsent: BTreeSet<Offset>,
-    contracts_to_issue: u64,
 }
 
 impl Flights {
     pub fn insert(&mut self, flight: Flight) {
-        self.contracts_to_issue += flight.contracts_to_issue();
         self.alarms.insert(flight.alarm());
         self.unsent.insert(flight.requested_at);
         self.by_request.insert(flight.requested_at, flight);
@@ -90,14 +84,9 @@ impl Flights {
 
     pub fn remove(&mut self, requested_at: Offset) -> Flight {
         let flight = self.by_request.remove(&requested_at).expect("the caller has just seen it");
-        self.contracts_to_issue -= flight.contracts_to_issue();
         self.alarms.remove(&flight.alarm());
         self.unsent.remove(&requested_at);
         flight
-    }
-
-    pub fn contracts_to_issue(&self) -> u64 {
-        self.contracts_to_issue
     }
 
     pub fn get(&self, requested_at: Offset) -> Option<&Flight> {

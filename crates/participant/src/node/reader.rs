@@ -26,9 +26,6 @@ use crate::{Fault, Participant};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
 const MAX_MERGED_DELIVERIES: usize = 64;
-/// But not if they could commit more new contracts than this, since all of one batch's rows are in
-/// memory at once, several times over.
-const MAX_MERGED_CONTRACTS: u64 = 20_000;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const CLOSE_POLL: Duration = Duration::from_millis(5);
 
@@ -204,9 +201,7 @@ async fn read(
                 core.on_head(head);
             }
             Some(Event::Batch(mut batch)) => {
-                if core.contracts_to_issue() <= MAX_MERGED_CONTRACTS {
-                    next = merge_waiting(&mut batch, &mut events);
-                }
+                next = merge_waiting(&mut batch, &mut events);
                 apply(&mut core, &batch, serving, shared)?;
             }
             Some(Event::Disconnected) => is_connected = false,
