@@ -6,7 +6,8 @@
 //! **Invariant.** Of one sender's envelopes from the last [`PATIENCE`], a reader has at most
 //! [`MAX_UNREAD`] that it has not reported read. So a sender goes as fast as its readers do, and a
 //! reader that is down, or lies, still gets that many from each sender in each such span.
-//! Votes have an allowance of their own, so that neither kind can hold up the other.
+//! Votes have an allowance of their own, so that neither kind can hold up the other. There an
+//! envelope counts by its size, as it may hold many.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -21,6 +22,10 @@ use super::pacing::Gauge;
 /// By [`Kind`]. That for votes is far more than an honest node has outstanding, and some
 /// milliseconds of the mediator's time.
 const MAX_UNREAD: [u16; 2] = [512, 4096];
+/// About four votes, which cost the mediator as much as the envelope that holds them.
+const VOTE_UNIT_BYTES: usize = 212;
+/// That of a full envelope. The mediator does not open one that is longer.
+const MAX_VOTE_UNITS: usize = 17;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -74,6 +79,14 @@ fn kind(sender: MemberId, submission: &Submission) -> Option<Kind> {
     (sender >= MemberId::FIRST_PARTICIPANT).then_some(kind)
 }
 
+/// How many envelopes it counts as. For votes, never more than if each had been sent by itself.
+fn units(kind: Kind, submission: &Submission) -> u16 {
+    match kind {
+        Kind::Request => 1,
+        Kind::Vote => (1 + submission.payload_bytes() / VOTE_UNIT_BYTES).min(MAX_VOTE_UNITS) as u16,
+    }
+}
+
 impl Unread {
     fn reader(&mut self, member: MemberId) -> &mut Reader {
         let index = usize::from(member.0);
@@ -124,7 +137,7 @@ impl Unread {
                 line.oldest_first.shrink_to(2 * line.oldest_first.len() + 8);
             }
         }
-        let allowance = MAX_UNREAD[kind as usize];
+        let (allowance, units) = (MAX_UNREAD[kind as usize], units(kind, submission));
         for (recipient, _) in &submission.parts {
             let line = &mut self.reader(*recipient).lines[kind as usize];
             line.forget_through(horizon);
@@ -136,8 +149,8 @@ impl Unread {
         }
         for (recipient, _) in &submission.parts {
             let Reader { lines, gauge } = self.reader(*recipient);
-            lines[kind as usize].oldest_first.push_back((time, sender));
-            *lines[kind as usize].by_sender.entry(sender).or_default() += 1;
+            lines[kind as usize].oldest_first.extend((0..units).map(|_| (time, sender)));
+            *lines[kind as usize].by_sender.entry(sender).or_default() += units;
             gauge.sent += usize::from(matches!(kind, Kind::Request));
         }
         Ok(())
@@ -195,6 +208,23 @@ mod tests {
         assert_eq!(admitted(&mut unread, START, SENDER, &[1]), 2_000);
         for _ in 0..=MAX_UNREAD_VOTES / 2_000 {
             assert_eq!(admitted(&mut unread, START, MemberId::MEDIATOR, &[2, 3]), 2_000);
+        }
+    }
+
+    #[test]
+    fn full_envelopes_of_votes_use_up_the_allowance_sooner() {
+        let (mut unread, later) = (Unread::default(), Timestamp(START.0 + 1));
+        let full = Submission {
+            class: Class::Finishes,
+            expires_at: Timestamp::MAX,
+            once: None,
+            common: Default::default(),
+            parts: vec![(MemberId::MEDIATOR, vec![0; 3_408].into())],
+        };
+        for time in [START, later] {
+            let admitted = (0..2_000).filter(|_| unread.admit(time, SENDER, &full).is_ok());
+            assert_eq!(admitted.count(), MAX_UNREAD_VOTES.div_ceil(MAX_VOTE_UNITS));
+            unread.has_read(Duration::ZERO, time, MemberId::MEDIATOR, time);
         }
     }
 
