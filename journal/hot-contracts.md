@@ -67,3 +67,5 @@ which flatters the benchmark and does nothing for holdings that grew by trading,
   update. We estimate 0.1 s for 100,000, and with millions the update would exceed the API's largest message. The cure is
   to record what was consumed as a range, which changes the API.
 - Consumed rows stay on disk. Pruning history is not built.
+
+Both have since been done: see [dust-as-ranges.md](dust-as-ranges.md) and [pruning-history.md](pruning-history.md).
