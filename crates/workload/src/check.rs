@@ -21,6 +21,7 @@ mod offsets;
 mod outcomes;
 mod reads;
 mod record;
+mod runs;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ pub use record::{
     Answer, Balance, Batch, Call, Contract, ContractId, Fingerprint, Found, Node, Outcome, Read,
     Record, Request, Run, Said, Stream, Update,
 };
+pub use runs::Runs;
 
 /// The same record always gives the same findings, in the same order.
 pub fn check(record: &Record) -> Findings {

@@ -331,6 +331,10 @@ impl Replayed {
             canaries_searched: canaries.searched(),
             audit: tally.sources,
         };
-        run.write(&fates, &self.dir)
+        let report = run.write(&fates, &self.dir);
+        // Freeing a hundred million small things takes long, and nobody need wait for it.
+        let spent = (record.streams, self.desk.clone());
+        rayon::spawn(move || drop(spent));
+        report
     }
 }

@@ -186,8 +186,8 @@ impl Clients {
             outcome: outcome(update.outcome),
             offset: update.offset.0,
             legs: each(update.legs, |leg| Ok(Fingerprint::of(&ids.leg(leg)?)))?,
-            consumed: each(update.consumed, |run| ids.run(run))?,
-            created: each(update.created, |run| ids.run(run))?,
+            consumed: each(update.consumed, |run| ids.run(run))?.into(),
+            created: each(update.created, |run| ids.run(run))?.into(),
         })
     }
 

@@ -14,7 +14,9 @@ use crate::trace::TradeIndex;
 
 const CHUNK_BYTES: usize = 512 << 10;
 /// One thread reads this many, and then all search them.
-const CHUNKS_AT_ONCE: usize = 32;
+const CHUNKS_AT_ONCE: usize = 16;
+/// Each open store holds its write buffers in memory.
+const STORES_AT_ONCE: usize = 16;
 /// A running node may delete a file of its store just as it is being opened.
 const OPEN_ATTEMPTS: usize = 5;
 
@@ -35,14 +37,18 @@ pub fn search_disks(
         cluster.data_dir(&node.name).read_dir().is_ok_and(|mut entries| entries.next().is_some())
     };
     let here: Vec<_> = cluster.nodes_with(Role::Participant).filter(has_store_here).collect();
-    let stores = here.par_iter().with_max_len(1).map(|node| {
-        let data_dir = cluster.data_dir(&node.name);
-        search_store(canaries, &node.name, &data_dir).map_err(ReplayError::io("search", &data_dir))
-    });
     let mut hosts = Vec::new();
-    for (node, (searched, is_pruned)) in here.iter().zip(stores.collect::<Result<Vec<_>, _>>()?) {
-        tally.add(Source::Stores, searched);
-        hosts.extend(canaries.host(&node.name).filter(|_| !is_pruned));
+    for nodes in here.chunks(STORES_AT_ONCE) {
+        let stores = nodes.par_iter().with_max_len(1).map(|node| {
+            let data_dir = cluster.data_dir(&node.name);
+            search_store(canaries, &node.name, &data_dir)
+                .map_err(ReplayError::io("search", &data_dir))
+        });
+        let stores = stores.collect::<Result<Vec<_>, _>>()?;
+        for (node, (searched, is_pruned)) in nodes.iter().zip(stores) {
+            tally.add(Source::Stores, searched);
+            hosts.extend(canaries.host(&node.name).filter(|_| !is_pruned));
+        }
     }
     // Before the files, so that a memo in some other file cannot stand in for one in the store.
     tally.findings.merge(canaries.unseen_at(|host| hosts.contains(&host), is_committed));

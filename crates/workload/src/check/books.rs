@@ -116,20 +116,22 @@ impl<'a> Books<'a> {
         let record = self.record;
         let legs = &record.trades[commit.trade.index()].legs;
         let at = Commit { record, party: self.party, update: commit };
+        let [consumed, created] =
+            [&commit.consumed, &commit.created].map(|it| Vec::from_iter(it.iter()));
         // All debits come before any credit: no leg may spend what another one brings.
         let lots_sent = legs.iter().filter_map(|leg| self.debit(leg, at)).collect();
         let lots_received = legs.iter().filter_map(|leg| self.credit(leg, at)).collect();
-        self.compare_lots(lots_sent, &commit.consumed, at);
-        self.compare_lots(lots_received, &commit.created, at);
+        self.compare_lots(lots_sent, &consumed, at);
+        self.compare_lots(lots_received, &created, at);
 
-        let runs = || commit.consumed.iter().chain(&commit.created);
-        if !well_formed(commit) {
+        let runs = || consumed.iter().chain(&created);
+        if !well_formed(commit.offset, &consumed, &created) {
             report!(self.findings, Unbalanced, "{at}: a contract is empty, or its id is not new");
             return;
         }
         // A later leg may pay with an earlier one's change. The amounts were judged above.
-        commit.created.iter().for_each(|run| self.create(run, legs));
-        commit.consumed.iter().for_each(|run| self.consume(run, at));
+        created.iter().for_each(|run| self.create(run, legs));
+        consumed.iter().for_each(|run| self.consume(run, at));
 
         let sides =
             legs.iter().flat_map(|leg| [leg.from, leg.to].map(|side| (side, leg.instrument)));
@@ -137,7 +139,7 @@ impl<'a> Books<'a> {
         touched.sort_unstable();
         touched.dedup();
         for key in touched {
-            self.reconcile(key, at);
+            self.reconcile(key, &consumed, &created, at);
         }
     }
 
@@ -209,9 +211,10 @@ impl<'a> Books<'a> {
             }
             Err(Unspendable::NotLive(id)) => {
                 let creators = self.histories[self.party.index()].at(id.offset);
-                let was_created = creators.flat_map(|update| &update.created).any(|created| {
-                    key_of(created) == key_of(run) && covers(created.first, created.count, id)
-                });
+                let was_created =
+                    creators.flat_map(|update| update.created.iter()).any(|created| {
+                        key_of(&created) == key_of(run) && covers(created.first, created.count, id)
+                    });
                 if was_created && id.offset <= at.update.offset {
                     report!(self.findings, DoubleSpend, "{at}: {id} was consumed before");
                 } else {
@@ -230,7 +233,13 @@ impl<'a> Books<'a> {
     }
 
     /// Holds the contracts against the legs, and the owner's view against the issuer's.
-    fn reconcile(&mut self, key @ (owner, instrument): Key, at: Commit) {
+    fn reconcile(
+        &mut self,
+        key @ (owner, instrument): Key,
+        consumed: &[Run],
+        created: &[Run],
+        at: Commit,
+    ) {
         let record = self.record;
         let Some(position) = self.positions.get_mut(&key) else { return };
         let unexplained = std::mem::take(&mut position.unexplained);
@@ -250,8 +259,8 @@ impl<'a> Books<'a> {
         let theirs = self.histories[other.index()].find(at.update.trade, at.update.offset);
         // Where the other lacks the commit altogether, that is a partial commit, reported as one.
         if theirs.is_some_and(|theirs| {
-            runs_of(key, &theirs.consumed) != runs_of(key, &at.update.consumed)
-                || runs_of(key, &theirs.created) != runs_of(key, &at.update.created)
+            runs_of(key, theirs.consumed.iter()) != runs_of(key, consumed.iter().cloned())
+                || runs_of(key, theirs.created.iter()) != runs_of(key, created.iter().cloned())
         }) {
             let (other, position) = (record.name(other), record.position(key));
             report!(
@@ -302,27 +311,27 @@ fn key_of(run: &Run) -> Key {
     (run.owner, run.instrument)
 }
 
-fn runs_of(key: Key, runs: &[Run]) -> Vec<&Run> {
-    let mut runs: Vec<_> = runs.iter().filter(|run| key_of(run) == key).collect();
+fn runs_of(key: Key, runs: impl Iterator<Item = Run>) -> Vec<Run> {
+    let mut runs: Vec<_> = runs.filter(|run| key_of(run) == key).collect();
     runs.sort_unstable();
     runs
 }
 
 /// Ids that carry the commit's offset, and differ within it, differ from all others.
-fn well_formed(commit: &Update) -> bool {
+fn well_formed(offset: u64, consumed: &[Run], created: &[Run]) -> bool {
     let is_sound = |run: &Run| {
         let most = if run.lot.is_some() { 1 } else { run.amount };
         (1..=most).contains(&run.count.into()) && run.first.serial.checked_add(run.count).is_some()
     };
-    let mut created: Vec<_> = commit.created.iter().map(|run| (run.first, run.count)).collect();
-    created.sort_unstable();
+    let mut ids: Vec<_> = created.iter().map(|run| (run.first, run.count)).collect();
+    ids.sort_unstable();
     let is_consecutive = |run: &Run| {
         run.last == ContractId { serial: run.first.serial + run.count - 1, ..run.first }
     };
-    commit.consumed.iter().chain(&commit.created).all(is_sound)
-        && commit.created.iter().all(is_consecutive)
-        && created.iter().all(|(first, _)| first.offset == commit.offset)
-        && created.windows(2).all(|pair| !covers(pair[0].0, pair[0].1, pair[1].0))
+    consumed.iter().chain(created).all(is_sound)
+        && created.iter().all(is_consecutive)
+        && ids.iter().all(|(first, _)| first.offset == offset)
+        && ids.windows(2).all(|pair| !covers(pair[0].0, pair[0].1, pair[1].0))
 }
 
 /// `L17` is followed by `L17@1`, and that by `L17@2`.

@@ -8,6 +8,7 @@ use std::{
     hash::{DefaultHasher, Hash, Hasher},
 };
 
+use super::Runs;
 use crate::trace::{InstrumentId, Leg, LotName, ParticipantId, PartyId, Trade, TradeIndex, World};
 
 #[derive(Clone, Debug)]
@@ -129,8 +130,8 @@ pub struct Update {
     pub offset: u64,
     /// In any order.
     pub legs: Box<[Fingerprint]>,
-    pub consumed: Box<[Run]>,
-    pub created: Box<[Run]>,
+    pub consumed: Runs,
+    pub created: Runs,
 }
 
 /// Stands in for a leg that a node showed, memo and all, at a tenth of the memory.

@@ -11,6 +11,8 @@ use crate::trace::{PartyId, TradeIndex};
 #[derive(Default)]
 pub(super) struct History<'a> {
     pub updates: Vec<&'a Update>,
+    /// Theirs, side by side, so that a search need not visit each update on its way.
+    offsets: Vec<u64>,
     /// The party's node has said that there is nothing else up to this offset.
     pub complete_to: u64,
 }
@@ -21,8 +23,9 @@ impl<'a> History<'a> {
     }
 
     pub fn at(&self, offset: u64) -> impl Iterator<Item = &'a Update> {
-        let first = self.updates.partition_point(|update| update.offset < offset);
-        self.updates[first..].iter().copied().take_while(move |update| update.offset == offset)
+        let first = self.offsets.partition_point(|&other| other < offset);
+        let count = self.offsets[first..].iter().take_while(|&&other| other == offset).count();
+        self.updates[first..first + count].iter().copied()
     }
 
     pub fn find(&self, trade: TradeIndex, offset: u64) -> Option<&'a Update> {
@@ -105,6 +108,7 @@ fn check_stream<'a>(record: &Record, stream: &'a Stream, findings: &mut Findings
         history.complete_to = complete_to.max(batch.offset);
     }
     history.updates.sort_by_key(|update| (update.offset, update.trade));
+    history.offsets = history.updates.iter().map(|update| update.offset).collect();
     history
 }
 
@@ -124,7 +128,7 @@ fn check_view(record: &Record, party: PartyId, update: &Update, findings: &mut F
             }
         }
     }
-    let mut runs = update.consumed.iter().chain(&update.created);
+    let mut runs = update.consumed.iter().chain(update.created.iter());
     match update.outcome {
         // A trade may abort because a party could not read its view, so legs may be missing.
         Outcome::Aborted if runs.next().is_some() => {

@@ -15,6 +15,12 @@ fn assert_finds(record: &Record, expected: &[Breach]) {
     assert_eq!(findings.counts().keys().copied().collect::<Vec<_>>(), expected, "\n{findings}");
 }
 
+fn edit(packed: &mut Runs, change: impl FnOnce(&mut [Run])) {
+    let mut runs = Vec::from_iter(packed.iter());
+    change(&mut runs);
+    *packed = runs.into();
+}
+
 #[track_caller]
 fn damaged(expected: &[Breach], damage: impl FnOnce(&mut Record)) {
     let mut record = story(None);
@@ -134,9 +140,10 @@ fn a_trade_without_an_outcome_is_caught() {
 fn pay_with(record: &mut Record, id: ContractId) {
     record.reads.clear();
     for party in [ALICE, BANK] {
-        let consumed = &mut record.update(party, LOSING_BID + 1).consumed;
-        let run = consumed.iter_mut().find(|run| run.instrument == EUR).unwrap();
-        (run.first, run.last) = (id, id);
+        edit(&mut record.update(party, LOSING_BID + 1).consumed, |consumed| {
+            let run = consumed.iter_mut().find(|run| run.instrument == EUR).unwrap();
+            (run.first, run.last) = (id, id);
+        });
     }
 }
 
@@ -176,9 +183,9 @@ fn contracts_that_do_not_add_up_to_the_legs_are_caught() {
     let alter_change = |alter: fn(&mut Run)| {
         move |record: &mut Record| {
             record.reads.clear();
-            [CAROL, BANK]
-                .into_iter()
-                .for_each(|it| alter(&mut record.update(it, redemption).created[0]));
+            [CAROL, BANK].into_iter().for_each(|it| {
+                edit(&mut record.update(it, redemption).created, |runs| alter(&mut runs[0]))
+            });
         }
     };
     damaged(&[Unbalanced], alter_change(|change| change.amount += 1));
@@ -189,8 +196,8 @@ fn contracts_that_do_not_add_up_to_the_legs_are_caught() {
         record.reads.clear();
         for party in [CAROL, BANK] {
             let update = record.update(party, redemption);
-            update.consumed.last_mut().unwrap().amount += 1;
-            update.created[0].amount += 1;
+            edit(&mut update.consumed, |runs| runs.last_mut().unwrap().amount += 1);
+            edit(&mut update.created, |runs| runs[0].amount += 1);
         }
     });
 }
@@ -199,8 +206,9 @@ fn contracts_that_do_not_add_up_to_the_legs_are_caught() {
 fn an_owner_and_an_issuer_that_name_different_contracts_are_caught() {
     damaged(&[Disagreement], |record| {
         record.reads.clear();
-        let change = &mut record.update(BANK, ROUND_TRIP - 1).created[0];
-        (change.first.serial, change.last.serial) = (7, 7);
+        edit(&mut record.update(BANK, ROUND_TRIP - 1).created, |runs| {
+            (runs[0].first.serial, runs[0].last.serial) = (7, 7);
+        });
     });
 }
 

@@ -122,8 +122,8 @@ impl Shared {
             outcome: names::outcome(update.outcome),
             offset: update.offset.0,
             legs: names::each(update.legs, |leg| Ok(Fingerprint::of(&ids.leg(leg)?)))?,
-            consumed: names::each(update.consumed, |run| ids.run(run))?,
-            created: names::each(update.created, |run| ids.run(run))?,
+            consumed: names::each(update.consumed, |run| ids.run(run))?.into(),
+            created: names::each(update.created, |run| ids.run(run))?.into(),
         })
     }
 }

@@ -76,10 +76,10 @@ impl<'a> Honest<'a> {
         for party in trade.parties(world) {
             let visible = |runs: &[Run]| {
                 let own = |run: &&Run| run.owner == party || world[run.instrument].issuer == party;
-                runs.iter().filter(own).cloned().collect()
+                runs.iter().filter(own).cloned().collect::<Vec<_>>()
             };
             let legs = trade.legs.iter().filter(|leg| leg.stakeholders(world).contains(&party));
-            let (consumed, created) = (visible(&consumed), visible(&created));
+            let (consumed, created) = (visible(&consumed).into(), visible(&created).into());
             let legs = legs.map(Fingerprint::of).collect();
             self.show(party, [Update { trade: index, outcome, offset, legs, consumed, created }]);
         }
