@@ -56,6 +56,12 @@ struct Shared {
     played: Mutex<Played>,
 }
 
+impl Shared {
+    fn moment(&self, due: Due) -> Instant {
+        self.start.moment + since_start(due.at_ms)
+    }
+}
+
 /// Returns once every send has been answered or given up. Nothing holds a send back, so the number
 /// in flight is bounded only by the trace: by what falls due in [`TRADE_LIFETIME`].
 pub async fn run(desk: &Arc<Desk>, start: Start) -> Played {
@@ -95,9 +101,13 @@ pub async fn run(desk: &Arc<Desk>, start: Start) -> Played {
 }
 
 /// Has a thread of its own, because the runtime's timers would add up to a millisecond to each wait.
+///
+/// It hands over all that is due at once. Each hand-over wakes a worker, which on a full machine may
+/// take this thread's core, so one trade at a time could never catch up.
 fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken, runtime: &Handle) {
-    for &due in &shared.desk.trace.sends {
-        let moment = shared.start.moment + since_start(due.at_ms);
+    let (sends, mut next) = (&shared.desk.trace.sends, 0);
+    while let Some(&first) = sends.get(next) {
+        let moment = shared.moment(first);
         while !stop.is_cancelled()
             && let Some(early) = moment.checked_duration_since(Instant::now())
         {
@@ -106,11 +116,23 @@ fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken, run
         if stop.is_cancelled() {
             return;
         }
-        tasks.spawn_on(send(shared.clone(), due, moment), runtime);
+        let now = Instant::now();
+        let others = sends[next + 1..].iter().take_while(|&&due| shared.moment(due) <= now).count();
+        let others = next + 1..next + 1 + others;
+        next = others.end;
+        let (shared, tracker) = (shared.clone(), tasks.clone());
+        let begin = async move {
+            for &due in &shared.desk.trace.sends[others] {
+                tracker.spawn(send(shared.clone(), due));
+            }
+            send(shared, first).await;
+        };
+        tasks.spawn_on(begin, runtime);
     }
 }
 
-async fn send(shared: Arc<Shared>, Due { trade, .. }: Due, due: Instant) {
+async fn send(shared: Arc<Shared>, due: Due) {
+    let (trade, due) = (due.trade, shared.moment(due));
     shared.played.lock().late_ms.push(due.elapsed().as_secs_f32() * 1e3);
     shared.desk.begin_send();
     let (desk, until) = (&*shared.desk, due + TRADE_LIFETIME);
