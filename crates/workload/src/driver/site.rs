@@ -140,7 +140,9 @@ impl Site {
         let usage = &mut self.usage.lock()[node];
         match self.pid(node) {
             Some(pid) => usage.sample(pid),
-            None => usage.rss_kib = 0,
+            None if self.supervisor().is_some() => usage.rss_kib = 0,
+            // It is on another machine, and says for itself.
+            None => {}
         }
         *usage
     }
