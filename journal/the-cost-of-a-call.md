@@ -34,19 +34,20 @@ the driver twelve single-threaded runtimes, and kept each participant's connecti
 
 It was worse each time, most of all in the kernel. Our reading is that one runtime polls all sockets in one call and lets one
 waking serve many, where twelve each sleep and wake for a message. It also made one thread the ceiling for a busy participant.
-We took it out. It was never tried on an idle machine. With the one runtime, 4, 8 and 16 threads cost the same (0.31, 0.32, 0.32).
+We took it out (`9435bf8`). It was never tried on an idle machine. With the one runtime, 4, 8 and 16 threads cost the same (0.31, 0.32, 0.32).
 
 In the first row the participants' API threads fell from 0.67 ms a trade to 0.57, set-up included, and the samples in HTTP/2 and
 gRPC by 57%. Most of what is left there is the store, the allocator and the kernel. A longer run, at 3,000/s with 20 participants,
-cost the driver 0.17 ms a trade, of which its pacing thread had 5%. The rest was spread evenly over its workers.
+cost the driver 0.17 ms a trade, of which its pacing thread had 5%. The rest was spread evenly over its workers. On a less crowded
+machine it was 0.25 ms at 3,000/s, and 0.26 with `--hot 1` at 2,000/s, when the two busiest API threads each spent 45 µs a trade.
 
 ## Two more
 
 - **A dead node.** With the busiest node down for a minute, the driver spent 2.5 ms a trade, against 1.1 ms in a run with a
   pause. A refused dial fails at once, so retries hardly shared one. A client now dials a node at most every 10 ms
-  (`f022848`). We did not measure it again.
+  (`f022848`). Side by side at 300/s with that fault, a build with it and the later changes here spent 1.2 ms against 2.0.
 - **The pacing thread fell seconds behind** while using a fortieth of a core. It woke a worker for each trade, and our guess
-  is that the worker then took its core. It now hands over all that is due at once. Side by side at 3,000/s, the latest send was 53 ms late against 155, and
+  is that the worker then took its core. It now hands over all that is due at once (`21ed17e`). Side by side at 3,000/s, the latest send was 53 ms late against 155, and
   the p99 17 ms against 24. The machine was calmer by then, so that the seconds are gone has **not** been shown.
 
 ## Seven million trades
@@ -65,7 +66,7 @@ others are twenty times a run of 360,000 trades.
 That makes two to three minutes outside the ten. The check, the search and the files used to follow one another, and each
 store was searched by one thread. They now run side by side (`12812c3`).
 
-The record grew by about 1.8 KB a trade, and we reckon that most of it was runs of contracts, of 64 bytes each. They are now packed,
+The record grew by about 1.8 KB a trade, and we reckon that most of it was runs of contracts, of 64 bytes each. They are now packed (`d7fdfde`),
 without loss. After 200,000 trades, side by side, the driver held 487 MiB against 597. From that we expect about 12 GB when
 the ten minutes end, and 20 GB while they are checked. The driver's reads are 40 a second whatever the load, so they do not grow.
 
