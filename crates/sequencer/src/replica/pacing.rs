@@ -13,8 +13,9 @@ const PACE_FROM: Duration = Duration::from_millis(300);
 /// A shorter line that is slow to move is one expensive envelope, and no overload.
 const PACE_FROM_UNREAD: usize = 128;
 /// Enough that the reader is never idle, and little enough for a trade to be final within a second.
-const AIM: Duration = Duration::from_millis(150);
-const SWAMPED_FROM: Duration = Duration::from_millis(600);
+const AIM: Duration = Duration::from_millis(100);
+/// An instructed trade passes its readers three times.
+const SWAMPED_FROM: Duration = Duration::from_millis(400);
 /// How soon a wait should be back at its aim. Well over the time that a new pace takes to act.
 const CORRECT_WITHIN: Duration = Duration::from_millis(500);
 /// A reader that has waited less than this could have done more than it did.
