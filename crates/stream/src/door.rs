@@ -181,17 +181,19 @@ impl Door {
         if is_full {
             return Err(self.own_gate.stop(now));
         }
-        let gates = self.gates.iter_mut().filter(|(reader, gate)| {
-            (work != Work::Preparing || gate.is_swamped)
-                && submission.parts.binary_search_by_key(*reader, |(member, _)| *member).is_ok()
+        let gates = self.gates.iter_mut().filter(|(reader, _)| {
+            submission.parts.binary_search_by_key(*reader, |(member, _)| *member).is_ok()
         });
         let mut gates: Vec<_> = gates.map(|(_, gate)| gate).collect();
         gates.extend(self.own_gate.per_s.is_some().then_some(&mut self.own_gate));
         gates.iter_mut().for_each(|gate| gate.leak(now));
-        let shut = gates.iter_mut().filter(|gate| !gate.has_room(lead));
+        let may_stop = |gate: &Gate| work != Work::Preparing || gate.is_swamped;
+        let shut = gates.iter_mut().filter(|gate| may_stop(gate) && !gate.has_room(lead));
         if let Some(longest) = shut.map(|gate| gate.stop(now)).max() {
             return Err(longest);
         }
+        // What a gate may not stop takes room from new work, but not from its own trade's request.
+        gates.retain(|gate| may_stop(gate) || gate.has_room(LEAD_OF_NEW_WORK));
         gates.into_iter().for_each(|gate| gate.ahead += 1.0);
         Ok(())
     }

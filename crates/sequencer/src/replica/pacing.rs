@@ -12,6 +12,9 @@ const JUDGE_EVERY: Duration = Duration::from_millis(75);
 const PACE_FROM: Duration = Duration::from_millis(300);
 /// A shorter line that is slow to move is one expensive envelope, and no overload.
 const PACE_FROM_UNREAD: usize = 128;
+/// So many are taken to be on their way. Otherwise a reader that is merely far off would seem to have
+/// a line however little it was sent, and its pace would fall for ever.
+const UNDER_WAY: usize = 32;
 /// Enough that the reader is never idle, and little enough for a trade to be final within a second.
 const AIM: Duration = Duration::from_millis(100);
 /// An instructed trade passes its readers three times.
@@ -20,6 +23,8 @@ const SWAMPED_FROM: Duration = Duration::from_millis(400);
 const CORRECT_WITHIN: Duration = Duration::from_millis(500);
 /// A reader that has waited less than this could have done more than it did.
 const IDLE_BELOW: Duration = Duration::from_millis(50);
+/// A reader that stops for a moment has not become a slow one.
+const SMOOTH_OVER: Duration = Duration::from_millis(400);
 const RELEASE_AFTER: Duration = Duration::from_secs(1);
 
 /// What the leader has seen of one reader.
@@ -54,18 +59,18 @@ impl Gauge {
         if elapsed < JUDGE_EVERY {
             return;
         }
-        let per_s = |count: &mut usize| std::mem::take(count) as f64 / elapsed.as_secs_f64();
-        let (sent_per_s, read_per_s) = (per_s(&mut self.sent).max(1.0), per_s(&mut self.read));
-        // It falls slowly, since a reader that stops for a moment has not become a slow one.
-        let weight = if read_per_s > self.read_per_s { 0.5 } else { 0.2 };
-        self.read_per_s = (self.read_per_s + weight * (read_per_s - self.read_per_s)).max(1.0);
+        let (sent, read) = (std::mem::take(&mut self.sent), std::mem::take(&mut self.read));
+        let sent_per_s = (sent as f64 / elapsed.as_secs_f64()).max(1.0);
+        let smoothed = self.read_per_s * SMOOTH_OVER.as_secs_f64() + read as f64;
+        self.read_per_s = (smoothed / (SMOOTH_OVER + elapsed).as_secs_f64()).max(1.0);
         self.per_sender_per_s.take_if(|_| elapsed >= RELEASE_AFTER);
         self.judged_at = now;
 
         // What the newest will wait shows a burst long before the oldest has waited that long.
         let is_idle = lag < IDLE_BELOW;
-        let wait_s = if is_idle { 0.0 } else { unread as f64 / self.read_per_s };
-        self.busy_at = if is_idle { self.busy_at } else { now };
+        let queued = if is_idle { 0 } else { unread.saturating_sub(UNDER_WAY) };
+        let wait_s = queued as f64 / self.read_per_s;
+        self.busy_at = if queued < 2 * UNDER_WAY { self.busy_at } else { now };
         self.is_swamped = wait_s >= SWAMPED_FROM.as_secs_f64();
         let is_overloaded = unread >= PACE_FROM_UNREAD
             && lag >= 2 * IDLE_BELOW
@@ -92,7 +97,7 @@ impl Gauge {
         let shared_per_s = wanted_per_s.max(self.read_per_s.max(unread as f64) / 2.0);
         // Of a line that is all but empty, the senders say nothing about how many others there are.
         let equal_share = if factor < 1.0 { shared_per_s / senders as f64 } else { 0.0 };
-        self.per_sender_per_s = Some(per_s.max(equal_share).max(1.0));
+        self.per_sender_per_s = Some(per_s.min(wanted_per_s).max(equal_share).max(1.0));
     }
 }
 
