@@ -52,6 +52,13 @@ to shed. These are single runs, on a machine that others kept at a load of 36 to
 **A machine that is short of processors as a whole was not shown to hold.** Three such runs of the first version, at a load over 100,
 had a goodput of 11 to 249/s, against 12 and 22 before. In two of them the driver itself was late by 0.3 and 2.6 s.
 
+## A flood that made a reader silent
+
+The test of a flood of requests then failed once, on a busy machine, with `NODE_SILENT`. Pinned to one core beside five busy loops it failed
+two times in three, and one in three before these changes. A flooder's whole allowance of 512 could arrive as one batch, and a reader reports
+only between batches. Now one entry takes at most 128 requests of one sender. Five runs under the same load had no refusal. One of them was
+cut off by a limit of 35 s, after its trades had committed.
+
 ## After a pause
 
 The backlog now comes back through the same gates, behind new work, and its retries are drawn from the later half of their 3 s. With 45

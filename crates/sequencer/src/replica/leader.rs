@@ -193,6 +193,7 @@ impl Leader {
     ) -> Vec<u8> {
         // Time alone may have made room.
         self.queue.release(None);
+        self.unread.begin_entry();
         let (mut draft, mut settles, mut taken_weight) =
             (Draft::new(self.tip, time), Vec::new(), 0);
         while self.backlog < Backlog::Full
@@ -201,7 +202,8 @@ impl Leader {
             && let Some(waiting) = self.queue.pop(self.backlog == Backlog::Clear)
         {
             let (timestamp, sender) = (draft.next_timestamp(), waiting.origin.sender);
-            if let Err(reader) = self.unread.admit(timestamp, sender, &waiting.submission) {
+            if let Err(reader) = self.unread.admit_to_entry(timestamp, sender, &waiting.submission)
+            {
                 self.queue.hold(waiting, reader);
                 continue;
             }

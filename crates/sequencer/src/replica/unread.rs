@@ -26,6 +26,9 @@ const MAX_UNREAD: [u16; 2] = [512, 4096];
 const VOTE_UNIT_BYTES: usize = 212;
 /// That of a full envelope. The mediator does not open one that is longer.
 const MAX_VOTE_UNITS: usize = 17;
+/// A reader reports between batches, and an entry is never split. If a sender's whole allowance came
+/// in one, a reader could be busy with it for so long that it passed for silent.
+const MAX_REQUESTS_PER_ENTRY: u16 = 128;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -69,6 +72,8 @@ pub struct Unread {
     /// By member. Boxed, since a sender may name any member at all.
     readers: Vec<Option<Box<Reader>>>,
     swept_at: Timestamp,
+    /// By sender. Never iterated.
+    requests_in_entry: FxHashMap<MemberId, u16>,
 }
 
 /// Verdicts answer requests, which are counted, and must never wait. Whatever goes to the mediator
@@ -121,8 +126,31 @@ impl Unread {
         paces.collect()
     }
 
+    pub fn begin_entry(&mut self) {
+        self.requests_in_entry.clear();
+    }
+
+    /// As [`Self::admit`], and only if its sender has not had its fill of the entry being made.
+    pub fn admit_to_entry(
+        &mut self,
+        time: Timestamp,
+        sender: MemberId,
+        submission: &Submission,
+    ) -> Result<(), MemberId> {
+        if let (Some(Kind::Request), Some((first, _))) =
+            (kind(sender, submission), submission.parts.first())
+        {
+            let count = self.requests_in_entry.entry(sender).or_default();
+            if *count == MAX_REQUESTS_PER_ENTRY {
+                return Err(*first);
+            }
+            *count += 1;
+        }
+        self.admit(time, sender, submission)
+    }
+
     /// Counts the submission, or names a recipient that has no room for it.
-    pub fn admit(
+    fn admit(
         &mut self,
         time: Timestamp,
         sender: MemberId,
