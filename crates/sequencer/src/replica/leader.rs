@@ -23,8 +23,12 @@ use super::roll::Roll;
 use super::unread::Unread;
 use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
 
-/// What arrives while this many entries are uncommitted shares the next one. No timer is involved.
-const MAX_ENTRIES_IN_FLIGHT: usize = 3;
+/// What arrives while this many entries are uncommitted shares the next one.
+const EAGER_ENTRIES: usize = 3;
+/// Between sites, those three leave together, and all else would wait a round trip for them. So more
+/// may follow, this far apart, while all of them together weigh no more than three may.
+const ENTRY_SPACING: Duration = Duration::from_millis(2);
+const MAX_ENTRIES_IN_FLIGHT: usize = 24;
 const MAX_ENTRY_WEIGHT: usize = 512 << 10;
 const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
 /// A member whose new work has waited this long is told to send no more.
@@ -56,6 +60,8 @@ struct Inlet {
 
 struct Proposal {
     index: u64,
+    at: Duration,
+    weight: usize,
     settles: Vec<(ConnectionId, Lane, usize)>,
 }
 
@@ -176,7 +182,17 @@ impl Leader {
         self.backlog = backlog;
         let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Finishes))
             || (backlog == Backlog::Clear && self.queue.has(Lane::Starts));
-        self.in_flight.len() < MAX_ENTRIES_IN_FLIGHT && (has_work || now >= self.idle_entry_at)
+        match self.in_flight.len() {
+            ..EAGER_ENTRIES => has_work || now >= self.idle_entry_at,
+            EAGER_ENTRIES..MAX_ENTRIES_IN_FLIGHT => has_work && self.has_room_in_flight(now),
+            _ => false,
+        }
+    }
+
+    fn has_room_in_flight(&self, now: Duration) -> bool {
+        let weight = || self.in_flight.iter().map(|entry| entry.weight).sum::<usize>();
+        self.in_flight.back().is_none_or(|newest| now >= newest.at + ENTRY_SPACING)
+            && weight() < (EAGER_ENTRIES - 1) * MAX_ENTRY_WEIGHT
     }
 
     pub fn last_timestamp(&self) -> Timestamp {
@@ -222,7 +238,7 @@ impl Leader {
                 draft.push(origin, &submission);
             }
         }
-        self.in_flight.push_back(Proposal { index, settles });
+        self.in_flight.push_back(Proposal { index, at: now, weight: taken_weight, settles });
         self.idle_entry_at = now + IDLE_ENTRY_EVERY;
         self.open_segment_weight += draft.weight;
         let closes_segment = self.open_segment_weight >= self.segment_bytes;
