@@ -27,7 +27,7 @@ use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
 const EAGER_ENTRIES: usize = 3;
 /// Between sites, those three leave together, and all else would wait a round trip for them. So more
 /// may follow, this far apart, while all of them together weigh no more than three may.
-const ENTRY_SPACING: Duration = Duration::from_millis(2);
+const ENTRY_SPACING: Duration = Duration::from_millis(5);
 const MAX_ENTRIES_IN_FLIGHT: usize = 24;
 const MAX_ENTRY_WEIGHT: usize = 512 << 10;
 const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);

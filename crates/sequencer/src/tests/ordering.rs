@@ -217,3 +217,20 @@ fn a_large_common_part_for_many_is_archived_once_and_read_by_each() {
     let reader = world.join_from_the_beginning(150, 0);
     world.until("it is read", |world| world.members[reader].has_read(&bulky));
 }
+
+#[test]
+fn when_a_round_is_long_new_work_does_not_wait_for_earlier_rounds_to_end() {
+    const SYNC_MS: u64 = 60;
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "first");
+    world.machines.iter_mut().for_each(|machine| machine.sync_ms = SYNC_MS);
+    for number in 0..200 {
+        world.send(member, submission(Class::Finishes, number.to_string(), &[2]));
+        world.run_ms(1);
+    }
+    world.until("all are read", |world| world.members[member].has_read("199"));
+    let stamped: Vec<_> = world.members[member].read[1..].iter().map(|it| it.timestamp).collect();
+    let longest = stamped.windows(2).map(|pair| pair[1].since(pair[0])).max().unwrap();
+    assert!(longest < Duration::from_millis(SYNC_MS / 3), "nothing was stamped for {longest:?}");
+}
