@@ -1,6 +1,8 @@
 //! A broken consortium file is refused, with the place or the name that is wrong.
 
-use harbourline_cluster::{ClusterError, Consortium};
+use std::path::Path;
+
+use harbourline_cluster::{ClusterError, Consortium, Fleet};
 
 const EXAMPLE: &str = include_str!("../../../examples/consortium.toml");
 
@@ -48,6 +50,40 @@ fn each_mistake_is_named() {
     for (right, wrong, named) in mistakes {
         let error = load(&EXAMPLE.replace(right, wrong)).expect_err(named);
         assert_eq!((error.code.as_str(), error.retryable), ("BAD_CONFIG", false), "{error}");
+        assert!(error.message.contains(named), "{error} does not say {named}");
+    }
+}
+
+#[test]
+fn a_node_on_a_machine_needs_only_its_ports_and_each_mistake_there_is_named() {
+    let fleet = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/machines.toml");
+    let traffic = |name: &str| if name == "central-bank" { 100 } else { 10 };
+    let spread = Fleet::load(&fleet).unwrap().spread(load(EXAMPLE).unwrap(), traffic).unwrap();
+    let text = toml::to_string(&spread).unwrap();
+    let consortium = load(&text).unwrap();
+    let apis = consortium.participants.iter().flat_map(|it| &it.replicas).map(|it| &it.api);
+    let apis: Vec<_> = apis.map(|api| format!("{} {}", api.advertised, api.listen)).collect();
+    assert_eq!(
+        apis[..3],
+        [
+            "fra-2.ledger.example:7000 0.0.0.0:7000",
+            "10.2.0.2:7000 10.2.0.2:7000",
+            "fra-2.ledger.example:7002 0.0.0.0:7002"
+        ]
+    );
+
+    let server = "[[object_server]]\nmachine = \"par-1\"\naddress = 7002\nhealth = 7003\n";
+    let mistakes = [
+        ("machine = \"ams-2\"", "machine = \"ams-9\"", "no machine `ams-9`"),
+        ("machine = \"ams-2\"\n", "", "central-bank-1 has no `machine`"),
+        ("name = \"ams-2\"", "name = \"fra-2\"", "machine `fra-2` is listed twice"),
+        ("name = \"ams-2\"", "name = \"../up\"", "`../up` cannot name a machine"),
+        ("\"10.2.0.2\"", "\"10.2.0.2:80\"", "`ams-2` has no usable address"),
+        ("api = 7002", "api = 7000", "fra-2.ledger.example:7000 is listed twice"),
+        (server, "", "share no object store"),
+    ];
+    for (right, wrong, named) in mistakes {
+        let error = load(&text.replace(right, wrong)).expect_err(named);
         assert!(error.message.contains(named), "{error} does not say {named}");
     }
 }
