@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use shell::tls::{Connection, Tls};
 use shell::{Identity, NodeError, TlsFiles, frame};
 use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
@@ -56,7 +57,7 @@ pub fn connect(
     connect_near(sequencers, None, tls, start)
 }
 
-/// As [`connect`], but it tries the replica `nearest` first, and so reads from it while that works.
+/// As [`connect`], but it tries the replica `nearest` first, and reads from it whenever that works.
 pub fn connect_near(
     sequencers: Vec<String>,
     nearest: Option<u8>,
@@ -90,7 +91,8 @@ pub fn connect_near(
         senders.strong_count() == 0 && (outbox.is_empty() || reader.strong_count() == 0)
     };
     tokio::spawn(link.clone().keep_sending(abandoned));
-    tokio::spawn(link.clone().keep_reading(Subscription::new(route, start), events));
+    let home = nearest.map(|replica| replica % replica_count);
+    tokio::spawn(link.clone().keep_reading(Subscription::new(route, start).at_home(home), events));
     Ok((Sender { link, _alive: alive }, receiver))
 }
 
@@ -240,19 +242,29 @@ impl Link {
         }
     }
 
-    async fn read_from(
+    async fn subscribe(
         &self,
+        replica: u8,
+        request: Request,
+    ) -> io::Result<frame::Reader<Connection>> {
+        let (mut connection, mut buffer) = (self.dial(replica).await?, Vec::new());
+        frame::put(&mut buffer, &request);
+        frame::flush(&mut connection, &mut buffer).await?;
+        Ok(frame::Reader::new(connection, MAX_REPLY_BYTES))
+    }
+
+    async fn first_reply(self: Arc<Self>, replica: u8, request: Request) -> io::Result<Reply> {
+        self.subscribe(replica, request).await?.next().await
+    }
+
+    async fn read_from(
+        self: &Arc<Self>,
         replica: u8,
         request: Request,
         core: &mut Subscription,
         events: &mpsc::Sender<Event>,
     ) -> io::Result<()> {
-        let mut subscribe = std::pin::pin!(async {
-            let (mut connection, mut buffer) = (self.dial(replica).await?, Vec::new());
-            frame::put(&mut buffer, &request);
-            frame::flush(&mut connection, &mut buffer).await?;
-            io::Result::Ok(frame::Reader::new(connection, MAX_REPLY_BYTES))
-        });
+        let mut subscribe = std::pin::pin!(self.subscribe(replica, request));
         let mut replies = loop {
             tokio::select! {
                 biased;
@@ -263,7 +275,7 @@ impl Link {
                 return Err(io::ErrorKind::TimedOut.into());
             }
         };
-        let (mut patience, mut ticked_at) = (TICK, self.now());
+        let (mut patience, mut ticked_at, mut scouts) = (TICK, self.now(), JoinSet::new());
         while core.route().is_open() && !events.is_closed() {
             let filled = timeout(patience, replies.fill()).await.ok().transpose()?;
             let now = self.now();
@@ -279,6 +291,13 @@ impl Link {
             self.hand_on(event, events).await;
             while let Some(reply) = replies.buffered()? {
                 self.hand_on(core.receive(self.now(), reply), events).await;
+            }
+            if let Some(Ok(Ok(reply))) = scouts.try_join_next() {
+                core.scouted(now, &reply);
+            }
+            if let Some((home, request)) = core.scout(now) {
+                scouts.abort_all();
+                scouts.spawn(self.clone().first_reply(home, request));
             }
         }
         Ok(())

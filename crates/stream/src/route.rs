@@ -55,6 +55,10 @@ impl Route {
         self.open
     }
 
+    pub(crate) fn replica(&self) -> u8 {
+        self.replica
+    }
+
     /// Bytes arrived, even if not yet a whole message.
     pub fn heard(&mut self) {
         self.silent_for = Duration::ZERO;

@@ -22,6 +22,9 @@ pub enum Event {
     Broken(StreamError),
 }
 
+/// How long a member reads from another site before it looks at its own site's replica again.
+const SCOUT_EVERY: Duration = Duration::from_secs(5);
+
 /// The core of a member's reading connection.
 pub struct Subscription {
     route: Route,
@@ -31,6 +34,9 @@ pub struct Subscription {
     /// As given on the current connection.
     head: Option<Timestamp>,
     broken: bool,
+    /// The replica in the member's own site.
+    home: Option<u8>,
+    scout_at: Duration,
 }
 
 impl Subscription {
@@ -39,7 +45,42 @@ impl Subscription {
             Start::After(position) => (position, None),
             Start::Recent(span) => (Position::default(), Some(span)),
         };
-        Self { route, position, recent, head: None, broken: false }
+        Self {
+            route,
+            position,
+            recent,
+            head: None,
+            broken: false,
+            home: None,
+            scout_at: Duration::ZERO,
+        }
+    }
+
+    /// Goes back to this replica whenever a [scout](Self::scout) finds it well.
+    pub fn at_home(self, home: Option<u8>) -> Self {
+        Self { home, ..self }
+    }
+
+    /// Where to open a connection on the side and what to ask there, if it is time to. It replaces
+    /// the last. Simply moving back would stop the stream each time that the replica was still away.
+    pub fn scout(&mut self, now: Duration) -> Option<(u8, Request)> {
+        let home = self.home.filter(|home| self.is_away_from(*home) && now >= self.scout_at)?;
+        self.scout_at = now + SCOUT_EVERY;
+        Some((home, Request::Subscribe { after: self.position, recent: self.recent }))
+    }
+
+    /// The first reply to a scout, whose connection should then be closed. A replica gives a head
+    /// only once it has caught up with a quorum.
+    pub fn scouted(&mut self, now: Duration, reply: &Reply) {
+        if let (Reply::Head(_), Some(home)) = (reply, self.home)
+            && self.is_away_from(home)
+        {
+            self.route.redirect(now, home);
+        }
+    }
+
+    fn is_away_from(&self, home: u8) -> bool {
+        self.head.is_some() && self.route.is_open() && self.route.replica() != home
     }
 
     pub fn route(&mut self) -> &mut Route {
@@ -78,7 +119,7 @@ impl Subscription {
             (Reply::Broken(error), _) => Some(self.stop(now, error)),
             (Reply::Head(head), None) if head < self.position.offset => Some(self.stop(now, fork)),
             (Reply::Head(head), None) => {
-                self.head = Some(head);
+                (self.head, self.scout_at) = (Some(head), now + SCOUT_EVERY);
                 Some(Event::Head(head))
             }
             (Reply::Batch { after, batch }, Some(head)) if self.is_next(after, &batch) => {
@@ -139,6 +180,23 @@ mod tests {
             let again = Request::Subscribe { after: at(5), recent: None };
             assert_eq!(subscription.dial(NOW), Some((1, again)));
         }
+    }
+
+    #[test]
+    fn a_reader_goes_home_only_once_its_own_replica_gives_a_head() {
+        let mut subscription = subscribed(Start::After(at(5)), 9).at_home(Some(3));
+        let request = Request::Subscribe { after: at(5), recent: None };
+        assert_eq!(subscription.scout(NOW), None);
+        assert_eq!(subscription.scout(SCOUT_EVERY), Some((3, request.clone())));
+        assert_eq!(subscription.scout(SCOUT_EVERY), None);
+        subscription.scouted(SCOUT_EVERY, &Reply::Alive);
+        assert!(subscription.route().is_open());
+
+        subscription.scouted(SCOUT_EVERY, &Reply::Head(Timestamp(9)));
+        assert_eq!(subscription.tick(SCOUT_EVERY), Some(Event::Disconnected));
+        assert_eq!(subscription.dial(SCOUT_EVERY), Some((3, request)));
+        subscription.receive(SCOUT_EVERY, Reply::Head(Timestamp(9)));
+        assert_eq!(subscription.scout(3 * SCOUT_EVERY), None);
     }
 
     #[test]

@@ -23,6 +23,7 @@ pub struct Link {
     subscription: Subscription,
     sending: Option<ConnectionId>,
     reading: Option<ConnectionId>,
+    scouting: Option<ConnectionId>,
     /// For the sending connection, then for the reading one.
     unacknowledged_weight: [usize; 2],
     inbox: VecDeque<Event>,
@@ -35,15 +36,17 @@ pub struct Link {
 impl Link {
     pub fn open(env: &mut Environment, process: ProcessId, member: MemberId, start: Start) -> Self {
         let replicas = env.scenario.sequencers;
-        let route = Route::new(replicas as u8, env.dice.below(replicas) as u8);
+        let home = env.dice.below(replicas) as u8;
+        let route = Route::new(replicas as u8, home);
         env.schedule.step_after(Duration::ZERO, process, Step::Tick);
         Self {
             process,
             member,
             outbox: Outbox::new(route.clone(), env.dice.0.random()),
-            subscription: Subscription::new(route, start),
+            subscription: Subscription::new(route, start).at_home(Some(home)),
             sending: None,
             reading: None,
+            scouting: None,
             unacknowledged_weight: [0; 2],
             inbox: VecDeque::new(),
             is_connected: false,
@@ -88,6 +91,13 @@ impl Link {
 
     pub fn receive(&mut self, env: &mut Environment, connection: ConnectionId, packet: Packet) {
         let now = env.schedule.uptime(self.process);
+        if self.scouting.take_if(|scouting| *scouting == connection).is_some() {
+            env.send(connection, End::Member, Packet::Close);
+            if let Packet::Reply(reply, _) = packet {
+                self.subscription.scouted(now, &reply);
+            }
+            return self.pump(env);
+        }
         let is_reading = self.reading == Some(connection);
         if !is_reading && self.sending != Some(connection) {
             return;
@@ -172,6 +182,13 @@ impl Link {
             let connection = env.dial(self.process, self.member, replica);
             env.send(connection, End::Member, Packet::Request(request));
             (self.reading, self.unacknowledged_weight[1]) = (Some(connection), 0);
+        }
+        if let Some((replica, request)) = self.subscription.scout(now) {
+            let connection = env.dial(self.process, self.member, replica);
+            env.send(connection, End::Member, Packet::Request(request));
+            if let Some(earlier) = self.scouting.replace(connection) {
+                env.send(earlier, End::Member, Packet::Close);
+            }
         }
     }
 }
