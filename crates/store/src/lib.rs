@@ -52,4 +52,10 @@ pub trait Store: Send + Sync {
     /// Gives back the space of what has been deleted among `keys` now, rather than in the course of
     /// later writes. It may take long, and holds up nobody else.
     fn reclaim(&self, _keys: Range<Vec<u8>>) {}
+
+    /// Makes the writes so far survive a loss of power. No guarantee rests on it: it only bounds how
+    /// much of the log has to be read again.
+    fn sync(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
 }

@@ -86,6 +86,10 @@ impl Store for RocksStore {
         Box::new(self.0.snapshot())
     }
 
+    fn sync(&self) -> Result<(), StoreError> {
+        Ok(self.0.flush_wal(true)?)
+    }
+
     fn reclaim(&self, keys: Range<Vec<u8>>) {
         self.0.compact_range(Some(keys.start), Some(keys.end));
     }

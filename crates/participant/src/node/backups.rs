@@ -65,7 +65,8 @@ pub async fn keep_backing_up(
     // Or nodes that started together would go on taking their backups at the same moment.
     let mut pause = interval.mul_f64(rand::random());
     loop {
-        if let Err(error) = serving.state.flush() {
+        // The kernel would take up to a minute, all of which a loss of power would have to replay.
+        if let Err(error) = serving.state.flush().and_then(|()| disk.sync()) {
             return error;
         }
         taker.writer.note_removed(serving.sweeper.take_removed_bytes());
