@@ -16,6 +16,7 @@ use std::time::Duration;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use s3s::auth::SimpleAuth;
+use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use serde::{Deserialize, Serialize};
 use shell::{DataDir, Health, NodeError, ObjectStoreConfig, S3Credentials};
@@ -29,6 +30,9 @@ use self::bucket::Bucket;
 /// The only bucket, and the name of its folder in the data directory.
 pub const BUCKET: &str = "ledger";
 const MAX_CONNECTIONS: usize = 4096;
+/// S3 allows a quarter of an hour. Here one wrong clock, this server's, would then stop all backups.
+/// A request that is played again does little harm, as a name is never used for other contents.
+const MAX_CLOCK_ERROR_S: u32 = 24 * 3600;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +93,9 @@ fn service(
     }
     let mut service = S3ServiceBuilder::new(bucket);
     service.set_auth(auth);
+    let mut settings = S3Config::default();
+    settings.presigned_url_max_skew_time_secs = MAX_CLOCK_ERROR_S;
+    service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(settings))));
     Ok(service.build())
 }
 

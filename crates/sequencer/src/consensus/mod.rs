@@ -142,6 +142,11 @@ impl Consensus {
         self.disk_problem.is_some() || self.straggling.stands_aside()
     }
 
+    /// Leaves the lead to another, and does not campaign for a while.
+    pub fn stand_aside(&mut self) {
+        self.straggling.stand_aside();
+    }
+
     pub fn last_index(&self) -> u64 {
         self.node.raft.raft_log.last_index()
     }
@@ -155,7 +160,7 @@ impl Consensus {
         } else if !self.restart.is_electable(self.synced) {
             Some("a leader to supply entries that other replicas have".to_owned())
         } else if self.straggling.stands_aside() {
-            Some("its disk to keep up with the other replicas'".to_owned())
+            Some("its disk to keep up with the other replicas', or its clock to be set".to_owned())
         } else if self.synced.index == 0 {
             Some("a founded log, which only `init` makes: no replica has one".to_owned())
         } else if self.node.raft.leader_id == INVALID_ID {

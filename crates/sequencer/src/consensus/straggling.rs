@@ -26,6 +26,11 @@ impl Straggling {
         };
     }
 
+    /// For as long as a slow disk would make it.
+    pub fn stand_aside(&mut self) {
+        self.aside_ticks = STAND_ASIDE_TICKS;
+    }
+
     /// If so, it should neither lead nor serve readers.
     pub fn stands_aside(&self) -> bool {
         self.aside_ticks > 0

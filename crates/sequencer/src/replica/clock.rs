@@ -16,6 +16,10 @@ const STEERING_DIVISOR: u32 = 100;
 /// the microseconds that a burst of submissions borrows into time that has passed.
 const COUNT_ON_AFTER: Duration = Duration::from_millis(100);
 
+/// Well under the quarter of an hour beyond which S3 refuses a request.
+const FAR_APART: Duration = Duration::from_secs(300);
+const LATELY: Duration = Duration::from_secs(1);
+
 /// A time, and when it was that time.
 #[derive(Clone, Copy)]
 struct Reading {
@@ -48,6 +52,16 @@ impl Clock {
         if let Some(reading) = self.peers.get_mut(usize::from(peer)) {
             *reading = Some(Reading { time: wall_clock, at: now.monotonic });
         }
+    }
+
+    /// Whether a majority of the replicas, all heard lately, agree on a time far from our own.
+    pub fn is_outvoted(&self, now: Now) -> bool {
+        let lately = self.peers.iter().flatten().filter(|peer| peer.elapsed(now) < LATELY);
+        let walls = lately.map(|peer| peer.projected(now));
+        let agree = |a: Timestamp, b: Timestamp| a.max(b).since(a.min(b)) < FAR_APART;
+        let others = walls.filter(|wall| !agree(*wall, now.wall));
+        let backers = |wall| others.clone().filter(|other| agree(*other, wall)).count();
+        others.clone().any(|wall| backers(wall) > self.peers.len() / 2)
     }
 
     /// A leader's entry arrived. One that was long on its way does not set the clock back.

@@ -217,6 +217,11 @@ impl Replica {
 
     /// An error is the end of this replica.
     pub fn poll(&mut self, now: Now) -> Result<Vec<Output>, NodeError> {
+        // S3 refuses a wrong clock, and a leader that cannot archive refuses new work in the end.
+        if self.leader.is_some() && self.archiving.problem.is_some() && self.clock.is_outvoted(now)
+        {
+            self.consensus.stand_aside();
+        }
         self.consensus.tick(now);
         if let Some(question) = self.heads.next_question(now.monotonic) {
             self.consensus.ask_head(question);

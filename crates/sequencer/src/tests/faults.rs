@@ -179,6 +179,24 @@ fn while_the_store_is_away_work_may_finish_but_not_start_and_not_without_bound()
     world.until("all that was taken is sequenced", |it| it.members[member].outbox.is_empty());
 }
 
+#[test]
+fn a_leader_that_cannot_archive_gives_way_only_if_its_own_clock_is_the_wrong_one() {
+    for (errors_s, gives_way) in
+        [([0, 0, 0], false), ([0, 3600, -3600], false), ([0, 3600, 0], false), ([3600, 0, 0], true)]
+    {
+        let (mut world, member, leader) = running(3);
+        for (turn, error_s) in errors_s.into_iter().enumerate() {
+            world.machines[(leader + turn) % 3].clock_error_s = error_s;
+        }
+        world.run_ms(1000);
+        assert_eq!(world.leader(), leader);
+        world.store_is_away = true;
+        world.send(member, submission(Class::Starts, vec![0; 64 << 10], &[2]));
+        world.run_ms(3000);
+        assert_eq!(world.leader() != leader, gives_way, "{errors_s:?}");
+    }
+}
+
 /// Faults at random under load, with one damaged disk at a time. Returns what was read.
 fn storm(replica_count: usize, seed: u64) -> Vec<stream::Delivery> {
     let mut world = World::new(replica_count, SMALL, seed);
