@@ -170,7 +170,8 @@ pub mod archive_objects {
         let [as_segment, _] = [FIRST, "pruned/00000000000000000001"].map(|name| {
             let store = InMemory::new();
             block_on(store.put(&name.into(), with_checksums(input).into())).expect("it is memory");
-            [&read, &prune, &read].map(|job| block_on(perform(&store, job)))
+            let directories = sequencer::archive::Directories::default();
+            [&read, &prune, &read].map(|job| block_on(perform(&store, &directories, job)))
         });
         matches!(as_segment[0], Outcome::Read(_, Ok(Stretch::Batches(_))))
     }

@@ -152,7 +152,9 @@ impl Trio {
                         (from, Input::Written(write.number()))
                     }
                     Output::Archive(job) => {
-                        (from, Input::Archive(block_on(archive::perform(&self.archive, &job))))
+                        let directories = archive::Directories::default();
+                        let outcome = block_on(archive::perform(&self.archive, &directories, &job));
+                        (from, Input::Archive(outcome))
                     }
                     Output::Reply { connection, reply, weight } => {
                         self.replies.push((connection, reply));

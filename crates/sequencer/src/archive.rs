@@ -11,10 +11,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::join_all;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::de::DeserializeOwned;
@@ -27,12 +28,17 @@ use crate::{ConnectionId, checked};
 const SEGMENTS: &str = "segments";
 const PRUNED: &str = "pruned";
 const MAX_PRUNED_AT_ONCE: usize = 256;
+/// A reader's shares of this many segments are fetched side by side, while they stay within the bytes.
+const MAX_READ_AT_ONCE: usize = 24;
+const READ_AHEAD_BYTES: u64 = 4 << 20;
+const MAX_CACHED_DIRECTORIES: usize = 512;
 
 /// Work for [`perform`].
 #[derive(Clone)]
 pub enum Job {
     Store(Arc<Segment>),
-    /// What `member` has after `from`, to the end of that segment, provided `check` is on the log.
+    /// What `member` has after `from`, to the end of that segment or a later one, provided `check` is
+    /// on the log.
     Read {
         connection: ConnectionId,
         member: MemberId,
@@ -73,9 +79,28 @@ impl Job {
     }
 }
 
+/// The directories of the newest segments that one replica has opened, which its jobs share. A
+/// directory never changes, but its segment may have been deleted since.
+#[derive(Default)]
+pub struct Directories(Mutex<BTreeMap<Timestamp, Arc<Opened>>>);
+
+impl Directories {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Timestamp, Arc<Opened>>> {
+        self.0.lock().expect("no holder of this lock panics")
+    }
+
+    fn insert(&self, after: Timestamp, opened: Arc<Opened>) {
+        let mut all = self.lock();
+        all.insert(after, opened);
+        if all.len() > MAX_CACHED_DIRECTORIES {
+            all.pop_first();
+        }
+    }
+}
+
 /// It needs no runtime of its own, so over an in-memory store it can be run to its end in one poll.
-pub async fn perform(store: &dyn ObjectStore, job: &Job) -> Outcome {
-    let archive = Archive { store };
+pub async fn perform(store: &dyn ObjectStore, directories: &Directories, job: &Job) -> Outcome {
+    let archive = Archive { store, directories };
     let outcome = match job {
         Job::Store(segment) => {
             archive.store(segment).await.map(|()| Outcome::Stored(Ok(segment.through().offset)))
@@ -135,6 +160,16 @@ struct Opened {
     body_start: u64,
 }
 
+impl Opened {
+    /// At least what reading `member`'s share would fetch.
+    fn bytes_for(&self, member: MemberId) -> u64 {
+        let Directory { shares, commons, .. } = &self.directory;
+        let ranges = shares.get(&member).map(|it| commons.values().chain([&it.batches]));
+        let lengths = ranges.into_iter().flatten().map(|it| it.end.saturating_sub(it.start));
+        lengths.fold(0, u64::saturating_add)
+    }
+}
+
 fn path(folder: &str, time: Timestamp) -> Path {
     Path::from(format!("{folder}/{:020}", time.0))
 }
@@ -170,6 +205,7 @@ fn encode(segment: &Segment) -> [Bytes; 2] {
 
 struct Archive<'a> {
     store: &'a dyn ObjectStore,
+    directories: &'a Directories,
 }
 
 impl Archive<'_> {
@@ -177,7 +213,7 @@ impl Archive<'_> {
         let (after, through) = (segment.after().offset(), segment.through());
         match self.open(after).await {
             Ok(Some(opened)) if opened.directory.through == through => return Ok(()),
-            Ok(Some(opened)) => return Err(Error::Foreign(opened.path)),
+            Ok(Some(opened)) => return Err(Error::Foreign(opened.path.clone())),
             Ok(None) if self.pruned().await?.through.offset >= through.offset => return Ok(()),
             Ok(None) | Err(Error::Damaged(_)) => {}
             Err(error) => return Err(error),
@@ -204,14 +240,56 @@ impl Archive<'_> {
                 _ => Ok(Stretch::NothingLost { through: pruned.through.offset }),
             };
         };
-        let Directory { through, positions, shares, commons } = &opened.directory;
+        let positions = &opened.directory.positions;
         if let Some(position) = check
             && !self.section::<Vec<Position>>(&opened, positions).await?.contains(&position)
         {
             return Ok(fork);
         }
+        let segments = self.with_successors(opened, member).await;
+        let shares = join_all(segments.iter().map(|opened| self.share(opened, member, from))).await;
+        let mut batches = Vec::new();
+        for share in shares {
+            match share {
+                Ok(share) => batches.extend(share),
+                Err(error) if batches.is_empty() => return Err(error),
+                // The next read begins there, and finds out why.
+                Err(_) => break,
+            }
+        }
+        Ok(Stretch::Batches(batches))
+    }
+
+    /// One segment at a time would cost a reader three round trips for every half second at peak.
+    async fn with_successors(&self, first: Arc<Opened>, member: MemberId) -> Vec<Arc<Opened>> {
+        let (mut after, mut bytes) = (first.directory.through.offset, first.bytes_for(member));
+        let mut segments = vec![first];
+        while segments.len() < MAX_READ_AT_ONCE {
+            let cached = self.directories.lock().get(&after).cloned();
+            let next = match cached {
+                None => self.open(after).await.ok().flatten(),
+                cached => cached,
+            };
+            let Some(next) = next else { break };
+            bytes = bytes.saturating_add(next.bytes_for(member));
+            if bytes > READ_AHEAD_BYTES {
+                break;
+            }
+            after = next.directory.through.offset;
+            segments.push(next);
+        }
+        segments
+    }
+
+    async fn share(
+        &self,
+        opened: &Opened,
+        member: MemberId,
+        from: Timestamp,
+    ) -> Result<Vec<Batch>, Error> {
+        let Directory { through, shares, commons, .. } = &opened.directory;
         let mut batches = match shares.get(&member) {
-            Some(share) => self.section(&opened, &share.batches).await?,
+            Some(share) => self.section(opened, &share.batches).await?,
             None => vec![Batch { deliveries: Vec::new(), through: *through }],
         };
         batches.retain(|batch| batch.through.offset > from);
@@ -219,11 +297,11 @@ impl Archive<'_> {
             batch.deliveries.retain(|delivery| delivery.timestamp > from);
             for delivery in &mut batch.deliveries {
                 if let Some(range) = commons.get(&delivery.timestamp) {
-                    delivery.common = self.section(&opened, range).await?;
+                    delivery.common = self.section(opened, range).await?;
                 }
             }
         }
-        Ok(Stretch::Batches(batches))
+        Ok(batches)
     }
 
     /// Deletes from the oldest on, and stops at the first segment that somebody still needs.
@@ -240,15 +318,14 @@ impl Archive<'_> {
         let mut pruned = self.pruned().await?;
         let before = pruned.through;
         for _ in 0..MAX_PRUNED_AT_ONCE {
-            let Some(Opened { directory, .. }) = self.open(pruned.through.offset).await? else {
-                break;
-            };
+            let Some(opened) = self.open(pruned.through.offset).await? else { break };
+            let directory = &opened.directory;
             if directory.through.offset >= older_than || !directory.shares.iter().all(is_covered) {
                 break;
             }
             pruned.through = directory.through;
-            for (member, share) in directory.shares {
-                let last = pruned.last_envelopes.entry(member).or_default();
+            for (member, share) in &directory.shares {
+                let last = pruned.last_envelopes.entry(*member).or_default();
                 *last = share.last_envelope.max(*last);
             }
         }
@@ -283,7 +360,7 @@ impl Archive<'_> {
     }
 
     /// Only a reader's first fetch needs a listing. The later ones begin where a segment does.
-    async fn open_containing(&self, from: Timestamp) -> Result<Option<Opened>, Error> {
+    async fn open_containing(&self, from: Timestamp) -> Result<Option<Arc<Opened>>, Error> {
         if let Some(opened) = self.open(from).await? {
             return Ok(Some(opened));
         }
@@ -294,13 +371,16 @@ impl Archive<'_> {
         Ok(self.open(after).await?.filter(|opened| from < opened.directory.through.offset))
     }
 
-    async fn open(&self, after: Timestamp) -> Result<Option<Opened>, Error> {
+    /// Always asks the store, so it also tells whether the segment is still there.
+    async fn open(&self, after: Timestamp) -> Result<Option<Arc<Opened>>, Error> {
         let path = path(SEGMENTS, after);
         let header = self.store.get_range(&path, 0..checked::HEADER_BYTES as u64).await;
         let Some(header) = if_found(header)? else { return Ok(None) };
         let Some(length) = checked::record_bytes(&header) else { return Err(Error::Damaged(path)) };
         let directory = self.value(&path, 0..length as u64).await?;
-        Ok(Some(Opened { path, directory, body_start: length as u64 }))
+        let opened = Arc::new(Opened { path, directory, body_start: length as u64 });
+        self.directories.insert(after, opened.clone());
+        Ok(Some(opened))
     }
 
     async fn section<T: DeserializeOwned>(

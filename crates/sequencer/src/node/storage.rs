@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 
-use crate::archive::{self, Job};
+use crate::archive::{self, Directories, Job};
 use crate::{ConnectionId, Directory, Input, Log, Write};
 
 const RETRY_WRITE: Duration = Duration::from_millis(100);
@@ -90,6 +90,7 @@ struct Shared {
     config: ObjectStoreConfig,
     /// Opened when first needed, so that a replica can start while its store is away.
     store: OnceCell<Arc<dyn ObjectStore>>,
+    directories: Directories,
     reads: Arc<Semaphore>,
     inputs: mpsc::Sender<Input>,
 }
@@ -97,8 +98,9 @@ struct Shared {
 impl Archiver {
     pub fn new(config: ObjectStoreConfig, inputs: mpsc::Sender<Input>) -> Self {
         let (store, reads) = (OnceCell::new(), Arc::new(Semaphore::new(MAX_ARCHIVE_READS)));
+        let directories = Directories::default();
         Self {
-            shared: Arc::new(Shared { config, store, reads, inputs }),
+            shared: Arc::new(Shared { config, store, directories, reads, inputs }),
             jobs: JoinSet::new(),
             reads: HashMap::new(),
         }
@@ -125,10 +127,11 @@ impl Archiver {
             let outcome = match store.cloned() {
                 // Regrouping a segment takes milliseconds, which a connection must not wait for.
                 Ok(store) => {
-                    let (runtime, its_job) = (Handle::current(), job.clone());
+                    let (runtime, job_copy) = (Handle::current(), job.clone());
+                    let shared = shared.clone();
                     let perform = move || {
                         let _turn = turn;
-                        runtime.block_on(archive::perform(&*store, &its_job))
+                        runtime.block_on(archive::perform(&*store, &shared.directories, &job_copy))
                     };
                     let outcome = tokio::task::spawn_blocking(perform).await;
                     outcome.unwrap_or_else(|error| job.failed(error.to_string()))

@@ -35,7 +35,7 @@ struct Reader {
     /// Whether the position that it came with is known to be on this log.
     is_checked: bool,
     is_fetching: bool,
-    /// At most its share of one archived segment.
+    /// At most its share of one archived segment, or a few megabytes from several.
     fetched: VecDeque<Batch>,
     sent_at: Duration,
 }

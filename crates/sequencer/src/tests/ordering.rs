@@ -5,12 +5,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::executor::block_on;
 use object_store::ObjectStore;
-use stream::{Class, ONCE_WINDOW, OnceTag, Start, Submission};
+use stream::{Class, MemberId, ONCE_WINDOW, OnceTag, Start, Submission, Timestamp};
 
 use super::disk::FakeDisk;
 use super::world::World;
 use super::{SMALL, submission};
-use crate::Retention;
+use crate::archive::{Directories, Job, Outcome, Stretch, perform};
+use crate::{ConnectionId, Retention};
 
 const HOUR_S: i64 = 3600;
 
@@ -185,6 +186,24 @@ fn a_member_that_stays_down_fills_no_disk_and_loses_nothing() {
     let position = world.members[returned].position;
     world.members[returned].outbox.backed_up(position.offset);
     world.until("the archive shrinks", |world| archived_segments(world) < kept / 4);
+}
+
+#[test]
+fn one_read_of_the_archive_covers_many_segments_but_only_a_few_megabytes() {
+    let mut world = World::new(3, SMALL, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    for _ in 0..20 {
+        world.send(active, submission(Class::Starts, vec![0; 400 << 10], &[2]));
+        world.say(active, &format!("at {:?}", world.now));
+    }
+    world.until("all is archived", |world| archived_segments(world) >= 20);
+    let (connection, member, from) = (ConnectionId(0), MemberId(2), Timestamp::ZERO);
+    let job = Job::Read { connection, member, from, check: None };
+    let read = block_on(perform(&world.store, &Directories::default(), &job));
+    let Outcome::Read(_, Ok(Stretch::Batches(batches))) = read else { panic!("it is all there") };
+    let deliveries: Vec<_> = batches.into_iter().flat_map(|batch| batch.deliveries).collect();
+    assert!(world.members[active].read.starts_with(&deliveries));
+    assert_eq!(deliveries.iter().filter(|it| it.common.len() == 400 << 10).count(), 10);
 }
 
 #[test]

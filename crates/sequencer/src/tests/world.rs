@@ -16,7 +16,7 @@ use stream::{
 
 use super::disk::FakeDisk;
 use super::submission;
-use crate::archive::perform;
+use crate::archive::{Directories, perform};
 use crate::{ConnectionId, Input, Log, Now, Output, Replica, Retention, Seat, Write};
 
 const FOUNDED_AT: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -113,6 +113,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub members: Vec<Member>,
     pub store: InMemory,
+    directories: Directories,
     pub store_is_away: bool,
     /// Of messages between replicas: the share lost, and again the share repeated much later.
     pub unreliability: f64,
@@ -130,6 +131,7 @@ impl World {
             machines: (0..replica_count).map(|_| Machine::default()).collect(),
             members: Vec::new(),
             store: InMemory::new(),
+            directories: Directories::default(),
             store_is_away: false,
             unreliability: 0.0,
             max_delay_ms: 1,
@@ -335,7 +337,7 @@ impl World {
             Output::Archive(job) => {
                 let outcome = match self.store_is_away {
                     true => job.failed("it is away".to_owned()),
-                    false => block_on(perform(&self.store, &job)),
+                    false => block_on(perform(&self.store, &self.directories, &job)),
                 };
                 self.post(replica, 2, Input::Archive(outcome));
             }

@@ -1,6 +1,7 @@
 //! One sequencer replica, with its disk and its wall clock.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -46,6 +47,7 @@ struct Running {
     /// What will share the next sync.
     waiting: Option<Write>,
     errands: Errands<Outcome>,
+    directories: Arc<archive::Directories>,
     readers: BTreeMap<ConnectionId, Reader>,
     is_work_due: bool,
     is_leader: bool,
@@ -127,10 +129,10 @@ impl SequencerNode {
                 Output::Peer { to, message } => env.send_datagram(process, to.into(), message),
                 Output::Write(write) => merge(&mut running.waiting, write),
                 Output::Archive(job) => {
-                    let bucket = self.archive.clone();
-                    running
-                        .errands
-                        .start(env, async move { archive::perform(&bucket, &job).await });
+                    let (bucket, directories) = (self.archive.clone(), running.directories.clone());
+                    running.errands.start(env, async move {
+                        archive::perform(&bucket, &directories, &job).await
+                    });
                 }
             }
         }
@@ -241,6 +243,7 @@ impl Process for SequencerNode {
             writing: None,
             waiting: None,
             errands: Errands::new(self.process),
+            directories: Arc::default(),
             readers: BTreeMap::new(),
             is_work_due: false,
             is_leader: false,
