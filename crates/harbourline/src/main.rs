@@ -13,7 +13,7 @@ use crate::failure::Failure;
 use crate::output::Output;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A settlement ledger in which each party sees only its own part of a trade.
 #[derive(Parser)]
