@@ -98,7 +98,7 @@ impl Writer {
             },
         };
 
-        if self.is_stale(&chain) || (self.is_long(&chain) && !is_idle(store, &bookmark)?) {
+        if self.is_stale(&chain) || (self.is_long(&chain, store) && !is_idle(store, &bookmark)?) {
             self.removed_bytes = 0;
             (bookmark, chain) = (Bookmark::new_chain(bookmark.journal_from), Vec::new());
         }
@@ -127,15 +127,18 @@ impl Writer {
         Ok(Advanced::BackedUp(bookmark.journal_from.offset))
     }
 
-    /// Whether restoring it would cost more than twice what its first backup did. Starting afresh
-    /// then keeps space and restore time in proportion to the store, whatever its age.
-    fn is_long(&self, chain: &[Piece]) -> bool {
+    /// Whether restoring it would cost more than twice what its first backup did, and well more than
+    /// a copy made now. Starting afresh then keeps space and restore time in proportion to the store,
+    /// whatever its age, while a store that only grows is not copied again and again.
+    fn is_long(&self, chain: &[Piece], store: &dyn Store) -> bool {
         let piece_bytes = self.limits.piece_bytes as u64;
         let cost = |pieces: &[Piece]| -> u64 {
             pieces.iter().map(|piece| piece.bytes.max(piece_bytes / SLACK)).sum()
         };
         let first = chain.iter().position(|piece| piece.name.is_backup);
-        first.is_some_and(|first| cost(chain) > 2 * cost(&chain[..=first]) + SLACK * piece_bytes)
+        let exceeds = |bytes| cost(chain) > bytes + SLACK * piece_bytes;
+        first.is_some_and(|first| exceeds(2 * cost(&chain[..=first])))
+            && exceeds(store.approximate_bytes() * 3 / 2)
     }
 
     /// Whether a third of it, and more than a piece, is of rows that have been deleted since.

@@ -20,6 +20,7 @@
 
 mod apply;
 mod authority;
+mod cache;
 mod confirm;
 mod flights;
 mod needs;
@@ -38,6 +39,7 @@ use seal::Directory;
 use store::{Overlay, Store, StoreError, Transaction};
 use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission};
 
+use self::cache::Cache;
 pub use self::flights::Flight;
 use self::flights::{Flights, Stance};
 use self::needs::Resource;
@@ -62,7 +64,7 @@ pub enum Fault {
 }
 
 /// Something that a client may be waiting to hear about.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Topic {
     Trade(TradeKey),
     Updates(Party),
@@ -82,6 +84,7 @@ pub struct Participant {
     position: Position,
     flights: Flights,
     queues: Queues,
+    cache: Cache,
     /// The head of the log when the link last connected.
     head: Option<Offset>,
     has_caught_up: bool,
@@ -95,6 +98,7 @@ struct Step<'a> {
     context: &'a mut Context,
     flights: &'a mut Flights,
     queues: &'a mut Queues,
+    cache: &'a mut Cache,
     /// Resources whose waiters are due another look.
     changed: BTreeSet<Resource>,
     touched: Vec<Topic>,
@@ -119,10 +123,11 @@ impl Participant {
         }
         let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();
         let (mut flights, mut queues) = (Flights::default(), Queues::default());
+        let mut cache = Cache::default();
         for row in FLIGHTS.with_prefix(&*db, &()) {
             let (requested_at, flight) = row?;
             for (resource, need) in &flight.needs {
-                queues.join(resource, requested_at, *need, resource.supply(&*db)?);
+                queues.join(resource, requested_at, *need, resource.supply(&*db, &mut cache)?);
             }
             flights.insert(flight);
         }
@@ -134,6 +139,7 @@ impl Participant {
             position,
             flights,
             queues,
+            cache,
             head: None,
             has_caught_up: false,
             pruning: None,
@@ -181,6 +187,7 @@ impl Participant {
             context: &mut self.context,
             flights: &mut self.flights,
             queues: &mut self.queues,
+            cache: &mut self.cache,
             changed: BTreeSet::new(),
             touched: Vec::new(),
         };
@@ -195,7 +202,9 @@ impl Participant {
         {
             pruning.carry_out(&mut step.db)?;
         }
-        let (changes, touched) = step.finish(batch);
+        let (changes, mut touched) = step.finish(batch);
+        touched.sort_unstable();
+        touched.dedup();
         self.state.stage(changes);
         self.position = batch.through;
         Ok(Effects { votes: self.votes_due(), touched })

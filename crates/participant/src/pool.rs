@@ -119,7 +119,9 @@ pub fn holding_at(
 
     let through = next.map_or(now.spent + now.pooled.amount, |it| it.before);
     let spent = if front < end { row(db, account, front)?.before } else { through };
-    let pooled = Total { amount: through - spent, contracts: end - front };
+    let (amount, contracts) =
+        through.checked_sub(spent).zip(end.checked_sub(front)).ok_or_else(lost)?;
+    let pooled = Total { amount, contracts };
     let lots = undo.map_or(now.lots, |it| it.lots);
     Ok(Holding { pooled, lots, changed_at: at, front, spent })
 }

@@ -26,7 +26,7 @@ impl State {
     }
 
     /// As of the last whole batch.
-    pub fn snapshot(&self) -> Box<dyn Read + '_> {
+    pub fn snapshot(&self) -> Box<dyn Read> {
         self.store.snapshot()
     }
 

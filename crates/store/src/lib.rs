@@ -45,9 +45,13 @@ pub trait Read {
 
 pub trait Store: Send + Sync {
     /// The store as it is now, unmoved by later writes.
-    fn snapshot(&self) -> Box<dyn Read + '_>;
+    fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_>;
 
     fn write(&self, changes: &Changes) -> Result<(), StoreError>;
+
+    /// About the bytes of its keys and values, uncompressed. It may leave out the latest writes, and
+    /// count some that have been replaced.
+    fn approximate_bytes(&self) -> u64;
 
     /// Gives back the space of what has been deleted among `keys` now, rather than in the course of
     /// later writes. It may take long, and holds up nobody else.

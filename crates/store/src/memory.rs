@@ -26,8 +26,12 @@ impl Clone for MemoryStore {
 }
 
 impl Store for MemoryStore {
-    fn snapshot(&self) -> Box<dyn Read + '_> {
+    fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
         Box::new(self.contents().clone())
+    }
+
+    fn approximate_bytes(&self) -> u64 {
+        self.contents().iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
     }
 
     fn write(&self, changes: &Changes) -> Result<(), StoreError> {

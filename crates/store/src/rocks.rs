@@ -6,7 +6,7 @@ use std::path::Path;
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRecoveryMode,
-    ErrorKind, IteratorMode, LogLevel, Options, ReadOptions, Snapshot, WriteBatch,
+    ErrorKind, IteratorMode, LogLevel, Options, ReadOptions, Snapshot, WriteBatch, properties,
 };
 
 use crate::{Changes, Read, Rows, Store, StoreError};
@@ -82,7 +82,7 @@ fn options() -> Options {
 }
 
 impl Store for RocksStore {
-    fn snapshot(&self) -> Box<dyn Read + '_> {
+    fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
         Box::new(self.0.snapshot())
     }
 
@@ -92,6 +92,14 @@ impl Store for RocksStore {
 
     fn reclaim(&self, keys: Range<Vec<u8>>) {
         self.0.compact_range(Some(keys.start), Some(keys.end));
+    }
+
+    fn approximate_bytes(&self) -> u64 {
+        let totals = self.0.property_value(properties::AGGREGATED_TABLE_PROPERTIES);
+        let totals = totals.ok().flatten().unwrap_or_default();
+        let raw = totals.split("; ").filter_map(|total| total.split_once('='));
+        let raw = raw.filter(|(name, _)| ["raw key size", "raw value size"].contains(name));
+        raw.filter_map(|(_, bytes)| bytes.parse::<u64>().ok()).sum()
     }
 
     fn write(&self, changes: &Changes) -> Result<(), StoreError> {

@@ -12,30 +12,48 @@ use crate::{Changes, Overlay, Read, Rows, Store, StoreError};
 
 pub struct StagedStore {
     disk: Arc<dyn Store>,
-    /// Oldest first. There is more than one only while a snapshot or a flush holds the older.
-    overlays: Mutex<Vec<Arc<Overlay>>>,
+    current: Mutex<Snapshot>,
     flushing: Mutex<()>,
 }
 
-struct Snapshot<'a> {
+#[derive(Clone)]
+struct Snapshot {
+    /// Oldest first. There is more than one only while a snapshot or a flush holds the older.
     overlays: Vec<Arc<Overlay>>,
-    disk: Box<dyn Read + 'a>,
+    flushed: Arc<Flushed>,
+}
+
+type DiskSnapshot<'a> = Box<dyn Read + Send + Sync + 'a>;
+
+self_cell::self_cell! {
+    /// The disk as the last flush left it.
+    struct Flushed {
+        owner: Arc<dyn Store>,
+        #[covariant]
+        dependent: DiskSnapshot,
+    }
+}
+
+impl Flushed {
+    fn of(disk: &Arc<dyn Store>) -> Arc<Self> {
+        Arc::new(Self::new(disk.clone(), |disk| disk.snapshot()))
+    }
 }
 
 impl StagedStore {
-    /// Others may go on writing to `disk`, but only under keys that are never staged.
+    /// Others may go on writing to `disk`, but only under keys that are neither staged nor read here.
     pub fn new(disk: Arc<dyn Store>) -> Self {
-        Self { disk, overlays: Mutex::default(), flushing: Mutex::default() }
+        let current = Snapshot { overlays: Vec::new(), flushed: Flushed::of(&disk) };
+        Self { disk, current: current.into(), flushing: Mutex::default() }
     }
 
     /// A point read is cheap. A scan also costs a look at all that is staged.
-    pub fn snapshot(&self) -> Box<dyn Read + '_> {
-        let overlays = lock(&self.overlays);
-        Box::new(Snapshot { overlays: overlays.clone(), disk: self.disk.snapshot() })
+    pub fn snapshot(&self) -> Box<dyn Read> {
+        Box::new(lock(&self.current).clone())
     }
 
     pub fn stage(&self, changes: Overlay) {
-        let mut overlays = lock(&self.overlays);
+        let overlays = &mut lock(&self.current).overlays;
         let mut newest = changes;
         while let Some(unshared) = overlays.pop_if(|it| Arc::get_mut(it).is_some()) {
             let mut older = Arc::into_inner(unshared).expect("nobody else has it");
@@ -47,14 +65,14 @@ impl StagedStore {
 
     /// About the memory that a flush would free.
     pub fn weight(&self) -> usize {
-        lock(&self.overlays).iter().map(|overlay| overlay.weight()).sum()
+        lock(&self.current).overlays.iter().map(|overlay| overlay.weight()).sum()
     }
 
     /// Writes all that is staged, if anything is, together with whatever `amend` adds. Staging and
     /// reading go on meanwhile.
     pub fn flush(&self, amend: impl FnOnce(&mut Changes)) -> Result<(), StoreError> {
         let _one_at_a_time = lock(&self.flushing);
-        let due = lock(&self.overlays).clone();
+        let due = lock(&self.current).overlays.clone();
         let mut changes = match &due[..] {
             [] => return Ok(()),
             [only] => only.to_changes(),
@@ -66,7 +84,11 @@ impl StagedStore {
         };
         amend(&mut changes);
         self.disk.write(&changes)?;
-        lock(&self.overlays).drain(..due.len());
+        let mut flushed = Flushed::of(&self.disk);
+        let mut current = lock(&self.current);
+        current.overlays.drain(..due.len());
+        // So that the old one is released outside the lock.
+        std::mem::swap(&mut current.flushed, &mut flushed);
         Ok(())
     }
 }
@@ -75,13 +97,17 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of this lock panics")
 }
 
-impl Read for Snapshot<'_> {
+impl Read for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
-        Overlay::get(self.overlays.iter().rev().map(Arc::as_ref), &*self.disk, key)
+        Overlay::get(
+            self.overlays.iter().rev().map(Arc::as_ref),
+            &**self.flushed.borrow_dependent(),
+            key,
+        )
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
-        let stored = self.disk.scan(keys.clone());
+        let stored = self.flushed.borrow_dependent().scan(keys.clone());
         self.overlays.iter().fold(stored, |rows, overlay| overlay.scan(rows, &keys))
     }
 }

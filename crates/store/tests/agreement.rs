@@ -102,3 +102,14 @@ fn a_row_that_comes_and_goes_between_two_flushes_never_reaches_the_disk() {
     staged.flush(|changes| written.extend(changes.keys().cloned())).unwrap();
     assert_eq!(written, [b"trade"]);
 }
+
+#[test]
+fn a_store_on_disk_knows_about_how_much_it_holds_however_well_that_compresses() {
+    let directory = tempfile::tempdir().unwrap();
+    let rows = (0..1000u32).map(|key| (key.to_be_bytes().to_vec(), Some(vec![0; 996])));
+    let disk = RocksStore::open(directory.path()).unwrap();
+    disk.write(&rows.collect()).unwrap();
+    disk.close_durably().unwrap();
+    let bytes = RocksStore::open(directory.path()).unwrap().approximate_bytes();
+    assert!((1_000_000..1_020_000).contains(&bytes), "{bytes}");
+}

@@ -12,8 +12,8 @@ use super::{Step, Topic};
 use crate::entry::{Entry, Move};
 use crate::pool::{self, Taken};
 use crate::schema::{
-    Account, HOLDERS, HOLDINGS, Holding, INSTRUCTIONS, LATEST_UPDATES, LOT_LABELS, LOTS, Lot,
-    SIDES, Side, TRADES, TradeRecord, UNDO, UPDATES, Undo,
+    Account, HOLDERS, Holding, INSTRUCTIONS, LOT_LABELS, LOTS, Lot, SIDES, Side, TRADES,
+    TradeRecord, UNDO, UPDATES, Undo,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
@@ -28,14 +28,14 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let mut moves = Moves::new();
         for (account, movement) in movements(trade, self.context) {
-            let before = HOLDINGS.get(&self.db, &account)?.unwrap_or_else(|| {
+            let before = self.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
                 HOLDERS.put(&mut self.db, &(account.1.clone(), account.0.clone()), &());
                 Holding::default()
             });
             let mut holding = Holding { changed_at: at, ..before };
             self.move_pooled(&account, &movement, &mut holding, &mut moves)?;
             let consumed_lots = self.move_lots(&account, &movement, &mut holding, &mut moves)?;
-            HOLDINGS.put(&mut self.db, &account, &holding);
+            self.cache.holdings.set(&mut self.db, &account, Some(holding));
             let mut legs = movement.sends.iter().chain(&movement.receives);
             if holding.end() == before.end() || legs.any(|(_, leg)| leg.lot.is_some()) {
                 let undo = Undo { front: before.front, lots: before.lots, consumed_lots };
@@ -144,8 +144,8 @@ impl Step<'_> {
         for party in &parties {
             let is_issuer = |leg: &Leg| self.context.is_issuer(party, &leg.instrument);
             let mut entry = Entry::new(party, &trade.key, outcome, &trade.legs, moves, is_issuer);
-            entry.previous = LATEST_UPDATES.get(&self.db, party)?;
-            LATEST_UPDATES.put(&mut self.db, party, &(at, requested_at));
+            entry.previous = self.cache.latest_updates.get(&self.db, party)?;
+            self.cache.latest_updates.set(&mut self.db, party, Some((at, requested_at)));
             UPDATES.put(&mut self.db, &(party.clone(), at, requested_at), &entry);
             self.touched.push(Topic::Updates(party.clone()));
         }

@@ -11,14 +11,21 @@ use ledger::{Instrument, Offset, Party};
 use seal::Authority;
 use store::Read;
 
+use super::cache::Cache;
 use super::confirm::Objection;
 use super::flights::Part;
 use crate::Context;
-use crate::schema::{INSTRUCTIONS, MANDATES};
+use crate::schema::INSTRUCTIONS;
 
-pub fn check(trade: &Part, at: Offset, context: &Context, db: &dyn Read) -> Result<(), Objection> {
+pub fn check(
+    trade: &Part,
+    at: Offset,
+    context: &Context,
+    db: &dyn Read,
+    cache: &mut Cache,
+) -> Result<(), Objection> {
     match trade.authority {
-        Authority::Mandates => check_mandates(trade, at, context, db),
+        Authority::Mandates => check_mandates(trade, at, context, db, cache),
         Authority::Instructions => check_instructions(trade, at, context, db),
     }
 }
@@ -28,6 +35,7 @@ fn check_mandates(
     at: Offset,
     context: &Context,
     db: &dyn Read,
+    cache: &mut Cache,
 ) -> Result<(), Objection> {
     // Sent and received. The limit is per trade, so splitting a leg gains nothing.
     let mut moved = BTreeMap::<(&Party, &Instrument), (u128, u128)>::new();
@@ -44,7 +52,8 @@ fn check_mandates(
         if party == submitter {
             continue;
         }
-        let terms = MANDATES.get(db, &(party.clone(), submitter.clone(), instrument.clone()))?;
+        let terms =
+            cache.mandates.get(db, &(party.clone(), submitter.clone(), instrument.clone()))?;
         if !terms.is_some_and(|terms| terms.cover(sent.max(received), at)) {
             return Err(Reason::NoMandate.into());
         }

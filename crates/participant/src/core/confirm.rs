@@ -10,7 +10,7 @@ use stream::Delivery;
 
 use super::flights::{Part, Stance};
 use super::needs::{Needs, needs};
-use super::{Flight, Step, Topic, authority};
+use super::{Flight, Step, authority};
 use crate::schema::{TRADES, TradeRecord};
 
 /// Why a check did not pass.
@@ -63,7 +63,7 @@ impl Step<'_> {
         let trade = flight.trade.insert(trade);
         self.take_id(trade, request)?;
 
-        authority::check(trade, request.timestamp, self.context, &self.db)?;
+        authority::check(trade, request.timestamp, self.context, &self.db, self.cache)?;
         let needs = needs(trade, self.context);
         let stance = self.reserve(request.timestamp, &needs)?;
         flight.needs = needs;
@@ -102,7 +102,6 @@ impl Step<'_> {
         if trade.authority == seal::Authority::Instructions && request.sender == self.context.me() {
             self.forget_contributions(&trade.key)?;
         }
-        self.touched.push(Topic::Trade(trade.key.clone()));
         Ok(())
     }
 }

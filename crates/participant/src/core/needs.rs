@@ -10,9 +10,10 @@ use ledger::{Amount, Instrument, Leg, LegKind, LotLabel, LotName};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
+use super::cache::Cache;
 use super::flights::Part;
 use crate::Context;
-use crate::schema::{Account, HOLDINGS, LOT_LABELS, LOTS};
+use crate::schema::{Account, LOT_LABELS, LOTS};
 
 /// One account's share of a trade. Legs come with their places in the trade.
 #[derive(Default)]
@@ -72,8 +73,9 @@ pub enum Resource {
 pub type Needs = BTreeMap<Resource, u128>;
 
 impl Resource {
-    pub fn supply(&self, db: &dyn Read) -> Result<u128, StoreError> {
-        let balance = |account| Ok(HOLDINGS.get(db, account)?.unwrap_or_default().pooled.amount);
+    pub fn supply(&self, db: &dyn Read, cache: &mut Cache) -> Result<u128, StoreError> {
+        let mut balance =
+            |account| Ok(cache.holdings.get(db, account)?.unwrap_or_default().pooled.amount);
         let lot =
             |account: &Account, name: &LotName| LOTS.get(db, &(account.clone(), name.clone()));
         match self {

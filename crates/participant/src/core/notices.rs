@@ -8,9 +8,7 @@ use stream::Delivery;
 
 use super::{Step, Topic};
 use crate::Notice;
-use crate::schema::{
-    CONTRIBUTIONS, CONTRIBUTORS, INSTRUCTIONS, Instructed, MANDATES, RECEIPTS, TRADES,
-};
+use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, INSTRUCTIONS, Instructed, RECEIPTS, TRADES};
 use crate::table::Table;
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
@@ -59,10 +57,7 @@ impl Step<'_> {
             }
             for instrument in instruments.iter().filter(|it| self.context.stores(grantor, it)) {
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                match terms {
-                    Some(terms) => MANDATES.put(&mut self.db, &key, &terms),
-                    None => MANDATES.delete(&mut self.db, &key),
-                }
+                self.cache.mandates.set(&mut self.db, &key, terms);
             }
         }
     }

@@ -19,7 +19,7 @@ impl Step<'_> {
     pub(super) fn reserve(&mut self, flight: Offset, needs: &Needs) -> Result<Stance, Objection> {
         let mut supplies = Vec::with_capacity(needs.len());
         for (resource, need) in needs {
-            let supply = resource.supply(&self.db)?;
+            let supply = resource.supply(&self.db, self.cache)?;
             if *need > supply {
                 return Err(resource.shortage().into());
             }
@@ -45,7 +45,7 @@ impl Step<'_> {
             if !self.queues.has_waiters(&resource) {
                 continue;
             }
-            let supply = resource.supply(&self.db)?;
+            let supply = resource.supply(&self.db, self.cache)?;
             for (waiter, need) in self.queues.review(&resource, supply) {
                 if need > supply {
                     self.end_wait(waiter, Stance::Rejected(resource.shortage()));

@@ -36,8 +36,12 @@ impl ForgetfulStore {
 }
 
 impl Store for ForgetfulStore {
-    fn snapshot(&self) -> Box<dyn Read + '_> {
+    fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
         self.rows.snapshot()
+    }
+
+    fn approximate_bytes(&self) -> u64 {
+        self.rows.approximate_bytes()
     }
 
     fn write(&self, changes: &Changes) -> Result<(), StoreError> {
