@@ -26,7 +26,7 @@ use crate::{Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Every member's traffic passes through a server, while a thousand members may share a machine.
-const SERVER_THREADS: NonZero<usize> = NonZero::new(2).unwrap();
+const SERVER_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
 const MEMBER_THREADS: NonZero<usize> = NonZero::new(1).unwrap();
 
 const ARCHIVE: &str = "archive";

@@ -25,6 +25,8 @@ use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
 
 /// What arrives while this many entries are uncommitted shares the next one.
 const EAGER_ENTRIES: usize = 3;
+/// Or those would leave with one submission each, and all that came next would wait for them.
+const EAGER_SPACING: Duration = Duration::from_millis(1);
 /// Between sites, those three leave together, and all else would wait a round trip for them. So more
 /// may follow, this far apart, while all of them together weigh no more than three may.
 const ENTRY_SPACING: Duration = Duration::from_millis(5);
@@ -182,17 +184,21 @@ impl Leader {
         self.backlog = backlog;
         let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Finishes))
             || (backlog == Backlog::Clear && self.queue.has(Lane::Starts));
+        let is_after = |spacing| {
+            let newest = self.in_flight.back();
+            newest.is_none_or(|it| now >= it.at + spacing || it.weight >= MAX_ENTRY_WEIGHT)
+        };
         match self.in_flight.len() {
-            ..EAGER_ENTRIES => has_work || now >= self.idle_entry_at,
-            EAGER_ENTRIES..MAX_ENTRIES_IN_FLIGHT => has_work && self.has_room_in_flight(now),
+            0 => has_work || now >= self.idle_entry_at,
+            1..EAGER_ENTRIES => (has_work && is_after(EAGER_SPACING)) || now >= self.idle_entry_at,
+            EAGER_ENTRIES..MAX_ENTRIES_IN_FLIGHT => {
+                let weight: usize = self.in_flight.iter().map(|entry| entry.weight).sum();
+                has_work
+                    && is_after(ENTRY_SPACING)
+                    && weight < (EAGER_ENTRIES - 1) * MAX_ENTRY_WEIGHT
+            }
             _ => false,
         }
-    }
-
-    fn has_room_in_flight(&self, now: Duration) -> bool {
-        let weight = || self.in_flight.iter().map(|entry| entry.weight).sum::<usize>();
-        self.in_flight.back().is_none_or(|newest| now >= newest.at + ENTRY_SPACING)
-            && weight() < (EAGER_ENTRIES - 1) * MAX_ENTRY_WEIGHT
     }
 
     pub fn last_timestamp(&self) -> Timestamp {
