@@ -140,11 +140,11 @@ impl Door {
         work: Work,
         is_full: bool,
     ) -> Result<(), Shut> {
-        let silence = self.silence(now, submission).filter(|_| work != Work::Preparing);
-        let answer = match silence {
-            Some(lasted) => Err(Shut::Silent(lasted.clamp(AFTER_SILENCE.0, AFTER_SILENCE.1))),
-            None => self.pass_gates(now, submission, work, is_full).map_err(Shut::Overloaded),
-        };
+        let recipients = submission.parts.iter().map(|(member, _)| *member);
+        let answer =
+            (self.hears(now, recipients.filter(|_| work != Work::Preparing))).and_then(|()| {
+                self.pass_gates(now, submission, work, is_full).map_err(Shut::Overloaded)
+            });
         match (submission.once, answer) {
             (None, _) => {}
             (Some(tag), Ok(())) => self.refused.iter_mut().for_each(|tags| _ = tags.remove(&tag)),
@@ -158,11 +158,18 @@ impl Door {
         answer
     }
 
-    fn silence(&mut self, now: Duration, submission: &Submission) -> Option<Duration> {
-        let attendance = self.attendance.as_ref()?;
-        let silent = submission.parts.iter().filter(|(member, _)| !attendance.has(*member));
-        let since = silent.map(|(member, _)| *self.missed_since.entry(*member).or_insert(now));
-        since.min().map(|since| now.saturating_sub(since))
+    /// Fails if one of `members` is silent.
+    pub fn hears(
+        &mut self,
+        now: Duration,
+        members: impl Iterator<Item = MemberId>,
+    ) -> Result<(), Shut> {
+        let Some(attendance) = &self.attendance else { return Ok(()) };
+        let silent = members.filter(|member| !attendance.has(*member));
+        let since = silent.map(|member| *self.missed_since.entry(member).or_insert(now)).min();
+        since.map_or(Ok(()), |since| {
+            Err(Shut::Silent(now.saturating_sub(since).clamp(AFTER_SILENCE.0, AFTER_SILENCE.1)))
+        })
     }
 
     fn pass_gates(

@@ -141,6 +141,11 @@ impl Sender {
         self.link.has_requests.notify_one();
     }
 
+    /// See [`Outbox::hears`].
+    pub fn hears(&self, members: &[MemberId]) -> Result<(), Shut> {
+        self.link.outbox().hears(self.link.now(), members)
+    }
+
     /// See [`Outbox::admit`].
     pub fn admit(&self, submission: &Submission, work: Work) -> Result<(), Shut> {
         self.link.outbox().admit(self.link.now(), submission, work)

@@ -142,10 +142,8 @@ pub async fn replay(
 
     let start = Start { moment: Instant::now(), offset };
     let started_at = SystemTime::now();
-    if site.supervisor().is_none() {
-        // Whoever injects faults from outside waits for this.
-        eprintln!("the clock starts at {}", humantime::format_rfc3339_millis(started_at));
-    }
+    // Whoever injects faults or takes a profile from outside waits for this.
+    eprintln!("the clock starts at {}", humantime::format_rfc3339_millis(started_at));
     let play =
         async { Ok((site.metered(play::run(&desk, start)).await, Meters::read(&site).await)) };
     let strike = faults.run(start.moment, async |at_ms| desk.reach(at_ms).await);

@@ -72,3 +72,26 @@ async fn other_trades_and_instructions_go_on_while_a_coordinator_holds_its_reque
         committed(in_time(client.settle_by(&sides(coordinator), expires_at)).await);
     }
 }
+
+#[tokio::test]
+async fn a_coordinator_does_not_wait_for_the_instruction_of_a_silent_node() {
+    let test = market().await;
+    let (client, seller) = (test.client("bank-a").await, test.client("bank-b").await);
+    let expires_at = client.now().await.unwrap().plus(PATIENCE);
+    let (key, legs) = (key("bank-a", "t1"), vec![leg("bank-b", "bank-a", "XS0001", 10)]);
+    let side = |of| Instruction { party: party(of), key: key.clone(), legs: legs.clone() };
+    let sides = [party("bank-a"), party("bank-b")].into();
+    let order = Order::from(Coordination { key: key.clone(), sides });
+
+    test.nodes.pause("custodian").unwrap();
+    client.instruct(&side("bank-a"), expires_at, Wait::No).await.unwrap();
+    assert_eq!(failed(client.send(&order, expires_at, Wait::ForOutcome).await), Code::NodeSilent);
+
+    test.nodes.resume("custodian").unwrap();
+    let late_side = Order::from(side("bank-b"));
+    let (settled, _) = tokio::join!(
+        in_time(client.settle_by(&order, expires_at)),
+        in_time(seller.settle_by(&late_side, expires_at))
+    );
+    committed(settled);
+}

@@ -16,7 +16,7 @@ use stream::{Class, MemberId, Shut, Submission, Work};
 
 use super::{Answer, Desk, check_size, missing_key};
 use crate::Notice;
-use crate::schema::{CONTRIBUTIONS, INSTRUCTIONS, SIDES, Side, TRADES};
+use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, INSTRUCTIONS, SIDES, Side, TRADES};
 
 /// A client's call that is not over until something has come back from the log.
 pub struct Errand {
@@ -37,6 +37,8 @@ pub struct Progress {
     pub status: TradeStatus,
     /// For [`Errand::admit`], and then the sequencer. If that fails, tell [`Errand::was_not_sent`].
     pub send: Option<Submission>,
+    /// The hosts of the sides that have yet to instruct. If one is silent, waiting is in vain.
+    pub awaited: Vec<MemberId>,
     /// Whether the errand's own message is in the log, so that it needs nobody to see it through.
     pub is_sequenced: bool,
 }
@@ -155,7 +157,8 @@ impl Desk<'_> {
             Task::Instruct(instruction) => self.instruction_standing(instruction, errand)?,
         };
         let progress = |state, send, is_sequenced| {
-            Ok(Progress { status: TradeStatus { offset: self.offset, state }, send, is_sequenced })
+            let status = TradeStatus { offset: self.offset, state };
+            Ok(Progress { status, send, awaited: Vec::new(), is_sequenced })
         };
         if let Standing::Sequenced(state) = standing {
             return progress(state, None, true);
@@ -169,7 +172,14 @@ impl Desk<'_> {
         let mut send = match &errand.task {
             Task::Submit { request, .. } => Some(request.clone()),
             Task::Instruct(it) => Some(self.instruction_notice(it, errand.expires_at, rng)?),
-            Task::Coordinate(it) => self.assemble(it, errand.expires_at, rng)?,
+            Task::Coordinate(it) => {
+                let awaited = self.awaited_hosts(it)?;
+                if !awaited.is_empty() {
+                    return progress(TradeState::Pending, None, false)
+                        .map(|progress| Progress { awaited, ..progress });
+                }
+                self.assemble(it, errand.expires_at, rng)?
+            }
         };
         if let Some(submission) = &mut send {
             submission.expires_at = self.send_by(submission.expires_at);
@@ -241,7 +251,13 @@ impl Desk<'_> {
         check_size(Notice::submission(notices, once, expires_at, keyring).map_err(missing_key)?)
     }
 
-    /// `None` until every side's instruction has been sequenced.
+    fn awaited_hosts(&self, coordination: &Coordination) -> Answer<Vec<MemberId>> {
+        let contributors = CONTRIBUTORS.get(self.db, &coordination.key)?.unwrap_or_default();
+        let missing = coordination.sides.iter().filter(|side| !contributors.contains(side));
+        Ok(missing.map(|side| self.context.directory.host(side)).collect::<Result<_, _>>()?)
+    }
+
+    /// `None` while a side has no live instruction.
     fn assemble(
         &self,
         coordination: &Coordination,

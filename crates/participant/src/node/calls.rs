@@ -46,6 +46,8 @@ impl Shared {
             if let Some(submission) = progress.send.take() {
                 errand.admit(|work| self.admit(&submission, work), &mut rand::rng())?;
                 self.send(submission).inspect_err(|_| errand.was_not_sent())?;
+            } else if !progress.awaited.is_empty() {
+                errand.admit(|_| self.hears(&progress.awaited), &mut rand::rng())?;
             }
             let is_far_enough = match until {
                 Until::Taken => true,

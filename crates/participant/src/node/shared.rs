@@ -66,7 +66,10 @@ impl Shared {
     }
 
     pub fn report(&self, offset: Offset, waiting_for: Option<&str>) {
-        self.offset.send_replace(offset);
+        self.offset.send_if_modified(|reached| {
+            *reached = offset;
+            self.offset.receiver_count() > 0
+        });
         self.health.send_if_modified(|health| {
             health.offset = offset.0;
             health.ready = waiting_for.is_none();
@@ -149,6 +152,10 @@ impl Shared {
     /// A node that is not serving says so when it is asked to [send](Self::send).
     pub fn admit(&self, submission: &Submission, work: stream::Work) -> Result<(), stream::Shut> {
         self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.admit(submission, work))
+    }
+
+    pub fn hears(&self, members: &[stream::MemberId]) -> Result<(), stream::Shut> {
+        self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.hears(members))
     }
 
     /// Returns once the node has read this far, however long that takes.

@@ -238,10 +238,12 @@ impl Clients {
         };
         let Some(node) = nodes.participant(life.process) else { return Ok(()) };
         let status = node.ask(|desk| desk.advance(errand, &mut env.dice.0))?.and_then(|progress| {
+            let now = env.schedule.uptime(life.process);
             if let Some(submission) = progress.send {
-                let now = env.schedule.uptime(life.process);
                 errand.admit(|work| node.admit(now, &submission, work), &mut env.dice.0)?;
                 node.send(env, submission)?;
+            } else if !progress.awaited.is_empty() {
+                errand.admit(|_| node.hears(now, &progress.awaited), &mut env.dice.0)?;
             }
             Ok(progress.status)
         });

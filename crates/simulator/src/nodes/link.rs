@@ -71,6 +71,10 @@ impl Link {
         self.outbox.admit(now, submission, work)
     }
 
+    pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), Shut> {
+        self.outbox.hears(now, members)
+    }
+
     pub fn log_time(&self) -> Timestamp {
         self.outbox.log_time()
     }

@@ -130,6 +130,15 @@ impl ParticipantNode {
         reading.link.admit(now, submission, work)
     }
 
+    pub fn hears(
+        &mut self,
+        now: Duration,
+        members: &[stream::MemberId],
+    ) -> Result<(), stream::Shut> {
+        let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
+        reading.link.hears(now, members)
+    }
+
     pub fn flush(&self) -> Checked {
         let Phase::Reading(reading) = &self.phase else { return Ok(()) };
         reading.core.state().flush().map_err(|error| self.halted(error))
