@@ -14,6 +14,7 @@ use stream::{MemberId, Submission, Timestamp};
 
 use super::HEARTBEAT;
 use super::archiving::Backlog;
+use super::cadence::Cadence;
 use super::connections::{ConnectionId, Connections};
 use super::fair::{FairQueue, Waiting};
 use super::history::History;
@@ -75,6 +76,7 @@ pub struct Leader {
     unread: Unread,
     paces: Vec<Pace>,
     paced_at: Duration,
+    cadence: Cadence,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
     /// Including what is in flight.
@@ -97,6 +99,7 @@ impl Leader {
             unread: Unread::default(),
             paces: Vec::new(),
             paced_at: Duration::ZERO,
+            cadence: Cadence::default(),
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
             resends: history.resends.clone(),
@@ -184,10 +187,10 @@ impl Leader {
         self.backlog = backlog;
         let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Finishes))
             || (backlog == Backlog::Clear && self.queue.has(Lane::Starts));
-        let is_after = |spacing| {
-            let newest = self.in_flight.back();
-            newest.is_none_or(|it| now >= it.at + spacing || it.weight >= MAX_ENTRY_WEIGHT)
-        };
+        let was_full = self.in_flight.back().is_some_and(|it| it.weight >= MAX_ENTRY_WEIGHT);
+        let has_work = has_work && (was_full || self.cadence.is_due(now));
+        let is_after =
+            |spacing| was_full || self.in_flight.back().is_none_or(|it| now >= it.at + spacing);
         match self.in_flight.len() {
             0 => has_work || now >= self.idle_entry_at,
             1..EAGER_ENTRIES => (has_work && is_after(EAGER_SPACING)) || now >= self.idle_entry_at,
@@ -245,6 +248,7 @@ impl Leader {
             }
         }
         self.in_flight.push_back(Proposal { index, at: now, weight: taken_weight, settles });
+        self.cadence.note_entry(now, taken_weight);
         self.idle_entry_at = now + IDLE_ENTRY_EVERY;
         self.open_segment_weight += draft.weight;
         let closes_segment = self.open_segment_weight >= self.segment_bytes;

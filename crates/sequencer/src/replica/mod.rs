@@ -10,6 +10,7 @@
 //! [has work](Replica::has_work).
 
 mod archiving;
+mod cadence;
 mod clock;
 mod connections;
 mod fair;
