@@ -39,20 +39,19 @@ impl RocksStore {
 
     /// Looks at a store that another process may have open, as it is at this moment.
     pub fn open_read_only(directory: &Path) -> Result<Self, StoreError> {
-        let mut options = options();
-        // Opening every file now keeps them readable if their owner compacts them away.
-        options.set_max_open_files(-1);
-        Ok(Self(DB::open_for_read_only(&options, directory, false)?))
+        Ok(Self(DB::open_for_read_only(&options(), directory, false)?))
     }
 }
 
 fn options() -> Options {
     let mut tables = BlockBasedOptions::default();
-    tables.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
+    tables.set_block_cache(&Cache::new_hyper_clock_cache(CACHE_BYTES, 0));
     tables.set_bloom_filter(10.0, false);
     tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     tables.set_partition_filters(true);
     tables.set_cache_index_and_filter_blocks(true);
+    // Every lookup of a new trade id visits each of these files.
+    tables.set_pin_l0_filter_and_index_blocks_in_cache(true);
     tables.set_pin_top_level_index_and_filter(true);
 
     let mut options = Options::default();
@@ -66,7 +65,10 @@ fn options() -> Options {
     options.set_memtable_prefix_bloom_ratio(0.01);
     options.set_memtable_whole_key_filtering(true);
     options.set_max_background_jobs(2);
-    options.set_max_open_files(512);
+    // Each file spans all keys, so a compaction rewrites the whole level beneath. Make it worth that.
+    options.set_level_zero_file_num_compaction_trigger(8);
+    // There are few, and for a reader beside the owner they stay readable once compacted away.
+    options.set_max_open_files(-1);
     options.set_max_file_opening_threads(1);
     // After a power loss, keep the writes up to the first torn one. The log supplies the rest.
     options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
