@@ -29,10 +29,6 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 const SERVER_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
 const MEMBER_THREADS: NonZero<usize> = NonZero::new(1).unwrap();
 
-/// This many participants on one machine are not yet a crowd.
-const CROWD: usize = 32;
-const NICE_IN_A_CROWD: u8 = 10;
-
 const ARCHIVE: &str = "archive";
 const BACKUPS: &str = "backups";
 
@@ -294,22 +290,9 @@ impl Founding<'_> {
                 Role::Sequencer | Role::Objects => SERVER_THREADS,
                 Role::Mediator | Role::Participant => MEMBER_THREADS,
             },
-            nice: if self.is_one_of_a_crowd(node) { NICE_IN_A_CROWD } else { 0 },
             role,
         };
         file.save(&self.cluster.node_file(&node.name))
-    }
-
-    /// A scheduler shares a busy machine equally between threads. But one thread of an issuer's node
-    /// confirms every trade in its instruments, and all wait if that falls behind.
-    fn is_one_of_a_crowd(&self, node: &Node) -> bool {
-        let participants = self.cluster.nodes_with(Role::Participant);
-        let neighbours = participants.filter(|other| other.machine == node.machine);
-        let plans = &self.consortium.participants;
-        let plan = plans.iter().find(|plan| Some(&plan.name) == node.participant.as_ref());
-        let issues =
-            |party: &String| self.consortium.instruments.iter().any(|it| it.issuer == *party);
-        neighbours.count() > CROWD && plan.is_some_and(|plan| !plan.parties.iter().any(issues))
     }
 }
 

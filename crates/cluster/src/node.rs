@@ -36,10 +36,6 @@ pub fn run_node(file: &Path, owner: Option<u32>) -> Result<(), ClusterError> {
     // Never dropped: `down` takes the lock's release to mean that the process has gone.
     let pid_file = pid_file.transpose()?.map(|locked| Box::leak(Box::new(locked)));
 
-    // Before there are other threads, so that they inherit it.
-    if let Err(error) = rustix::process::nice(node.nice.into()) {
-        tracing::warn!(%error, "cannot lower the process's priority");
-    }
     let runtime = runtime(node.threads).map_err(out_of_resources)?;
     let ended = runtime.block_on(serve(node, pid_file));
     runtime.shutdown_timeout(Duration::from_secs(1));

@@ -21,10 +21,6 @@ pub struct NodeFile {
     pub pid_file: Option<PathBuf>,
     /// For network I/O. A participant has one more, for its core and its link to the sequencer.
     pub threads: NonZero<usize>,
-    /// How much to lower the process's priority, from 0 to 19. On a machine that many members share,
-    /// it keeps the nodes that everybody waits for ahead of the crowd.
-    #[serde(default)]
-    pub nice: u8,
     pub role: RoleConfig,
 }
 
