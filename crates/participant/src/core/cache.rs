@@ -28,7 +28,8 @@ impl Default for Cache {
     fn default() -> Self {
         Self {
             holdings: Cached::new(HOLDINGS, REMEMBERED),
-            mandates: Cached::new(MANDATES, REMEMBERED),
+            // A cash issuer has one for each pair of parties that trade.
+            mandates: Cached::new(MANDATES, 4 * REMEMBERED),
             latest_updates: Cached::new(LATEST_UPDATES, REMEMBERED),
         }
     }

@@ -14,8 +14,9 @@ use super::{ReplayError, progress};
 use crate::trace::{Trade, TradeIndex};
 
 const CALLS_AT_ONCE: usize = 64;
-/// Issues queue at their nodes, and one that queues past the decision timeout aborts.
-const CONTRACTS_AT_ONCE: usize = 1_000_000;
+/// Issues queue at their nodes, and one that queues past the decision timeout aborts. Those
+/// that commit together are in a node's memory together.
+const CONTRACTS_AT_ONCE: usize = 400_000;
 const MANDATES_AT_ONCE: usize = 100_000;
 const ISSUE_LIFETIME: Duration = Duration::from_secs(15);
 /// Long enough to be told that an issue has expired.
