@@ -26,6 +26,8 @@ const IDLE_BELOW: Duration = Duration::from_millis(50);
 /// A reader that stops for a moment has not become a slow one.
 const SMOOTH_OVER: Duration = Duration::from_millis(400);
 const RELEASE_AFTER: Duration = Duration::from_secs(1);
+/// For a reader whose stream had stopped to get through what piled up meanwhile.
+const CATCH_UP_WITHIN: Duration = Duration::from_millis(250);
 
 /// What the leader has seen of one reader.
 #[derive(Default)]
@@ -33,6 +35,9 @@ pub struct Gauge {
     /// Since it was last judged.
     pub sent: usize,
     pub read: usize,
+    /// Whether its position has moved at all.
+    pub has_moved: bool,
+    excused_until: Duration,
     judged_at: Duration,
     read_per_s: f64,
     busy_at: Duration,
@@ -60,6 +65,13 @@ impl Gauge {
             return;
         }
         let (sent, read) = (std::mem::take(&mut self.sent), std::mem::take(&mut self.read));
+        // A reader reports between batches, so one that reports and has not moved is waiting for its
+        // stream. A pace would not help it, and would put trades off for longer than the hiccup did.
+        if !std::mem::take(&mut self.has_moved) && unread > 0 && self.pace(now).is_none() {
+            (self.judged_at, self.per_sender_per_s) = (now, None);
+            self.excused_until = now + CATCH_UP_WITHIN;
+            return;
+        }
         let sent_per_s = (sent as f64 / elapsed.as_secs_f64()).max(1.0);
         let smoothed = self.read_per_s * SMOOTH_OVER.as_secs_f64() + read as f64;
         self.read_per_s = (smoothed / (SMOOTH_OVER + elapsed).as_secs_f64()).max(1.0);
@@ -73,6 +85,7 @@ impl Gauge {
         self.busy_at = if queued < 2 * UNDER_WAY { self.busy_at } else { now };
         self.is_swamped = wait_s >= SWAMPED_FROM.as_secs_f64();
         let is_overloaded = unread >= PACE_FROM_UNREAD
+            && now >= self.excused_until
             && lag >= 2 * IDLE_BELOW
             && wait_s >= PACE_FROM.as_secs_f64();
         if now >= self.busy_at + RELEASE_AFTER {

@@ -64,6 +64,7 @@ impl Line {
 #[derive(Default)]
 struct Reader {
     lines: [Line; 2],
+    through: Timestamp,
     gauge: Gauge,
 }
 
@@ -109,7 +110,9 @@ impl Unread {
         reader: MemberId,
         through: Timestamp,
     ) {
-        let Reader { lines: [requests, votes], gauge } = self.reader(reader);
+        let Reader { lines: [requests, votes], through: furthest, gauge } = self.reader(reader);
+        gauge.has_moved |= through > *furthest;
+        *furthest = through.max(*furthest);
         votes.forget_through(through);
         gauge.read += requests.forget_through(through);
         let lag = requests.oldest_first.front().map_or(Duration::ZERO, |(at, _)| head.since(*at));
@@ -176,7 +179,7 @@ impl Unread {
             }
         }
         for (recipient, _) in &submission.parts {
-            let Reader { lines, gauge } = self.reader(*recipient);
+            let Reader { lines, gauge, .. } = self.reader(*recipient);
             lines[kind as usize].oldest_first.extend((0..units).map(|_| (time, sender)));
             *lines[kind as usize].by_sender.entry(sender).or_default() += units;
             gauge.sent += usize::from(matches!(kind, Kind::Request));

@@ -235,3 +235,16 @@ fn work_that_others_have_prepared_goes_before_new_work_and_that_before_retries()
     assert!(admits(10_000, Work::Prepared) && admits(10_001, Work::Preparing));
     assert!(!admits(refused, Work::Prepared));
 }
+
+#[test]
+fn a_reader_whose_stream_stops_for_a_moment_is_not_taken_for_an_overloaded_one() {
+    let mut market = Market::new();
+    market.offer(CAPACITY_PER_S, 0..4000, SENDERS, true);
+    market.run_until(2000);
+    market.world.members[BUSY].is_starved = true;
+    market.run_until(2450);
+    market.world.members[BUSY].is_starved = false;
+    market.run_until(6000);
+    assert_eq!(market.trades.iter().filter(|it| it.refusals > 0).count(), 0);
+    assert!(market.trades.iter().all(|it| it.wait_ms() < 1000));
+}

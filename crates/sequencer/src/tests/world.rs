@@ -59,6 +59,8 @@ pub struct Member {
     pub is_digesting: bool,
     /// What its outbox sends is lost.
     pub is_muted: bool,
+    /// Its stream is held up on the way.
+    pub is_starved: bool,
     /// How many envelopes it applies in a second, if that is bounded.
     pub reads_per_s: Option<u64>,
     /// What has arrived and is yet to be applied, and how long it has been at the first, in its
@@ -194,6 +196,7 @@ impl World {
             is_frozen: false,
             is_digesting: false,
             is_muted: false,
+            is_starved: false,
             reads_per_s: None,
             inbox: Default::default(),
             position: Position::default(),
@@ -371,6 +374,9 @@ impl World {
         let (mut inputs, mut events) = (Vec::new(), Vec::new());
         for (side, wire) in member.wires.iter_mut().enumerate() {
             let Some(Wire { id: connection, replica, replies }) = wire else { continue };
+            if side == 1 && member.is_starved {
+                continue;
+            }
             for reply in replies.drain(..) {
                 let weight = reply.as_ref().map_or(0, |(_, weight)| *weight);
                 inputs.push((*replica, Input::Flushed { connection: *connection, weight }));
