@@ -61,6 +61,8 @@ of CPU a trade. That misses the aim of 50 ms. The tail is one stall of 2 s, whil
 
 ## What broke
 
+What is left open here is taken up in [the next entry](what-machines-uncovered.md).
+
 **Between sites, new work waited for old rounds.** At 20 ms, p99 was 269.5 ms, against an aim of 250. A blind trade took 54 ms
 longer than a plain one, where one more round should cost 42. The leader kept three entries in flight, a number chosen on one
 machine, where it made no difference. I take it that the three leave almost together, and all else waits for the first to return.
