@@ -23,6 +23,7 @@ mod authority;
 mod cache;
 mod confirm;
 mod flights;
+mod fronts;
 mod needs;
 mod notices;
 mod queues;

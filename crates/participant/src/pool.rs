@@ -25,34 +25,33 @@ pub struct Taken {
     pub amount: u64,
 }
 
-/// `contracts` are in order of id, and newer than any that the account has had.
+/// `id` is later than any that the account has had.
 pub fn append(
     db: &mut Transaction,
     account: &Account,
     holding: &mut Holding,
     front_found: u64,
-    contracts: impl Iterator<Item = (ContractId, Amount)>,
-) {
-    let mut key = (account.clone(), 0);
-    for (id, amount) in contracts {
-        key.1 = holding.end();
-        let before = holding.spent + holding.pooled.amount;
-        CONTRACTS.put(db, &key, &Pooled { id, amount, before, front_found });
-        holding.pooled.amount += u128::from(amount);
-        holding.pooled.contracts += 1;
-    }
+    id: ContractId,
+    amount: Amount,
+) -> Pooled {
+    let before = holding.spent + holding.pooled.amount;
+    let contract = Pooled { id, amount, before, front_found };
+    CONTRACTS.put(db, &(account.clone(), holding.end()), &contract);
+    holding.pooled.amount += u128::from(amount);
+    holding.pooled.contracts += 1;
+    contract
 }
 
-/// Consumes whole contracts until they cover `owed`. Returns them, and the change.
+/// Consumes whole contracts until they cover `owed`. Returns them, and the change. `row` gives the
+/// contract at a place in the queue.
 pub fn consume(
-    db: &dyn Read,
-    account: &Account,
+    row: impl Fn(u64) -> Result<Pooled, StoreError>,
     holding: &mut Holding,
     owed: u128,
 ) -> Result<(Taken, Option<Amount>), StoreError> {
     let target = holding.spent + owed;
-    let first = row(db, account, holding.front)?;
-    let (place, last) = covering(db, account, holding, first, target)?;
+    let first = row(holding.front)?;
+    let (place, last) = covering(row, holding, first, target)?;
     let (count, amount) = (place + 1 - holding.front, last.through() - holding.spent);
     holding.pooled.contracts -= count;
     holding.pooled.amount -= amount;
@@ -68,8 +67,7 @@ pub fn consume(
 /// A guess takes the contracts in between to be like the one just read, which is mostly right. But
 /// counterparties choose the sizes, so from the third read on every other one halves what is left.
 fn covering(
-    db: &dyn Read,
-    account: &Account,
+    row: impl Fn(u64) -> Result<Pooled, StoreError>,
     holding: &Holding,
     first: Pooled,
     target: u128,
@@ -91,7 +89,7 @@ fn covering(
         }
         let halve = reads >= 3 && reads % 2 == 1;
         place = if halve { middle(&left) } else { guess.clamp(left.start, left.end - 1) };
-        contract = row(db, account, place)?;
+        contract = row(place)?;
     }
     Ok((place, contract))
 }
@@ -156,7 +154,7 @@ fn middle(places: &Range<u64>) -> u64 {
     places.start.midpoint(places.end)
 }
 
-fn row(db: &dyn Read, account: &Account, place: u64) -> Result<Pooled, StoreError> {
+pub fn row(db: &dyn Read, account: &Account, place: u64) -> Result<Pooled, StoreError> {
     CONTRACTS.get(db, &(account.clone(), place))?.ok_or_else(lost)
 }
 
@@ -197,7 +195,9 @@ mod tests {
         let mut live: VecDeque<_> =
             ids.zip(sizes.iter().map(|it| Amount::new(*it).unwrap())).collect();
         let (mut holding, mut most_reads) = (Holding::default(), 0);
-        append(&mut db, &account, &mut holding, 0, live.iter().copied());
+        for &(id, amount) in &live {
+            append(&mut db, &account, &mut holding, 0, id, amount);
+        }
 
         for percentage in percentages {
             let Some(&(first, _)) = live.front() else { break };
@@ -209,7 +209,8 @@ mod tests {
                 expected = Taken { first, last, count, amount };
             }
             let counted = Counted(&db, Cell::new(0));
-            let (taken, change) = consume(&counted, &account, &mut holding, owed).unwrap();
+            let (taken, change) =
+                consume(|place| row(&counted, &account, place), &mut holding, owed).unwrap();
             assert_eq!(taken, expected);
             assert_eq!(change.map_or(0, u128::from), u128::from(taken.amount) - owed);
             assert_eq!(holding.pooled.contracts, live.len() as u64);

@@ -316,11 +316,12 @@ mod tests {
         for (at, paid, received) in [(10, 0, 1_000), (100, 700, 1), (101, 200, 1)] {
             let (offset, front) = (Offset(at), holding.front);
             if paid > 0 {
-                pool::consume(&db, &account, &mut holding, paid).unwrap();
+                pool::consume(|place| pool::row(&db, &account, place), &mut holding, paid).unwrap();
             }
             let ids = (0..received).map(|serial| ContractId { offset, leg: 1, serial });
-            let contracts = ids.map(|id| (id, Amount::new(1).unwrap()));
-            pool::append(&mut db, &account, &mut holding, front, contracts);
+            for id in ids {
+                pool::append(&mut db, &account, &mut holding, front, id, Amount::new(1).unwrap());
+            }
             holding.changed_at = offset;
         }
         HOLDINGS.put(&mut db, &account, &holding);

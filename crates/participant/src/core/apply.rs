@@ -10,7 +10,7 @@ use super::flights::Part;
 use super::needs::{Movement, Resource, labels, movements};
 use super::{Step, Topic};
 use crate::entry::{Entry, Move};
-use crate::pool::{self, Taken};
+use crate::pool::Taken;
 use crate::schema::{
     Account, HOLDERS, Holding, INSTRUCTIONS, LOT_LABELS, LOTS, Lot, SIDES, Side, TRADES,
     TradeRecord, UNDO, UPDATES, Undo,
@@ -85,14 +85,21 @@ impl Step<'_> {
                 (id(*index, 0), count, leg.amount, Move::Received)
             }));
         if let Some((first_paying_leg, _)) = movement.sends.iter().find(by_amount) {
-            let (taken, change) = pool::consume(&self.db, account, holding, movement.paid())?;
+            let (taken, change) =
+                self.cache.fronts.consume(&self.db, account, holding, movement.paid())?;
             moves.push((*first_paying_leg, Move::paid(taken, offset)));
             outputs.extend(change.map(|it| (id(*first_paying_leg, 1), 1, it, Move::Change(it))));
         }
         outputs.sort_by_key(|(first, ..)| *first);
         for (first, count, amount, output) in outputs {
             let ids = (first.serial..).map(|serial| ContractId { serial, ..first });
-            pool::append(&mut self.db, account, holding, front_found, ids.zip(amount.split(count)));
+            self.cache.fronts.append(
+                &mut self.db,
+                account,
+                holding,
+                front_found,
+                ids.zip(amount.split(count)),
+            );
             moves.push((first.leg, output));
         }
         Ok(())

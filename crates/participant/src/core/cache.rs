@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use store::{Read, StoreError, Transaction};
 
+use super::fronts::Fronts;
 use crate::schema::{Account, HOLDINGS, Holding, LATEST_UPDATES, MANDATES};
 use crate::table::{Key, Table};
 
@@ -22,6 +23,7 @@ pub struct Cache {
     pub holdings: Cached<Account, Holding>,
     pub mandates: Cached<(Party, Party, Instrument), MandateTerms>,
     pub latest_updates: Cached<Party, (Offset, Offset)>,
+    pub fronts: Fronts,
 }
 
 impl Default for Cache {
@@ -31,6 +33,7 @@ impl Default for Cache {
             // A cash issuer has one for each pair of parties that trade.
             mandates: Cached::new(MANDATES, 4 * REMEMBERED),
             latest_updates: Cached::new(LATEST_UPDATES, REMEMBERED),
+            fronts: Fronts::default(),
         }
     }
 }

@@ -1,0 +1,153 @@
+//! The oldest live contracts of the accounts that pay often, read ahead.
+//!
+//! A payment's contracts lie in the store's oldest files, and a point read must look in all the newer
+//! ones first. One scan fetches enough for many payments.
+//!
+//! **Invariant:** a window holds consecutive rows of its account's queue. A live contract's row
+//! never changes, so a window cannot go stale.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashMap;
+use ledger::{Amount, ContractId};
+use store::{Read, StoreError, Transaction};
+
+use crate::pool::{self, Taken};
+use crate::schema::{Account, CONTRACTS, Holding, Pooled};
+
+const WINDOW_CONTRACTS: usize = 64;
+/// A scan costs as much as several point reads, so an account must first show that it will repay
+/// that: by this many payments in a row that each took few contracts.
+const SMALL_PAYMENTS_BEFORE_A_SCAN: u8 = 4;
+const SMALL_PAYMENT_CONTRACTS: u64 = 16;
+/// At least this many of the accounts that have paid lately are remembered, and at most twice as many.
+const REMEMBERED: usize = 1_750;
+
+#[derive(Default)]
+pub struct Fronts {
+    recent: HashMap<Account, Window>,
+    older: HashMap<Account, Window>,
+}
+
+#[derive(Default)]
+struct Window {
+    first_place: u64,
+    contracts: VecDeque<Pooled>,
+    small_payments: u8,
+}
+
+impl Window {
+    fn get(&self, place: u64) -> Option<Pooled> {
+        self.contracts.get(usize::try_from(place.checked_sub(self.first_place)?).ok()?).copied()
+    }
+
+    fn end(&self) -> u64 {
+        self.first_place + self.contracts.len() as u64
+    }
+
+    fn fill(&mut self, db: &dyn Read, account: &Account, from: u64) -> Result<(), StoreError> {
+        self.first_place = from;
+        for row in CONTRACTS.between(db, &(account.clone(), from), account).take(WINDOW_CONTRACTS) {
+            let ((_, place), contract) = row?;
+            if place != self.end() {
+                break;
+            }
+            self.contracts.push_back(contract);
+        }
+        Ok(())
+    }
+}
+
+impl Fronts {
+    /// See [`pool::consume`].
+    pub fn consume(
+        &mut self,
+        db: &dyn Read,
+        account: &Account,
+        holding: &mut Holding,
+        owed: u128,
+    ) -> Result<(Taken, Option<Amount>), StoreError> {
+        let window = self.window(account);
+        if window.contracts.is_empty() && window.small_payments >= SMALL_PAYMENTS_BEFORE_A_SCAN {
+            window.fill(db, account, holding.front)?;
+        }
+        let row = |place| window.get(place).map_or_else(|| pool::row(db, account, place), Ok);
+        let (taken, change) = pool::consume(row, holding, owed)?;
+
+        let spent = (holding.front - window.first_place).min(window.contracts.len() as u64);
+        window.contracts.drain(..spent as usize);
+        window.first_place = holding.front;
+        window.small_payments = match taken.count {
+            ..=SMALL_PAYMENT_CONTRACTS => window.small_payments.saturating_add(1),
+            _ => 0,
+        };
+        Ok((taken, change))
+    }
+
+    /// See [`pool::append`]. A window that reaches the end of its queue follows it, so a short queue
+    /// is never read at all.
+    pub fn append(
+        &mut self,
+        db: &mut Transaction,
+        account: &Account,
+        holding: &mut Holding,
+        front_found: u64,
+        contracts: impl Iterator<Item = (ContractId, Amount)>,
+    ) {
+        let mut window = self.recent.get_mut(account);
+        for (id, amount) in contracts {
+            let place = holding.end();
+            let contract = pool::append(db, account, holding, front_found, id, amount);
+            if let Some(window) = &mut window
+                && window.end() == place
+                && window.contracts.len() < WINDOW_CONTRACTS
+            {
+                window.contracts.push_back(contract);
+            }
+        }
+    }
+
+    fn window(&mut self, account: &Account) -> &mut Window {
+        if !self.recent.contains_key(account) {
+            let window = self.older.remove(account).unwrap_or_default();
+            if self.recent.len() >= REMEMBERED {
+                std::mem::swap(&mut self.recent, &mut self.older);
+                self.recent.clear();
+            }
+            self.recent.insert(account.clone(), window);
+        }
+        self.recent.get_mut(account).expect("it is there by now")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::Offset;
+    use proptest::prelude::*;
+    use store::{MemoryStore, Store};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn reading_ahead_consumes_what_point_reads_would(
+            steps in prop::collection::vec((0..3u32, 0..150u32, 1..40u64, 1..120u128), 1..80),
+        ) {
+            let store = MemoryStore::default();
+            let (mut db, mut fronts) = (Transaction::new(store.snapshot()), Fronts::default());
+            let account = ("a".parse().unwrap(), "EUR".parse().unwrap());
+            let mut holding = Holding::default();
+            for (offset, (few, many, size, owed)) in (1..).map(Offset).zip(steps) {
+                let ids = (0..if many > 140 { many } else { few })
+                    .map(|serial| ContractId { offset, leg: 1, serial });
+                let contracts = ids.map(|id| (id, Amount::new(size).unwrap()));
+                fronts.append(&mut db, &account, &mut holding, 0, contracts);
+                if owed <= holding.pooled.amount {
+                    let row = |place| pool::row(&db, &account, place);
+                    let expected = pool::consume(row, &mut holding.clone(), owed);
+                    prop_assert_eq!(fronts.consume(&db, &account, &mut holding, owed), expected);
+                }
+            }
+        }
+    }
+}
