@@ -37,7 +37,7 @@ use commit::{Decision, Keyring, Message, MissingKey, Reason, Roster, SealedVerdi
 use envelope::{PublicKeys, SecretKeys};
 use ledger::{Code, Offset, Party, TradeKey};
 use seal::Directory;
-use store::{Overlay, Store, StoreError, Transaction};
+use store::{Overlay, Read, Store, StoreError, Transaction};
 use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission};
 
 use self::cache::Cache;
@@ -96,6 +96,7 @@ pub struct Participant {
 /// The work of one batch, which is written as a whole or not at all.
 struct Step<'a> {
     db: Transaction<'a>,
+    flushed: Box<dyn Read>,
     context: &'a mut Context,
     flights: &'a mut Flights,
     queues: &'a mut Queues,
@@ -185,6 +186,7 @@ impl Participant {
     pub fn on_batch(&mut self, batch: &Batch) -> Result<Effects, Fault> {
         let mut step = Step {
             db: Transaction::new(self.state.snapshot()),
+            flushed: self.state.flushed(),
             context: &mut self.context,
             flights: &mut self.flights,
             queues: &mut self.queues,

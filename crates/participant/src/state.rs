@@ -30,6 +30,11 @@ impl State {
         self.store.snapshot()
     }
 
+    /// As of the last flush.
+    pub(crate) fn flushed(&self) -> Box<dyn Read> {
+        self.store.flushed()
+    }
+
     pub fn unflushed_bytes(&self) -> usize {
         self.store.weight()
     }

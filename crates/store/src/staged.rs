@@ -52,6 +52,11 @@ impl StagedStore {
         Box::new(lock(&self.current).clone())
     }
 
+    /// Without what is staged, and so cheap to scan.
+    pub fn flushed(&self) -> Box<dyn Read> {
+        Box::new(Snapshot { overlays: Vec::new(), flushed: lock(&self.current).flushed.clone() })
+    }
+
     pub fn stage(&self, changes: Overlay) {
         let overlays = &mut lock(&self.current).overlays;
         let mut newest = changes;

@@ -85,8 +85,13 @@ impl Step<'_> {
                 (id(*index, 0), count, leg.amount, Move::Received)
             }));
         if let Some((first_paying_leg, _)) = movement.sends.iter().find(by_amount) {
-            let (taken, change) =
-                self.cache.fronts.consume(&self.db, account, holding, movement.paid())?;
+            let (taken, change) = self.cache.fronts.consume(
+                &self.db,
+                &*self.flushed,
+                account,
+                holding,
+                movement.paid(),
+            )?;
             moves.push((*first_paying_leg, Move::paid(taken, offset)));
             outputs.extend(change.map(|it| (id(*first_paying_leg, 1), 1, it, Move::Change(it))));
         }

@@ -45,31 +45,43 @@ impl Window {
         self.first_place + self.contracts.len() as u64
     }
 
-    fn fill(&mut self, db: &dyn Read, account: &Account, from: u64) -> Result<(), StoreError> {
-        self.first_place = from;
-        for row in CONTRACTS.between(db, &(account.clone(), from), account).take(WINDOW_CONTRACTS) {
+    /// The scan is of `flushed`, which costs no look at what is staged. That has the rest.
+    fn fill(
+        &mut self,
+        db: &dyn Read,
+        flushed: &dyn Read,
+        account: &Account,
+        holding: &Holding,
+    ) -> Result<(), StoreError> {
+        self.first_place = holding.front;
+        let end = holding.end().min(holding.front + WINDOW_CONTRACTS as u64);
+        for row in CONTRACTS.between(flushed, &(account.clone(), holding.front), account) {
             let ((_, place), contract) = row?;
-            if place != self.end() {
+            if place != self.end() || place == end {
                 break;
             }
             self.contracts.push_back(contract);
+        }
+        for place in self.end()..end {
+            self.contracts.push_back(pool::row(db, account, place)?);
         }
         Ok(())
     }
 }
 
 impl Fronts {
-    /// See [`pool::consume`].
+    /// See [`pool::consume`]. `flushed` is any earlier state of `db`.
     pub fn consume(
         &mut self,
         db: &dyn Read,
+        flushed: &dyn Read,
         account: &Account,
         holding: &mut Holding,
         owed: u128,
     ) -> Result<(Taken, Option<Amount>), StoreError> {
         let window = self.window(account);
         if window.contracts.is_empty() && window.small_payments >= SMALL_PAYMENTS_BEFORE_A_SCAN {
-            window.fill(db, account, holding.front)?;
+            window.fill(db, flushed, account, holding)?;
         }
         let row = |place| window.get(place).map_or_else(|| pool::row(db, account, place), Ok);
         let (taken, change) = pool::consume(row, holding, owed)?;
@@ -122,9 +134,11 @@ impl Fronts {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use ledger::Offset;
     use proptest::prelude::*;
-    use store::{MemoryStore, Store};
+    use store::{MemoryStore, StagedStore};
 
     use super::*;
 
@@ -133,11 +147,12 @@ mod tests {
         fn reading_ahead_consumes_what_point_reads_would(
             steps in prop::collection::vec((0..3u32, 0..150u32, 1..40u64, 1..120u128), 1..80),
         ) {
-            let store = MemoryStore::default();
-            let (mut db, mut fronts) = (Transaction::new(store.snapshot()), Fronts::default());
+            let staged = StagedStore::new(Arc::new(MemoryStore::default()));
+            let mut fronts = Fronts::default();
             let account = ("a".parse().unwrap(), "EUR".parse().unwrap());
             let mut holding = Holding::default();
             for (offset, (few, many, size, owed)) in (1..).map(Offset).zip(steps) {
+                let mut db = Transaction::new(staged.snapshot());
                 let ids = (0..if many > 140 { many } else { few })
                     .map(|serial| ContractId { offset, leg: 1, serial });
                 let contracts = ids.map(|id| (id, Amount::new(size).unwrap()));
@@ -145,7 +160,11 @@ mod tests {
                 if owed <= holding.pooled.amount {
                     let row = |place| pool::row(&db, &account, place);
                     let expected = pool::consume(row, &mut holding.clone(), owed);
-                    prop_assert_eq!(fronts.consume(&db, &account, &mut holding, owed), expected);
+                    prop_assert_eq!(fronts.consume(&db, &*staged.flushed(), &account, &mut holding, owed), expected);
+                }
+                staged.stage(db.into_changes());
+                if size % 4 == 0 {
+                    staged.flush(|_| {}).unwrap();
                 }
             }
         }
