@@ -188,7 +188,7 @@ impl Leader {
         let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Finishes))
             || (backlog == Backlog::Clear && self.queue.has(Lane::Starts));
         let was_full = self.in_flight.back().is_some_and(|it| it.weight >= MAX_ENTRY_WEIGHT);
-        let has_work = has_work && (was_full || self.cadence.is_due(now));
+        let has_work = has_work && (was_full || self.cadence.is_entry_due(now));
         let is_after =
             |spacing| was_full || self.in_flight.back().is_none_or(|it| now >= it.at + spacing);
         match self.in_flight.len() {
@@ -248,7 +248,6 @@ impl Leader {
             }
         }
         self.in_flight.push_back(Proposal { index, at: now, weight: taken_weight, settles });
-        self.cadence.note_entry(now, taken_weight);
         self.idle_entry_at = now + IDLE_ENTRY_EVERY;
         self.open_segment_weight += draft.weight;
         let closes_segment = self.open_segment_weight >= self.segment_bytes;
@@ -258,6 +257,7 @@ impl Leader {
         }
         let data;
         (self.tip, data) = draft.finish(closes_segment);
+        self.cadence.note_entry(now, data.len());
         data
     }
 

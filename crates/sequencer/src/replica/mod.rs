@@ -28,6 +28,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use archiving::{Archiving, Backlog};
+use cadence::Cadence;
 use clock::Clock;
 pub use connections::ConnectionId;
 use connections::Connections;
@@ -111,6 +112,8 @@ pub struct Replica {
     consensus: Consensus,
     history: History,
     clock: Clock,
+    /// Of the committed log.
+    cadence: Cadence,
     heads: Heads,
     archiving: Archiving,
     connections: Connections,
@@ -135,6 +138,7 @@ impl Replica {
             consensus: Consensus::new(seat, term, base.checkpoint.id, entries, seed),
             history: History::new(base),
             clock: Clock::new(seat),
+            cadence: Cadence::default(),
             heads,
             archiving: Archiving::new(retention),
             connections: Connections::default(),
@@ -271,6 +275,7 @@ impl Replica {
         for entry in &progress.committed {
             self.history.apply(entry, &mut addressed)?;
             self.committed_at = Some(now.monotonic);
+            self.cadence.note_entry(now.monotonic, entry.data.len());
         }
         self.readers.wake(addressed.into_iter().flat_map(|member| self.connections.of(member)));
         for (question, index) in progress.heads {
@@ -318,7 +323,7 @@ impl Replica {
             self.readers.heartbeat(now, time, connections);
             self.leader.iter_mut().for_each(|leader| leader.heartbeat(now, time, connections));
         }
-        self.readers.serve(now, &self.history, connections);
+        self.readers.serve(now, self.cadence.batch_gap(), &self.history, connections);
     }
 
     fn has_committed(&self, now: Duration, within: Duration) -> bool {

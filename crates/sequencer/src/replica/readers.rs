@@ -17,6 +17,11 @@ use super::history::History;
 use crate::Output;
 use crate::archive::{Job, Stretch};
 
+/// A batch of this many deliveries is worth waking its reader for, and so the next will be.
+const WORTH_A_WAKE_UP: usize = 32;
+/// A reader that is further behind is catching up, and is never made to wait.
+const NEAR_THE_HEAD: Duration = Duration::from_millis(200);
+
 struct Arrival {
     /// Of [`super::heads::Heads`].
     question: u64,
@@ -38,6 +43,8 @@ struct Reader {
     /// At most its share of one archived segment, or a few megabytes from several.
     fetched: VecDeque<Batch>,
     sent_at: Duration,
+    /// It is sent no batch before then.
+    rests_until: Duration,
 }
 
 #[derive(Default)]
@@ -46,6 +53,8 @@ pub struct Readers {
     readers: BTreeMap<ConnectionId, Reader>,
     /// Those for whom there may be something to send.
     due: BTreeSet<ConnectionId>,
+    /// Those who are due once they have rested.
+    resting: BTreeSet<(Duration, ConnectionId)>,
     admitted_through: u64,
 }
 
@@ -104,6 +113,7 @@ impl Readers {
                 is_fetching: false,
                 fetched: VecDeque::new(),
                 sent_at: Duration::ZERO,
+                rests_until: Duration::ZERO,
             };
             self.readers.insert(connection, reader);
             self.due.insert(connection);
@@ -146,14 +156,30 @@ impl Readers {
         }
     }
 
-    pub fn serve(&mut self, now: Duration, history: &History, connections: &mut Connections) {
+    /// A reader that is sent little rests for `gap`, so that its next batch holds more.
+    pub fn serve(
+        &mut self,
+        now: Duration,
+        gap: Duration,
+        history: &History,
+        connections: &mut Connections,
+    ) {
+        let rested = self.resting.extract_if(..=(now, ConnectionId(u64::MAX)), |_| true);
+        self.due.extend(rested.map(|(_, connection)| connection));
         while let Some(connection) = self.due.pop_first() {
             let Some(reader) = self.readers.get_mut(&connection) else { continue };
+            if now < reader.rests_until {
+                self.resting.insert((reader.rests_until, connection));
+                continue;
+            }
+            let (is_near, mut deliveries) =
+                (history.offset().since(reader.from) < NEAR_THE_HEAD, 0);
             while connections.has_room(connection) && !reader.is_fetching {
                 if let Some(batch) = reader.next_batch(history) {
                     reader.may_begin_later &= batch.through.offset <= reader.from;
                     let after = std::mem::replace(&mut reader.position, batch.through);
                     (reader.from, reader.sent_at) = (reader.from.max(batch.through.offset), now);
+                    deliveries += batch.deliveries.len();
                     connections.send(connection, Reply::Batch { after, batch });
                 } else if reader.from < history.start().offset() {
                     reader.is_fetching = true;
@@ -164,6 +190,9 @@ impl Readers {
                 } else {
                     break;
                 }
+            }
+            if is_near && (1..WORTH_A_WAKE_UP).contains(&deliveries) {
+                reader.rests_until = now + gap;
             }
         }
     }
