@@ -59,6 +59,8 @@ class Api:
         }
         self.keys = {n: bytes.fromhex((cluster.home(n) / "keys/token.key").read_text()) for n in PARTICIPANTS}
         self.highest = 0
+        self.earliest = {}  # (node, party, method): the offset that came with the last HISTORY_PRUNED
+        self.exchange = None  # in an extended run
 
     def token(self, node, read=(), act=(), algorithm="HS256", **changes):
         """A token made as docs/api.md describes."""
@@ -86,11 +88,12 @@ class Api:
                 stream, reply = reply, next(reply)
                 stream.cancel()
         except grpc.RpcError as error:
-            return None, self.failed(node, method, error)
+            asked = None if fields.get("page_token") else fields.get("at", self.pb.ReadAt()).exactly or 2**63
+            return None, self.failed(node, method, error, caller, asked)
         self.highest = max(self.highest, reply.offset)
         return reply, None
 
-    def failed(self, node, method, error):
+    def failed(self, node, method, error, party=None, asked=None):
         """Records a node's error. One that came from the transport is named `grpc:STATUS`."""
         trailer = dict(error.trailing_metadata() or ()).get("harbourline-problem-bin")
         if trailer is None:
@@ -99,6 +102,9 @@ class Api:
         fields = {"code": problem.code, "retryable": problem.retryable, "message": error.details()}
         fields["retry_after_ms"] = problem.retry_after_ms
         self.record.add("error", node=node, method=method, status=error.code().name, **fields)
+        if problem.code == "HISTORY_PRUNED":
+            self.earliest[node, party, method] = earliest = problem.earliest_offset
+            self.record.add("pruned", node=node, party=party, method=method, asked=asked, earliest=earliest)
         return problem.code
 
     def wire_legs(self, legs, contracts=0):
@@ -112,9 +118,7 @@ class Api:
             return contract.offset, contract.leg, contract.serial
 
         def runs(found):
-            return [
-                (r.owner, r.instrument, *name(r.first), r.count, r.amount, name(r.last), r.lot) for r in found
-            ]
+            return [(r.owner, r.instrument, *name(r.first), r.count, r.amount, name(r.last), r.lot) for r in found]
 
         return {
             "key": f"{update.submitter}/{update.trade_id}",
@@ -125,13 +129,18 @@ class Api:
             "legs": [(KINDS[l.kind], l.sender, l.receiver, l.instrument, l.amount, l.lot, l.memo) for l in update.legs],
             "consumed": runs(update.consumed),
             "created": runs(update.created),
+            "pruned": update.pruned,
         }
 
     def ask(self, key, terms, node, caller, method, **fields):
         """A call that answers with a trade's status. `terms` says which terms it sent, if any."""
         began = time.time()
-        reply, error = self.call(node, caller, method, **fields)
-        answer = {"error": error, "status": None, "offset": None, "update": None}
+        streamed, brief = bool(self.exchange and self.exchange.takes(method)), False
+        if streamed:
+            reply, error, brief = self.exchange.call(node, method, **fields)
+        else:
+            reply, error = self.call(node, caller, method, **fields)
+        answer = {"error": error, "status": None, "offset": None, "update": None, "streamed": streamed, "brief": brief}
         if reply:
             answer |= {"status": self.status_name(reply.status), "offset": reply.offset}
             answer["update"] = self.update(reply.update) if reply.HasField("update") else None
@@ -146,7 +155,7 @@ class Api:
         text = json.dumps([{name: value for name, value in leg._asdict().items() if value} for leg in legs])
         began = time.time()
         done = subprocess.run(command, input=text, capture_output=True, text=True)
-        answer = {"error": None, "status": None, "offset": None, "update": None}
+        answer = {"error": None, "status": None, "offset": None, "update": None, "streamed": False, "brief": False}
         if done.stdout.strip():
             reply = json.loads(done.stdout)
             answer |= {"status": reply["status"].upper(), "offset": reply["offset"]}
@@ -179,4 +188,5 @@ def _printed_update(update):
         ],
         "consumed": runs(update["consumed"]),
         "created": runs(update["created"]),
+        "pruned": update.get("pruned", False),
     }

@@ -28,6 +28,11 @@ def updates_in(entry):
     return entry.get("updates") or filter(None, [entry.get("update")])
 
 
+def is_bare(answer):
+    """Whether the answer's update must be without legs and contracts."""
+    return bool(answer["update"]) and (answer["brief"] or answer["update"]["pruned"])
+
+
 def contracts(runs):
     """Yields (id, run, amount) of runs that were created. The load issues only amounts that divide evenly."""
     for run in runs:
@@ -60,6 +65,7 @@ class Books:
         self.events = events
         self.trades = {trade["key"]: trade for trade in events["trade"]}
         self.end = events["closing"][0]["offset"]
+        self.extended = bool(events["extended"])
 
     @cached_property
     def streams(self):
@@ -71,13 +77,19 @@ class Books:
 
     @cached_property
     def history(self):
-        """Each party's updates, from the stream that reaches furthest. All others must agree with it."""
+        """Each party's updates, from the furthest stream that has them all. All others must agree with it."""
         history = {}
         for party in PARTIES:
             own = [batches for (owner, _), batches in self.streams.items() if owner == party]
+            own = [self.streams[party, "live"]] if self.extended else own
             furthest = max(own, key=lambda batches: batches[-1]["offset"])
             history[party] = [update for batch in furthest for update in batch["updates"]]
         return history
+
+    def history_between(self, party, after, last):
+        updates = self.history[party]
+        start, stop = (bisect.bisect_right(updates, offset, key=lambda u: u["offset"]) for offset in (after, last))
+        return updates[start:stop]
 
     @cached_property
     def shown(self):
@@ -92,7 +104,9 @@ class Books:
         """Every update that any client ever saw, with the party to which it was shown."""
         for batch in self.events["batch"]:
             yield from ((batch["party"], update) for update in batch["updates"])
-        yield from ((answer["party"], answer["update"]) for answer in self.events["answer"] if answer["update"])
+        for answer in self.events["answer"]:
+            if answer["update"]:
+                yield answer["party"], answer["update"] | {"bare": is_bare(answer)}
 
     @cached_property
     def commits(self):

@@ -17,7 +17,7 @@ import urllib.error
 import urllib.request
 
 from relays import Relays
-from world import HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
+from world import HISTORY_S, HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
 
 # Tiny, so that archiving, backups and pruning all happen many times in a run.
 SETTINGS = """
@@ -56,6 +56,13 @@ class Cluster:
         self.relays = Relays([route for node in NODES for route in self._reroute(node, ports)])
         (self.dir / "objects").mkdir(exist_ok=True)
         (self.dir / "objects-away").write_text("A file, where a folder is expected.\n")
+
+    def shorten_history(self):
+        for node, seconds in HISTORY_S.items():
+            file = self.home(node) / "node.toml"
+            text, count = re.subn(r"(?m)^history_seconds = .*", f"history_seconds = {seconds}", file.read_text())
+            assert count == 1, f"{file} does not set the history as expected"
+            file.write_text(text)
 
     def _consortium(self):
         def health(node):

@@ -144,6 +144,25 @@ class Faults:
         revocation = trading.api.pb.Revocation(grantee=BROKER, instruments=list(ISSUER))
         _, error = trading.set_mandates(rng, ISSUER["BOND"], revoke=[revocation])
         self.record.add("silence", episode=self.name, key=key, known=known["error"] or known["status"], mandate=error)
+        if trading.api.exchange and (member == "beta" or not set(MEDIATORS) & set(self.cluster.processes)):
+            self.turns_away_a_coordination()
+
+    def turns_away_a_coordination(self):
+        """Both sides and the coordinator are present. The fund's issuer, or the mediator, is not."""
+        trading, rng, key = self.trading, self.probe_rng, None
+
+        def refused():
+            nonlocal key
+            legs = [trading.leg(rng, "party-anna", "party-gina", "FUND", 1)]
+            trade = trading.declare(rng, ISSUER["EUR"], "instructed", [legs], 20)
+            for side in (legs[0].sender, legs[0].receiver):
+                trading.instruct(rng, trade, side, legs)
+            if trading.send(rng, trade)["error"] == "NODE_SILENT":
+                key = trade["key"]
+            return key
+
+        self._await(refused, 3 * SILENT_S)  # A call that is cut short by its stream's end can cost a whole try.
+        self.record.add("silent_coordination", episode=self.name, key=key)
 
     def hold_verdicts(self):
         """Freezes the mediators for less than it takes to call them silent, so that trades pile up undecided."""

@@ -83,6 +83,18 @@ class Forger:
         update = next(u for u in self.books.history[CASH] if u["consumed"] and u["consumed"][0].instrument == "EUR")
         self.set(update, consumed=[run._replace(serial=run.serial + 1) for run in update["consumed"]])
 
+    def lost_update(self):
+        stream = "closing" if self.books.extended else "live"
+        batch = self.first("batch", lambda b: b["stream"].startswith(stream) and b["updates"])
+        self.set(batch, updates=batch["updates"][1:])
+
+    def impatient_overload(self):
+        errors = self.books.events["error"] + self.books.events["problem"]
+        self.set(next(error for error in errors if error["code"] == "OVERLOADED"), retry_after_ms=0)
+
+    def probe(self, group, got):
+        return self.first("probe", lambda p: (p["group"], p["got"]) == (group, got))
+
 
 def _committed(answer):
     return answer["status"] == "COMMITTED"
@@ -102,16 +114,22 @@ FORGERIES = {
     "H2": Forger.nobody_wins,
     "H3": lambda f: f.abort(f.payment()["key"], "CONTENDED"),
     "H4": Forger.newer_contract,
+    "H5": lambda f: f.set(f.payment(), consumed=f.payment()["consumed"] * 2),
     "R1": lambda f: f.set(b := f.first("batch", lambda b: b["updates"]), after=b["updates"][0]["offset"]),
-    "R2": lambda f: f.set(
-        b := f.first("batch", lambda b: b["stream"] == "live" and b["updates"]), updates=b["updates"][1:]
-    ),
+    "R2": Forger.lost_update,
     "R3": lambda f: f.set(r := f.first("read", lambda r: r["rows"]), rows=r["rows"][1:]),
     "R4": lambda f: f.set(f.first("answer", _committed), status="PENDING", update=None),
     "R5": lambda f: f.set(f.first("read", lambda r: r.get("at_least") == f.books.end), offsets=[f.books.end - 1]),
+    "O1": lambda f: f.set(p := f.first("pruned"), earliest=int((p["at"] - 11) * 1e6)),
+    "O2": lambda f: f.set(
+        b := f.first("batch", lambda b: b["stream"] == "late" and b["updates"]), updates=b["updates"][1:]
+    ),
+    "O3": lambda f: f.set(f.probe("old", "ID_CONFLICT"), got="COMMITTED"),
+    "X1": lambda f: f.set(f.first("answer", lambda a: a["streamed"] and a["update"]), key="another/call"),
+    "X2": lambda f: f.set(f.probe("exchange", "PERMISSION_DENIED"), got="COMMITTED"),
     "A1": Forger.no_mandate_ever,
     "A2": lambda f: f.set(f.books.trades[f.payment()["key"]], may_commit=False),
-    "A3": lambda f: f.set(f.first("probe", lambda p: p["got"] == "PERMISSION_DENIED"), got="OK"),
+    "A3": lambda f: f.set(f.probe("token", "PERMISSION_DENIED"), got="OK"),
     "A4": lambda f: f.set(p := f.first("late_mandate", lambda p: p["later"] == p["settled"]), later=not p["settled"]),
     "P1": lambda f: f.set(u := f.payment(), legs=sorted([*u["legs"], Leg("transfer", GINA, BROKER, "EUR", 1, "", "")])),
     "P2": Forger.stray_memo,
@@ -124,4 +142,6 @@ FORGERIES = {
     "F3": Forger.all_is_well,
     "F4": lambda f: f.set(f.first("recovered", lambda e: e["took"] is not None), took=None),
     "F5": lambda f: f.set(f.first("silence", lambda e: e["key"]), key=f.payment()["key"]),
+    "F6": Forger.impatient_overload,
+    "F7": lambda f: f.set(f.first("silent_coordination", lambda e: e["key"]), key=f.payment()["key"]),
 }

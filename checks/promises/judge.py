@@ -5,11 +5,12 @@ import sys
 from collections import Counter
 
 import rules_contention  # noqa: F401 (registers its promises)
+import rules_extended  # noqa: F401
 import rules_ledger  # noqa: F401
 import rules_operation  # noqa: F401
 from books import Books, load
 from forgeries import FORGERIES, Forger
-from promises import PROMISES
+from promises import EXTENDED_ONLY, PROMISES
 
 SHOWN = 3
 
@@ -54,7 +55,9 @@ def main(path):
     books = Books(load(path))
     summarise(books)
     broken = unsure = 0
-    for number, (words, rule) in sorted(PROMISES.items(), key=lambda item: ("CHRAPEF".index(item[0][0]), item[0])):
+    for number, (words, rule) in sorted(PROMISES.items(), key=lambda item: ("CHROXAPEF".index(item[0][0]), item[0])):
+        if number in EXTENDED_ONLY and not books.extended:
+            continue
         cases, breaches = examine(rule, books)
         sound = cases and catches_forgery(number, rule, books, breaches)
         verdict = "BREACH" if breaches else "held" if sound else "UNTESTED"

@@ -12,28 +12,37 @@ class Reading:
     def __init__(self, api, trading):
         self.api, self.record, self.trading = api, api.record, trading
         self.stopping = threading.Event()
+        self.hanging_up = threading.Event() if api.exchange else self.stopping  # Pruned history cannot be read again.
         self.offsets = []  # of commits, for reads exactly at one and just before it
+        self.began = int(time.time() * 1e6)
+        self.reached = {}  # by each party's live stream
 
     def follow(self, rng, party, stream, node=None, until=None):
         """Follows from the beginning, hanging up now and then and resuming at any replica."""
         after, deadline = 0, time.time() + 60
-        while (after < until and time.time() < deadline) if until else not self.stopping.is_set():
+        while (after < until and time.time() < deadline) if until else not self.hanging_up.is_set():
             source = node or rng.choice(nodes_of(party))
             call = self.api.open(source, party, "FollowUpdates", rng.uniform(1, 8), party=party, after=after)
             try:
                 for batch in call:
-                    updates = [self.api.update(update) for update in batch.updates]
-                    context = {"stream": stream, "party": party, "node": source}
-                    self.record.add("batch", after=after, offset=batch.offset, updates=updates, **context)
+                    updates = self.note(batch, after, stream=stream, party=party, node=source)
                     after = batch.offset
+                    if until is None:
+                        self.reached[party] = after
                     if until is None and party == ISSUER["BOND"]:
                         self._learn(updates)
                     if until and after >= until:
                         call.cancel()
                         return
             except grpc.RpcError as error:
-                self.api.failed(source, "FollowUpdates", error)
+                if self.api.failed(source, "FollowUpdates", error, party, after) == "HISTORY_PRUNED" and until:
+                    after = self.api.earliest[source, party, "FollowUpdates"]
                 time.sleep(0.1)
+
+    def note(self, batch, after, **context):
+        updates = [self.api.update(update) for update in batch.updates]
+        self.record.add("batch", after=after, offset=batch.offset, updates=updates, **context)
+        return updates
 
     def _learn(self, updates):
         for update in updates:
@@ -56,7 +65,7 @@ class Reading:
         else:
             token, size, source, failures = b"", rng.choice([17, 60, 0]), node, 0
             while not offsets or token:
-                page, _ = self.api.call(
+                page, error = self.api.call(
                     source, party, "ListContracts", at=at, page_size=size, page_token=token, **fields
                 )
                 if page:
@@ -66,7 +75,7 @@ class Reading:
                         for c in page.contracts
                     ]
                     token, source = page.next_page_token, rng.choice(nodes_of(party))
-                elif not offsets or (failures := failures + 1) > 20:
+                elif not offsets or error == "HISTORY_PRUNED" or (failures := failures + 1) > 20:
                     return False
                 else:
                     time.sleep(0.3)  # A listing that has begun is carried across the node's restart.

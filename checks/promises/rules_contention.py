@@ -88,6 +88,17 @@ def oldest_first(books):
                     live[pool_of(run)][name] = amount
 
 
+@promise("H5", "What a trade consumes of one balance is one run, and a lot is a run of its own")
+def one_run(books):
+    for party, updates in books.history.items():
+        for update in updates:
+            for pool, runs in Counter(map(pool_of, update["consumed"])).items():
+                yield runs == 1, (party, update["key"], "consumed", runs, "runs of", pool)
+            for run in update["consumed"] + update["created"]:
+                if run.lot:
+                    yield run.count == 1, (party, update["key"], "has a lot in", run)
+
+
 @promise("F5", "A new trade that needs a silent node is turned away, and a known id still gets its outcome")
 def silent_nodes(books):
     for entry in books.events["silence"]:
@@ -95,6 +106,13 @@ def silent_nodes(books):
         yield entry["key"] not in books.shown, (entry["key"], "was turned away, and yet sequenced")
         yield entry["known"] == "COMMITTED", ("a committed id got", entry["known"], "during:", entry["episode"])
         yield entry["mandate"] is None, ("a change of mandates got", entry["mandate"], "during:", entry["episode"])
-    for error in books.events["error"]:
+    for error in books.events["error"] + books.events["problem"]:
         if error["code"] == "NODE_SILENT":
             yield error.get("retry_after_ms") != 0, ("no time to retry:", error)
+
+
+@promise("F6", "OVERLOADED comes with a time to retry, of 16 s at most")
+def overloaded(books):
+    for error in books.events["error"] + books.events["problem"]:
+        if error["code"] == "OVERLOADED":
+            yield 0 < error["retry_after_ms"] <= 16_000, (error,)

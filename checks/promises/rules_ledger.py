@@ -3,7 +3,7 @@
 import bisect
 from collections import Counter, defaultdict
 
-from books import contracts, movements, pool_of, take
+from books import contracts, is_bare, movements, pool_of, take
 from promises import promise
 from world import (
     BROKER,
@@ -158,9 +158,12 @@ def one_history(books):
         for stream in ["live"] + [f"closing {node}" for node in nodes_of(party)]:
             batches = books.streams.get((party, stream), [])
             reach = batches[-1]["offset"] if batches else 0
-            yield reach >= (books.end if stream != "live" else 1), (party, stream, "could be read only to", reach)
+            goal = 1 if stream == "live" and not books.extended else books.end
+            yield reach >= goal, (party, stream, "could be read only to", reach)
             seen = [update for batch in batches for update in batch["updates"]]
             expected = [update for update in books.history[party] if update["offset"] <= reach]
+            if books.extended:  # A closing stream goes on from the offset that HISTORY_PRUNED gave it.
+                expected = [u for b in batches for u in books.history_between(party, b["after"], b["offset"])]
             yield len(seen) == len(expected), (party, stream, "has", len(seen), "updates, not", len(expected))
             for one, other in zip(seen, expected):
                 yield one == other, (party, stream, "showed", one, "where the closing history has", other)
@@ -202,6 +205,8 @@ def status_reflects_offset(books):
         if answer["status"]:
             update = books.shown.get(answer["key"], {}).get(answer["party"])
             expected = update if update and update["offset"] <= answer["offset"] else None
+            if expected and is_bare(answer):
+                expected = expected | {"legs": [], "consumed": [], "created": [], "pruned": answer["update"]["pruned"]}
             held = answer["update"] == expected and (not expected or answer["status"] == expected["status"])
             yield held, (answer, "but the history has", update)
 
@@ -311,6 +316,6 @@ def own_view(books):
         held &= all(party in (run.owner, ISSUER[run.instrument]) for run in update["consumed"] + update["created"])
         if key in books.trades:
             held &= any(party in books.involved(key, sent) for sent in books.trades[key]["terms"])
-        if update["status"] == "COMMITTED" and key in books.commits:
+        if update["status"] == "COMMITTED" and key in books.commits and not update.get("bare"):
             held &= legs == view_of(party, books.commits[key][1])
         yield held, (party, "was shown", update)

@@ -12,6 +12,11 @@ ERRORS_PAGE = Path(__file__).resolve().parents[2] / "docs/errors.md"
 NODE_AWAY = ("grpc:UNAVAILABLE", "grpc:DEADLINE_EXCEEDED", "grpc:CANCELLED", "NOT_READY")
 
 
+def documented_errors():
+    rows = re.findall(r"(?m)^\| `(\w+)` \| (yes|no) \| (\w+) \|", ERRORS_PAGE.read_text())
+    return {code: (retry == "yes", status.upper()) for code, retry, status in rows}
+
+
 def _memo_hosts(books):
     legs = (leg for trade in books.trades.values() for terms in trade["terms"] for leg in terms)
     return {leg.memo: {HOST[party] for party in stakeholders(leg)} for leg in legs if len(leg.memo) == 24}
@@ -56,7 +61,7 @@ def nothing_spills(books):
                 yield asked or MEMBER[search["node"]] in told[text], ("id", text, "is on", search["node"])
             else:
                 yield search["place"] != "log", ("memo", text, "is in the log of", search["node"])
-    for error in books.events["error"]:
+    for error in books.events["error"] + books.events["problem"]:
         yield not any(text in memos for text in re.findall("[A-Z2-7]{24}", error["message"])), (error,)
 
 
@@ -75,8 +80,7 @@ def late_mandates(books):
 
 @promise("E1", "Every error has its documented code, gRPC status and retry flag")
 def errors(books):
-    rows = re.findall(r"(?m)^\| `(\w+)` \| (yes|no) \| (\w+) \|", ERRORS_PAGE.read_text())
-    documented = {code: (retry == "yes", status.upper()) for code, retry, status in rows}
+    documented = documented_errors()
     for error in books.events["error"]:
         held = documented.get(error["code"]) == (error["retryable"], error["status"].replace("_", ""))
         yield held and error["message"].startswith(error["code"]) and error["code"] != "INTERNAL", (error,)

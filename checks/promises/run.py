@@ -7,11 +7,13 @@ import time
 import traceback
 from pathlib import Path
 
+import exchange
 import probes
 from api import Api, Record
 from canaries import Canaries
 from cluster import Cluster
 from faults import EPISODES, LATE_EPISODES, Faults, storm
+from history import History
 from reading import Reading
 from trading import Trading, together
 from world import BROKER_CLIENTS, ISSUER, NODES, PARTICIPANTS, PARTIES, SEQUENCERS, nodes_of
@@ -20,11 +22,17 @@ TRADING_CLIENTS, READING_CLIENTS, LEAST_STORMS = 20, 4, 3
 
 
 class Check:
-    def __init__(self, cluster, folder, seed):
+    def __init__(self, cluster, folder, seed, extended):
         self.cluster, self.record, self.seed = cluster, cluster.record, seed
         self.api = Api(cluster, folder)
+        self.extended = extended
+        if extended:
+            self.record.add("extended")
+            cluster.shorten_history()
+            self.api.exchange = exchange.Exchange(self.api, self.rng("exchange"))
         self.trading = Trading(self.api)
         self.reading = Reading(self.api, self.trading)
+        self.history = History(self.api, self.trading, self.reading)
         self.canaries = Canaries(cluster, self.trading.sent)
         self.faults = Faults(cluster, self.trading, self.canaries, self.rng("faults"), self.rng("probes"))
 
@@ -47,18 +55,25 @@ class Check:
         probes.limits(self.api, self.trading, rng)
         probes.stolen_page_token(self.api)
         probes.repeated_mandate(self.api, self.trading, rng)
+        if self.extended:
+            self.history.open(rng)
 
     def intrude(self, rng):
         while not self.trading.stopping.wait(0.1):
             probes.wrong_token(self.api, self.trading, rng)
 
     def load_and_faults(self, seconds):
-        readers = [self.client(party, self.reading.follow, party, "live") for party in PARTIES]
+        followers = [self.client(party, self.reading.follow, party, "live") for party in PARTIES]
+        readers = [] if self.extended else followers
         readers += [self.client(f"reader {n}", self.reading.read_on) for n in range(READING_CLIENTS)]
         readers += [self.client(f"watcher {p}", self.reading.watch_mandate, p) for p in BROKER_CLIENTS]
         writers = [self.client(f"trader {n}", self.trading.trade_on) for n in range(TRADING_CLIENTS)]
         writers += [self.client(f"mandates {p}", self.trading.change_mandates, p) for p in BROKER_CLIENTS]
         writers += [self.client("intruder", self.intrude)]
+        if self.extended:
+            jobs = [self.history.read_on, self.history.follow_on, self.history.retry_on]
+            writers += [self.client(f"history {job.__name__}", job) for job in jobs]
+            writers += [self.client("exchange probes", exchange.probe_on, self.api, self.trading)]
         began = time.time()
         for number, episode in enumerate(self.schedule(began + seconds)):
             if number % 8 == 0:
@@ -75,6 +90,8 @@ class Check:
             stopping.set()
             for thread in threads:
                 thread.join(130)
+        if self.extended:
+            self.history.close(self.rng("history"))
 
     def schedule(self, end):
         yield from self.rng("order").sample(EPISODES, len(EPISODES)) + LATE_EPISODES
@@ -105,10 +122,14 @@ class Check:
 
         together(*[lambda p=party, n=node: audit(p, n) for party in PARTIES for node in nodes_of(party)])
         together(*[lambda n=n: outcomes(self.trading.sent[n::4]) for n in range(4)])
+        deadline = time.time() + 60
+        while self.extended and min(self.reading.reached.values()) < end and time.time() < deadline:
+            time.sleep(0.1)
+        self.reading.hanging_up.set()
         self.cluster.note_exits()
 
 
-def main(binary, seed, seconds, folder):
+def main(folder, binary, seed, seconds, extended=None):
     folder = Path(folder)
     record = Record(folder / "record.jsonl")
 
@@ -119,7 +140,7 @@ def main(binary, seed, seconds, folder):
     threading.excepthook = client_died
     cluster = Cluster(str(Path(binary).resolve()), folder, record)
     try:
-        check = Check(cluster, folder, seed)
+        check = Check(cluster, folder, seed, bool(extended))
         check.open()
         check.load_and_faults(float(seconds))
         late = [lambda n=n, name=name: probes.late_mandate(check.api, name, n) for n, name in enumerate(ISSUER, 1)]

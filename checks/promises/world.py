@@ -29,6 +29,9 @@ MEMBER = {node: member for member, nodes in REPLICAS.items() for node in nodes}
 PARTICIPANTS = list(MEMBER)
 NODES = SEQUENCERS + MEDIATORS + PARTICIPANTS
 
+# In an extended run. Longer than any episode keeps a party's stream waiting, since the books are kept from that.
+HISTORY_S = dict.fromkeys(PARTICIPANTS, 40) | {"central-1": 12}
+
 KINDS = ["transfer", "issue", "redeem"]
 FINAL = ("COMMITTED", "ABORTED", "REFUSED")
 NEVER_SENT = ("NOT_READY", "OVERLOADED", "NODE_SILENT")
