@@ -140,12 +140,15 @@ class Api:
             reply, error, brief = self.exchange.call(node, method, **fields)
         else:
             reply, error = self.call(node, caller, method, **fields)
+        context = {"node": node, "party": caller, "method": method, "at_least": fields.get("min_offset", 0)}
+        return self.answered(reply, error, streamed, brief, key=key, terms=terms, began=began, **context)
+
+    def answered(self, reply, error, streamed, brief, **context):
         answer = {"error": error, "status": None, "offset": None, "update": None, "streamed": streamed, "brief": brief}
         if reply:
             answer |= {"status": self.status_name(reply.status), "offset": reply.offset}
             answer["update"] = self.update(reply.update) if reply.HasField("update") else None
-        context = {"node": node, "party": caller, "method": method, "at_least": fields.get("min_offset", 0)}
-        return self.record.add("answer", key=key, terms=terms, began=began, **context, **answer)
+        return self.record.add("answer", **context, **answer)
 
     def submit_sealed(self, key, terms, legs, expires_at):
         """Only the client library can seal, so this goes through the command line."""

@@ -109,7 +109,7 @@ def _outcome(api, reply, error):
 def one_stream(api, trading, rng):
     """Bad calls and a good one share a stream whose token acts for one party of two."""
     stream = Stream(api, NODE, api.token(NODE, [OWN], [OWN]))
-    _, good = _payment(api, trading, rng)
+    key, good = _payment(api, trading, rng)
     theirs = {"trade_id": "theirs", "legs": good["legs"]}
     nothing = api.wire_legs([Leg("transfer", OWN, NEIGHBOUR, "EUR", 0, "", "")])
     calls = [
@@ -121,7 +121,12 @@ def one_stream(api, trading, rng):
     ]
     rng.shuffle(calls)
     for method, fields, *expected in [*calls, ("Submit", good, "COMMITTED", "ABORTED", "REFUSED")]:
-        got = _outcome(api, *stream.wait(*stream.send(method, **fields)))
+        began = time.time()
+        reply, error = stream.wait(*stream.send(method, **fields))
+        if fields is good:
+            context = {"node": NODE, "party": OWN, "method": method, "at_least": 0}
+            api.answered(reply, error, True, False, key=key, terms=0, began=began, **context)
+        got = _outcome(api, reply, error)
         api.record.add("probe", group="exchange", name=method, expected=expected, got=got)
     stream.close()
 

@@ -10,6 +10,7 @@ from world import HOST, MEMBER, NEVER_SENT, PARTICIPANTS, stakeholders
 
 ERRORS_PAGE = Path(__file__).resolve().parents[2] / "docs/errors.md"
 NODE_AWAY = ("grpc:UNAVAILABLE", "grpc:DEADLINE_EXCEEDED", "grpc:CANCELLED", "NOT_READY")
+NOT_TAKEN = (*NEVER_SENT, "UNAUTHENTICATED")  # The last meets a call as its stream's token runs out.
 
 
 def documented_errors():
@@ -96,8 +97,8 @@ def limits(books):
         if answer["terms"] is not None:
             sends[answer["key"]].append(answer)
     for key, answers in sends.items():
-        if any(answer["error"] in NEVER_SENT for answer in answers):
-            first = min((a["began"] for a in answers if a["error"] not in NEVER_SENT), default=None)
+        if any(answer["error"] in NOT_TAKEN for answer in answers):
+            first = min((a["began"] for a in answers if a["error"] not in NOT_TAKEN), default=None)
             past = books.offset_seen_by(first) if first else math.inf
             held = all(update["requested_at"] > past for update in books.shown.get(key, {}).values())
             yield held, (key, "was sequenced, though every send until then was told that it had not gone out", answers)
