@@ -172,16 +172,19 @@ async fn a_replica_that_lags_behind_its_twin_restores_the_twins_backup(objects: 
     let consortium = Consortium::local(3, participants, support::instruments()).unwrap();
     let business = Business::open(objects, eager(consortium)).await;
     business.more_commits(5).await;
+    // Whichever of the two started later may have begun from the other's first backup.
+    let [node_at_first, twin_at_first] = [NODE, TWIN].map(|it| business.times_logged(it, RESTORED));
+    assert!(node_at_first + twin_at_first <= 1);
     business.test.nodes.kill(TWIN).unwrap();
     let (at, books) = until_pruned(&business).await;
     business.start(TWIN).await;
-    assert_eq!(business.times_logged(TWIN, RESTORED), 1);
+    assert_eq!(business.times_logged(TWIN, RESTORED), twin_at_first + 1);
 
     business.test.nodes.kill(NODE).unwrap();
     assert_eq!(business.books(NODE, at).await, books);
     let (at, books) = until_pruned(&business).await;
     business.start(NODE).await;
-    assert_eq!(business.times_logged(NODE, RESTORED), 1);
+    assert_eq!(business.times_logged(NODE, RESTORED), node_at_first + 1);
     business.test.nodes.kill(TWIN).unwrap();
     assert_eq!(business.books(NODE, at).await, books);
     business.close().await;
