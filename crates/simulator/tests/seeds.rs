@@ -13,7 +13,8 @@ fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
 
 #[test]
 fn every_guarantee_holds_under_every_kind_of_fault() {
-    let tally = passing(0..400, 4).tally;
+    // Two in five prune their history, which hides some of it from the checks. That leaves 400.
+    let tally = passing(0..667, 4).tally;
     let faults = Fault::ALL.iter().map(|fault| (Group::Faults, fault.name()));
     for (group, name) in faults.chain([
         (Group::Runs, "with five sequencers"),
@@ -37,7 +38,7 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
     ]) {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
-    assert!(tally.get(Group::Outcomes, "committed") > 5 * 400, "too little committed: {tally:?}");
+    assert!(tally.get(Group::Outcomes, "committed") > 5 * 667, "too little committed: {tally:?}");
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub fn search_disks(
         cluster.data_dir(&node.name).read_dir().is_ok_and(|mut entries| entries.next().is_some())
     };
     let here: Vec<_> = cluster.nodes_with(Role::Participant).filter(has_store_here).collect();
-    let mut hosts = Vec::new();
+    let (mut hosts, mut pruned) = (Vec::new(), 0);
     for nodes in here.chunks(STORES_AT_ONCE) {
         let stores = nodes.par_iter().with_max_len(1).map(|node| {
             let data_dir = cluster.data_dir(&node.name);
@@ -48,7 +48,11 @@ pub fn search_disks(
         for (node, (searched, is_pruned)) in nodes.iter().zip(stores) {
             tally.add(Source::Stores, searched);
             hosts.extend(canaries.host(&node.name).filter(|_| !is_pruned));
+            pruned += usize::from(is_pruned);
         }
+    }
+    if pruned > 0 {
+        eprintln!("not checked: that the {pruned} stores which have pruned hold their own memos");
     }
     // Before the files, so that a memo in some other file cannot stand in for one in the store.
     tally.findings.merge(canaries.unseen_at(|host| hosts.contains(&host), is_committed));
