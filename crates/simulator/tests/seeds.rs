@@ -22,6 +22,7 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         (Group::Faults, "torn write"),
         (Group::Recovery, "sequencer disks repaired"),
         (Group::Recovery, "segments read from the archive"),
+        (Group::Recovery, "mediators left behind by pruning"),
         (Group::Recovery, "steps that pruned history"),
         (Group::Calls, "answered from pruned history"),
         (Group::Calls, "plain submissions"),
