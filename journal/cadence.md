@@ -43,7 +43,7 @@ spared, one run gave 346 ms. The committed rule was never run.
 
 ## What is still wrong
 
-Ten minutes at 12,000/s did not hold: p99 was 11.3 s, with 84% of trades on time. At `dfb9d9c` it had been infinite, with 81%. So most of what
+Ten minutes at 12,000/s did not hold: p99 was 11.3 s, with 84% of trades on time. At about `dfb9d9c` it had been infinite, with 81%. So most of what
 these steps won in short runs was gone once the stores had aged. Ten minutes at 9,000/s held, at 148 ms.
 
 There is little slack. On a machine whose host held its processors back for about 6% of the run, the same commit turned away a fifth of the trades at 12,000/s.
