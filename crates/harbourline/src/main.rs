@@ -73,6 +73,8 @@ enum Command {
     Contracts(commands::contracts::Arguments),
     /// Show the consortium's parties and instruments
     Registry(commands::registry::Arguments),
+    /// Print a party's address, certificate authority and token, for curl or Python
+    Env(commands::env::Arguments),
 
     // Measuring it.
     /// Generate a workload, and write it as a trace to standard output
@@ -119,6 +121,7 @@ impl Command {
             Self::Balances(arguments) => commands::balances::run(arguments, output),
             Self::Contracts(arguments) => commands::contracts::run(arguments, output),
             Self::Registry(arguments) => commands::registry::run(arguments, output),
+            Self::Env(arguments) => commands::env::run(arguments, output),
 
             // Measuring it.
             Self::Trace(arguments) => commands::trace::run(arguments, output),

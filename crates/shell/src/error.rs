@@ -1,3 +1,6 @@
+use std::fmt::Display;
+use std::path::Path;
+
 /// Why a node cannot start or go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{code}: {message}")]
@@ -19,5 +22,10 @@ impl NodeError {
     /// The cause may pass by itself.
     pub fn transient(code: &'static str, message: impl Into<String>) -> Self {
         Self { code, message: message.into(), retryable: true }
+    }
+
+    pub fn bad_key_file(path: &Path, error: impl Display) -> Self {
+        let message = format!("cannot use {} ({error}); restore it from `init`'s", path.display());
+        Self::permanent("BAD_KEY_FILE", message)
     }
 }

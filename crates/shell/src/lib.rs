@@ -1,5 +1,6 @@
 //! What every node's I/O shell shares: mutual TLS, framing, health and the data directory.
 
+mod api_tls;
 mod authority;
 mod data_dir;
 mod error;
@@ -10,6 +11,7 @@ mod objects;
 pub mod tls;
 mod usage;
 
+pub use api_tls::ApiTls;
 pub use authority::{Authority, Credentials, Identity};
 pub use data_dir::DataDir;
 pub use error::NodeError;

@@ -59,7 +59,7 @@ impl Caller {
         })
     }
 
-    fn load_profile(&self) -> Result<Profile, Failure> {
+    pub fn load_profile(&self) -> Result<Profile, Failure> {
         let party = match (&self.profile, &self.party) {
             (Some(file), _) => return Ok(Profile::load(file)?),
             (None, Some(party)) => party,

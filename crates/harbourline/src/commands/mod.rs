@@ -9,6 +9,7 @@ pub mod contracts;
 pub mod coordinate;
 pub mod demo;
 pub mod down;
+pub mod env;
 pub mod found;
 pub mod impact;
 pub mod init;

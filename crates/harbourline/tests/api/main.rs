@@ -8,11 +8,13 @@ mod support;
 
 mod bad_input;
 mod command_line;
+mod curl;
 mod error_codes;
 mod exchange;
 mod following;
 mod grpc;
 mod helpers;
+mod http;
 mod instruments;
 mod mandates;
 mod reads;

@@ -1,0 +1,145 @@
+//! One HTTP request as a gRPC call, and its answer or its stream of answers as JSON.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::Method;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use bytes::{Buf, BufMut, Bytes};
+use futures::stream::{self, Stream, StreamExt};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use ledger::{Code, Problem};
+use prost::Message;
+use prost_reflect::{DynamicMessage, MessageDescriptor};
+use tonic::codec::{DecodeBuf, Decoder};
+use tonic::{Status, Streaming};
+use tower::{Service, ServiceExt};
+
+use crate::route::Route;
+use crate::{JSON, JSON_LINES, json, problem};
+
+/// How long a caller has to send its body.
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A stream that fails this soon, and before its first line, fails with an HTTP status.
+const FIRST_LINE_WAIT: Duration = Duration::from_secs(1);
+
+/// A larger message is converted on another thread, lest it hold up the node's other calls.
+const SMALL_BYTES: usize = 16 << 10;
+
+pub async fn forward<S>(
+    ledger: S,
+    route: &'static Route,
+    request: Request,
+) -> Result<Response, Problem>
+where
+    S: Service<Request, Error = Infallible, Response: IntoResponse>,
+{
+    let mut call = Request::post(route.grpc_path()).header(CONTENT_TYPE, "application/grpc");
+    if let Some(token) = request.headers().get(AUTHORIZATION) {
+        call = call.header(AUTHORIZATION, token);
+    }
+    // This runs when the service asks for the body, so nothing is read before the token is checked.
+    let frame = async move { frame(route, request).await.map_err(api::to_status) };
+    let call = call.body(Body::from_stream(stream::once(frame))).expect("its parts are valid");
+    let Ok(response) = ledger.oneshot(call).await;
+    let (head, body) = response.into_response().into_parts();
+    if let Some(status) = Status::from_header_map(&head.headers) {
+        return Err(explain(status));
+    }
+
+    let limit = Some(api::MAX_RESPONSE_BYTES);
+    let answers = Streaming::new_response(Undecoded, body, head.status, None, limit);
+    let mut lines = Box::pin(lines(route.call.output(), answers).peekable());
+    if !route.call.is_server_streaming() {
+        let line = lines.next().await.unwrap_or_else(|| Err(Code::Internal.into()))?;
+        return Ok(([(CONTENT_TYPE, JSON)], line).into_response());
+    }
+    if let Ok(Some(Err(problem))) =
+        tokio::time::timeout(FIRST_LINE_WAIT, lines.as_mut().peek()).await
+    {
+        return Err(problem.clone());
+    }
+    let last_line = |problem| [problem::to_json(problem), b"\n".into()].concat();
+    let lines = lines.map(move |line| Ok::<_, Infallible>(line.unwrap_or_else(last_line)));
+    Ok(([(CONTENT_TYPE, JSON_LINES)], Body::from_stream(lines)).into_response())
+}
+
+/// The request as gRPC frames it: a byte that says it is not compressed, its length, and itself.
+async fn frame(route: &Route, request: Request) -> Result<Vec<u8>, Problem> {
+    let (descriptor, (head, body)) = (route.call.input(), request.into_parts());
+    let message = match head.uri.query() {
+        query if head.method == Method::GET => {
+            json::read_query(descriptor, query.unwrap_or_default())?.encode_to_vec()
+        }
+        Some(_) => {
+            let what = "A POST has its fields in the body, and none in the query";
+            return Err(Problem::new(Code::InvalidRequest, what));
+        }
+        None => {
+            let encode = |body: &[u8]| Ok(json::read(descriptor, body)?.encode_to_vec());
+            convert(receive(body).await?, encode).await?
+        }
+    };
+    let mut frame = vec![0];
+    frame.put_u32(message.len().try_into().map_err(|_| api::request_too_large())?);
+    frame.extend(message);
+    Ok(frame)
+}
+
+async fn receive(body: Body) -> Result<Bytes, Problem> {
+    let whole = Limited::new(body, api::MAX_REQUEST_BYTES).collect();
+    match tokio::time::timeout(BODY_TIMEOUT, whole).await {
+        Ok(Ok(body)) => Ok(body.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(api::request_too_large()),
+        _ => Err(Problem::new(Code::Unavailable, "The request's body did not arrive in time")),
+    }
+}
+
+/// Nothing is fetched until the line before has been taken, so a slow reader costs no memory.
+fn lines(
+    descriptor: MessageDescriptor,
+    answers: Streaming<Bytes>,
+) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
+    answers.then(move |answer| {
+        let descriptor = descriptor.clone();
+        let to_line = |encoded: &[u8]| {
+            let message =
+                DynamicMessage::decode(descriptor, encoded).map_err(|_| Code::Internal)?;
+            let mut line = json::write(&message);
+            line.push(b'\n');
+            Ok(line)
+        };
+        async { convert(answer.map_err(explain)?, to_line).await }
+    })
+}
+
+async fn convert(
+    input: Bytes,
+    conversion: impl FnOnce(&[u8]) -> Result<Vec<u8>, Problem> + Send + 'static,
+) -> Result<Vec<u8>, Problem> {
+    if input.len() <= SMALL_BYTES {
+        return conversion(&input);
+    }
+    let converting = tokio::task::spawn_blocking(move || conversion(&input));
+    converting.await.map_err(|_| Problem::new(Code::Unavailable, "The node is stopping"))?
+}
+
+fn explain(status: Status) -> Problem {
+    api::to_problem(&api::explain_status(status)).unwrap_or_else(|| Code::Internal.into())
+}
+
+/// Takes each message out of its frame, and leaves it encoded.
+struct Undecoded;
+
+impl Decoder for Undecoded {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
+        Ok(Some(message.copy_to_bytes(message.remaining())))
+    }
+}

@@ -1,0 +1,72 @@
+//! The gRPC API as JSON over HTTP.
+//!
+//! The gateway knows no call by name, and decides nothing. It turns a request into the gRPC call
+//! that the definition in `proto/` describes, hands that to the node's own gRPC service, token and
+//! all, and turns the answer back. So both APIs have one implementation and one check of tokens, and
+//! a new call is served, and listed in `/openapi.json`, as soon as it is defined.
+//!
+//! The definition is parsed at the first request, so a node that gets none pays nothing.
+
+mod call;
+mod json;
+mod openapi;
+mod problem;
+mod route;
+
+use std::convert::Infallible;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use ledger::{Code, Problem};
+use tower::Service;
+
+use crate::route::Route;
+
+const JSON: &str = "application/json";
+
+/// One JSON value on each line.
+const JSON_LINES: &str = "application/x-ndjson";
+
+/// Serves `/openapi.json` and each call of `ledger`, and answers any path that nothing else claims.
+///
+/// `ledger` must check a call's token before it reads the body.
+pub fn router<S>(ledger: S) -> Router
+where
+    S: Service<Request, Error = Infallible> + Clone + Send + Sync + 'static,
+    S::Response: IntoResponse,
+    S::Future: Send,
+{
+    let describe = async || ([(CONTENT_TYPE, JSON)], openapi::document().to_string());
+    Router::new().route("/openapi.json", get(describe)).fallback(async |request: Request| {
+        let mut response = answer(ledger, request).await;
+        let headers = response.headers_mut();
+        headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        response
+    })
+}
+
+async fn answer<S>(ledger: S, request: Request) -> Response
+where
+    S: Service<Request, Error = Infallible, Response: IntoResponse>,
+{
+    let content_type = request.headers().get(CONTENT_TYPE);
+    if content_type.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc")) {
+        return tonic::Status::unimplemented("").into_http();
+    }
+    let Some(route) = Route::at(request.uri().path()) else {
+        let unknown = "No call has this path. /openapi.json lists them all";
+        return problem::respond_as(
+            StatusCode::NOT_FOUND,
+            Problem::new(Code::InvalidRequest, unknown),
+        );
+    };
+    if !route.takes(request.method()) {
+        return problem::wrong_method(route.methods());
+    }
+    call::forward(ledger, route, request).await.unwrap_or_else(problem::respond)
+}

@@ -1,0 +1,80 @@
+//! A [`Problem`] as an HTTP answer: `{"error": {"code": ..., "message": ..., "retryable": ...}}`.
+
+use axum::http::header::{ALLOW, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use ledger::{Code, Problem};
+use prost_reflect::{DynamicMessage, MessageDescriptor};
+
+use crate::route::DEFINITION;
+use crate::{JSON, json};
+
+pub fn descriptor() -> MessageDescriptor {
+    DEFINITION.get_message_by_name("harbourline.v1.Problem").expect("the definition has it")
+}
+
+pub fn to_json(problem: Problem) -> Vec<u8> {
+    let mut message = DynamicMessage::new(descriptor());
+    message.transcode_from(&api::v1::Problem::from(problem)).expect("it is that message");
+    [br#"{"error":"#, json::write(&message).as_slice(), b"}"].concat()
+}
+
+pub fn respond(problem: Problem) -> Response {
+    respond_as(http_status(problem.code), problem)
+}
+
+pub fn respond_as(status: StatusCode, problem: Problem) -> Response {
+    let retry_after_s = problem.retry_after.map(|delay| delay.as_secs_f64().ceil() as u64);
+    let body = [to_json(problem), b"\n".into()].concat();
+    let mut response = (status, [(CONTENT_TYPE, JSON)], body).into_response();
+    let headers = response.headers_mut();
+    headers.extend(retry_after_s.map(|seconds| (RETRY_AFTER, seconds.into())));
+    if status == StatusCode::UNAUTHORIZED {
+        headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    response
+}
+
+pub fn wrong_method(allowed: &'static str) -> Response {
+    let problem = Problem::new(Code::InvalidRequest, format!("This call takes only {allowed}"));
+    ([(ALLOW, allowed)], respond_as(StatusCode::METHOD_NOT_ALLOWED, problem)).into_response()
+}
+
+/// 429 and the 500s are exactly the problems that a retry can cure.
+fn http_status(code: Code) -> StatusCode {
+    match code {
+        Code::InvalidName | Code::InvalidAmount | Code::InvalidRequest => StatusCode::BAD_REQUEST,
+        Code::Unauthenticated => StatusCode::UNAUTHORIZED,
+        Code::PermissionDenied => StatusCode::FORBIDDEN,
+        Code::UnknownParty | Code::UnknownInstrument => StatusCode::NOT_FOUND,
+        Code::IdConflict => StatusCode::CONFLICT,
+        Code::HistoryPruned => StatusCode::GONE,
+        Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+        _ if !code.retryable() => StatusCode::UNPROCESSABLE_ENTITY,
+        Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        _ => StatusCode::SERVICE_UNAVAILABLE,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn the_status_alone_says_whether_to_retry() {
+        for code in Code::ALL {
+            let status = http_status(*code);
+            let invites_retry = status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS;
+            assert_eq!(invites_retry, code.retryable(), "{code}");
+        }
+    }
+
+    #[test]
+    fn a_delay_is_never_rounded_down_to_none() {
+        let problem = Problem::from(Code::Overloaded).retry_after(Duration::from_millis(20));
+        assert_eq!(respond(problem).headers()[RETRY_AFTER], "1");
+    }
+}

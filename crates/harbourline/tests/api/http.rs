@@ -1,0 +1,151 @@
+//! The API as JSON over HTTP.
+
+use std::time::Duration;
+
+use api::token::{Claims, Parties};
+use serde_json::{Value, json};
+
+use crate::curl::Curl;
+use crate::helpers::*;
+
+fn legs(price: u64) -> Value {
+    json!([
+        { "sender": "bank-a", "receiver": "bank-b", "instrument": "EUR", "amount": price },
+        { "sender": "bank-b", "receiver": "bank-a", "instrument": "XS0001", "amount": "10" },
+    ])
+}
+
+fn submission(id: &str, price: u64) -> Value {
+    json!({ "submitter": "bank-a", "trade_id": id, "legs": legs(price), "wait": true })
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
+}
+
+#[tokio::test]
+async fn curl_instructs_a_trade_and_follows_it_across_a_crash() {
+    let test = market().await;
+    let (buyer, seller) = (Curl::of(&test, "bank-a"), Curl::of(&test, "bank-b"));
+    let mut followers = ["--http1.1", "--http2"]
+        .map(|version| seller.follow("/v1/updates/stream?party=bank-b", &[version]));
+    for follower in &mut followers {
+        let line = follower.line_with_updates().await;
+        assert_eq!(line["updates"][0]["trade_id"], "issue-bank-b-XS0001");
+    }
+
+    for (curl, party) in [(&buyer, "bank-a"), (&seller, "bank-b")] {
+        let side =
+            json!({ "party": party, "coordinator": "bank-a", "trade_id": "t1", "legs": legs(900) });
+        assert_eq!(curl.post("/v1/instruct", &side).await.ok()["status"], "STATUS_PENDING");
+    }
+    let sides = ["bank-a", "bank-b"];
+    let sides = json!({ "coordinator": "bank-a", "trade_id": "t1", "sides": sides, "wait": true });
+    let settled = buyer.post("/v1/coordinate", &sides).await.ok();
+    assert_eq!(settled["status"], "STATUS_COMMITTED");
+    let mut seen = Value::Null;
+    for follower in &mut followers {
+        seen = follower.line_with_updates().await;
+        assert_eq!(seen["updates"][0]["offset"], settled["update"]["offset"]);
+    }
+
+    test.nodes.kill("custodian").unwrap();
+    test.nodes.start_all().await.unwrap();
+    let next = eventually("the seller's node is heard again", async || {
+        let answer = buyer.post("/v1/submit", &submission("t2", 100)).await;
+        (answer.body["error"]["retryable"] != true).then(|| answer.ok())
+    });
+    let offset = next.await["update"]["offset"].clone();
+    let resumed = format!("/v1/updates/stream?party=bank-b&after={}", text(&seen["offset"]));
+    let line = seller.follow(&resumed, &[]).line_with_updates().await;
+    assert_eq!(line["updates"][0]["trade_id"], "t2");
+
+    let cash = format!("/v1/balances?party=bank-b&instrument=EUR&at.at_least={}", text(&offset));
+    assert_eq!(seller.get(&cash).await.ok()["balances"][0]["amount"], "1000");
+    let first = seller.get("/v1/contracts?party=bank-b&instrument=EUR&page_size=1").await.ok();
+    let rest =
+        json!({ "party": "bank-b", "instrument": "EUR", "page_token": first["next_page_token"] });
+    assert_eq!(seller.post("/v1/contracts", &rest).await.ok()["contracts"][0]["amount"], "100");
+}
+
+#[tokio::test]
+async fn a_failure_has_a_status_a_code_and_whether_to_retry() {
+    let test = market().await;
+    let curl = Curl::of(&test, "bank-a");
+    let unfunded = curl.post("/v1/submit", &submission("t1", 10_001)).await.ok();
+    assert_eq!(unfunded["status"], "STATUS_ABORTED");
+    assert_eq!(unfunded["problem"]["code"], "INSUFFICIENT_FUNDS");
+
+    let file = test.dir().join("large.json");
+    std::fs::write(&file, " ".repeat(api::MAX_REQUEST_BYTES + 1)).unwrap();
+    let large = ["--http1.1", "--data-binary", &format!("@{}", file.display())];
+    for (answer, expected) in [
+        (curl.post("/v1/submit", &submission("t1", 1)).await, (409, "ID_CONFLICT")),
+        (curl.post("/v1/submit", &submission("t2", 0)).await, (400, "INVALID_AMOUNT")),
+        (curl.post("/v1/submit", &json!({ "expiry": 1 })).await, (400, "INVALID_REQUEST")),
+        (curl.post("/v1/submit?wait=true", &submission("t2", 1)).await, (400, "INVALID_REQUEST")),
+        (curl.call("/v1/submit", &["--data", "{"]).await, (400, "INVALID_REQUEST")),
+        (curl.call("/v1/submit", &large).await, (413, "TOO_LARGE")),
+        // It is turned away for that before its size is so much as looked at.
+        (curl.with_token("").call("/v1/submit", &large).await, (401, "UNAUTHENTICATED")),
+        (curl.get("/v1/submit?submitter=bank-a").await, (405, "INVALID_REQUEST")),
+        (curl.get("/v1/nothing").await, (404, "INVALID_REQUEST")),
+    ] {
+        assert_eq!(answer.error(), expected, "{answer:?}");
+        assert_eq!(answer.body["error"]["retryable"], false);
+        assert!(text(&answer.body["error"]["message"]).ends_with('.'));
+    }
+
+    test.nodes.kill("custodian").unwrap();
+    let mut ids = (0..).map(|number| format!("silent-{number}"));
+    let refused = eventually("the seller's node is known to be silent", async || {
+        let mut submission = submission(&ids.next().unwrap(), 1);
+        submission["wait"] = false.into();
+        Some(curl.post("/v1/submit", &submission).await).filter(|it| it.error().1 == "NODE_SILENT")
+    });
+    let refused = refused.await;
+    assert_eq!((refused.status, &refused.body["error"]["retryable"]), (503, &json!(true)));
+}
+
+#[tokio::test]
+async fn every_path_in_the_document_is_served_and_needs_a_token_of_this_node() {
+    let test = TestCluster::start().await;
+    let curl = Curl::of(&test, "bank-b");
+    let document = curl.with_token("").get("/openapi.json").await.ok();
+    let paths = document["paths"].as_object().unwrap();
+    assert!(paths.contains_key("/v1/instruct") && paths.contains_key("/v1/updates/stream"));
+    for (path, operations) in paths {
+        let method = operations.as_object().unwrap().keys().next().unwrap().to_uppercase();
+        let options = ["--request", &method];
+        let answer = curl.call(path, &options).await;
+        assert!([200, 400, 403].contains(&answer.status), "{path}: {answer:?}");
+        for token in [String::new(), profile(&test, "bank-a").token] {
+            let answer = curl.with_token(token).call(path, &options).await;
+            assert_eq!(answer.error(), (401, "UNAUTHENTICATED"), "{path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_token_reaches_only_its_own_party_and_only_until_it_expires() {
+    let test = TestCluster::start().await;
+    let neighbour = Curl::of(&test, "pension-fund");
+    let side =
+        json!({ "party": "bank-b", "coordinator": "bank-a", "trade_id": "t", "legs": legs(1) });
+    for answer in [
+        neighbour.get("/v1/balances?party=bank-b").await,
+        neighbour.get("/v1/updates/stream?party=bank-b").await,
+        neighbour.post("/v1/instruct", &side).await,
+    ] {
+        assert_eq!(answer.error(), (403, "PERMISSION_DENIED"));
+    }
+
+    let last = eventually("a stream opens before its token expires", async || {
+        let brief = Claims::new(Parties::All, Parties::NONE, Duration::from_secs(3));
+        let token = cluster::issue_token(&test.cluster().node_file("custodian"), &brief).unwrap();
+        let mut stream = neighbour.with_token(token).follow("/v1/updates/stream?party=bank-b", &[]);
+        stream.line().await?.get("offset")?;
+        Some(stream.last_line().await)
+    });
+    assert_eq!(last.await["error"]["code"], "UNAUTHENTICATED");
+}

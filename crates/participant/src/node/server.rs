@@ -1,0 +1,88 @@
+//! The API's one port: gRPC, and the same calls as JSON, over TLS.
+
+use std::fmt::Display;
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::token::TokenKey;
+use api::v1::ledger_server::LedgerServer;
+use shell::{ApiTls, Health, NodeError};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tonic::service::Routes;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::Server;
+use tonic_health::ServingStatus;
+use tonic_health::server::HealthReporter;
+use tower::util::MapResponseLayer;
+
+use super::ApiConfig;
+use super::service::{self, Service};
+use super::shared::Shared;
+
+/// A client that has not answered a ping for this long is gone, and its streams are dropped.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+
+/// `h2` hangs up once small requests that are not yet read, at 256 bytes each, fill half of this.
+/// Its default allows only 2,000 of them. This allows one for every call that may be in progress.
+const CONNECTION_WINDOW_BYTES: u32 = 4 * 256 * service::MAX_WAITING_CALLS as u32;
+
+pub async fn serve(
+    config: &ApiConfig,
+    listener: TcpListener,
+    shared: Arc<Shared>,
+) -> Result<(), NodeError> {
+    let unusable = |error: &dyn Display| NodeError::bad_key_file(&config.token_key, error);
+    let tokens = fs::read_to_string(&config.token_key).map_err(|error| unusable(&error))?;
+    let tokens: TokenKey = tokens.parse().map_err(|error| unusable(&error))?;
+    let tls = ApiTls::load(&config.certificate, &config.key)?;
+    let (reporter, health) = tonic_health::server::health_reporter();
+    tokio::spawn(report_health(reporter, shared.health()));
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(api::v1::FILE_DESCRIPTOR_SET)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let ledger =
+        LedgerServer::new(Service::new(shared)).max_decoding_message_size(api::MAX_REQUEST_BYTES);
+    // Before the body is read, or a stranger could have the node hold 4 MiB for each open call.
+    let ledger = InterceptedService::new(ledger, move |mut request: tonic::Request<()>| {
+        let claims = tokens.authenticate(request.metadata()).map_err(api::to_status)?;
+        request.extensions_mut().insert(claims);
+        Ok(request)
+    });
+
+    // A gRPC call is routed by its service's name, and never meets the gateway.
+    let web = gateway::router(ledger.clone());
+
+    Server::builder()
+        .accept_http1(true)
+        .http2_max_header_list_size(api::MAX_HEADER_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_concurrent_streams(service::MAX_WAITING_CALLS as u32)
+        .http2_keepalive_interval(Some(KEEPALIVE))
+        .http2_keepalive_timeout(Some(KEEPALIVE))
+        .layer(MapResponseLayer::new(api::explain_refusal))
+        .add_routes(Routes::from(web))
+        .add_service(ledger)
+        .add_service(health)
+        .add_service(reflection().build_v1().expect("the descriptors are compiled in"))
+        .add_service(reflection().build_v1alpha().expect("the descriptors are compiled in"))
+        .serve_with_incoming(tls.connections(listener))
+        .await
+        .map_err(|error| NodeError::transient("API_FAILED", format!("{error}; restart the node")))
+}
+
+async fn report_health(reporter: HealthReporter, mut health: watch::Receiver<Health>) {
+    loop {
+        let ready = health.borrow().ready;
+        let status = if ready { ServingStatus::Serving } else { ServingStatus::NotServing };
+        for service in ["", api::v1::ledger_server::SERVICE_NAME] {
+            reporter.set_service_status(service, status).await;
+        }
+        if health.wait_for(|health| health.ready != ready).await.is_err() {
+            return;
+        }
+    }
+}

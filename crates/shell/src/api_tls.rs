@@ -1,0 +1,69 @@
+//! TLS for a participant's public API, whose callers bring a token rather than a certificate.
+
+use std::convert::Infallible;
+use std::future::ready;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, Stream, StreamExt};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+use crate::NodeError;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Further callers wait in the listener's backlog.
+const MAX_HANDSHAKES: usize = 16_384;
+
+/// The pause after a failure to accept, which usually means that no more files can be opened.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+
+/// Offers HTTP/1.1 as well as HTTP/2, which a gRPC server's own TLS does not.
+pub struct ApiTls(TlsAcceptor);
+
+impl ApiTls {
+    /// Both files are PEM. The first may hold a chain.
+    pub fn load(certificate: &Path, key: &Path) -> Result<Self, NodeError> {
+        let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
+        let chain = chain.map_err(|error| NodeError::bad_key_file(certificate, error))?;
+        let secret = PrivateKeyDer::from_pem_file(key);
+        let secret = secret.map_err(|error| NodeError::bad_key_file(key, error))?;
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, secret))
+            .map_err(|error| NodeError::bad_key_file(certificate, error))?;
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    /// The connections whose handshakes succeed, without end. A slow one holds up no other.
+    pub fn connections(
+        self,
+        listener: TcpListener,
+    ) -> impl Stream<Item = Result<TlsStream<TcpStream>, Infallible>> {
+        let sockets = stream::unfold(listener, async |listener| {
+            loop {
+                match listener.accept().await {
+                    Ok((socket, _)) => return Some((socket, listener)),
+                    Err(_) => sleep(ACCEPT_PAUSE).await,
+                }
+            }
+        });
+        let shake_hands = move |socket: TcpStream| {
+            let acceptor = self.0.clone();
+            async move {
+                socket.set_nodelay(true).ok()?;
+                timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await.ok()?.ok()
+            }
+        };
+        sockets.map(shake_hands).buffer_unordered(MAX_HANDSHAKES).filter_map(ready).map(Ok)
+    }
+}
