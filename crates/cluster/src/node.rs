@@ -2,9 +2,10 @@
 
 use std::num::NonZero;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use shell::metrics::{self, Gauge};
 use shell::{Health, health};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -58,10 +59,12 @@ async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), Clu
     let _file_too_large =
         signal(SignalKind::from_raw(nix::libc::SIGXFSZ)).map_err(out_of_resources)?;
     let (report, reports) = watch::channel(Health::waiting("its keys and its data"));
-    tokio::spawn(health::serve(shell::listen(&node.health)?, reports));
+    tokio::spawn(health::serve(shell::listen(&node.health)?, reports, node.role.data_dir()));
     pid_file.map(PidFile::announce).transpose()?;
     let (name, pid, version) = (node.name, std::process::id(), env!("CARGO_PKG_VERSION"));
     tracing::info!(name, pid, version, "starting");
+    let started = metrics::Labelled::<Gauge>::new("start_seconds", "When it started", "version");
+    started.of(version).set(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs() as i64));
 
     let stop = CancellationToken::new();
     let role = async {

@@ -15,7 +15,7 @@ const PREAMBLE: &str =
 #[serde(deny_unknown_fields)]
 pub struct NodeFile {
     pub name: String,
-    /// Where `GET /healthz` listens.
+    /// Where `GET /healthz` and `GET /metrics` listen.
     pub health: String,
     /// How `up`, `down` and `status` find the process. A service manager has no need of it.
     pub pid_file: Option<PathBuf>,
@@ -31,6 +31,17 @@ pub enum RoleConfig {
     Mediator(mediator::Config),
     Participant(participant::Config),
     Objects(objects::Config),
+}
+
+impl RoleConfig {
+    pub(crate) fn data_dir(&self) -> Option<PathBuf> {
+        match self {
+            Self::Sequencer(config) => Some(config.data_dir.clone()),
+            Self::Mediator(_) => None,
+            Self::Participant(config) => Some(config.data_dir.clone()),
+            Self::Objects(config) => Some(config.data_dir.clone()),
+        }
+    }
 }
 
 impl NodeFile {

@@ -16,11 +16,16 @@ const LONGEST_DELAY: Duration = Duration::from_secs(10);
 
 /// Runs this machine's nodes until SIGTERM or SIGINT. It waits for no other machine, as each node
 /// waits by itself for what it needs. No node outlives this process, however it ends.
-pub async fn serve(binary: &Path, cluster: Cluster) -> Result<(), ClusterError> {
+pub async fn serve(
+    binary: &Path,
+    cluster: Cluster,
+    environment: &[(&str, &str)],
+) -> Result<(), ClusterError> {
     let _alone = DataDir::lock(cluster.dir())?;
     let mut terminate = signal(SignalKind::terminate()).map_err(out_of_resources)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(out_of_resources)?;
-    let supervisor = Supervisor::new(binary, cluster);
+    let mut supervisor = Supervisor::new(binary, cluster);
+    supervisor.set_environment(environment.iter().copied());
     let nodes = supervisor.cluster().nodes_here().map(|node| keep_running(&supervisor, &node.name));
     tokio::select! {
         _ = terminate.recv() => {}

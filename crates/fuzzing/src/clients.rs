@@ -81,7 +81,8 @@ pub mod api_messages {
         vec![
             submit.encode_to_vec(),
             instruct.encode_to_vec(),
-            v1::TradeStatus::from(TradeStatus { offset: stage.now(), state }).encode_to_vec(),
+            v1::TradeStatus::from(TradeStatus { offset: stage.now(), state, in_flight: None })
+                .encode_to_vec(),
             v1::Mandate::from(mandate).encode_to_vec(),
             registry.encode_to_vec(),
             sealed.encode(),

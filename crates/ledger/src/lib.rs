@@ -15,7 +15,7 @@ pub use amount::Amount;
 pub use contract::{Balance, Contract, ContractId, ContractRun, LotName};
 pub use mandate::{MAX_MANDATE_CHANGES, Mandate, MandateTerms, Revocation};
 pub use names::{Instrument, InstrumentKind, LotLabel, Party, TradeId};
-pub use outcome::{Outcome, TradeState, TradeStatus, Update};
+pub use outcome::{Confirmer, InFlight, Outcome, TradeState, TradeStatus, Update};
 pub use problem::{Code, Problem};
 /// To a client, a sequencer timestamp is an offset into the ledger.
 pub use stream::Timestamp as Offset;

@@ -1,6 +1,7 @@
 //! What became of a trade, as one party sees it.
 
 use serde::{Deserialize, Serialize};
+use stream::MemberId;
 
 use crate::{Code, ContractRun, Leg, Offset, Party, Problem, TradeId};
 
@@ -34,6 +35,29 @@ pub struct TradeStatus {
     /// The offset that this answer reflects.
     pub offset: Offset,
     pub state: TradeState,
+    /// If it is pending and has been sequenced, for whoever asks by its id.
+    pub in_flight: Option<Box<InFlight>>,
+}
+
+/// Where an undecided trade is, and whom it may be waiting for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InFlight {
+    pub requested_at: Offset,
+    /// Without a verdict by then, it has aborted.
+    pub deadline: Offset,
+    /// Unless this is 0, the node holds its vote back for so many earlier trades, which have reserved
+    /// what this one needs of the party's holdings or instruments.
+    pub queued_behind: u32,
+    /// The mediator, the submitter's node, and the nodes that confirm the party's own legs.
+    pub confirmers: Vec<Confirmer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Confirmer {
+    pub member: MemberId,
+    pub name: String,
+    /// It is not keeping up with the log. Unless it voted before that, the trade is waiting for it.
+    pub is_silent: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

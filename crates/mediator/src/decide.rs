@@ -20,6 +20,8 @@ use crate::tally::Tally;
 
 /// How far back a starting replica looks. A request that it misses can only time out.
 const LOOKBACK: Duration = Duration::from_secs(5);
+/// A replica that is further than this from a deadline may just not have read a vote yet.
+const BLAME_WITHIN: Duration = Duration::from_millis(250);
 
 pub struct Mediator {
     keyring: Keyring,
@@ -32,6 +34,16 @@ pub struct Mediator {
     head: Option<Timestamp>,
     /// The log is known to have come this far, read or not. No verdict can now be as early.
     log_time: Timestamp,
+    counts: Counts,
+}
+
+/// For operators. Nothing is decided by it.
+#[derive(Default)]
+pub(crate) struct Counts {
+    pub commits: u64,
+    pub aborts: u64,
+    pub timeouts: u64,
+    pub missed_votes: BTreeMap<MemberId, u64>,
 }
 
 /// What it takes to address a verdict.
@@ -55,6 +67,7 @@ impl Mediator {
             offset: Timestamp::ZERO,
             head: None,
             log_time: Timestamp::ZERO,
+            counts: Counts::default(),
         }
     }
 
@@ -64,6 +77,18 @@ impl Mediator {
 
     pub fn is_caught_up(&self) -> bool {
         self.head.is_some_and(|head| self.offset >= head)
+    }
+
+    pub(crate) fn in_flight(&self) -> usize {
+        self.undecided.len()
+    }
+
+    pub(crate) fn roster(&self) -> &Roster {
+        self.keyring.roster()
+    }
+
+    pub(crate) fn take_counts(&mut self) -> Counts {
+        std::mem::take(&mut self.counts)
     }
 
     pub fn on_head(&mut self, head: Timestamp) {
@@ -78,7 +103,13 @@ impl Mediator {
         while let Some(oldest) = self.undecided.first_entry()
             && oldest.get().0.deadline <= self.log_time
         {
-            oldest.remove();
+            let (request, tally) = oldest.remove();
+            if request.deadline <= self.offset.plus(BLAME_WITHIN) {
+                self.counts.timeouts += 1;
+                tally
+                    .awaited()
+                    .for_each(|it| *self.counts.missed_votes.entry(it).or_default() += 1);
+            }
         }
     }
 
@@ -152,6 +183,10 @@ impl Mediator {
     }
 
     fn decide(&mut self, request: &Request, decision: Decision) {
+        match decision {
+            Decision::Commit => self.counts.commits += 1,
+            Decision::Abort(_) => self.counts.aborts += 1,
+        }
         let (root, secret) = request.tree.unzip();
         let root = root.unwrap_or_default();
         let verdict = Verdict { requested_at: request.requested_at, root, decision };

@@ -4,6 +4,7 @@
 //! each other: they read the same stream, reach the same verdicts, and the log keeps one copy.
 
 mod decide;
+mod metrics;
 mod node;
 mod tally;
 

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::Mediator;
+use crate::metrics::Vitals;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,16 +47,17 @@ async fn mediate(
         &config.tls,
         Mediator::START,
     )?;
-    let mut is_connected = false;
+    let (mut is_connected, mut vitals) = (false, Vitals::new());
     loop {
-        let offset = mediator.offset().0;
-        health.send_replace(match (is_connected, mediator.is_caught_up()) {
-            (false, _) => Health { offset, ..Health::waiting("a sequencer") },
-            (true, false) => Health { offset, ..Health::waiting("the head of the log") },
-            (true, true) if !sender.reaches_leader() => {
-                Health { offset, ..Health::waiting("the sequencer's leader") }
-            }
-            (true, true) => Health { offset, ready: true, ..Health::default() },
+        let waiting_for = match (is_connected, mediator.is_caught_up()) {
+            (false, _) => Some("a sequencer"),
+            (true, false) => Some("the head of the log"),
+            (true, true) if !sender.reaches_leader() => Some("the sequencer's leader"),
+            (true, true) => None,
+        };
+        health.send_if_modified(|health| {
+            vitals.take_if_due(&mut mediator, &sender, health);
+            health.set_state(mediator.offset().0, waiting_for)
         });
         let Some(Some(event)) = shutdown.run_until_cancelled(events.recv()).await else {
             return Ok(());

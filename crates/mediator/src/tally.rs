@@ -15,6 +15,10 @@ impl Tally {
         Self { root, awaited: confirmers.iter().map(|it| (*it, tree.leaves_of(*it))).collect() }
     }
 
+    pub fn awaited(&self) -> impl Iterator<Item = MemberId> {
+        self.awaited.iter().map(|(member, _)| *member)
+    }
+
     /// Only a confirmer's first ballot counts, and nobody else's.
     pub fn count(&mut self, voter: MemberId, ballot: Ballot) -> Option<Decision> {
         let place = self.awaited.binary_search_by_key(&voter, |(member, _)| *member).ok()?;

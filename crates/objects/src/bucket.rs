@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use futures::TryStreamExt;
 use object_store::path::Path;
@@ -13,6 +13,8 @@ use s3s::dto::{
     StreamingBlob,
 };
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+
+use crate::metrics::METRICS;
 
 /// Twice the largest segment of the log.
 const MAX_OBJECT_BYTES: usize = 512 << 20;
@@ -56,6 +58,7 @@ fn failed(error: object_store::Error) -> S3Error {
         return s3_error!(NoSuchKey);
     }
     tracing::warn!(%error, "a call failed");
+    METRICS.failures.inc();
     s3_error!(InternalError)
 }
 
@@ -69,7 +72,10 @@ impl S3 for Bucket {
         let mut body = Body::from(request.input.body.ok_or_else(|| s3_error!(IncompleteBody))?);
         let content = body.store_all_limited(MAX_OBJECT_BYTES).await;
         let content = content.map_err(|_| s3_error!(IncompleteBody))?;
+        let (began, bytes) = (Instant::now(), content.len() as u64);
         let put = self.store.put(&path, content.into()).await.map_err(failed)?;
+        METRICS.put.observe(began.elapsed().as_secs_f64());
+        METRICS.put_bytes.inc_by(bytes);
         let e_tag = put.e_tag.map(|tag| s3s::dto::ETag::Strong(tag.replace('"', "")));
         Ok(S3Response::new(PutObjectOutput { e_tag, ..PutObjectOutput::default() }))
     }
@@ -88,6 +94,7 @@ impl S3 for Bucket {
         let found = self.store.get_opts(&path, options).await.map_err(failed)?;
         let (part, size) = (found.range.clone(), found.meta.size);
         let content = found.bytes().await.map_err(failed)?;
+        METRICS.got_bytes.inc_by(content.len() as u64);
         let last = part.end.saturating_sub(1);
         Ok(S3Response::new(GetObjectOutput {
             content_length: Some(content.len() as i64),

@@ -8,9 +8,10 @@
 //! would tell a restoring node that it has no backup.
 
 mod bucket;
+mod metrics;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -58,6 +59,7 @@ pub async fn run(
     health: watch::Sender<Health>,
     shutdown: CancellationToken,
 ) -> Result<(), NodeError> {
+    LazyLock::force(&metrics::METRICS);
     let serve = async {
         let data_dir = DataDir::lock(&config.data_dir)?;
         let folder = data_dir.path().join(BUCKET);

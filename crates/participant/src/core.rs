@@ -28,14 +28,16 @@ mod needs;
 mod notices;
 mod queues;
 mod reserve;
+mod whereabouts;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use commit::codec::decode;
 use commit::{Decision, Keyring, Message, MissingKey, Reason, Roster, SealedVerdict, Vote};
 use envelope::{PublicKeys, SecretKeys};
-use ledger::{Code, Offset, Party, TradeKey};
+use ledger::{Code, Offset, Outcome, Party, TradeKey};
 use seal::Directory;
 use store::{Overlay, Read, Store, StoreError, Transaction};
 use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission};
@@ -76,6 +78,8 @@ pub enum Topic {
 pub struct Effects {
     pub votes: Vec<Submission>,
     pub touched: Vec<Topic>,
+    /// Of the trades that were decided, each with how long after its request. For operators.
+    pub outcomes: Vec<(Outcome, Duration)>,
 }
 
 pub struct Participant {
@@ -104,6 +108,7 @@ struct Step<'a> {
     /// Resources whose waiters are due another look.
     changed: BTreeSet<Resource>,
     touched: Vec<Topic>,
+    outcomes: Vec<(Outcome, Duration)>,
 }
 
 impl Participant {
@@ -174,6 +179,10 @@ impl Participant {
         self.flights.mark_all_unsent();
     }
 
+    pub fn in_flight(&self) -> usize {
+        self.flights.count()
+    }
+
     pub fn is_pruning(&self) -> bool {
         self.pruning.is_some()
     }
@@ -193,6 +202,7 @@ impl Participant {
             cache: &mut self.cache,
             changed: BTreeSet::new(),
             touched: Vec::new(),
+            outcomes: Vec::new(),
         };
         for delivery in &batch.deliveries {
             // A verdict at the very deadline is in time.
@@ -205,12 +215,13 @@ impl Participant {
         {
             pruning.carry_out(&mut step.db)?;
         }
+        let outcomes = std::mem::take(&mut step.outcomes);
         let (changes, mut touched) = step.finish(batch);
         touched.sort_unstable();
         touched.dedup();
         self.state.stage(changes);
         self.position = batch.through;
-        Ok(Effects { votes: self.votes_due(), touched })
+        Ok(Effects { votes: self.votes_due(), touched, outcomes })
     }
 
     /// A node that is behind holds its votes back: most of what it reads was decided long ago.

@@ -5,6 +5,7 @@ mod backups;
 mod calls;
 mod exchange;
 mod flusher;
+mod metrics;
 mod reader;
 mod recovery;
 mod server;
@@ -15,7 +16,7 @@ mod sweeper;
 
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,7 @@ pub async fn run(
 ) -> Result<(), NodeError> {
     let _lock = DataDir::lock(&config.data_dir)?;
     let listener = shell::listen(&config.api.listen)?;
+    LazyLock::force(&metrics::METRICS);
     let shared = Arc::new(Shared::new(health));
     tokio::select! {
         result = reader::keep_reading(&config, &shared, &shutdown) => result,

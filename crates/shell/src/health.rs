@@ -1,10 +1,15 @@
-//! `GET /healthz`: whether a node is ready, and if not, what it is waiting for.
+//! `GET /healthz`: whether a node is ready, and if not, what it is waiting for. And `GET /metrics`.
+//!
+//! Neither asks who is calling, so neither may name a party, an instrument or a trade.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
@@ -12,10 +17,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use crate::Usage;
+use crate::{Disk, Usage, metrics};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_RESPONSE_BYTES: u64 = 64 << 10;
+const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -32,38 +37,100 @@ pub struct Health {
     pub flushed: u64,
     /// Participants only: how far the newest backup reaches. It stands still while nothing happens.
     pub backed_up: u64,
-    /// Something that an operator should see to, though the node can work meanwhile.
+    /// Participants only: when its backup was last up to date, or else when it began to take them.
+    #[serde(skip)]
+    pub backed_up_at: Option<Instant>,
+    /// Members only: how far `offset` is behind what the leader last said of the log.
+    pub lag_ms: Option<u64>,
+    /// Members only: the requests that it has read, and that are undecided.
+    pub in_flight: Option<u64>,
+    /// Mediators only: the participants that are not keeping up, by name.
+    pub silent: Vec<String>,
+    /// What is the matter, by the code of its [`Alarm`](crate::Alarm).
+    pub alarms: BTreeMap<String, String>,
+
+    // The rest is filled in as the answer goes out.
+    /// All of `alarms`, in one line.
     pub warning: Option<String>,
-    /// Filled in as the answer goes out.
+    pub backup_age_ms: Option<u64>,
     pub usage: Option<Usage>,
+    pub disk: Option<Disk>,
 }
 
 impl Health {
     pub fn waiting(what_for: impl Into<String>) -> Self {
         Self { waiting_for: Some(what_for.into()), ..Self::default() }
     }
+
+    /// Logs a change in what the node waits for, and returns whether there was one.
+    pub fn set_state(&mut self, offset: u64, waiting_for: Option<&str>) -> bool {
+        (self.offset, self.ready) = (offset, waiting_for.is_none());
+        let has_changed = self.waiting_for.as_deref() != waiting_for;
+        if has_changed {
+            tracing::info!(offset, ready = self.ready, waiting_for, "health changed");
+            self.waiting_for = waiting_for.map(str::to_owned);
+        }
+        has_changed
+    }
 }
 
-/// Answers with the latest [`Health`] as JSON, with status 503 unless it is ready.
-pub async fn serve(listener: TcpListener, health: watch::Receiver<Health>) -> io::Result<()> {
-    axum::serve(listener, Router::new().route("/healthz", get(report)).with_state(health)).await
+#[derive(Clone)]
+struct Source {
+    health: watch::Receiver<Health>,
+    data_dir: Option<PathBuf>,
 }
 
-async fn report(State(health): State<watch::Receiver<Health>>) -> (StatusCode, Json<Health>) {
-    let usage = Usage::of(std::process::id());
-    let health = Health { usage, ..health.borrow().clone() };
+impl Source {
+    fn read(&self) -> Health {
+        let health = self.health.borrow().clone();
+        Health {
+            warning: health.alarms.values().cloned().reduce(|all, next| format!("{all}; {next}")),
+            backup_age_ms: health.backed_up_at.map(|at| at.elapsed().as_millis() as u64),
+            usage: Usage::of(std::process::id()),
+            disk: self.data_dir.as_deref().and_then(Disk::under),
+            ..health
+        }
+    }
+}
+
+/// `/healthz` answers with the latest [`Health`] as JSON, with status 503 unless it is ready.
+pub async fn serve(
+    listener: TcpListener,
+    health: watch::Receiver<Health>,
+    data_dir: Option<PathBuf>,
+) -> io::Result<()> {
+    let routes = Router::new().route("/healthz", get(report)).route("/metrics", get(export));
+    axum::serve(listener, routes.with_state(Source { health, data_dir })).await
+}
+
+async fn report(State(source): State<Source>) -> (StatusCode, Json<Health>) {
+    let health = source.read();
     (if health.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(health))
+}
+
+async fn export(State(source): State<Source>) -> impl IntoResponse {
+    let format = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
+    (format, metrics::render(&source.read()))
 }
 
 /// Asks the node at `host:port`. A frozen node is an error after two seconds.
 pub async fn probe(address: &str) -> io::Result<Health> {
+    Ok(serde_json::from_str(&fetch(address, "/healthz").await?)?)
+}
+
+/// As [`probe`], for the text of its metrics.
+pub async fn scrape(address: &str) -> io::Result<String> {
+    fetch(address, "/metrics").await
+}
+
+async fn fetch(address: &str, path: &str) -> io::Result<String> {
     let exchange = async {
         let mut socket = TcpStream::connect(address).await?;
-        socket.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").await?;
+        socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
         let mut response = String::new();
         socket.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await?;
         let (_, body) = response.split_once("\r\n\r\n").ok_or(io::ErrorKind::InvalidData)?;
-        Ok(serde_json::from_str(body)?)
+        Ok(body.to_owned())
     };
     tokio::time::timeout(PROBE_TIMEOUT, exchange).await?
 }
@@ -77,7 +144,7 @@ mod tests {
         let listener = crate::listen("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (node, health) = watch::channel(Health::waiting("a leader"));
-        tokio::spawn(serve(listener, health));
+        tokio::spawn(serve(listener, health, None));
         let answer = probe(&address).await.unwrap();
         assert!(answer.usage.is_some_and(|usage| usage.rss_kib > 0));
         assert_eq!(Health { usage: None, ..answer }, Health::waiting("a leader"));

@@ -1,16 +1,19 @@
-//! What every node's I/O shell shares: mutual TLS, framing, health and the data directory.
+//! What every node's I/O shell shares: mutual TLS, framing, health, metrics and the data directory.
 
+mod alarm;
 mod api_tls;
 mod authority;
 mod data_dir;
 mod error;
 pub mod frame;
 pub mod health;
+pub mod metrics;
 mod net;
 mod objects;
 pub mod tls;
 mod usage;
 
+pub use alarm::Alarm;
 pub use api_tls::ApiTls;
 pub use authority::{Authority, Credentials, Identity};
 pub use data_dir::DataDir;
@@ -19,4 +22,4 @@ pub use health::Health;
 pub use net::listen;
 pub use objects::{ObjectStoreConfig, S3Credentials};
 pub use tls::TlsFiles;
-pub use usage::Usage;
+pub use usage::{Disk, Usage};

@@ -1,6 +1,7 @@
 //! What a process has cost its machine, as Linux accounts for it.
 
 use std::fs;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,22 @@ impl Usage {
         let (cpu_ms, status) = (cpu_ms(&read("stat")?)?, read("status")?);
         let kib = |field| kib(&status, field).unwrap_or(0);
         Some(Self { pid, cpu_ms, rss_kib: kib("VmRSS:"), rss_kib_max: kib("VmHWM:") })
+    }
+}
+
+/// The file system that holds a node's data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disk {
+    /// Without what is kept back for the superuser.
+    pub free_bytes: u64,
+    pub size_bytes: u64,
+}
+
+impl Disk {
+    pub fn under(path: &Path) -> Option<Self> {
+        let found = rustix::fs::statvfs(path).ok()?;
+        let bytes = |blocks: u64| blocks.saturating_mul(found.f_frsize);
+        Some(Self { free_bytes: bytes(found.f_bavail), size_bytes: bytes(found.f_blocks) })
     }
 }
 

@@ -113,6 +113,14 @@ impl Door {
         self.own_gate.set(now, None);
     }
 
+    pub fn attendance(&self) -> Option<Attendance> {
+        self.attendance.clone()
+    }
+
+    pub fn paced(&self) -> Vec<MemberId> {
+        self.gates.iter().filter(|(_, gate)| gate.per_s.is_some()).map(|(it, _)| *it).collect()
+    }
+
     pub fn set_attendance(&mut self, attendance: Attendance) {
         self.missed_since.retain(|member, _| !attendance.has(*member));
         self.attendance = Some(attendance);

@@ -13,8 +13,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
-    Batch, Busy, Event, MemberId, Outbox, Route, Shut, Start, Submission, Subscription, TICK,
-    Timestamp, Work,
+    Attendance, Batch, Busy, Event, MemberId, Outbox, Route, Shut, Start, Submission, Subscription,
+    TICK, Timestamp, Work,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.
@@ -139,6 +139,16 @@ impl Sender {
     pub fn backed_up(&self, through: Timestamp) {
         self.link.outbox().backed_up(through);
         self.link.has_requests.notify_one();
+    }
+
+    /// Who is keeping up, if a leader has said so on this connection.
+    pub fn attendance(&self) -> Option<Attendance> {
+        self.link.outbox().door().attendance()
+    }
+
+    /// The readers that the leader has given a pace, because they are overloaded.
+    pub fn paced(&self) -> Vec<MemberId> {
+        self.link.outbox().door().paced()
     }
 
     /// See [`Outbox::hears`].

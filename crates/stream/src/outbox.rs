@@ -150,6 +150,10 @@ impl Outbox {
         self.door.hears(now, members.iter().copied())
     }
 
+    pub(crate) fn door(&self) -> &Door {
+        &self.door
+    }
+
     fn is_full(&self, lane: Lane) -> bool {
         let queue = &self.queues[lane as usize];
         queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize]

@@ -1,9 +1,10 @@
 //! Legs, what clients make of them, and their outcomes.
 
 use ledger::{
-    Amount, Code, Coordination, Instruction, Leg, LegKind, Offset, Outcome, Problem, Trade,
-    TradeKey, TradeState, TradeStatus, Update,
+    Amount, Code, Confirmer, Coordination, InFlight, Instruction, Leg, LegKind, Offset, Outcome,
+    Problem, Trade, TradeKey, TradeState, TradeStatus, Update,
 };
+use stream::MemberId;
 
 use super::{convert_all, garbled, invalid, optional, or_empty, try_convert_all};
 use crate::v1;
@@ -139,7 +140,7 @@ impl TryFrom<v1::Update> for Update {
 }
 
 impl From<TradeStatus> for v1::TradeStatus {
-    fn from(TradeStatus { offset, state }: TradeStatus) -> Self {
+    fn from(TradeStatus { offset, state, in_flight }: TradeStatus) -> Self {
         let problem = state.problem().map(Into::into);
         let (status, update) = match state {
             TradeState::Unknown => (v1::Status::Unknown, None),
@@ -150,7 +151,8 @@ impl From<TradeStatus> for v1::TradeStatus {
                 (update.status(), Some(update))
             }
         };
-        Self { status: status.into(), offset: offset.0, update, problem }
+        let in_flight = in_flight.map(|it| (*it).into());
+        Self { status: status.into(), offset: offset.0, update, problem, in_flight }
     }
 }
 
@@ -167,7 +169,35 @@ impl TryFrom<v1::TradeStatus> for TradeStatus {
             }
             _ => return Err(garbled("status")),
         };
-        Ok(Self { offset: Offset(answer.offset), state })
+        let in_flight = answer.in_flight.map(InFlight::try_from).transpose()?.map(Box::new);
+        Ok(Self { offset: Offset(answer.offset), state, in_flight })
+    }
+}
+
+impl From<InFlight> for v1::InFlight {
+    fn from(InFlight { requested_at, deadline, queued_behind, confirmers }: InFlight) -> Self {
+        let confirmers = confirmers.into_iter().map(|Confirmer { member, name, is_silent }| {
+            v1::Confirmer { member: member.0.into(), name, silent: is_silent }
+        });
+        let (requested_at, deadline) = (requested_at.0, deadline.0);
+        Self { requested_at, deadline, queued_behind, confirmers: confirmers.collect() }
+    }
+}
+
+impl TryFrom<v1::InFlight> for InFlight {
+    type Error = Problem;
+
+    fn try_from(flight: v1::InFlight) -> Result<Self, Problem> {
+        let confirmers = flight.confirmers.into_iter().map(|it| {
+            let member = MemberId(it.member.try_into().map_err(|_| garbled("confirmer"))?);
+            Ok(Confirmer { member, name: it.name, is_silent: it.silent })
+        });
+        Ok(Self {
+            requested_at: Offset(flight.requested_at),
+            deadline: Offset(flight.deadline),
+            queued_behind: flight.queued_behind,
+            confirmers: confirmers.collect::<Result<_, Problem>>()?,
+        })
     }
 }
 
@@ -222,7 +252,7 @@ mod tests {
             decided(Outcome::Committed, LegKind::Redeem),
             decided(Outcome::Aborted(Code::NoMandate), LegKind::Transfer),
         ] {
-            let status = TradeStatus { offset: Offset(9), state };
+            let status = TradeStatus { offset: Offset(9), state, in_flight: None };
             assert_eq!(v1::TradeStatus::from(status.clone()).try_into(), Ok(status));
         }
     }

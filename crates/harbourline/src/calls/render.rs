@@ -2,7 +2,7 @@
 
 use comfy_table::{CellAlignment, Table};
 use ledger::{
-    ContractRun, Leg, LegKind, LotName, Offset, Outcome, Problem, TradeKey, TradeState,
+    ContractRun, InFlight, Leg, LegKind, LotName, Offset, Outcome, Problem, TradeKey, TradeState,
     TradeStatus, Update,
 };
 use serde_json::{Value, json};
@@ -11,6 +11,12 @@ use crate::output::table;
 
 pub fn status_text(key: &TradeKey, expires_at: Option<Offset>, status: &TradeStatus) -> String {
     let (trade, offset) = (format!("Trade {} of {}", key.id, key.submitter), status.offset);
+    if let Some(flight) = &status.in_flight {
+        return format!(
+            "{trade} is pending, as of offset {offset}.\n{}",
+            flight_text(flight, offset)
+        );
+    }
     match (&status.state, expires_at) {
         (TradeState::Decided(update), _) => update_text(update),
         (TradeState::Unknown, _) => format!("{trade} is not known here, as of offset {offset}."),
@@ -20,6 +26,46 @@ pub fn status_text(key: &TradeKey, expires_at: Option<Offset>, status: &TradeSta
             format!("{trade} is pending, as of offset {offset}. It expires at {expiry}.")
         }
     }
+}
+
+fn flight_text(flight: &InFlight, now: Offset) -> String {
+    let names = |silent_only: bool| {
+        let named = flight.confirmers.iter().filter(|it| it.is_silent || !silent_only);
+        Vec::from_iter(named.map(|it| it.name.as_str())).join(", ")
+    };
+    let mut lines = vec![format!(
+        "It was sequenced {} ms ago, and aborts unless it is decided within {} ms.",
+        now.since(flight.requested_at).as_millis(),
+        flight.deadline.since(now).as_millis(),
+    )];
+    if flight.queued_behind > 0 {
+        let trades = if flight.queued_behind == 1 { "trade" } else { "trades" };
+        let ahead = format!("{} earlier {trades}", flight.queued_behind);
+        lines.push(format!(
+            "This node has not voted: it is queued behind {ahead} for the same holding."
+        ));
+    }
+    lines.push(match names(true) {
+        silent if silent.is_empty() => {
+            format!(
+                "It needs {}, which are all keeping up, and any nodes of other legs.",
+                names(false)
+            )
+        }
+        silent => format!("It needs {}. Silent, and so the likely cause: {silent}.", names(false)),
+    });
+    lines.join("\n")
+}
+
+fn flight_json(flight: &InFlight) -> Value {
+    let confirmers =
+        flight.confirmers.iter().map(|it| json!({ "name": it.name, "silent": it.is_silent }));
+    json!({
+        "requested_at": flight.requested_at,
+        "deadline": flight.deadline,
+        "queued_behind": flight.queued_behind,
+        "confirmers": Value::from_iter(confirmers),
+    })
 }
 
 pub fn status_json(key: &TradeKey, expires_at: Option<Offset>, status: &TradeStatus) -> Value {
@@ -36,6 +82,7 @@ pub fn status_json(key: &TradeKey, expires_at: Option<Offset>, status: &TradeSta
         "offset": status.offset,
         "expires_at": expires_at,
         "update": update,
+        "in_flight": status.in_flight.as_deref().map(flight_json),
         "problem": status.state.problem().map(problem_json),
     })
 }
@@ -46,7 +93,10 @@ pub fn update_text(update: &Update) -> String {
         Outcome::Committed => "committed".to_owned(),
         Outcome::Aborted(code) => format!("aborted ({code})"),
     };
-    let headline = format!("Trade {trade_id} of {submitter} {outcome} at offset {offset}.");
+    let took_ms = offset.since(update.requested_at).as_secs_f64() * 1e3;
+    let headline = format!(
+        "Trade {trade_id} of {submitter} {outcome} at offset {offset}, {took_ms:.1} ms after it was sequenced."
+    );
     if update.is_pruned {
         return format!("{headline} Its legs are older than the node's history.");
     }

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use cluster::Bundle;
 
+use super::node::Logging;
 use super::{block_on, this_binary};
 use crate::failure::Failure;
 use crate::output::Output;
@@ -19,11 +20,18 @@ pub struct Arguments {
     /// Where each node's NAME.log goes [default: beside its data]
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
+    #[command(flatten)]
+    logging: Logging,
 }
 
-pub fn run(Arguments { bundle, data, logs }: Arguments, _: Output) -> Result<ExitCode, Failure> {
-    super::node::log_to_standard_error("info");
+pub fn run(
+    Arguments { bundle, data, logs, logging }: Arguments,
+    _: Output,
+) -> Result<ExitCode, Failure> {
+    logging.start();
     let cluster = Bundle::load(&bundle)?.unpack(&data, logs.as_deref())?;
-    block_on(async { Ok(cluster::serve(&this_binary()?, cluster).await?) })?;
+    block_on(async {
+        Ok(cluster::serve(&this_binary()?, cluster, &logging.environment()).await?)
+    })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,66 +1,190 @@
-//! `harbourline status`: every node's health. It exits with 1 unless all are ready.
+//! `harbourline status`: every node's health, and then what is wrong, worst first.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
-use cluster::NodeStatus;
+use cluster::{Cluster, NodeStatus, Role};
+use serde::Serialize;
 use serde_json::json;
 
 use super::{ClusterDir, block_on};
+use crate::calls::render::align_right;
 use crate::failure::Failure;
 use crate::output::{Output, table};
 
+/// From here on, the leader counts a member as silent.
+const FAR_BEHIND_MS: u64 = 1000;
+
 #[derive(clap::Args)]
+#[command(after_help = "\
+It asks each node's health port, so it needs only cluster.toml, and no key or token.
+Each finding has a code, which docs/runbook.md explains.
+
+Exit codes:
+  0  all is well
+  1  something needs an operator, but trades settle
+  3  no trade can settle, as far as can be seen from here")]
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterDir,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    code: String,
+    /// A node, or a participant with all of its replicas.
+    subject: Option<String>,
+    message: String,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let cluster = arguments.cluster.load()?;
     let statuses = block_on(async { Ok(cluster::status(&cluster).await?) })?;
 
-    let mut rows = table(["node", "state", "offset", "address", "pid", "cpu s", "MiB"]);
-    let mut objects = Vec::new();
-    for status @ NodeStatus { node, pid, health } in &statuses {
-        let usage = health.as_ref().and_then(|health| health.usage);
+    let mut findings = halts(&statuses);
+    let is_halted = !findings.is_empty();
+    if !is_halted {
+        findings.extend(silent_members(&cluster, &statuses));
+    }
+    findings.extend(statuses.iter().flat_map(troubles));
+    let (verdict, sentence, exit_code) = match findings.len() {
+        _ if is_halted => ("halted", "No trade can settle.", 3),
+        0 => ("well", "All is well.", 0),
+        _ => ("degraded", "Trades settle, but something needs an operator.", 1),
+    };
+
+    let (ready, all) = (statuses.iter().filter(|it| is_ready(it)).count(), statuses.len());
+    let mut text = format!("{}\n{ready} of {all} nodes are ready. {sentence}", rows(&statuses));
+    // A cause that all nodes share is said once.
+    let mut left = Vec::from_iter(&findings);
+    while let Some(&Finding { code, message, .. }) = left.first() {
+        let alike = left.extract_if(.., |it| (&it.code, &it.message) == (code, message));
+        let subjects = Vec::from_iter(alike.filter_map(|it| it.subject.as_deref()));
+        let subjects = match subjects.len() {
+            0 => String::new(),
+            1..=4 => format!("{}: ", subjects.join(", ")),
+            count => format!("{} and {} more: ", subjects[..3].join(", "), count - 3),
+        };
+        text += &format!("\n  {code:16}  {subjects}{message}");
+    }
+    let nodes = statuses.iter().map(|NodeStatus { node, pid, health }| {
+        json!({
+            "name": node.name, "role": node.role, "machine": node.machine,
+            "address": node.address, "pid": pid, "health": health,
+        })
+    });
+    let nodes = Vec::from_iter(nodes);
+    let json =
+        json!({ "verdict": verdict, "ready": ready == all, "findings": findings, "nodes": nodes });
+    output.print(text, json)?;
+    Ok(ExitCode::from(exit_code))
+}
+
+fn is_ready(status: &NodeStatus) -> bool {
+    status.health.as_ref().is_some_and(|health| health.ready)
+}
+
+fn far_behind(status: &NodeStatus) -> Option<Duration> {
+    let lag_ms = status.health.as_ref()?.lag_ms?;
+    (lag_ms >= FAR_BEHIND_MS).then(|| Duration::from_secs(lag_ms / 1000))
+}
+
+fn keeps_up(status: &NodeStatus) -> bool {
+    is_ready(status) && far_behind(status).is_none()
+}
+
+fn halts(statuses: &[NodeStatus]) -> Vec<Finding> {
+    let halt = |code: &str, message: &str| {
+        vec![Finding { code: code.to_owned(), subject: None, message: message.to_owned() }]
+    };
+    if !statuses.iter().flat_map(|it| &it.health).any(|it| it.leader && it.ready) {
+        halt("NO_LEADER", "no sequencer replica leads and is ready, so no new trade is ordered")
+    } else if !statuses.iter().any(|it| it.node.role == Role::Mediator && keeps_up(it)) {
+        halt("NO_MEDIATOR", "no mediator is keeping up, so no trade is decided")
+    } else {
+        Vec::new()
+    }
+}
+
+/// The participants of which no replica keeps up. One that only we cannot reach is not among them.
+fn silent_members(cluster: &Cluster, statuses: &[NodeStatus]) -> Vec<Finding> {
+    let is_struck_off = |name| {
+        statuses.iter().flat_map(|it| &it.health).any(|it| it.ready && it.silent.contains(name))
+    };
+    let silent = cluster.participants.iter().filter(|member| {
+        let is_replica = |it: &&NodeStatus| it.node.participant.as_ref() == Some(&member.name);
+        is_struck_off(&member.name) && !statuses.iter().filter(is_replica).any(keeps_up)
+    });
+    Vec::from_iter(silent.map(|member| Finding {
+        code: "MEMBER_SILENT".to_owned(),
+        subject: Some(member.name.clone()),
+        message: "new trades that need it are turned away, and those in flight time out".to_owned(),
+    }))
+}
+
+fn troubles(status: &NodeStatus) -> Vec<Finding> {
+    let finding = |code: &str, message: String| Finding {
+        code: code.to_owned(),
+        subject: Some(status.node.name.clone()),
+        message,
+    };
+    let own = match &status.health {
+        None => Some(finding("NODE_DOWN", state(status))),
+        Some(health) if !health.ready => Some(finding("NODE_NOT_READY", state(status))),
+        Some(_) => far_behind(status).map(|_| finding("NODE_BEHIND", state(status))),
+    };
+    let alarms = status.health.iter().flat_map(|health| &health.alarms);
+    own.into_iter().chain(alarms.map(|(code, what)| finding(code, what.clone()))).collect()
+}
+
+fn state(status @ NodeStatus { node, pid, health }: &NodeStatus) -> String {
+    match (health, pid) {
+        (Some(health), _) if health.ready && health.leader => "ready, leader".to_owned(),
+        (Some(health), _) if health.ready => {
+            far_behind(status).map_or("ready".to_owned(), |lag| format!("{lag:?} behind the log"))
+        }
+        (Some(health), _) => health
+            .waiting_for
+            .as_ref()
+            .map_or("waiting".to_owned(), |it| format!("waiting for {it}")),
+        (None, Some(_)) => "running, but does not answer".to_owned(),
+        (None, None) if node.machine.is_some() => "no answer".to_owned(),
+        (None, None) => "down".to_owned(),
+    }
+}
+
+fn rows(statuses: &[NodeStatus]) -> comfy_table::Table {
+    let mut rows = table([
+        "node",
+        "state",
+        "lag ms",
+        "in flight",
+        "backup age s",
+        "free GiB",
+        "cpu s",
+        "MiB",
+        "pid",
+        "address",
+    ]);
+    for status @ NodeStatus { node, pid, health } in statuses {
+        let (health, number) = (health.clone().unwrap_or_default(), |it: Option<u64>| {
+            it.map(|it| it.to_string()).unwrap_or_default()
+        });
         rows.add_row([
             match &node.machine {
                 Some(machine) => format!("{} on {machine}", node.name),
                 None => node.name.clone(),
             },
             state(status),
-            health.as_ref().map(|health| health.offset.to_string()).unwrap_or_default(),
+            number(health.lag_ms),
+            number(health.in_flight),
+            number(health.backup_age_ms.map(|age_ms| age_ms / 1000)),
+            number(health.disk.map(|it| it.free_bytes >> 30)),
+            number(health.usage.map(|it| it.cpu_ms / 1000)),
+            number(health.usage.map(|it| it.rss_kib.div_ceil(1024))),
+            number(pid.or(health.usage.map(|it| it.pid)).map(u64::from)),
             node.address.clone().unwrap_or_default(),
-            pid.or(usage.map(|it| it.pid)).map(|pid| pid.to_string()).unwrap_or_default(),
-            usage.map(|it| (it.cpu_ms / 1000).to_string()).unwrap_or_default(),
-            usage.map(|it| it.rss_kib.div_ceil(1024).to_string()).unwrap_or_default(),
         ]);
-        objects.push(json!({
-            "name": node.name, "role": node.role, "machine": node.machine,
-            "address": node.address, "pid": pid, "health": health,
-        }));
     }
-    let ready = statuses.iter().flat_map(|status| &status.health).filter(|health| health.ready);
-    let (ready, all) = (ready.count(), statuses.len());
-    let warnings = statuses.iter().filter_map(|NodeStatus { node, health, .. }| {
-        Some(format!("\nWarning from {}: {}", node.name, health.as_ref()?.warning.as_ref()?))
-    });
-    let warnings: String = warnings.collect();
-    let text = format!("{rows}\n{ready} of {all} nodes are ready.{warnings}");
-    output.print(text, json!({ "ready": ready == all, "nodes": objects }))?;
-    Ok(if ready == all { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-fn state(NodeStatus { node, pid, health }: &NodeStatus) -> String {
-    match (health, pid) {
-        (Some(health), _) if health.ready && health.leader => "ready, leader".to_owned(),
-        (Some(health), _) if health.ready => "ready".to_owned(),
-        (Some(health), _) => health
-            .waiting_for
-            .as_ref()
-            .map_or("waiting".to_owned(), |it| format!("waiting for {it}")),
-        (None, Some(_)) => "running, but silent".to_owned(),
-        (None, None) if node.machine.is_some() => "no answer".to_owned(),
-        (None, None) => "down".to_owned(),
-    }
+    align_right(rows, 2..=8)
 }

@@ -12,6 +12,7 @@ use crate::output::Output;
 #[derive(clap::Args)]
 #[command(after_help = "\
 It shows only the caller's own legs, and exits with 1 if the trade has aborted or was refused.
+Of an undecided trade it says when it was sequenced, its deadline, and whom it is waiting for.
 
 Examples:
   harbourline trade t1 --as bank-a

@@ -165,6 +165,7 @@ impl Step<'_> {
         let record = TradeRecord { requested_at, decided, parties, terms: trade.terms };
         TRADES.put(&mut self.db, &trade.key, &record);
         self.touched.push(Topic::Trade(trade.key.clone()));
+        self.outcomes.push((outcome, at.since(requested_at)));
         Ok(())
     }
 

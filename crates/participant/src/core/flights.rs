@@ -93,6 +93,10 @@ impl Flights {
         self.by_request.get(&requested_at)
     }
 
+    pub fn count(&self) -> usize {
+        self.by_request.len()
+    }
+
     /// The flight that time will change first, and when.
     pub fn next_alarm(&self) -> Option<(Offset, &Flight)> {
         self.alarms.first().map(|(at, requested_at)| (*at, &self.by_request[requested_at]))

@@ -157,7 +157,7 @@ impl Desk<'_> {
             Task::Instruct(instruction) => self.instruction_standing(instruction, errand)?,
         };
         let progress = |state, send, is_sequenced| {
-            let status = TradeStatus { offset: self.offset, state };
+            let status = TradeStatus { offset: self.offset, state, in_flight: None };
             Ok(Progress { status, send, awaited: Vec::new(), is_sequenced })
         };
         if let Standing::Sequenced(state) = standing {

@@ -4,7 +4,7 @@ use ledger::{Offset, Party, Problem, TradeKey, TradeState, TradeStatus, Update};
 use store::StoreError;
 
 use super::{Answer, Desk};
-use crate::schema::{LATEST_UPDATES, PRUNED_THROUGH, TRADES, TradeRecord, UPDATES};
+use crate::schema::{FLIGHTS, LATEST_UPDATES, PRUNED_THROUGH, TRADES, TradeRecord, UPDATES};
 
 /// A batch of updates ends once it has about this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
@@ -21,12 +21,19 @@ impl Desk<'_> {
         self.check_hosts(party)?;
         self.context.directory.host(&key.submitter)?;
         let has_expired = expires_at.is_some_and(|expires_at| self.offset >= expires_at);
-        let state = match TRADES.get(self.db, key)? {
-            Some(record) if record.parties.contains(party) => self.state(party, key, &record)?,
+        let record = TRADES.get(self.db, key)?;
+        let state = match &record {
+            Some(record) if record.parties.contains(party) => self.state(party, key, record)?,
             None if has_expired && *party == key.submitter => TradeState::Refused,
             _ => TradeState::Unknown,
         };
-        Ok(TradeStatus { offset: self.offset, state })
+        let mut in_flight = None;
+        if let Some(record) = record.filter(|_| state == TradeState::Pending)
+            && let Some(flight) = FLIGHTS.get(self.db, &record.requested_at)?
+        {
+            in_flight = Some(flight.as_seen_by(party, self.db, self.context)?.into());
+        }
+        Ok(TradeStatus { offset: self.offset, state, in_flight })
     }
 
     pub(super) fn state(

@@ -4,18 +4,22 @@
 //! is the sequencer that refuses new work if it runs out of room for that.
 
 use std::num::NonZero;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use backup::{Advanced, BackupError, Limits, Vault, Writer};
 use envelope::SecretKeys;
 use serde::{Deserialize, Serialize};
-use shell::ObjectStoreConfig;
+use shell::{Alarm, ObjectStoreConfig};
 use store::{Store, StoreError};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::Config;
+use super::metrics::METRICS;
 use super::shared::{Serving, Shared};
+
+/// An object store that hangs takes minutes to fail a call.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,13 +68,24 @@ pub async fn keep_backing_up(
     let mut taker = Taker { config, keys, vault: None, writer: Writer::new(Limits::default()) };
     // Or nodes that started together would go on taking their backups at the same moment.
     let mut pause = interval.mul_f64(rand::random());
+    let warn = |what| shared.set_alarm(Alarm::BackupFailing, what);
+    shared.note(|health| _ = health.backed_up_at.get_or_insert(Instant::now()));
     loop {
         // The kernel would take up to a minute, all of which a loss of power would have to replay.
         if let Err(error) = serving.state.flush().and_then(|()| disk.sync()) {
             return error;
         }
         taker.writer.note_removed(serving.sweeper.take_removed_bytes());
-        match taker.advance(disk).await {
+        let (began, mut step) = (Instant::now(), std::pin::pin!(taker.advance(disk)));
+        let advanced = match tokio::time::timeout(STALLED_AFTER, &mut step).await {
+            Ok(advanced) => advanced,
+            Err(_) => {
+                warn(Some("backups are stalled, as the object store does not answer".to_owned()));
+                step.await
+            }
+        };
+        METRICS.backup.observe(began.elapsed().as_secs_f64());
+        match advanced {
             Err(error) => return error,
             // An object store that never makes us wait must not keep us from being stopped.
             Ok(Ok(Advanced::Partly)) => {
@@ -78,14 +93,16 @@ pub async fn keep_backing_up(
                 continue;
             }
             Ok(Ok(Advanced::Found(damage))) => {
-                shared.warn(Some(format!("{damage}; a full backup is being taken")));
+                warn(Some(format!("{damage}; a full backup is being taken")));
             }
             Ok(Ok(Advanced::BackedUp(through))) => {
                 serving.link.backed_up(through);
-                shared.report_backup(through);
-                shared.warn(None);
+                shared.note(|health| {
+                    (health.backed_up, health.backed_up_at) = (through.0, Some(Instant::now()));
+                });
+                warn(None);
             }
-            Ok(Err(why)) => shared.warn(Some(format!("backups are not being taken ({why})"))),
+            Ok(Err(why)) => warn(Some(format!("backups are not being taken ({why})"))),
         }
         tokio::time::sleep(std::mem::replace(&mut pause, interval)).await;
     }

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tonic::{Status, Streaming};
 
+use super::metrics::refused;
 use super::service::Service;
 
 /// Enough for the answers that one batch of the log brings to go out in one write.
@@ -106,7 +107,7 @@ fn answer(number: u64, result: Result<TradeStatus, Problem>, brief: bool) -> Exc
             }
             Answer::Status(status.into())
         }
-        Err(problem) => Answer::Problem(problem.into()),
+        Err(problem) => Answer::Problem(refused(problem).into()),
     };
     ExchangeResponse { number, answer: Some(answer) }
 }

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use super::Config;
 use super::backups::{block_until, keep_backing_up};
 use super::flusher::Flusher;
+use super::metrics::{METRICS, Vitals};
 use super::recovery::{self, Finding};
 use super::shared::{Serving, Shared};
 use super::sweeper::Sweeper;
@@ -176,7 +177,7 @@ async fn read(
     serving: &Arc<Serving>,
     shared: &Shared,
 ) -> Result<(), Stop> {
-    let (mut is_connected, mut next) = (false, None);
+    let (mut is_connected, mut next, mut vitals) = (false, None, Vitals::default());
     loop {
         let waiting_for = match (is_connected, core.has_caught_up()) {
             (false, _) => Some("a sequencer"),
@@ -186,6 +187,7 @@ async fn read(
         };
         shared.report(core.position().offset, waiting_for);
         shared.report_flush(core.state().flushed_through());
+        vitals.take_if_due(&core, &serving.link, shared);
         if next.is_some() || !events.is_empty() {
             // Or the last batch's votes would wait for the whole backlog.
             tokio::task::yield_now().await;
@@ -252,6 +254,10 @@ fn apply(
         shared.set_serving(Some(serving.clone()));
     }
     shared.signals.raise(&effects.touched);
+    // What it reads again after a start has been counted before.
+    if had_caught_up {
+        METRICS.count_outcomes(&effects.outcomes);
+    }
     Ok(serving.flusher.keep_up(&serving.state)?)
 }
 

@@ -18,6 +18,7 @@ use tonic_health::server::HealthReporter;
 use tower::util::MapResponseLayer;
 
 use super::ApiConfig;
+use super::metrics::refused;
 use super::service::{self, Service};
 use super::shared::Shared;
 
@@ -48,7 +49,8 @@ pub async fn serve(
         LedgerServer::new(Service::new(shared)).max_decoding_message_size(api::MAX_REQUEST_BYTES);
     // Before the body is read, or a stranger could have the node hold 4 MiB for each open call.
     let ledger = InterceptedService::new(ledger, move |mut request: tonic::Request<()>| {
-        let claims = tokens.authenticate(request.metadata()).map_err(api::to_status)?;
+        let claims = tokens.authenticate(request.metadata());
+        let claims = claims.map_err(refused).map_err(api::to_status)?;
         request.extensions_mut().insert(claims);
         Ok(request)
     });

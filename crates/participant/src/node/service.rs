@@ -18,6 +18,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::calls::Until;
 use super::exchange;
+use super::metrics::refused;
 use super::shared::Shared;
 use crate::{Cursor, Desk, Errand, Holdings};
 
@@ -75,8 +76,9 @@ impl Service {
         handle: impl FnOnce(Caller, T) -> F,
     ) -> Reply<M> {
         let claims = request.extensions_mut().remove().expect("the server has verified the token");
-        let caller = self.admit(claims).map_err(to_status)?;
-        let answer = handle(caller.clone(), request.into_inner()).await.map_err(to_status)?;
+        let refuse = |problem| to_status(refused(problem));
+        let caller = self.admit(claims).map_err(refuse)?;
+        let answer = handle(caller.clone(), request.into_inner()).await.map_err(refuse)?;
         Ok(Response::new(answer.into()))
     }
 
@@ -197,7 +199,11 @@ impl Ledger for Service {
             let key = TradeKey { submitter, id: body.trade_id.parse()? };
             let expires_at = (body.expires_at > 0).then_some(Offset(body.expires_at));
             self.shared.reach(Offset(body.min_offset)).await?;
-            self.shared.ask(|desk| desk.status(&party, &key, expires_at))
+            let mut status = self.shared.ask(|desk| desk.status(&party, &key, expires_at))?;
+            for confirmer in status.in_flight.iter_mut().flat_map(|it| &mut it.confirmers) {
+                confirmer.is_silent = self.shared.hears(&[confirmer.member]).is_err();
+            }
+            Ok(status)
         })
         .await
     }

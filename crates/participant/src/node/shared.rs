@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledger::{Code, Offset, Problem};
 use parking_lot::RwLock;
-use shell::Health;
+use shell::{Alarm, Health};
 use store::StoreError;
 use stream::Submission;
 use tokio::runtime::Handle;
@@ -70,38 +70,23 @@ impl Shared {
             *reached = offset;
             self.offset.receiver_count() > 0
         });
-        self.health.send_if_modified(|health| {
-            health.offset = offset.0;
-            health.ready = waiting_for.is_none();
-            let has_changed = health.waiting_for.as_deref() != waiting_for;
-            if has_changed {
-                tracing::info!(%offset, ready = health.ready, waiting_for);
-                health.waiting_for = waiting_for.map(str::to_owned);
-            }
-            has_changed
-        });
+        self.health.send_if_modified(|health| health.set_state(offset.0, waiting_for));
     }
 
-    pub fn report_flush(&self, through: Offset) {
+    /// For all of its health but its readiness, which is the only thing that anybody waits on.
+    pub fn note(&self, change: impl FnOnce(&mut Health)) {
         self.health.send_if_modified(|health| {
-            health.flushed = through.0;
+            change(health);
             false
         });
     }
 
-    pub fn report_backup(&self, through: Offset) {
-        self.health.send_modify(|health| health.backed_up = through.0);
+    pub fn report_flush(&self, through: Offset) {
+        self.note(|health| health.flushed = through.0);
     }
 
-    pub fn warn(&self, warning: Option<String>) {
-        self.health.send_modify(|health| {
-            match (&health.warning, &warning) {
-                (None, Some(warning)) => tracing::warn!(warning),
-                (Some(_), None) => tracing::info!("backups are in order again"),
-                _ => {}
-            }
-            health.warning = warning;
-        });
+    pub fn set_alarm(&self, alarm: Alarm, what: Option<String>) {
+        self.note(|health| health.set_alarm(alarm, what));
     }
 
     pub fn set_serving(&self, serving: Option<Arc<Serving>>) {

@@ -2,6 +2,7 @@
 //! connection has a task that does its own encoding and encryption.
 
 mod members;
+mod metrics;
 mod peers;
 mod storage;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use members::{FromMember, ToMember};
+use metrics::METRICS;
 use peers::Peers;
 use shell::tls::Tls;
 use shell::{DataDir, Health, Identity, NodeError};
@@ -156,8 +158,14 @@ impl Node {
     fn publish(&self, health: &watch::Sender<Health>) {
         let new = self.replica.health(self.now());
         let old = health.send_replace(new.clone());
+        METRICS.elections_won.inc_by((new.leader && !old.leader).into());
+        if old.sequenced_bytes > 0 {
+            METRICS.sequenced.inc_by(new.sequenced_bytes.saturating_sub(old.sequenced_bytes));
+        }
+        METRICS.connections.set(self.members.len() as i64);
         if (old.leader, &old.waiting_for) != (new.leader, &new.waiting_for) {
-            tracing::info!(new.ready, new.leader, new.waiting_for, "health changed");
+            let Health { ready, leader, waiting_for, .. } = new;
+            tracing::info!(ready, leader, waiting_for, "health changed");
         }
     }
 }

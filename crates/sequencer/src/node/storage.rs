@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self as thread_queue, TryRecvError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use object_store::ObjectStore;
 use shell::{DataDir, NodeError, ObjectStoreConfig};
@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 
+use super::metrics::METRICS;
 use crate::archive::{self, Directories, Job};
 use crate::{ConnectionId, Directory, Input, Log, Write};
 
@@ -67,8 +68,13 @@ fn keep_writing(
                 Err(TryRecvError::Disconnected) => return,
             }
         }
+        let began = Instant::now();
         match log.write(&write) {
-            Ok(()) => _ = inputs.blocking_send(Input::Written(write.number())),
+            Ok(()) => {
+                let took = began.elapsed();
+                let _ = inputs.blocking_send(Input::Written(write.number()));
+                METRICS.sync.observe(took.as_secs_f64());
+            }
             Err(error) => {
                 let _ = inputs.blocking_send(Input::WriteFailed(error.to_string()));
                 failed = Some(write);

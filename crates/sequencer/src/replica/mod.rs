@@ -36,7 +36,7 @@ use heads::Heads;
 use history::History;
 use leader::Leader;
 use readers::Readers;
-use shell::{Health, NodeError};
+use shell::{Alarm, Health, NodeError};
 use stream::wire::{Refusal, Reply, Request};
 use stream::{MemberId, Position, Timestamp};
 
@@ -352,8 +352,10 @@ impl Replica {
             offset: head.position.offset.0,
             leader: self.leader.is_some(),
             sequenced_bytes: head.sequenced_bytes,
-            warning: (self.archiving.problem.as_ref())
-                .map(|problem| format!("old segments are not being archived ({problem})")),
+            alarms: (self.archiving.problem.iter())
+                .map(|problem| format!("old segments are not being archived ({problem})"))
+                .map(|what| (Alarm::ArchiveFailing.code().to_owned(), what))
+                .collect(),
             ..Health::default()
         }
     }

@@ -1,0 +1,71 @@
+//! What a mediator tells its operator. It alone sees every trade and every missing vote, so these
+//! are the figures of the whole ledger.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use shell::Health;
+use shell::metrics::{self, Counter, Gauge, Labelled};
+use stream::{MemberId, Timestamp};
+
+use crate::Mediator;
+
+/// In sequencer time, so that batches are the clock and no timer wakes an idle node.
+const VITALS_EVERY: Duration = Duration::from_millis(250);
+
+static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
+    commits: metrics::counter("mediator_commits", "Verdicts to commit"),
+    aborts: metrics::counter("mediator_aborts", "Verdicts to abort"),
+    timeouts: metrics::counter("mediator_timeouts", "Requests whose deadline passed undecided"),
+    missed_votes: Labelled::new("member_missed_votes", "Votes not there by the deadline", "member"),
+    silent: Labelled::new("member_silent", "Whether its new trades are turned away", "member"),
+    overloaded: Labelled::new("member_overloaded", "Whether its senders are slowed", "member"),
+});
+
+struct Metrics {
+    commits: Counter,
+    aborts: Counter,
+    timeouts: Counter,
+    missed_votes: Labelled<Counter>,
+    silent: Labelled<Gauge>,
+    overloaded: Labelled<Gauge>,
+}
+
+pub struct Vitals {
+    due_at: Timestamp,
+}
+
+impl Vitals {
+    pub fn new() -> Self {
+        LazyLock::force(&METRICS);
+        Self { due_at: Timestamp::ZERO }
+    }
+
+    pub fn take_if_due(&mut self, core: &mut Mediator, link: &stream::Sender, health: &mut Health) {
+        let offset = core.offset();
+        if offset < self.due_at {
+            return;
+        }
+        self.due_at = offset.plus(VITALS_EVERY);
+        health.lag_ms = Some(link.log_time().since(offset).as_millis() as u64);
+        health.in_flight = Some(core.in_flight() as u64);
+
+        let counts = core.take_counts();
+        METRICS.commits.inc_by(counts.commits);
+        METRICS.aborts.inc_by(counts.aborts);
+        METRICS.timeouts.inc_by(counts.timeouts);
+
+        let (attendance, paced) = (link.attendance(), link.paced());
+        health.silent.clear();
+        for (id, member) in &core.roster().members {
+            let missed = counts.missed_votes.get(id).copied().unwrap_or(0);
+            METRICS.missed_votes.of(&member.name).inc_by(missed);
+            METRICS.overloaded.of(&member.name).set(paced.contains(id).into());
+            // Without a leader nobody knows, and an alert must not end for that.
+            if let Some(attendance) = attendance.as_ref().filter(|_| *id != MemberId::MEDIATOR) {
+                METRICS.silent.of(&member.name).set((!attendance.has(*id)).into());
+                health.silent.extend((!attendance.has(*id)).then(|| member.name.clone()));
+            }
+        }
+    }
+}

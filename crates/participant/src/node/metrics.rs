@@ -1,0 +1,89 @@
+//! What a participant tells its operator: counts as things happen, and its vitals now and then.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use ledger::{Code, Offset, Outcome, Problem};
+use shell::Alarm;
+use shell::metrics::{self, Counter, Histogram, Labelled};
+use stream::MemberId;
+
+use super::shared::Shared;
+use crate::Participant;
+
+/// In sequencer time, so that batches are the clock and no timer wakes an idle node.
+const VITALS_EVERY: Duration = Duration::from_millis(250);
+/// A shorter silence is a hiccup, which the clients' retries ride out.
+const ALARM_AFTER: Duration = Duration::from_secs(1);
+
+pub static METRICS: LazyLock<Metrics> = LazyLock::new(Metrics::new);
+
+pub struct Metrics {
+    committed: Counter,
+    aborted: Labelled<Counter>,
+    decision: Histogram,
+    refused: Labelled<Counter>,
+    pub backup: Histogram,
+}
+
+impl Metrics {
+    fn new() -> Self {
+        let metrics = Self {
+            committed: metrics::counter("trades_committed", "Trades of its parties that committed"),
+            aborted: Labelled::new("trades_aborted", "Those that aborted", "code"),
+            decision: metrics::histogram("decision_seconds", "From sequenced to decided"),
+            refused: Labelled::new("calls_refused", "Calls that ended in an error", "code"),
+            backup: metrics::histogram("backup_step_seconds", "To store one part of a backup"),
+        };
+        // A rate misses the first count of a series that was not there before.
+        for code in [Code::TimedOut, Code::Contended, Code::Malformed] {
+            metrics.aborted.of(code.as_str());
+        }
+        for code in Code::ALL.iter().filter(|it| it.retryable() || **it == Code::Unauthenticated) {
+            metrics.refused.of(code.as_str());
+        }
+        metrics
+    }
+
+    pub fn count_outcomes(&self, outcomes: &[(Outcome, Duration)]) {
+        for (outcome, wait) in outcomes {
+            self.decision.observe(wait.as_secs_f64());
+            match outcome {
+                Outcome::Committed => self.committed.inc(),
+                Outcome::Aborted(code) => self.aborted.of(code.as_str()).inc(),
+            };
+        }
+    }
+}
+
+/// Counts a problem on its way to a client.
+pub fn refused(problem: Problem) -> Problem {
+    METRICS.refused.of(problem.code.as_str()).inc();
+    problem
+}
+
+#[derive(Default)]
+pub struct Vitals {
+    due_at: Offset,
+    mediators_silent_since: Option<Offset>,
+}
+
+impl Vitals {
+    pub fn take_if_due(&mut self, core: &Participant, link: &stream::Sender, shared: &Shared) {
+        let offset = core.position().offset;
+        if offset < self.due_at {
+            return;
+        }
+        self.due_at = offset.plus(VITALS_EVERY);
+        let now = link.log_time().max(offset);
+        let is_silent = link.attendance().is_some_and(|it| !it.has(MemberId::MEDIATOR));
+        self.mediators_silent_since = is_silent.then(|| self.mediators_silent_since.unwrap_or(now));
+        let alarm = self.mediators_silent_since.filter(|since| now.since(*since) >= ALARM_AFTER);
+        let alarm = alarm.map(|_| "no mediator is keeping up, so no trade is decided".to_owned());
+        shared.note(|health| {
+            health.lag_ms = Some(now.since(offset).as_millis() as u64);
+            health.in_flight = Some(core.in_flight() as u64);
+            health.set_alarm(Alarm::NoMediator, alarm);
+        });
+    }
+}

@@ -1,0 +1,48 @@
+//! What an operator should see to, though the node can work meanwhile.
+
+use crate::Health;
+
+/// Each has a section of docs/runbook.md, and a rule in monitoring/alerts.yml.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Alarm {
+    ArchiveFailing,
+    BackupFailing,
+    /// An owner's node and an issuer's disagree about the contracts that they share. Which
+    /// instrument it is, the API tells those whose token may read it.
+    BooksDiffer,
+    NoMediator,
+}
+
+impl Alarm {
+    pub const ALL: [Self; 4] =
+        [Self::ArchiveFailing, Self::BackupFailing, Self::BooksDiffer, Self::NoMediator];
+
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::ArchiveFailing => "ARCHIVE_FAILING",
+            Self::BackupFailing => "BACKUP_FAILING",
+            Self::BooksDiffer => "BOOKS_DIFFER",
+            Self::NoMediator => "NO_MEDIATOR",
+        }
+    }
+}
+
+impl Health {
+    /// Raises an alarm, or with `None` clears it, and logs the change. Anybody who reaches the health
+    /// port can read `what`, so it names no party or instrument.
+    pub fn set_alarm(&mut self, alarm: Alarm, what: Option<String>) {
+        let code = alarm.code();
+        match what {
+            Some(what) => {
+                if self.alarms.insert(code.to_owned(), what.clone()).is_none() {
+                    tracing::warn!(code, what, "alarm raised");
+                }
+            }
+            None => {
+                if self.alarms.remove(code).is_some() {
+                    tracing::info!(code, "alarm cleared");
+                }
+            }
+        }
+    }
+}
