@@ -45,8 +45,10 @@ enum Command {
     Up(commands::up::Arguments),
     /// Stop a cluster's nodes on this machine, and keep their data
     Down(commands::down::Arguments),
-    /// Show whether each node is ready, and if not, what it is waiting for
+    /// Show what is wrong with a cluster, and what each node is waiting for
     Status(commands::status::Arguments),
+    /// List the nodes for Prometheus to scrape
+    Targets(commands::targets::Arguments),
     /// Issue a token for a participant's API
     Token(commands::token::Arguments),
 
@@ -63,7 +65,7 @@ enum Command {
     Coordinate(commands::coordinate::Arguments),
     /// Grant, revoke or list another party's right to submit your trades
     Mandate(commands::mandate::Arguments),
-    /// Show what became of a trade
+    /// Show what became of a trade, or whom it is waiting for
     Trade(commands::trade::Arguments),
     /// Show the outcomes of a party's trades, in order
     Updates(commands::updates::Arguments),
@@ -107,6 +109,7 @@ impl Command {
             Self::Up(arguments) => commands::up::run(arguments, output),
             Self::Down(arguments) => commands::down::run(arguments, output),
             Self::Status(arguments) => commands::status::run(arguments, output),
+            Self::Targets(arguments) => commands::targets::run(arguments, output),
             Self::Token(arguments) => commands::token::run(arguments, output),
 
             // Using the ledger.

@@ -25,6 +25,7 @@ pub mod run;
 pub mod simulate;
 pub mod status;
 pub mod submit;
+pub mod targets;
 pub mod token;
 pub mod trace;
 pub mod trade;

@@ -1,0 +1,139 @@
+# An alert has the same name as its section of docs/runbook.md, and as the finding of `harbourline status`.
+# `promtool test rules alerts.test.yml` checks them.
+groups:
+  - name: harbourline
+    rules:
+      # ---- The whole ledger
+      - alert: NO_LEADER
+        expr: count(up{job="harbourline", role="sequencer"}) unless count(harbourline_leader == 1 and harbourline_ready == 1)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No sequencer replica leads and is ready, so no new trade is ordered."
+          runbook: docs/runbook.md#no_leader
+
+      - alert: NO_MEDIATOR
+        expr: max(harbourline_alarm{code="NO_MEDIATOR"}) == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No mediator is keeping up, so no trade is decided."
+          runbook: docs/runbook.md#no_mediator
+
+      - alert: LEADER_UNSTABLE
+        expr: sum(increase(harbourline_sequencer_elections_won_total[10m])) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: "The sequencer keeps changing its leader."
+          runbook: docs/runbook.md#leader_unstable
+
+      # ---- A member, as the mediators see it
+      - alert: MEMBER_SILENT
+        expr: max by (member) (harbourline_member_silent and on (instance) harbourline_ready == 1) == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Trades that need {{ $labels.member }} are turned away."
+          runbook: docs/runbook.md#member_silent
+
+      - alert: MEMBER_OVERLOADED
+        expr: max by (member) (avg_over_time(harbourline_member_overloaded[5m])) > 0.5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.member }} is sent more than it can read."
+          runbook: docs/runbook.md#member_overloaded
+
+      - alert: VOTES_MISSED
+        expr: max by (member) (increase(harbourline_member_missed_votes_total[5m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Trades have timed out for want of a vote from {{ $labels.member }}."
+          runbook: docs/runbook.md#votes_missed
+
+      # ---- One node
+      - alert: BOOKS_DIFFER
+        expr: harbourline_alarm{code="BOOKS_DIFFER"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} and another node disagree about contracts that they share."
+          runbook: docs/runbook.md#books_differ
+
+      - alert: NODE_DOWN
+        expr: up{job="harbourline"} == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/runbook.md#node_down
+
+      - alert: NODE_NOT_READY
+        expr: harbourline_ready == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /healthz says what it waits for."
+          runbook: docs/runbook.md#node_not_ready
+
+      - alert: NODE_BEHIND
+        expr: (harbourline_lag_seconds >= 1 or changes(harbourline_offset_seconds[1m]) == 0) and harbourline_ready == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not keeping up with the log."
+          runbook: docs/runbook.md#node_behind
+
+      - alert: NODE_RESTARTING
+        expr: changes(harbourline_start_seconds[15m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps ending, and being started again."
+          runbook: docs/runbook.md#node_restarting
+
+      - alert: TRADES_SLOW
+        expr: histogram_quantile(0.99, rate(harbourline_decision_seconds_bucket[5m])) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "At {{ $labels.instance }}, over 1% of trades take half a second to be decided."
+          runbook: docs/runbook.md#trades_slow
+
+      - alert: CALLS_REFUSED
+        expr: rate(harbourline_calls_refused_total{code=~"OVERLOADED|UNAVAILABLE|INTERNAL|UNAUTHENTICATED"}[5m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps answering {{ $labels.code }}."
+          runbook: docs/runbook.md#calls_refused
+
+      - alert: BACKUP_FAILING
+        expr: max without (code) (harbourline_alarm{code="BACKUP_FAILING"} == 1 or harbourline_backup_age_seconds > 900)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no recent backup."
+          runbook: docs/runbook.md#backup_failing
+
+      - alert: ARCHIVE_FAILING
+        expr: harbourline_alarm{code="ARCHIVE_FAILING"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot move old segments of the log to the object store."
+          runbook: docs/runbook.md#archive_failing
+
+      - alert: SYNC_SLOW
+        expr: histogram_quantile(0.99, rate(harbourline_sequencer_sync_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes over 50 ms for 1% of its syncs."
+          runbook: docs/runbook.md#sync_slow
+
+      - alert: DISK_LOW
+        expr: harbourline_disk_free_bytes / harbourline_disk_size_bytes < 0.1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The data disk of {{ $labels.instance }} is over 90% full."
+          runbook: docs/runbook.md#disk_low
