@@ -2,6 +2,7 @@
 
 mod holdings;
 mod mandates;
+mod receipts;
 mod registry;
 mod trades;
 

@@ -1,7 +1,7 @@
 //! The mediator's decision on a request. Once it is in the log, it is the trade's outcome.
 
 use bytes::Bytes;
-use envelope::{Purpose, SecretKeys, Signature, SymmetricKey};
+use envelope::{Purpose, SecretKeys, Signature, SymmetricKey, Verifier};
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Submission, Timestamp};
 use tree::Hash;
@@ -32,18 +32,27 @@ pub struct Verdict {
 pub struct SealedVerdict {
     pub requested_at: Timestamp,
     ciphertext: Bytes,
-    signature: Signature,
+    pub signature: Signature,
 }
 
 impl Verdict {
     /// Without the trade's secret, the verdict is one that no recipient can read: an abort.
     pub fn seal(&self, secret: Option<&TradeSecret>, mediator: &SecretKeys) -> SealedVerdict {
-        let key = secret.map_or_else(|| mediator.own_key(KEY), verdict_key);
-        let mut plaintext = Vec::new();
-        pad_into(&mut plaintext, &(self.root, self.decision), PADDED_BYTES);
-        let ciphertext = Bytes::from(key.encrypt(&encode(&self.requested_at), &plaintext));
+        let ciphertext = self.encrypt(&secret.map_or_else(|| mediator.own_key(KEY), verdict_key));
         let signature = mediator.sign(SIGNATURE, &encode(&(self.requested_at, &ciphertext)));
         SealedVerdict { requested_at: self.requested_at, ciphertext, signature }
+    }
+
+    /// Encryption is deterministic, so of a sealed verdict only the signature need be kept.
+    pub fn is_signed(&self, secret: &TradeSecret, signature: &Signature, by: &Verifier) -> bool {
+        let signed = encode(&(self.requested_at, self.encrypt(&verdict_key(secret))));
+        by.verify(SIGNATURE, &signed, signature).is_ok()
+    }
+
+    fn encrypt(&self, key: &SymmetricKey) -> Bytes {
+        let mut plaintext = Vec::new();
+        pad_into(&mut plaintext, &(self.root, self.decision), PADDED_BYTES);
+        key.encrypt(&encode(&self.requested_at), &plaintext).into()
     }
 }
 

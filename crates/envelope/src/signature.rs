@@ -45,7 +45,7 @@ pub struct Verifier {
 }
 
 impl Verifier {
-    pub(crate) fn new(key: [u8; 32]) -> Self {
+    pub fn new(key: [u8; 32]) -> Self {
         let point = CompressedEdwardsY(key).decompress();
         let is_sound = point.is_some_and(|it| !it.is_small_order() && it.compress().0 == key);
         Self { key: ParsedPublicKey::new(&ED25519, key).ok().filter(|_| is_sound) }

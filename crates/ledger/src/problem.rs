@@ -50,6 +50,8 @@ codes! {
     ForeignLeg "FOREIGN_LEG" false "Seal the trade with the client library, or have each side instruct its own node.",
     IdConflict "ID_CONFLICT" false "To retry, send the same terms with the same sealing key. For another trade, take a new id.",
     HistoryPruned "HISTORY_PRUNED" false "Ask from the earliest offset given or a later one. To start afresh, list the contracts, and follow the updates after that listing's offset.",
+    NotCommitted "NOT_COMMITTED" false "Only a committed trade has a receipt. Ask what became of it, and give its offset as the minimum.",
+    InvalidReceipt "INVALID_RECEIPT" false "Do not rely on it. If it is newer than your public keys, fetch those again.",
     InvalidProfile "INVALID_PROFILE" false "Correct the client's profile, or ask the node's operator for a new one.",
     // This send did not go out, or its fate is not known.
     NotReady "NOT_READY" true "Try again after the delay given.",

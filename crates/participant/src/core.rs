@@ -38,16 +38,16 @@ use commit::codec::decode;
 use commit::{Decision, Keyring, Message, MissingKey, Reason, Roster, SealedVerdict, Vote};
 use envelope::{PublicKeys, SecretKeys};
 use ledger::{Code, Offset, Outcome, Party, TradeKey};
-use seal::Directory;
+use seal::{Directory, Era};
 use store::{Overlay, Read, Store, StoreError, Transaction};
 use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission};
 
 use self::cache::Cache;
 pub use self::flights::Flight;
-use self::flights::{Flights, Stance};
+use self::flights::{Flights, Part, Stance};
 use self::needs::Resource;
 use self::queues::Queues;
-use crate::schema::{DIRECTORY, FLIGHTS, LAST_DELIVERY, POSITION, ROSTER};
+use crate::schema::{DIRECTORY, ERAS, FLIGHTS, LAST_DELIVERY, POSITION, PROOFS, Proof, ROSTER};
 use crate::{Context, Pruning, State};
 
 /// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
@@ -252,6 +252,8 @@ impl Step<'_> {
             Ok(Message::Notice) => self.on_notices(delivery)?,
             Ok(Message::Roster { roster, signature }) => {
                 if let Ok(roster) = Roster::open(delivery.sender, &roster, &signature, governance) {
+                    let era = Era::between(self.context.keyring.roster(), &roster);
+                    ERAS.put(&mut self.db, &delivery.timestamp, &era);
                     ROSTER.put(&mut self.db, &(), &roster);
                     self.context.keyring = self.context.keyring.with_roster(roster)?.into();
                 }
@@ -281,12 +283,14 @@ impl Step<'_> {
             None => Decision::Abort(Reason::Malformed),
         };
         let (requested_at, at) = (flight.requested_at, delivery.timestamp);
-        match (decision, flight.trade, flight.stance) {
-            (Decision::Commit, Some(trade), Stance::Approved) => {
+        match (decision, flight.trade.zip(flight.tree), flight.stance) {
+            (Decision::Commit, Some((trade, (_, secret))), Stance::Approved) => {
                 self.commit(&trade, requested_at, at)?;
+                let (Part { authority, seams, .. }, signature) = (trade, verdict.signature);
+                PROOFS.put(&mut self.db, &at, &Proof { authority, seams, secret, signature });
             }
             (Decision::Commit, ..) => return Err(Fault::UnapprovedCommit(requested_at)),
-            (Decision::Abort(reason), Some(trade), _) => {
+            (Decision::Abort(reason), Some((trade, _)), _) => {
                 self.abort(&trade, code(reason), requested_at, at)?;
             }
             (Decision::Abort(_), None, _) => {}

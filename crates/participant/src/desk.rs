@@ -7,6 +7,7 @@ mod errand;
 mod history;
 mod holdings;
 mod mandates;
+mod receipts;
 
 use std::time::Duration;
 

@@ -103,6 +103,11 @@ impl Entry {
         Self { previous: None, submitter, trade_id, outcome, legs: legs.collect() }
     }
 
+    /// Where each of its legs is in the trade.
+    pub fn places(&self) -> Vec<u8> {
+        self.legs.iter().map(|line| line.place).collect()
+    }
+
     /// About what it takes of a disk.
     pub fn rough_bytes(&self) -> usize {
         32 + self.legs.iter().map(|line| 40 + line.memo.as_str().len()).sum::<usize>()

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use commit::Roster;
 use commit::codec::encode;
+use commit::{Roster, TradeSecret};
+use envelope::Signature;
 use ledger::{
     Amount, Contract, ContractId, Instruction, Instrument, Leg, LotLabel, LotName, MandateTerms,
     Offset, Outcome, Party, TradeKey,
 };
-use seal::{Contribution, Directory, Terms};
+use seal::{Authority, Contribution, Directory, Era, Seams, Terms};
 use serde::{Deserialize, Serialize};
 use stream::{MemberId, OnceTag, Position};
 
@@ -21,6 +22,8 @@ pub const POSITION: Table<(), (MemberId, Position)> = Table::new(b'P');
 /// Even an envelope that changed nothing else stays in the log until a backup has passed it.
 pub const LAST_DELIVERY: Table<(), Offset> = Table::new(b'T');
 pub const ROSTER: Table<(), Roster> = Table::new(b'R');
+/// What each roster changed, so that old receipts can be verified. None is ever pruned.
+pub const ERAS: Table<Offset, Era> = Table::new(b'E');
 pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
 
 /// Undecided requests, by their timestamp.
@@ -31,6 +34,8 @@ pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
 pub const UPDATES: Table<EntryKey, Entry> = Table::new(b'u');
 /// The newest of those. Each names the one before, so a client that keeps up costs no scan.
 pub const LATEST_UPDATES: Table<Party, (Offset, Offset)> = Table::new(b'U');
+/// What a receipt needs beside those updates, by the offset of the commit.
+pub const PROOFS: Table<Offset, Proof> = Table::new(b'v');
 /// The offset of the last of a party's updates that has been pruned.
 pub const PRUNED_THROUGH: Table<Party, Offset> = Table::new(b'G');
 /// Holdings can be read as of this offset and later ones.
@@ -73,6 +78,15 @@ pub struct TradeRecord {
     pub parties: BTreeSet<Party>,
     /// At the submitter's node.
     pub terms: Option<Terms>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Proof {
+    pub authority: Authority,
+    pub seams: Seams,
+    pub secret: TradeSecret,
+    /// The mediator's, on the verdict.
+    pub signature: Signature,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,8 +2,8 @@
 //! core removes it together with a later batch.
 //!
 //! **Invariant:** pruning changes no vote and no commit, so replicas may prune at different moments,
-//! or not at all. It holds because the core reads none of what goes: updates, undo rows and contracts
-//! behind the front of their queue. It does read instructions and contributions, but takes one that
+//! or not at all. It holds because the core reads none of what goes: updates, proofs, undo rows and
+//! contracts behind the front of their queue. It does read instructions and contributions, but takes one that
 //! has lapsed for none at all, and the horizon is never later than what it has read.
 //!
 //! **Why a sweep may look at an old snapshot:** history up to the horizon never changes. An
@@ -23,11 +23,12 @@ use crate::entry::EntryKey;
 use crate::pool;
 use crate::schema::{
     Account, CONTRACTS, CONTRIBUTIONS, CONTRIBUTORS, DIRECTORY, HOLDINGS, HORIZON, INSTRUCTIONS,
-    POSITION, PRUNED_THROUGH, SIDES, Side, TRADES, UNDO, UPDATES,
+    POSITION, PROOFS, PRUNED_THROUGH, SIDES, Side, TRADES, UNDO, UPDATES,
 };
 
-/// About what a row other than an update takes of a disk.
+/// About what a row other than an update or a proof takes of a disk.
 const SMALL_ROW_BYTES: u64 = 32;
+const PROOF_BYTES: u64 = 200;
 
 /// One pass over a store.
 pub struct Sweep {
@@ -42,6 +43,7 @@ enum Stage {
         party: usize,
         after: Offset,
     },
+    Proofs(Offset),
     /// With a place up to which that account's contracts have been dealt with.
     Contracts(Option<(Account, u64)>),
     Undo(Option<(Account, Offset)>),
@@ -57,6 +59,7 @@ pub struct Pruning {
     horizon: Offset,
     /// Of one party, oldest first.
     updates: Vec<EntryKey>,
+    proofs: Vec<Offset>,
     contracts: Vec<(Account, Range<u64>)>,
     undo: Vec<(Account, Offset)>,
     instructions: Vec<(TradeKey, Party)>,
@@ -90,12 +93,17 @@ impl Sweep {
         let mut found = Pruning { horizon, ..Pruning::default() };
         self.stage = match &self.stage {
             &Stage::Updates { party, after } => match self.parties.get(party) {
-                None => Stage::Contracts(None),
+                None => Stage::Proofs(Offset::ZERO),
                 Some(name) => match found.find_updates(db, name, after, rows)? {
                     Some(after) => Stage::Updates { party, after },
                     None => Stage::Updates { party: party + 1, after: Offset::ZERO },
                 },
             },
+            Stage::Proofs(from) => {
+                let scan = PROOFS.between(db, from, &horizon);
+                let next = sift(scan, rows, &mut found.proofs, |_, _| true)?;
+                next.map_or(Stage::Contracts(None), Stage::Proofs)
+            }
             Stage::Contracts(from) => match found.find_contracts(db, from.as_ref(), rows)? {
                 None => Stage::Undo(None),
                 next => Stage::Contracts(next),
@@ -126,10 +134,10 @@ impl Sweep {
         Ok(Some(found))
     }
 
-    /// Where the updates were that it has found. They are the bulk of all that is pruned.
+    /// Where the updates and proofs were that it has found. They are the bulk of all that is pruned.
     pub fn emptied(&self) -> impl Iterator<Item = Range<Vec<u8>>> {
         let keys = |party: &Party| UPDATES.keys(party, &(party.clone(), self.horizon));
-        self.parties.iter().map(keys)
+        self.parties.iter().map(keys).chain([PROOFS.keys(&(), &self.horizon)])
     }
 }
 
@@ -156,7 +164,7 @@ impl Pruning {
     /// About how much it removes, which is zero only if it removes nothing.
     pub fn bytes(&self) -> u64 {
         let others = self.undo.len() + self.instructions.len() + self.contributions.len();
-        self.bytes + SMALL_ROW_BYTES * others as u64
+        self.bytes + PROOF_BYTES * self.proofs.len() as u64 + SMALL_ROW_BYTES * others as u64
     }
 
     /// Returns the offset after which there are more. Updates that share an offset are never parted.
@@ -222,6 +230,7 @@ impl Pruning {
             PRUNED_THROUGH.put(db, party, through);
         }
         self.updates.iter().for_each(|key| UPDATES.delete(db, key));
+        self.proofs.iter().for_each(|key| PROOFS.delete(db, key));
         self.undo.iter().for_each(|key| UNDO.delete(db, key));
         for (account, places) in self.contracts {
             places.for_each(|place| CONTRACTS.delete(db, &(account.clone(), place)));

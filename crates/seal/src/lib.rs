@@ -3,19 +3,26 @@
 //! No node is ever handed a leg that does not concern it. A whole trade is split by [`seal`], in
 //! the client or, if every leg concerns it, in the node. An instructed trade is never whole: each
 //! sender's node makes a [`Contribution`], and the coordinator's node [`assemble`]s them unread.
-//! Either way, a recipient gets a [`View`], which it [`open`]s.
+//! Either way, a recipient gets a [`View`], which it [`open`]s. Once the trade has committed, a
+//! party can show its own part of that view to anybody, as a [`Receipt`].
 //!
 //! Everything here is a pure function of its arguments.
 
+mod eras;
 mod indexed;
 mod instructed;
+mod receipt;
 mod registry;
 mod sealed;
 mod view;
 
 pub use envelope::Channels;
+pub use eras::{ConsortiumKeys, Era};
 pub use indexed::Indexed;
 pub use instructed::{Contribution, assemble, coordination_terms};
+pub use receipt::{Excerpt, Finality, Receipt};
 pub use registry::{Directory, Listing, Registry};
 pub use sealed::{Draft, Sealed, SealingKey, seal};
-pub use view::{Authority, Contents, Header, Opened, PlacedParcel, Salted, Terms, View, open};
+pub use view::{
+    Authority, Contents, Header, Opened, PlacedParcel, Salted, Seams, Terms, View, open,
+};

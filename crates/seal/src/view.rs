@@ -34,7 +34,7 @@ pub enum Authority {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms(pub(crate) [u8; 32]);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salted<T> {
     pub salt: Salt,
     pub value: T,
@@ -88,6 +88,18 @@ pub struct Opened {
     pub terms: Option<Terms>,
     /// The header's expiry, or that of a sender's instruction if it is earlier.
     pub expires_at: Offset,
+    pub seams: Seams,
+}
+
+/// What it takes, beside a reader's legs and the trade's name, to rebuild the top of the tree.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Seams {
+    /// As the header has it.
+    pub expires_at: Offset,
+    pub header_salt: Salt,
+    /// In the order of the legs.
+    pub leg_salts: Vec<Salt>,
+    pub blinding: Blinding,
 }
 
 /// Decrypts what was sealed for a participant, and rebuilds the root from it.
@@ -119,6 +131,12 @@ pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Op
     Ok(Opened {
         root: Root::new(view.blinding.top(&shown).ok_or(Malformed)?, &view.secret),
         secret: view.secret,
+        seams: Seams {
+            expires_at: header.expires_at,
+            header_salt: view.header.salt,
+            leg_salts: legs.iter().map(|(_, leg)| leg.salt).collect(),
+            blinding: view.blinding,
+        },
         header: view.header.value,
         legs: legs.into_iter().map(|(index, leg)| (index, leg.value)).collect(),
         terms: view.terms,

@@ -34,6 +34,7 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         (Group::Outcomes, "TIMED_OUT"),
         (Group::Outcomes, "INSUFFICIENT_FUNDS"),
         (Group::Outcomes, "UNKNOWN_LOT"),
+        (Group::Checked, "receipts verified"),
         (Group::Checked, "votes cast again"),
         (Group::Checked, "envelopes of several votes"),
     ]) {

@@ -4,6 +4,7 @@
 //! as everyone else, and learns nothing of the rest but how many there are. Every kind of hash
 //! has a key of its own, so that none can pass for another.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
@@ -84,18 +85,30 @@ pub struct Blinding {
 
 impl Blinding {
     pub fn new(leaves: &[Hash], is_shown: impl Fn(usize) -> bool) -> Self {
-        let mut hidden = Vec::new();
-        let mut spans = Vec::new();
-        spans.push(0..leaves.len());
-        while let Some(span) = spans.pop() {
-            if !span.clone().any(&is_shown) {
-                hidden.push(subtree(&leaves[span]));
-            } else if span.len() > 1 {
-                let (left, right) = halves(span);
-                spans.extend([right, left]);
-            }
-        }
-        Self { leaf_count: count(leaves), hidden }
+        let hidden = hidden_spans(leaves.len(), is_shown).map(|span| subtree(&leaves[span]));
+        Self { leaf_count: count(leaves), hidden: hidden.collect() }
+    }
+
+    pub fn from_hashes(leaf_count: u8, hidden: Vec<Hash>) -> Self {
+        Self { leaf_count, hidden }
+    }
+
+    /// Each hash, with the leaves that it stands for.
+    pub fn hidden(
+        &self,
+        is_shown: impl Fn(usize) -> bool,
+    ) -> impl Iterator<Item = (Range<usize>, Hash)> {
+        hidden_spans(self.leaf_count(), is_shown).zip(self.hidden.iter().copied())
+    }
+
+    /// For a reader who is shown only some of `shown`. It is just what [`Self::new`] would make, so
+    /// it does not tell which other leaves its maker had seen.
+    pub fn narrow(&self, shown: &[(usize, Hash)], is_kept: impl Fn(usize) -> bool) -> Option<Self> {
+        let hidden = self.hidden(|leaf| shown.iter().any(|(index, _)| *index == leaf));
+        let known = hidden.chain(shown.iter().map(|&(index, hash)| (index..index + 1, hash)));
+        let known = known.map(|(span, hash)| ((span.start, span.end), hash)).collect();
+        let hidden = hidden_spans(self.leaf_count(), is_kept).map(|span| combine(span, &known));
+        Some(Self { leaf_count: self.leaf_count, hidden: hidden.collect::<Option<_>>()? })
     }
 
     pub fn leaf_count(&self) -> usize {
@@ -113,6 +126,33 @@ impl Blinding {
         let whole = rebuild(0..self.leaf_count(), shown, &mut hidden)?;
         hidden.next().is_none().then(|| hash(Kind::Top, &[self.leaf_count], &whole.0))
     }
+}
+
+/// The largest subtrees in which no leaf is shown, from left to right.
+fn hidden_spans(
+    leaf_count: usize,
+    is_shown: impl Fn(usize) -> bool,
+) -> impl Iterator<Item = Range<usize>> {
+    let mut spans = Vec::new();
+    spans.push(0..leaf_count);
+    std::iter::from_fn(move || {
+        loop {
+            let span = spans.pop()?;
+            if !span.clone().any(&is_shown) {
+                return Some(span);
+            } else if span.len() > 1 {
+                let (left, right) = halves(span);
+                spans.extend([right, left]);
+            }
+        }
+    })
+}
+
+fn combine(span: Range<usize>, known: &BTreeMap<(usize, usize), Hash>) -> Option<Hash> {
+    known.get(&(span.start, span.end)).copied().or_else(|| {
+        let (left, right) = (span.len() > 1).then(|| halves(span))?;
+        Some(hash(Kind::Branch, &combine(left, known)?.0, &combine(right, known)?.0))
+    })
 }
 
 fn rebuild(
@@ -170,6 +210,13 @@ mod tests {
         fn every_reader_rebuilds_the_same_top(mask in masks()) {
             let (leaves, shown, blinding) = tree_and_shown(&mask);
             prop_assert_eq!(blinding.top(&shown), Some(top(&leaves)));
+        }
+
+        #[test]
+        fn a_narrowed_blinding_shows_no_trace_of_the_wider(mask in masks(), kept: u128) {
+            let (leaves, shown, blinding) = tree_and_shown(&mask);
+            let is_kept = |index: usize| index == 0 || (mask[index] && kept >> index & 1 == 1);
+            prop_assert_eq!(blinding.narrow(&shown, is_kept), Some(Blinding::new(&leaves, is_kept)));
         }
 
         #[test]

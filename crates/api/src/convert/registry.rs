@@ -22,23 +22,13 @@ impl v1::GetRegistryResponse {
             sealing_key: keys.sealing.to_vec().into(),
             pairing_key: keys.pairing.to_vec().into(),
         });
-        let parties = (directory.parties.iter())
-            .map(|(name, host)| v1::Party { name: name.to_string(), host: host.0.into() });
-        let instruments = directory.instruments.iter().map(|(name, listing)| {
-            let kind = match listing.kind {
-                InstrumentKind::Cash => Kind::Cash,
-                InstrumentKind::Bond => Kind::Bond,
-                InstrumentKind::Fund => Kind::Fund,
-            };
-            let (name, issuer) = (name.to_string(), listing.issuer.to_string());
-            v1::Instrument { name, kind: kind.into(), issuer }
-        });
+        let (parties, instruments) = write_directory(directory);
         Self {
             offset: offset.0,
             decision_timeout_ms: roster.decision_timeout.as_millis().try_into().unwrap_or(u32::MAX),
             members: members.collect(),
-            parties: parties.collect(),
-            instruments: instruments.collect(),
+            parties,
+            instruments,
             this_member: this_member.0.into(),
         }
     }
@@ -58,28 +48,50 @@ impl TryFrom<v1::GetRegistryResponse> for Registry {
             };
             roster.members.insert(member_id(member.id)?, Member { name: member.name, keys });
         }
-        let mut directory = Directory::default();
-        for party in answer.parties {
-            directory.parties.insert(party.name.parse()?, member_id(party.host)?);
-        }
-        for instrument in answer.instruments {
-            let kind = match Kind::try_from(instrument.kind).map_err(|_| garbled("kind"))? {
-                Kind::Cash => InstrumentKind::Cash,
-                Kind::Bond => InstrumentKind::Bond,
-                Kind::Fund => InstrumentKind::Fund,
-            };
-            let listing = Listing { kind, issuer: instrument.issuer.parse()? };
-            directory.instruments.insert(instrument.name.parse()?, listing);
-        }
-        Ok(Self { roster, directory })
+        Ok(Self { roster, directory: read_directory(answer.parties, answer.instruments)? })
     }
 }
 
-fn member_id(id: u32) -> Result<MemberId, Problem> {
+pub(super) fn write_directory(directory: &Directory) -> (Vec<v1::Party>, Vec<v1::Instrument>) {
+    let parties = (directory.parties.iter())
+        .map(|(name, host)| v1::Party { name: name.to_string(), host: host.0.into() });
+    let instruments = directory.instruments.iter().map(|(name, listing)| {
+        let kind = match listing.kind {
+            InstrumentKind::Cash => Kind::Cash,
+            InstrumentKind::Bond => Kind::Bond,
+            InstrumentKind::Fund => Kind::Fund,
+        };
+        let (name, issuer) = (name.to_string(), listing.issuer.to_string());
+        v1::Instrument { name, kind: kind.into(), issuer }
+    });
+    (parties.collect(), instruments.collect())
+}
+
+pub(super) fn read_directory(
+    parties: Vec<v1::Party>,
+    instruments: Vec<v1::Instrument>,
+) -> Result<Directory, Problem> {
+    let mut directory = Directory::default();
+    for party in parties {
+        directory.parties.insert(party.name.parse()?, member_id(party.host)?);
+    }
+    for instrument in instruments {
+        let kind = match Kind::try_from(instrument.kind).map_err(|_| garbled("kind"))? {
+            Kind::Cash => InstrumentKind::Cash,
+            Kind::Bond => InstrumentKind::Bond,
+            Kind::Fund => InstrumentKind::Fund,
+        };
+        let listing = Listing { kind, issuer: instrument.issuer.parse()? };
+        directory.instruments.insert(instrument.name.parse()?, listing);
+    }
+    Ok(directory)
+}
+
+pub(super) fn member_id(id: u32) -> Result<MemberId, Problem> {
     id.try_into().map(MemberId).map_err(|_| garbled("member id"))
 }
 
-fn key(bytes: &[u8]) -> Result<[u8; 32], Problem> {
+pub(super) fn key(bytes: &[u8]) -> Result<[u8; 32], Problem> {
     bytes.try_into().map_err(|_| garbled("key"))
 }
 

@@ -58,8 +58,8 @@ impl Step<'_> {
         flight.tree = Some((view.root, view.secret));
         self.check_is_new_trade(&view, &part, request)?;
 
-        let Opened { header, terms, legs, .. } = view;
-        let trade = Part { key: header.key, authority: header.authority, terms, legs };
+        let Opened { header, terms, legs, seams, .. } = view;
+        let trade = Part { key: header.key, authority: header.authority, terms, legs, seams };
         let trade = flight.trade.insert(trade);
         self.take_id(trade, request)?;
 

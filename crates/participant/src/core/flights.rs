@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use commit::{Ballot, Reason, Root, TradeSecret};
 use ledger::{Leg, Offset, TradeKey};
-use seal::{Authority, Terms};
+use seal::{Authority, Seams, Terms};
 use serde::{Deserialize, Serialize};
 
 use super::needs::Needs;
@@ -39,6 +39,7 @@ pub struct Part {
     pub terms: Option<Terms>,
     /// Each with its place in the trade.
     pub legs: Vec<(u8, Leg)>,
+    pub seams: Seams,
 }
 
 impl Part {

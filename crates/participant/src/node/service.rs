@@ -208,6 +208,25 @@ impl Ledger for Service {
         .await
     }
 
+    async fn get_receipt(&self, request: Request<v1::GetReceiptRequest>) -> Reply<v1::Receipt> {
+        self.answer(request, async |caller, body| {
+            let party = caller.reading(&body.party)?;
+            let submitter = optional(&body.submitter)?.unwrap_or_else(|| party.clone());
+            let key = TradeKey { submitter, id: body.trade_id.parse()? };
+            self.shared.reach(Offset(body.min_offset)).await?;
+            self.shared.ask(|desk| desk.finality_receipt(&party, &key))
+        })
+        .await
+    }
+
+    async fn get_public_keys(
+        &self,
+        request: Request<v1::GetPublicKeysRequest>,
+    ) -> Reply<v1::PublicKeys> {
+        let read = |desk: &Desk, _| desk.public_keys();
+        self.answer(request, async |_, _| Ok(self.shared.read(ReadAt::Latest, read).await?.1)).await
+    }
+
     async fn set_mandates(
         &self,
         request: Request<v1::SetMandatesRequest>,

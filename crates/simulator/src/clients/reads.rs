@@ -1,6 +1,6 @@
 //! Following updates, and reading holdings now and as of earlier offsets.
 
-use ledger::{Offset, Problem, TradeKey};
+use ledger::{Offset, Outcome, Party, Problem, TradeKey, TradeState};
 use participant::{Desk, DeskError, Holdings};
 use workload::check::{self, Answer, Batch, Fingerprint, Found, Read, Request, Stream, Update};
 use workload::driver::names::{Ids, Stranger, each, outcome};
@@ -10,6 +10,7 @@ use super::orders::{now_us, said};
 use super::{Clients, is_running, pick_node};
 use crate::environment::{Breach, Checked, Environment, require};
 use crate::nodes::{HostileNode, Nodes, ParticipantNode};
+use crate::tally::Group;
 
 fn stranger(what: Stranger) -> Breach {
     Breach(format!("a node showed {what}, which no client knows"))
@@ -205,6 +206,7 @@ impl Clients {
         if let Some(status) =
             if_ready(node.ask(|it| it.status(&name, &key, Some(deal.expires_at)))?)?
         {
+            check_receipt(env, node, &name, &key, &status.state)?;
             let answer = Answer {
                 trade: TradeIndex(index as u32),
                 party,
@@ -216,6 +218,37 @@ impl Clients {
         }
         Ok(())
     }
+}
+
+/// A party has a receipt exactly for what it shows as committed, and the receipt says the same.
+fn check_receipt(
+    env: &mut Environment,
+    node: &ParticipantNode,
+    party: &Party,
+    key: &TradeKey,
+    state: &TradeState,
+) -> Checked {
+    let answer = node.ask(|desk| Ok((desk.finality_receipt(party, key)?, desk.public_keys()?)))?;
+    let update = match state {
+        TradeState::Decided(update) if update.outcome == Outcome::Committed => update,
+        _ => {
+            let is_refused = answer.is_err_and(|it| it.code == ledger::Code::NotCommitted);
+            require!(is_refused, "{party} is not refused a receipt for {key:?}");
+            return Ok(());
+        }
+    };
+    if pruned_through(env, node, Some(Offset(update.offset.0 - 1)), &answer)?.is_some() {
+        return Ok(());
+    }
+    let verified = answer.and_then(|(receipt, keys)| receipt.verify(&keys).map(|_| receipt));
+    let finality = verified.map_err(|it| Breach(format!("{key:?} has no receipt: {it}")))?.finality;
+    require!(
+        finality.committed_at == update.offset
+            && finality.trade.legs.iter().map(|(_, leg)| &leg.value).eq(&update.legs),
+        "the receipt of {party} for {key:?} is not what its update says"
+    );
+    env.tally.count(Group::Checked, "receipts verified");
+    Ok(())
 }
 
 fn read(env: &Environment, node: &ParticipantNode, query: Query) -> Checked<Option<Read>> {

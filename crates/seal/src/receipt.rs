@@ -1,0 +1,135 @@
+//! A finality receipt: one party's part of a committed trade, for a reader who is no member.
+//!
+//! **Why its legs committed:** they hash to a root on which the mediator signed a commit, which it
+//! does only once every confirmer of every leaf has approved. The verifier works out the confirmers
+//! from its own directory, so a tree in which a member confirms another's payment has another root.
+//!
+//! **Why that verdict was sequenced:** a member gets verdicts from the committed log alone. One that
+//! was signed and then expired never leaves the mediator and the sequencer. And if one of those
+//! leaked it, the party's node would still have to sign that it saw the commit.
+//!
+//! **When:** the mediator signed the request's timestamp, and no verdict is sequenced later than one
+//! decision timeout after that. The exact offset in between is the word of the party's node.
+
+use commit::codec::encode;
+use commit::{Decision, Root, TradeSecret, Verdict};
+use envelope::{Purpose, SecretKeys, Signature};
+use ledger::{Code, Leg, Offset, Party, Problem};
+use serde::Serialize;
+use stream::MemberId;
+use tree::{Blinding, Hash};
+
+use crate::{ConsortiumKeys, Directory, Header, Salted};
+
+const PURPOSE: Purpose = "harbourline receipt";
+
+/// A trade's tree, with some legs open and the others as hashes.
+#[derive(Clone, Serialize)]
+pub struct Excerpt {
+    pub header: Salted<Header>,
+    /// Each with its index in the tree, ascending.
+    pub legs: Vec<(u8, Salted<Leg>)>,
+    pub blinding: Blinding,
+    pub secret: TradeSecret,
+}
+
+impl Excerpt {
+    /// `None` unless it holds together.
+    pub fn root(&self, directory: &Directory) -> Option<Root> {
+        Some(Root::new(self.blinding.top(&self.leaves(directory)?)?, &self.secret))
+    }
+
+    /// Hides every leg of which `party` is no stakeholder.
+    pub fn narrow_to(mut self, party: &Party, directory: &Directory) -> Option<Self> {
+        let leaves = self.leaves(directory)?;
+        self.legs.retain(|(_, leg)| concerns(&leg.value, party, directory));
+        self.blinding = self.blinding.narrow(&leaves, |index| self.shows(index))?;
+        Some(self)
+    }
+
+    pub fn shows(&self, leaf: usize) -> bool {
+        leaf == 0 || self.legs.iter().any(|(index, _)| usize::from(*index) == leaf)
+    }
+
+    /// Of the whole trade.
+    pub fn leg_count(&self) -> usize {
+        self.blinding.leaf_count().saturating_sub(1)
+    }
+
+    fn leaves(&self, directory: &Directory) -> Option<Vec<(usize, Hash)>> {
+        let submitter_host = directory.host(&self.header.value.key.submitter).ok()?;
+        let mut leaves = vec![(0, self.header.blind([submitter_host].into()).hash())];
+        for (index, leg) in &self.legs {
+            let confirmers = directory.confirmers(&leg.value).ok()?;
+            leaves.push((usize::from(*index), leg.blind(confirmers).hash()));
+        }
+        Some(leaves)
+    }
+}
+
+fn concerns(leg: &Leg, party: &Party, directory: &Directory) -> bool {
+    leg.has_side(party) || directory.issuer(&leg.instrument).is_ok_and(|issuer| issuer == party)
+}
+
+/// What a receipt says. None of it is known to be so until [`Receipt::verify`] has passed.
+#[derive(Clone, Serialize)]
+pub struct Finality {
+    pub party: Party,
+    pub trade: Excerpt,
+    pub root: Root,
+    pub requested_at: Offset,
+    pub committed_at: Offset,
+    pub mediator_signature: Signature,
+}
+
+impl Finality {
+    pub fn sign(self, host: &SecretKeys) -> Receipt {
+        Receipt { host_signature: host.sign(PURPOSE, &encode(&self)), finality: self }
+    }
+}
+
+#[derive(Clone)]
+pub struct Receipt {
+    pub finality: Finality,
+    pub host_signature: Signature,
+}
+
+impl Receipt {
+    /// Returns the latest offset at which the trade can have committed, whatever the party's node
+    /// says.
+    pub fn verify(&self, keys: &ConsortiumKeys) -> Result<Offset, Problem> {
+        let invalid = |why: &str| Problem::new(Code::InvalidReceipt, why);
+        let require = |holds: bool, why| if holds { Ok(()) } else { Err(invalid(why)) };
+        let Finality { party, trade, mediator_signature, .. } = &self.finality;
+        let Finality { root, requested_at, committed_at, .. } = self.finality;
+        let directory = &keys.directory;
+
+        require(trade.root(directory) == Some(root), "Its legs do not hash to its root")?;
+        let deadline = keys.deadline(requested_at);
+        let deadline = deadline.ok_or_else(|| invalid("The public keys begin after its trade"))?;
+        require(
+            requested_at < committed_at && committed_at <= deadline,
+            "Its trade cannot have committed at that time",
+        )?;
+
+        let verdict = Verdict { requested_at, root, decision: Decision::Commit };
+        let mediators = keys.verifiers(MemberId::MEDIATOR, requested_at..=committed_at);
+        require(
+            mediators.iter().any(|key| verdict.is_signed(&trade.secret, mediator_signature, key)),
+            "The mediator has not signed a commit of this trade",
+        )?;
+
+        let is_party = trade.legs.iter().all(|(_, leg)| concerns(&leg.value, party, directory))
+            && (!trade.legs.is_empty() || trade.header.value.key.submitter == *party);
+        let host = directory.host(party).ok().filter(|_| is_party);
+        let host = host.ok_or_else(|| invalid("Its legs are not those of its party"))?;
+        // A node signs with the key that it has when the receipt is asked for.
+        let (hosts, signed) =
+            (keys.verifiers(host, committed_at..=Offset::MAX), encode(&self.finality));
+        require(
+            hosts.iter().any(|key| key.verify(PURPOSE, &signed, &self.host_signature).is_ok()),
+            "The party's node has not signed it",
+        )?;
+        Ok(deadline)
+    }
+}
