@@ -1,6 +1,7 @@
 //! Between the API's messages and the ledger's types, in both directions.
 
 mod holdings;
+mod instructions;
 mod mandates;
 mod receipts;
 mod registry;
@@ -9,6 +10,7 @@ mod trades;
 use std::str::FromStr;
 
 pub use holdings::ReadAt;
+pub use instructions::term_fields;
 use ledger::{Code, Problem};
 
 pub fn convert_all<A, B: From<A>>(items: impl IntoIterator<Item = A>) -> Vec<B> {

@@ -8,7 +8,7 @@ mod status;
 pub mod token;
 pub mod v1;
 
-pub use convert::{ReadAt, convert_all, optional, try_convert_all};
+pub use convert::{ReadAt, convert_all, optional, term_fields, try_convert_all};
 pub use status::{
     PROBLEM_TRAILER, explain_refusal, explain_status, request_too_large, to_problem, to_status,
 };

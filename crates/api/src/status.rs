@@ -63,7 +63,7 @@ fn grpc_code(code: Code) -> tonic::Code {
     match code {
         Code::InvalidName | Code::InvalidAmount | Code::InvalidRequest => Grpc::InvalidArgument,
         Code::TooLarge | Code::HistoryPruned => Grpc::OutOfRange,
-        Code::UnknownParty | Code::UnknownInstrument => Grpc::NotFound,
+        Code::UnknownParty | Code::UnknownInstrument | Code::UnknownInstruction => Grpc::NotFound,
         Code::Unauthenticated => Grpc::Unauthenticated,
         Code::PermissionDenied => Grpc::PermissionDenied,
         Code::IdConflict => Grpc::AlreadyExists,

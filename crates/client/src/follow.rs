@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use api::{try_convert_all, v1};
 use futures::stream::{self, BoxStream, StreamExt};
-use ledger::{Offset, Party, Problem, Update};
+use ledger::{Allegement, Offset, Party, Problem, Update};
 use tonic::Streaming;
 
 use crate::client::rpc;
@@ -23,6 +23,8 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 pub struct UpdateBatch {
     /// In offset order. There may be none.
     pub updates: Vec<Update>,
+    /// In offset order. Only [`Client::follow_with_allegements`] has any.
+    pub allegements: Vec<Allegement>,
     /// Every update up to and including here has now been delivered. Resume from this.
     pub offset: Offset,
 }
@@ -36,10 +38,28 @@ impl Client {
         party: &Party,
         after: Offset,
     ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
-        let silence = self.allowed_silence();
+        self.stream(party, after, false)
+    }
+
+    /// [`follow`](Self::follow), and be told when another party's instruction awaits this one.
+    pub fn follow_with_allegements(
+        &self,
+        party: &Party,
+        after: Offset,
+    ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
+        self.stream(party, after, true)
+    }
+
+    fn stream(
+        &self,
+        party: &Party,
+        after: Offset,
+        allegements: bool,
+    ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
+        let (silence, stalled_for) = (self.allowed_silence(), Duration::ZERO);
         let (client, party) = (self.clone(), party.clone());
         let follower =
-            Follower { client, party, after, open: None, silence, stalled_for: Duration::ZERO };
+            Follower { client, party, after, allegements, open: None, silence, stalled_for };
         let batches = stream::try_unfold(follower, |mut follower| async move {
             Ok(Some((follower.next().await?, follower)))
         });
@@ -55,6 +75,7 @@ struct Follower {
     client: Client,
     party: Party,
     after: Offset,
+    allegements: bool,
     /// The current stream, and the client's turn in which it was opened.
     open: Option<(Streaming<v1::UpdateBatch>, usize)>,
     silence: Duration,
@@ -87,7 +108,8 @@ impl Follower {
             Some(open) => open,
             closed => {
                 let (party, after) = (self.party.to_string(), self.after.0);
-                let request = v1::FollowUpdatesRequest { party, after };
+                let request =
+                    v1::FollowUpdatesRequest { party, after, allegements: self.allegements };
                 let stream = self.client.call(request, rpc!(follow_updates)).await?;
                 closed.insert((stream, self.client.turn()))
             }
@@ -115,6 +137,7 @@ impl Follower {
             self.after = self.client.observe(batch.offset);
             (self.silence, self.stalled_for) = (self.client.allowed_silence(), Duration::ZERO);
         }
-        Ok(UpdateBatch { updates: try_convert_all(batch.updates)?, offset })
+        let allegements = try_convert_all(batch.allegements)?;
+        Ok(UpdateBatch { updates: try_convert_all(batch.updates)?, allegements, offset })
     }
 }

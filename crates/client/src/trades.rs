@@ -1,10 +1,10 @@
 //! The three ways in, and a trade's status.
 
 use api::v1::exchange_request::Call;
-use api::{convert_all, v1};
+use api::{convert_all, term_fields, v1};
 use bytes::Bytes;
 use ledger::{
-    Code, Coordination, Instruction, Offset, Party, Problem, Trade, TradeKey, TradeStatus,
+    Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeStatus,
 };
 use seal::Registry;
 
@@ -90,7 +90,8 @@ impl Client {
         self.settle_by(&order.into(), expires_at).await
     }
 
-    /// [`settle`](Self::settle), with an expiry that the caller has fixed.
+    /// [`settle`](Self::settle), with an expiry that the caller has fixed. The nodes do not try again
+    /// after an abort: for that, [`instruct`](Self::instruct) with [`Term::SettleBy`].
     pub async fn settle_by(
         &self,
         order: &Order,
@@ -148,38 +149,42 @@ impl Client {
         self.status(self.hand_in(Call::Submit(request)).await?)
     }
 
-    /// Sends an [`Order::Instruction`].
+    /// Sends an [`Order::Instruction`], with an expiry or with [`Term::SettleBy`].
     pub async fn instruct(
         &self,
         instruction: &Instruction,
-        expires_at: Offset,
+        term: impl Into<Term>,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
         // A leg that is not the party's own must not reach its node, even to be refused there.
         instruction.check()?;
+        let (expires_at, settle_by) = term_fields(term.into());
         let request = v1::InstructRequest {
             party: instruction.party.to_string(),
             coordinator: instruction.key.submitter.to_string(),
             trade_id: instruction.key.id.to_string(),
             legs: convert_all(instruction.legs.iter().cloned()),
-            expires_at: fixed(expires_at),
+            expires_at,
+            settle_by,
             wait: wait == Wait::ForOutcome,
         };
         self.status(self.hand_in(Call::Instruct(request)).await?)
     }
 
-    /// Sends an [`Order::Coordination`].
+    /// Sends an [`Order::Coordination`], with an expiry or with [`Term::SettleBy`].
     pub async fn coordinate(
         &self,
         coordination: &Coordination,
-        expires_at: Offset,
+        term: impl Into<Term>,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
+        let (expires_at, settle_by) = term_fields(term.into());
         let request = v1::CoordinateRequest {
             coordinator: coordination.key.submitter.to_string(),
             trade_id: coordination.key.id.to_string(),
             sides: coordination.sides.iter().map(Party::to_string).collect(),
-            expires_at: fixed(expires_at),
+            expires_at,
+            settle_by,
             wait: wait == Wait::ForOutcome,
         };
         self.status(self.hand_in(Call::Coordinate(request)).await?)

@@ -63,6 +63,8 @@ enum Command {
     Instruct(commands::instruct::Arguments),
     /// Submit a trade once all of its sides have instructed
     Coordinate(commands::coordinate::Arguments),
+    /// List, show or cancel instructions, and see what each is waiting for
+    Instructions(commands::instructions::Arguments),
     /// Grant, revoke or list another party's right to submit your trades
     Mandate(commands::mandate::Arguments),
     /// Show what became of a trade, or whom it is waiting for
@@ -118,6 +120,7 @@ impl Command {
             Self::Redeem(arguments) => commands::redeem::run(arguments, output),
             Self::Instruct(arguments) => commands::instruct::run(arguments, output),
             Self::Coordinate(arguments) => commands::coordinate::run(arguments, output),
+            Self::Instructions(arguments) => commands::instructions::run(arguments, output),
             Self::Mandate(arguments) => commands::mandate::run(arguments, output),
             Self::Trade(arguments) => commands::trade::run(arguments, output),
             Self::Updates(arguments) => commands::updates::run(arguments, output),

@@ -5,6 +5,7 @@
 
 mod amount;
 mod contract;
+mod life;
 mod mandate;
 mod names;
 mod outcome;
@@ -13,6 +14,9 @@ mod trade;
 
 pub use amount::Amount;
 pub use contract::{Balance, Contract, ContractId, ContractRun, LotName};
+pub use life::{
+    Allegement, Attempt, InstructionState, InstructionStatus, MAX_ATTEMPTS, Obstacle, Term,
+};
 pub use mandate::{MAX_MANDATE_CHANGES, Mandate, MandateTerms, Revocation};
 pub use names::{Instrument, InstrumentKind, LotLabel, Party, TradeId};
 pub use outcome::{Confirmer, InFlight, Outcome, TradeState, TradeStatus, Update};

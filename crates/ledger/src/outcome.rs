@@ -79,7 +79,9 @@ impl TradeState {
     /// Why the trade will never commit, if it never will.
     pub fn problem(&self) -> Option<Problem> {
         match self {
-            Self::Decided(Update { outcome: Outcome::Aborted(code), .. }) => Some((*code).into()),
+            Self::Decided(Update { outcome: Outcome::Aborted(code), trade_id, .. }) => {
+                Some(Problem::of_abort(*code, trade_id))
+            }
             Self::Refused => Some(Code::Expired.into()),
             _ => None,
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::Offset;
+use crate::{Offset, TradeId};
 
 macro_rules! codes {
     ($($variant:ident $name:literal $retryable:literal $advice:literal,)*) => {
@@ -52,6 +52,9 @@ codes! {
     HistoryPruned "HISTORY_PRUNED" false "Ask from the earliest offset given or a later one. To start afresh, list the contracts, and follow the updates after that listing's offset.",
     NotCommitted "NOT_COMMITTED" false "Only a committed trade has a receipt. Ask what became of it, and give its offset as the minimum.",
     InvalidReceipt "INVALID_RECEIPT" false "Do not rely on it. If it is newer than your public keys, fetch those again.",
+    UnknownInstruction "UNKNOWN_INSTRUCTION" false "Check the coordinator and the id. An instruction is known once `Instruct` has answered.",
+    TooLate "TOO_LATE" false "Read the instruction's status to see how it ends.",
+    Cancelled "CANCELLED" false "Instruct under a new id.",
     InvalidProfile "INVALID_PROFILE" false "Correct the client's profile, or ask the node's operator for a new one.",
     // This send did not go out, or its fate is not known.
     NotReady "NOT_READY" true "Try again after the delay given.",
@@ -115,6 +118,15 @@ impl Problem {
     /// `what` is a sentence without its full stop. The code's advice follows it.
     pub fn new(code: Code, what: impl fmt::Display) -> Self {
         Self { message: format!("{what}. {}", code.advice()), ..code.into() }
+    }
+
+    /// The usual advice, to submit afresh, would pay twice if the nodes try again too.
+    pub fn of_abort(code: Code, trade: &TradeId) -> Self {
+        if !trade.is_attempt() {
+            return code.into();
+        }
+        let advice = "This was one attempt. Its instruction's status says whether another follows.";
+        Self { message: advice.into(), ..code.into() }
     }
 
     pub fn history_pruned(earliest: Offset) -> Self {

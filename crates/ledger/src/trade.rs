@@ -149,6 +149,26 @@ pub struct TradeKey {
     pub id: TradeId,
 }
 
+impl TradeKey {
+    /// See [`TradeId::attempt`].
+    pub fn attempt(&self, number: u8) -> Self {
+        Self { submitter: self.submitter.clone(), id: self.id.attempt(number) }
+    }
+
+    /// See [`TradeId::instruction`].
+    pub fn instruction(&self) -> Self {
+        Self { submitter: self.submitter.clone(), id: self.id.instruction() }
+    }
+
+    /// For a key that a client hands in.
+    pub fn check_is_no_attempt(&self) -> Result<(), Problem> {
+        if self.id.is_attempt() {
+            return Err(Problem::new(Code::InvalidName, "Only the nodes give an id with '~'"));
+        }
+        Ok(())
+    }
+}
+
 /// Legs that settle together or not at all, handed in whole under mandates.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Trade {
@@ -178,6 +198,19 @@ impl Instruction {
             return Err(Problem::new(Code::InvalidRequest, rule));
         }
         check_legs(&self.legs)
+    }
+
+    pub fn counterparties(&self) -> BTreeSet<&Party> {
+        let sides = self.legs.iter().flat_map(|leg| [&leg.sender, &leg.receiver]);
+        sides.filter(|side| **side != self.party).collect()
+    }
+
+    /// All that this side may show to `other`: nothing, unless that is a counterparty.
+    pub fn legs_with(&self, other: &Party) -> Vec<Leg> {
+        let shared = self.legs.iter().filter(|leg| *other != self.party && leg.has_side(other));
+        let mut legs = Vec::from_iter(shared.cloned());
+        legs.sort();
+        legs
     }
 
     /// Whether `legs` are exactly this instruction's, each as often, in whatever order.

@@ -18,12 +18,14 @@
 //! **Why a trade is final everywhere or nowhere:** all of its recipients read the same verdict at
 //! the same timestamp, or all read past the same deadline without one.
 
+mod allegements;
 mod apply;
 mod authority;
 mod cache;
 mod confirm;
 mod flights;
 mod fronts;
+mod instructions;
 mod needs;
 mod notices;
 mod queues;
@@ -38,15 +40,18 @@ use commit::codec::decode;
 use commit::{Decision, Keyring, Message, MissingKey, Reason, Roster, SealedVerdict, Vote};
 use envelope::{PublicKeys, SecretKeys};
 use ledger::{Code, Offset, Outcome, Party, TradeKey};
+use rand::CryptoRng;
 use seal::{Directory, Era};
 use store::{Overlay, Read, Store, StoreError, Transaction};
-use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission};
+use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission, Work};
 
+use self::allegements::Allegements;
 use self::cache::Cache;
 pub use self::flights::Flight;
 use self::flights::{Flights, Part, Stance};
 use self::needs::Resource;
 use self::queues::Queues;
+use crate::diary::Diary;
 use crate::schema::{DIRECTORY, ERAS, FLIGHTS, LAST_DELIVERY, POSITION, PROOFS, Proof, ROSTER};
 use crate::{Context, Pruning, State};
 
@@ -90,6 +95,8 @@ pub struct Participant {
     flights: Flights,
     queues: Queues,
     cache: Cache,
+    allegements: Allegements,
+    diary: Diary,
     /// The head of the log when the link last connected.
     head: Option<Offset>,
     has_caught_up: bool,
@@ -105,6 +112,8 @@ struct Step<'a> {
     flights: &'a mut Flights,
     queues: &'a mut Queues,
     cache: &'a mut Cache,
+    allegements: &'a mut Allegements,
+    diary: &'a mut Diary,
     /// Resources whose waiters are due another look.
     changed: BTreeSet<Resource>,
     touched: Vec<Topic>,
@@ -138,6 +147,7 @@ impl Participant {
             }
             flights.insert(flight);
         }
+        let (allegements, diary) = (Allegements::load(&*db)?, Diary::load(&*db, position.offset)?);
         drop(db);
         Ok(Self {
             state: State::new(store, position.offset).into(),
@@ -147,6 +157,8 @@ impl Participant {
             flights,
             queues,
             cache,
+            allegements,
+            diary,
             head: None,
             has_caught_up: false,
             pruning: None,
@@ -200,6 +212,8 @@ impl Participant {
             flights: &mut self.flights,
             queues: &mut self.queues,
             cache: &mut self.cache,
+            allegements: &mut self.allegements,
+            diary: &mut self.diary,
             changed: BTreeSet::new(),
             touched: Vec::new(),
             outcomes: Vec::new(),
@@ -219,9 +233,24 @@ impl Participant {
         let (changes, mut touched) = step.finish(batch);
         touched.sort_unstable();
         touched.dedup();
+        self.diary.wake_the_short(&touched);
         self.state.stage(changes);
         self.position = batch.through;
         Ok(Effects { votes: self.votes_due(), touched, outcomes })
+    }
+
+    /// Call this after each batch. It offers `send` whatever the node's instructions need next, and
+    /// offers it again later if `send` returns false. It changes no state: that is left to the log.
+    pub fn follow_up<R: CryptoRng>(
+        &mut self,
+        rng: &mut R,
+        send: impl FnMut(Submission, Work) -> bool,
+    ) -> Result<(), Fault> {
+        let now = self.position.offset;
+        if self.head.is_some_and(|head| head <= now) && self.diary.is_due(now) {
+            self.diary.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;
+        }
+        Ok(())
     }
 
     /// A node that is behind holds its votes back: most of what it reads was decided long ago.
@@ -310,7 +339,7 @@ impl Step<'_> {
             }
             self.review()?;
         }
-        Ok(())
+        self.expire_allegements(has_passed)
     }
 
     fn finish(mut self, batch: &Batch) -> (Overlay, Vec<Topic>) {

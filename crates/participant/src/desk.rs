@@ -3,9 +3,13 @@
 //! The desk changes nothing and waits for nothing. Where a call needs something to be sequenced, it
 //! returns the submission, and the caller comes back with a later snapshot.
 
+mod cancel;
+mod dossier;
 mod errand;
+mod follow_up;
 mod history;
 mod holdings;
+mod instructions;
 mod mandates;
 mod receipts;
 
@@ -17,8 +21,11 @@ use serde::Serialize;
 use store::{Read, StoreError};
 use stream::{MAX_SUBMISSION_BYTES, ONCE_WINDOW, OnceTag, Submission};
 
+pub use self::cancel::Cancelling;
 pub use self::errand::{Errand, Progress};
+pub(crate) use self::follow_up::Next;
 pub use self::holdings::{Cursor, Holdings, Page};
+pub use self::instructions::Listing;
 pub use self::mandates::MandateChange;
 use crate::Context;
 use crate::schema::POSITION;

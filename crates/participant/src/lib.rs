@@ -9,9 +9,11 @@
 //!
 //! A client's call never touches the state. It goes out to the log, and counts when it comes back.
 
+mod attempts;
 mod context;
 mod core;
 mod desk;
+mod diary;
 mod entry;
 mod inspect;
 mod node;
@@ -23,10 +25,12 @@ mod sweep;
 mod table;
 
 pub use context::Context;
-pub use desk::{Cursor, Desk, DeskError, Errand, Holdings, MandateChange, Page, Progress};
+pub use desk::{
+    Cancelling, Cursor, Desk, DeskError, Errand, Holdings, Listing, MandateChange, Page, Progress,
+};
 pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};
-pub use notice::Notice;
+pub use notice::{Notice, Shared};
 pub use state::State;
 pub use sweep::{Pruning, Sweep};
 

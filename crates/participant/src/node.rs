@@ -5,6 +5,7 @@ mod backups;
 mod calls;
 mod exchange;
 mod flusher;
+mod instructions;
 mod metrics;
 mod reader;
 mod recovery;

@@ -1,12 +1,12 @@
 //! What participants tell each other, and themselves, outside a trade. Whatever changes a vote goes
 //! through the log first, so that every replica and every replay sees it at the same moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use commit::codec::{Malformed, decode, encode};
 use commit::{Keyring, Message};
 use envelope::Purpose;
-use ledger::{Instruction, Mandate, Offset, Party, Revocation};
+use ledger::{Coordination, Instruction, Leg, Mandate, Offset, Party, Revocation, Term, TradeKey};
 use seal::Contribution;
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Submission};
@@ -22,6 +22,23 @@ pub enum Notice {
     Instruction { instruction: Instruction, expires_at: Offset },
     /// From a party's host to the coordinator's.
     Contribution(Contribution),
+    /// From a party's host to itself. It allows no trade: each attempt takes an `Instruction`.
+    InstructionToSettleBy { instruction: Instruction, settle_by: Offset },
+    /// From the coordinator's host to itself.
+    CoordinationToSettleBy { coordination: Coordination, settle_by: Offset },
+    /// From a party's host to itself, and to the hosts of its counterparties and its coordinator.
+    Allegement { from: Party, key: TradeKey, term: Term, to: BTreeMap<Party, Shared> },
+    /// The same, and to the hosts of the issuers, which must lock nothing on its word any more.
+    Cancellation { from: Party, key: TradeKey, term: Term, to: BTreeSet<Party> },
+}
+
+/// What an allegement says to one party.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Shared {
+    /// Those between the two.
+    pub legs: Vec<Leg>,
+    /// The sender has not heard from that party, perhaps because it had no room at the time.
+    pub asks: bool,
 }
 
 impl Notice {

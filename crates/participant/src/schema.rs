@@ -7,7 +7,7 @@ use commit::{Roster, TradeSecret};
 use envelope::Signature;
 use ledger::{
     Amount, Contract, ContractId, Instruction, Instrument, Leg, LotLabel, LotName, MandateTerms,
-    Offset, Outcome, Party, TradeKey,
+    Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::{Authority, Contribution, Directory, Era, Seams, Terms};
 use serde::{Deserialize, Serialize};
@@ -60,14 +60,26 @@ pub const MANDATES: Table<(Party, Party, Instrument), MandateTerms> = Table::new
 /// When each change of mandates took effect, by its receipt, at the grantor's node. None is ever
 /// pruned, since a change may be sent again with any expiry.
 pub const RECEIPTS: Table<OnceTag, Offset> = Table::new(b'r');
-/// At the instructing party's node, until a commit consumes them.
-pub const INSTRUCTIONS: Table<(TradeKey, Party), Instructed> = Table::new(b'i');
+/// At the instructing party's node, until a commit consumes them. One with a settle-by time is never
+/// consumed itself: each of its attempts gets a row of its own.
+pub const INSTRUCTIONS: Table<Case, Instructed> = Table::new(b'i');
 /// What a party instructed for a trade that is decided, once [`INSTRUCTIONS`] no longer says.
-pub const SIDES: Table<(TradeKey, Party), Side> = Table::new(b's');
+pub const SIDES: Table<Case, Side> = Table::new(b's');
 /// At the coordinator's node, until their trade is sequenced.
 pub const CONTRIBUTIONS: Table<(TradeKey, Party), Contribution> = Table::new(b'k');
 /// The parties that have a row of [`CONTRIBUTIONS`] for a trade.
 pub const CONTRIBUTORS: Table<TradeKey, BTreeSet<Party>> = Table::new(b'K');
+/// Those with a settle-by time, at the coordinator's node.
+pub const COORDINATIONS: Table<Case, Coordinated> = Table::new(b'o');
+/// What a party here has heard of another's instruction, by the one and then the other.
+pub const ALLEGEMENTS: Table<(Case, Party), Alleged> = Table::new(b'a');
+/// The keys of those that a party is shown, by the offset at which each last changed.
+pub const ALLEGED_AT: Table<((Party, Offset), TradeKey, Party), ()> = Table::new(b'A');
+/// The last such offset, so that a client that keeps up costs no scan.
+pub const LAST_ALLEGED_AT: Table<Party, Offset> = Table::new(b'N');
+
+/// A party on this node, and the id of a trade or of an instruction.
+pub type Case = (Party, TradeKey);
 
 #[derive(Serialize, Deserialize)]
 pub struct TradeRecord {
@@ -92,7 +104,40 @@ pub struct Proof {
 #[derive(Serialize, Deserialize)]
 pub struct Instructed {
     pub instruction: Instruction,
-    pub expires_at: Offset,
+    pub term: Term,
+    pub filed_at: Offset,
+    /// When the counterparties were last told.
+    pub alleged_at: Option<Offset>,
+    pub cancelled_at: Option<Offset>,
+}
+
+impl Instructed {
+    pub fn new(instruction: Instruction, term: Term, filed_at: Offset) -> Self {
+        Self { instruction, term, filed_at, alleged_at: None, cancelled_at: None }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Coordinated {
+    pub sides: BTreeSet<Party>,
+    pub settle_by: Offset,
+    pub cancelled_at: Option<Offset>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Alleged {
+    /// When it arrived, or was withdrawn.
+    pub at: Offset,
+    /// In order.
+    pub legs: Vec<Leg>,
+    pub term: Term,
+    /// Its sender had not heard from the party to which it is addressed.
+    pub asks: bool,
+    pub is_withdrawn: bool,
+    /// A withdrawal of what a party was never told is no news to it.
+    pub is_shown: bool,
+    /// Whose allowance it uses, and how many bytes of that.
+    pub charge: (MemberId, u32),
 }
 
 /// A hash of a party's legs, in whatever order. It is enough to tell a retry from a conflict.

@@ -22,8 +22,8 @@ use store::{Read, StoreError, Transaction};
 use crate::entry::EntryKey;
 use crate::pool;
 use crate::schema::{
-    Account, CONTRACTS, CONTRIBUTIONS, CONTRIBUTORS, DIRECTORY, HOLDINGS, HORIZON, INSTRUCTIONS,
-    POSITION, PROOFS, PRUNED_THROUGH, SIDES, Side, TRADES, UNDO, UPDATES,
+    Account, CONTRACTS, CONTRIBUTIONS, CONTRIBUTORS, COORDINATIONS, Case, DIRECTORY, HOLDINGS,
+    HORIZON, INSTRUCTIONS, POSITION, PROOFS, PRUNED_THROUGH, SIDES, Side, TRADES, UNDO, UPDATES,
 };
 
 /// About what a row other than an update or a proof takes of a disk.
@@ -47,7 +47,8 @@ enum Stage {
     /// With a place up to which that account's contracts have been dealt with.
     Contracts(Option<(Account, u64)>),
     Undo(Option<(Account, Offset)>),
-    Instructions(Option<(TradeKey, Party)>),
+    Instructions(Option<Case>),
+    Coordinations(Option<Case>),
     Contributions(Option<(TradeKey, Party)>),
     Done,
 }
@@ -62,7 +63,8 @@ pub struct Pruning {
     proofs: Vec<Offset>,
     contracts: Vec<(Account, Range<u64>)>,
     undo: Vec<(Account, Offset)>,
-    instructions: Vec<(TradeKey, Party)>,
+    instructions: Vec<Case>,
+    coordinations: Vec<Case>,
     contributions: Vec<(TradeKey, Party)>,
     bytes: u64,
 }
@@ -117,9 +119,16 @@ impl Sweep {
             }
             Stage::Instructions(from) => {
                 let scan = INSTRUCTIONS.resume(db, &(), from.as_ref());
-                match sift(scan, rows, &mut found.instructions, |_, it| it.expires_at < horizon)? {
-                    None => Stage::Contributions(None),
+                match sift(scan, rows, &mut found.instructions, |_, it| it.term.end() < horizon)? {
+                    None => Stage::Coordinations(None),
                     next => Stage::Instructions(next),
+                }
+            }
+            Stage::Coordinations(from) => {
+                let scan = COORDINATIONS.resume(db, &(), from.as_ref());
+                match sift(scan, rows, &mut found.coordinations, |_, it| it.settle_by < horizon)? {
+                    None => Stage::Contributions(None),
+                    next => Stage::Coordinations(next),
                 }
             }
             Stage::Contributions(from) => {
@@ -163,7 +172,8 @@ fn sift<K, V>(
 impl Pruning {
     /// About how much it removes, which is zero only if it removes nothing.
     pub fn bytes(&self) -> u64 {
-        let others = self.undo.len() + self.instructions.len() + self.contributions.len();
+        let lapsed = self.instructions.len() + self.coordinations.len() + self.contributions.len();
+        let others = self.undo.len() + lapsed;
         self.bytes + PROOF_BYTES * self.proofs.len() as u64 + SMALL_ROW_BYTES * others as u64
     }
 
@@ -236,20 +246,21 @@ impl Pruning {
             places.for_each(|place| CONTRACTS.delete(db, &(account.clone(), place)));
         }
         self.instructions.iter().try_for_each(|key| drop_instruction(db, key, self.horizon))?;
+        for case in &self.coordinations {
+            if COORDINATIONS.get(db, case)?.is_some_and(|it| it.settle_by < self.horizon) {
+                COORDINATIONS.delete(db, case);
+            }
+        }
         self.contributions.iter().try_for_each(|key| drop_contribution(db, key, self.horizon))
     }
 }
 
 /// If its trade aborted, a hash stays, so that other legs under that id are still a conflict.
-fn drop_instruction(
-    db: &mut Transaction,
-    key: &(TradeKey, Party),
-    horizon: Offset,
-) -> Result<(), StoreError> {
-    let Some(filed) = INSTRUCTIONS.get(db, key)?.filter(|it| it.expires_at < horizon) else {
+fn drop_instruction(db: &mut Transaction, key: &Case, horizon: Offset) -> Result<(), StoreError> {
+    let Some(filed) = INSTRUCTIONS.get(db, key)?.filter(|it| it.term.end() < horizon) else {
         return Ok(());
     };
-    let record = TRADES.get(db, &key.0)?.filter(|it| it.requested_at <= filed.expires_at);
+    let record = TRADES.get(db, &key.1)?.filter(|it| it.requested_at <= filed.term.end());
     match record.map(|record| record.decided) {
         Some(None) => return Ok(()),
         Some(Some((Outcome::Aborted(_), _))) => {
@@ -303,8 +314,8 @@ mod tests {
             let party: Party = "a".parse().unwrap();
             let key = TradeKey { submitter: party.clone(), id: id.parse().unwrap() };
             let instruction = Instruction { party: party.clone(), key: key.clone(), legs: vec![] };
-            let instructed = Instructed { instruction, expires_at: Offset(expires_at) };
-            INSTRUCTIONS.put(db, &(key, party), &instructed);
+            let instructed = Instructed::new(instruction, Offset(expires_at).into(), Offset::ZERO);
+            INSTRUCTIONS.put(db, &(party, key), &instructed);
         };
         for (id, expires_at) in [("lapsed", 99), ("live", 100), ("renewed", 99)] {
             file(&mut db, id, expires_at);
@@ -312,7 +323,7 @@ mod tests {
         let found = find(&mut db, 1);
         file(&mut db, "renewed", 500);
         found.into_iter().for_each(|it| it.carry_out(&mut db).unwrap());
-        let left = INSTRUCTIONS.with_prefix(&db, &()).map(|row| row.unwrap().0.0.id.to_string());
+        let left = INSTRUCTIONS.with_prefix(&db, &()).map(|row| row.unwrap().0.1.id.to_string());
         assert_eq!(Vec::from_iter(left), ["live", "renewed"]);
     }
 

@@ -94,6 +94,20 @@ pub fn coordination_terms(coordination: &Coordination) -> Terms {
     Terms(blake3::derive_key("harbourline coordination terms", &encode(coordination)))
 }
 
+/// A side that waits for a leg which nobody sends might be no recipient, and so could not object.
+pub fn check_counts(contributions: &[Contribution]) -> Result<(), Problem> {
+    let sends: usize = contributions.iter().map(|side| side.leaves.len()).sum();
+    let receives: usize = contributions.iter().map(|side| usize::from(side.receives)).sum();
+    if sends == 0 || sends != receives {
+        let counts = format!("The sides send {sends} legs, and expect {receives}");
+        return Err(Problem::new(Code::InstructionMismatch, counts));
+    }
+    if sends > MAX_LEGS {
+        return Err(Problem::new(Code::TooLarge, "A trade has at most 64 legs"));
+    }
+    Ok(())
+}
+
 /// Builds the request from one contribution of each side.
 pub fn assemble(
     coordination: &Coordination,
@@ -102,17 +116,8 @@ pub fn assemble(
     directory: &Directory,
     rng: &mut impl CryptoRng,
 ) -> Result<Draft, Problem> {
-    // A side that waits for a leg which nobody sends might be no recipient, and so could not object.
+    check_counts(contributions)?;
     let leaves: Vec<_> = contributions.iter().flat_map(|side| &side.leaves).cloned().collect();
-    let receives: usize = contributions.iter().map(|side| usize::from(side.receives)).sum();
-    if leaves.is_empty() || leaves.len() != receives {
-        let counts = format!("The sides send {} legs, and expect {receives}", leaves.len());
-        return Err(Problem::new(Code::InstructionMismatch, counts));
-    }
-    if leaves.len() > MAX_LEGS {
-        return Err(Problem::new(Code::TooLarge, "A trade has at most 64 legs"));
-    }
-
     let mut parcels = BTreeMap::<MemberId, Vec<PlacedParcel>>::new();
     let mut next_index = 1u8..;
     for side in contributions {

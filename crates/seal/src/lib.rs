@@ -19,7 +19,7 @@ mod view;
 pub use envelope::Channels;
 pub use eras::{ConsortiumKeys, Era};
 pub use indexed::Indexed;
-pub use instructed::{Contribution, assemble, coordination_terms};
+pub use instructed::{Contribution, assemble, check_counts, coordination_terms};
 pub use receipt::{Excerpt, Finality, Receipt};
 pub use registry::{Directory, Listing, Registry};
 pub use sealed::{Draft, Sealed, SealingKey, seal};

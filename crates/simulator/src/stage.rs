@@ -290,7 +290,7 @@ impl Stage {
                 let verdicts = self.mediator.on_batch(&batch(self.mediator.offset()));
                 verdicts.expect("the mediator keeps its keys")
             }
-            Some(node) => node.read(batch),
+            Some(node) => node.read(batch, &mut self.rng),
         };
         if name != "mallory" || self.hostile.is_none() {
             answers.into_iter().for_each(|answer| _ = self.sequence(reader, answer));
@@ -311,11 +311,21 @@ impl Stage {
 }
 
 impl Node {
-    fn read(&mut self, batch_after: impl Fn(Timestamp) -> Batch) -> Vec<Submission> {
+    fn read(
+        &mut self,
+        batch_after: impl Fn(Timestamp) -> Batch,
+        rng: &mut ChaCha8Rng,
+    ) -> Vec<Submission> {
         let Ok(core) = &mut self.core else { return Vec::new() };
-        let effects = core.on_batch(&batch_after(core.position().offset));
-        let votes = effects.and_then(|it| Ok(core.state().flush().map(|()| it.votes)?));
-        votes.unwrap_or_else(|fault| {
+        let answers = core.on_batch(&batch_after(core.position().offset)).and_then(|effects| {
+            let mut answers = effects.votes;
+            core.follow_up(rng, |submission, _| {
+                answers.push(submission);
+                true
+            })?;
+            Ok(core.state().flush().map(|()| answers)?)
+        });
+        answers.unwrap_or_else(|fault| {
             self.core = Err(fault);
             Vec::new()
         })

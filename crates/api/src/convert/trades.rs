@@ -53,7 +53,7 @@ impl TryFrom<v1::Leg> for Leg {
     }
 }
 
-fn key(submitter: &str, id: &str) -> Result<TradeKey, Problem> {
+pub(super) fn key(submitter: &str, id: &str) -> Result<TradeKey, Problem> {
     Ok(TradeKey { submitter: submitter.parse()?, id: id.parse()? })
 }
 
@@ -96,7 +96,9 @@ impl From<Update> for v1::Update {
     fn from(update: Update) -> Self {
         let (status, problem) = match update.outcome {
             Outcome::Committed => (v1::Status::Committed, None),
-            Outcome::Aborted(code) => (v1::Status::Aborted, Some(Problem::from(code).into())),
+            Outcome::Aborted(code) => {
+                (v1::Status::Aborted, Some(Problem::of_abort(code, &update.trade_id).into()))
+            }
         };
         Self {
             offset: update.offset.0,

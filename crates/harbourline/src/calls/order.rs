@@ -1,11 +1,14 @@
 //! Handing in an order, and showing what became of it.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use client::{Order, Wait};
-use ledger::{Code, Leg, Offset, Problem, Trade, TradeId, TradeKey, TradeStatus};
+use ledger::{
+    Code, InstructionState, Leg, Offset, Problem, Term, Trade, TradeId, TradeKey, TradeState,
+    TradeStatus,
+};
 
-use super::{Connection, render};
+use super::{Connection, instructions, render};
 use crate::failure::Failure;
 use crate::output::Output;
 
@@ -20,6 +23,54 @@ pub struct Sending {
     /// The last offset at which it may be sequenced. For a retry, give that of the first try
     #[arg(long, value_name = "OFFSET", conflicts_with = "expires_in")]
     expires_at: Option<u64>,
+}
+
+/// For the commands that instruct or coordinate.
+#[derive(clap::Args)]
+pub struct Instructing {
+    /// Answer at once, and leave the nodes to wait for funds and for each other, and to try again,
+    /// for this long. Every side and the coordinator must give it
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "SPAN")]
+    #[arg(conflicts_with_all = ["expires_in", "expires_at"])]
+    settle_within: Option<Duration>,
+    /// The same, until a time such as 2027-03-01T16:00:00Z
+    #[arg(long, value_parser = humantime::parse_rfc3339_weak, value_name = "TIME")]
+    #[arg(conflicts_with_all = ["expires_in", "expires_at", "settle_within"])]
+    settle_by: Option<SystemTime>,
+    #[command(flatten)]
+    sending: Sending,
+}
+
+impl Instructing {
+    pub async fn send(
+        self,
+        order: Order,
+        connection: &Connection,
+        output: Output,
+    ) -> Result<(), Failure> {
+        let client = &connection.client;
+        let term = Term::SettleBy(match (self.settle_within, self.settle_by) {
+            (Some(span), _) => client.now().await?.plus(span),
+            (_, Some(time)) => {
+                Offset::ZERO.plus(time.duration_since(UNIX_EPOCH).unwrap_or_default())
+            }
+            (None, None) => return self.sending.send(order, connection, output).await,
+        });
+        let taken = match &order {
+            Order::Instruction(side) => client.instruct(side, term, Wait::No).await?,
+            Order::Coordination(sides) => client.coordinate(sides, term, Wait::No).await?,
+            Order::Sealed(_) | Order::Plain(_) => unreachable!("a whole trade is not instructed"),
+        };
+        if taken.state == TradeState::Refused {
+            return show(order.key(), Some(term.end()), &taken, output);
+        }
+        let status = client.instruction(connection.party()?, order.key()).await?;
+        output.print(instructions::status_text(&status), instructions::status_json(&status))?;
+        match status.state {
+            InstructionState::Failed(code) => Err(Problem::from(code).into()),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// For the commands that hand in a whole trade.

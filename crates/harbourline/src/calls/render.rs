@@ -103,8 +103,12 @@ pub fn update_text(update: &Update) -> String {
     if update.legs.is_empty() {
         return headline;
     }
+    format!("{headline}\n{}", legs_text(&update.legs))
+}
+
+pub fn legs_text(legs: &[Leg]) -> String {
     let mut rows = table(["kind", "amount", "instrument", "from", "to", "lot", "memo"]);
-    for leg in &update.legs {
+    for leg in legs {
         rows.add_row([
             kind_name(leg.kind).to_owned(),
             leg.amount.to_string(),
@@ -115,13 +119,13 @@ pub fn update_text(update: &Update) -> String {
             printable(leg.memo.as_str()),
         ]);
     }
-    format!("{headline}\n{}", align_right(rows, [1]))
+    align_right(rows, [1]).to_string()
 }
 
 pub fn update_json(update: &Update) -> Value {
     let problem = match update.outcome {
         Outcome::Committed => None,
-        Outcome::Aborted(code) => Some(problem_json(code.into())),
+        Outcome::Aborted(code) => Some(problem_json(Problem::of_abort(code, &update.trade_id))),
     };
     json!({
         "offset": update.offset,
@@ -184,7 +188,7 @@ pub fn align_right(mut rows: Table, columns: impl IntoIterator<Item = usize>) ->
     rows
 }
 
-fn outcome_name(outcome: Outcome) -> &'static str {
+pub fn outcome_name(outcome: Outcome) -> &'static str {
     match outcome {
         Outcome::Committed => "committed",
         Outcome::Aborted(_) => "aborted",

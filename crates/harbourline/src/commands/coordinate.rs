@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use ledger::{Coordination, Party, TradeId, TradeKey};
 
 use crate::calls::Caller;
-use crate::calls::order::Sending;
+use crate::calls::order::Instructing;
 use crate::failure::Failure;
 use crate::output::Output;
 
@@ -23,7 +23,7 @@ pub struct Arguments {
     #[arg(long)]
     id: TradeId,
     #[command(flatten)]
-    sending: Sending,
+    sending: Instructing,
     #[command(flatten)]
     caller: Caller,
 }

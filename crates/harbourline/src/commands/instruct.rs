@@ -6,7 +6,7 @@ use ledger::{Instruction, Party, TradeId, TradeKey};
 
 use crate::calls::Caller;
 use crate::calls::legs::Legs;
-use crate::calls::order::Sending;
+use crate::calls::order::Instructing;
 use crate::failure::Failure;
 use crate::output::Output;
 
@@ -14,11 +14,12 @@ use crate::output::Output;
 #[command(after_help = "\
 Each side gives every leg that it sends or receives, exactly as its counterparty does. Nobody needs
 a mandate, and nobody sees the whole trade. It settles once the coordinator has run `coordinate`.
+`harbourline instructions` shows where it stands, and cancels it.
 
 Example:
-  harbourline instruct --as bank-a --coordinator registrar --id t3 --no-wait --expires-in 10m '50 EUR from bank-a to bank-b'
-  harbourline instruct --as bank-b --coordinator registrar --id t3 --no-wait --expires-in 10m '50 EUR from bank-a to bank-b'
-  harbourline coordinate --as registrar --id t3 bank-a bank-b")]
+  harbourline instruct --as bank-a --coordinator registrar --id t3 --settle-within 1h '50 EUR from bank-a to bank-b'
+  harbourline instruct --as bank-b --coordinator registrar --id t3 --settle-within 1h '50 EUR from bank-a to bank-b'
+  harbourline coordinate --as registrar --id t3 --settle-within 1h bank-a bank-b")]
 pub struct Arguments {
     #[command(flatten)]
     legs: Legs,
@@ -29,7 +30,7 @@ pub struct Arguments {
     #[arg(long)]
     id: TradeId,
     #[command(flatten)]
-    sending: Sending,
+    sending: Instructing,
     #[command(flatten)]
     caller: Caller,
 }

@@ -14,6 +14,7 @@ pub mod found;
 pub mod impact;
 pub mod init;
 pub mod instruct;
+pub mod instructions;
 pub mod issue;
 pub mod mandate;
 pub mod node;

@@ -7,12 +7,14 @@ use futures::TryStreamExt;
 use ledger::{Code, Offset, Problem};
 use serde_json::{Value, json};
 
+use crate::calls::instructions::{allegement_json, allegement_text};
 use crate::calls::{Caller, render};
 use crate::failure::Failure;
 use crate::output::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
+It also shows the instructions of others that await the party.
 With --json, each line holds some updates and the offset to resume from.
 
 Examples:
@@ -33,16 +35,18 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let Arguments { after, follow, caller } = arguments;
     caller.call(async |connection| {
         let present = connection.client.offset().await?;
-        let mut batches = connection.client.follow(connection.party()?, Offset(after));
+        let mut batches =
+            connection.client.follow_with_allegements(connection.party()?, Offset(after));
         if follow {
             while let Some(batch) = batches.try_next().await? {
-                if !batch.updates.is_empty() {
+                if !batch.updates.is_empty() || !batch.allegements.is_empty() {
                     print(&batch, "", output)?;
                 }
             }
             return Ok(());
         }
-        let mut all = UpdateBatch { updates: Vec::new(), offset: Offset(after) };
+        let mut all =
+            UpdateBatch { updates: Vec::new(), allegements: Vec::new(), offset: Offset(after) };
         while all.offset < present {
             let Ok(batch) = tokio::time::timeout(connection.timeout, batches.try_next()).await
             else {
@@ -50,6 +54,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             };
             let Some(batch) = batch? else { break };
             all.updates.extend(batch.updates);
+            all.allegements.extend(batch.allegements);
             all.offset = batch.offset;
         }
         let count = all.updates.len();
@@ -58,7 +63,15 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 }
 
 fn print(batch: &UpdateBatch, footer: &str, output: Output) -> Result<(), Failure> {
-    let text: String = batch.updates.iter().map(|it| render::update_text(it) + "\n").collect();
+    let outcomes = batch.updates.iter().map(|it| (it.offset, render::update_text(it)));
+    let alleged = batch.allegements.iter().map(|it| (it.offset, allegement_text(it)));
+    let mut news = Vec::from_iter(outcomes.chain(alleged));
+    news.sort_by_key(|(offset, _)| *offset);
+    let text: String = news.into_iter().map(|(_, text)| text + "\n").collect();
+    let allegements = Value::from_iter(batch.allegements.iter().map(allegement_json));
     let updates = Value::from_iter(batch.updates.iter().map(render::update_json));
-    output.print(text + footer, json!({ "offset": batch.offset, "updates": updates }))
+    output.print(
+        text + footer,
+        json!({ "offset": batch.offset, "updates": updates, "allegements": allegements }),
+    )
 }

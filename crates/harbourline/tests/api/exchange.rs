@@ -33,6 +33,7 @@ impl Exchange {
 /// It waits for an instruction that never comes, and expires in the far future.
 fn endless(coordinator: &str) -> Call {
     Call::Coordinate(v1::CoordinateRequest {
+        settle_by: 0,
         coordinator: coordinator.into(),
         trade_id: "endless".into(),
         sides: vec!["bank-a".into(), "bank-b".into()],

@@ -49,7 +49,7 @@ impl Step<'_> {
         if trade.authority == Authority::Instructions {
             for party in self.hosted_parties(trade) {
                 let own_legs = Vec::from_iter(trade.legs().filter(|leg| leg.has_side(&party)));
-                let key = (trade.key.clone(), party);
+                let key = (party, trade.key.clone());
                 INSTRUCTIONS.delete(&mut self.db, &key);
                 if !own_legs.is_empty() {
                     SIDES.put(&mut self.db, &key, &Side::of(own_legs));
@@ -160,6 +160,9 @@ impl Step<'_> {
             self.cache.latest_updates.set(&mut self.db, party, Some((at, requested_at)));
             UPDATES.put(&mut self.db, &(party.clone(), at, requested_at), &entry);
             self.touched.push(Topic::Updates(party.clone()));
+        }
+        if trade.authority == Authority::Instructions {
+            self.on_instructed_outcome(&trade.key, &parties, outcome, at)?;
         }
         let decided = Some((outcome, at.0 - requested_at.0));
         let record = TradeRecord { requested_at, decided, parties, terms: trade.terms };

@@ -7,15 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use commit::Reason;
-use ledger::{Instrument, Offset, Party};
+use ledger::{Instrument, Offset, Party, Term};
 use seal::Authority;
 use store::Read;
 
+use super::allegements::Allegements;
 use super::cache::Cache;
 use super::confirm::Objection;
 use super::flights::Part;
 use crate::Context;
-use crate::schema::INSTRUCTIONS;
+use crate::schema::{INSTRUCTIONS, Instructed};
 
 pub fn check(
     trade: &Part,
@@ -23,10 +24,11 @@ pub fn check(
     context: &Context,
     db: &dyn Read,
     cache: &mut Cache,
+    allegements: &Allegements,
 ) -> Result<(), Objection> {
     match trade.authority {
         Authority::Mandates => check_mandates(trade, at, context, db, cache),
-        Authority::Instructions => check_instructions(trade, at, context, db),
+        Authority::Instructions => check_instructions(trade, at, context, db, allegements),
     }
 }
 
@@ -61,18 +63,27 @@ fn check_mandates(
     Ok(())
 }
 
-/// That each leg comes from its sender's host was proven when the view's parcels were opened.
+/// That each leg comes from its sender's host was proven when the view's parcels were opened. But a
+/// coordinator keeps the parcels of a side that has since cancelled.
 fn check_instructions(
     trade: &Part,
     at: Offset,
     context: &Context,
     db: &dyn Read,
+    allegements: &Allegements,
 ) -> Result<(), Objection> {
-    let sides = trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]);
-    for party in sides.filter(|party| context.hosts(party)).collect::<BTreeSet<_>>() {
+    let sides = || trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]);
+    if allegements.has_any_withdrawn(&trade.key, sides().chain([&trade.key.submitter])) {
+        return Err(Reason::InstructionMismatch.into());
+    }
+    for party in sides().filter(|party| context.hosts(party)).collect::<BTreeSet<_>>() {
         let own_legs = trade.legs().filter(|leg| leg.has_side(party));
-        let stored = INSTRUCTIONS.get(db, &(trade.key.clone(), party.clone()))?;
-        if !stored.is_some_and(|it| at <= it.expires_at && it.instruction.matches(own_legs)) {
+        let allows = |it: Instructed| {
+            matches!(it.term, Term::Once(expires_at) if at <= expires_at)
+                && it.cancelled_at.is_none()
+                && it.instruction.matches(own_legs)
+        };
+        if !INSTRUCTIONS.get(db, &(party.clone(), trade.key.clone()))?.is_some_and(allows) {
             return Err(Reason::InstructionMismatch.into());
         }
     }

@@ -63,7 +63,8 @@ impl Step<'_> {
         let trade = flight.trade.insert(trade);
         self.take_id(trade, request)?;
 
-        authority::check(trade, request.timestamp, self.context, &self.db, self.cache)?;
+        let at = request.timestamp;
+        authority::check(trade, at, self.context, &self.db, self.cache, self.allegements)?;
         let needs = needs(trade, self.context);
         let stance = self.reserve(request.timestamp, &needs)?;
         flight.needs = needs;

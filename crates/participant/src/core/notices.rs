@@ -1,14 +1,14 @@
 //! Files the mandates and instructions that come through the log. A member speaks only for the
 //! parties that it hosts.
 
-use ledger::{Instruction, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, TradeKey};
+use ledger::{MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, Term, TradeKey};
 use seal::Contribution;
 use store::StoreError;
 use stream::Delivery;
 
 use super::{Step, Topic};
 use crate::Notice;
-use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, INSTRUCTIONS, Instructed, RECEIPTS, TRADES};
+use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, RECEIPTS, TRADES};
 use crate::table::Table;
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
@@ -30,7 +30,29 @@ impl Step<'_> {
                 Notice::Instruction { instruction, expires_at }
                     if speaks_for(&instruction.party) && self.context.hosts(&instruction.party) =>
                 {
-                    self.file_instruction(instruction, *expires_at, delivery.timestamp)?;
+                    self.file_instruction(
+                        instruction,
+                        Term::Once(*expires_at),
+                        delivery.timestamp,
+                    )?;
+                }
+                Notice::InstructionToSettleBy { instruction, settle_by }
+                    if speaks_for(&instruction.party) && self.context.hosts(&instruction.party) =>
+                {
+                    let term = Term::SettleBy(*settle_by);
+                    self.file_instruction(instruction, term, delivery.timestamp)?;
+                }
+                Notice::CoordinationToSettleBy { coordination, settle_by }
+                    if speaks_for(&coordination.key.submitter)
+                        && self.context.hosts(&coordination.key.submitter) =>
+                {
+                    self.file_coordination(coordination, *settle_by, delivery.timestamp)?;
+                }
+                Notice::Allegement { from, key, term, to } if speaks_for(from) => {
+                    self.on_allegement(from, key, *term, to, delivery)?;
+                }
+                Notice::Cancellation { from, key, term, to } if speaks_for(from) => {
+                    self.on_cancellation(from, key, *term, to, delivery)?;
                 }
                 Notice::Contribution(side)
                     if speaks_for(&side.party) && self.context.hosts(&side.key.submitter) =>
@@ -62,24 +84,6 @@ impl Step<'_> {
         }
     }
 
-    /// The first instruction stands until it expires, here and at the coordinator's node alike.
-    fn file_instruction(
-        &mut self,
-        instruction: &Instruction,
-        expires_at: Offset,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        let key = (instruction.key.clone(), instruction.party.clone());
-        let instructed = Instructed { instruction: instruction.clone(), expires_at };
-        match INSTRUCTIONS.get(&self.db, &key)? {
-            None => INSTRUCTIONS.insert(&mut self.db, &key, &instructed),
-            Some(it) if it.expires_at < now => INSTRUCTIONS.put(&mut self.db, &key, &instructed),
-            Some(_) => {}
-        }
-        self.touched.push(Topic::Trade(key.0));
-        Ok(())
-    }
-
     fn file_contribution(&mut self, side: &Contribution, now: Offset) -> Result<(), StoreError> {
         if !side.is_plausible() || TRADES.get(&self.db, &side.key)?.is_some() {
             return Ok(());
@@ -94,6 +98,9 @@ impl Step<'_> {
             write(&CONTRIBUTORS, &mut self.db, &side.key, &contributors);
         } else if CONTRIBUTIONS.get(&self.db, &key)?.is_none_or(|it| it.expires_at < now) {
             CONTRIBUTIONS.put(&mut self.db, &key, side);
+        }
+        if side.key.id.is_attempt() {
+            self.diary.wake(&(side.key.submitter.clone(), side.key.instruction()), now);
         }
         self.touched.push(Topic::Trade(key.0));
         Ok(())

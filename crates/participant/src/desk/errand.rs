@@ -7,8 +7,8 @@ use commit::Message;
 use commit::codec::encode;
 use envelope::Seed;
 use ledger::{
-    Code, Coordination, Instruction, Offset, Outcome, Party, Problem, Trade, TradeKey, TradeState,
-    TradeStatus, Update,
+    Code, Coordination, Instruction, Offset, Outcome, Party, Problem, Term, Trade, TradeKey,
+    TradeState, TradeStatus, Update,
 };
 use rand::CryptoRng;
 use seal::{Authority, Contribution, Draft, Opened, Sealed, Terms};
@@ -16,7 +16,7 @@ use stream::{Class, MemberId, Shut, Submission, Work};
 
 use super::{Answer, Desk, check_size, missing_key};
 use crate::Notice;
-use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, INSTRUCTIONS, SIDES, Side, TRADES};
+use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, INSTRUCTIONS, Instructed, SIDES, Side, TRADES};
 
 /// A client's call that is not over until something has come back from the log.
 pub struct Errand {
@@ -28,9 +28,15 @@ pub struct Errand {
 }
 
 enum Task {
-    Submit { request: Submission, terms: Terms },
+    Submit {
+        request: Submission,
+        terms: Terms,
+    },
     Instruct(Instruction),
     Coordinate(Coordination),
+    /// These two only file it. The rest is the node's own business, in `follow_up.rs`.
+    InstructToSettleBy(Instruction),
+    CoordinateToSettleBy(Coordination),
 }
 
 pub struct Progress {
@@ -44,7 +50,7 @@ pub struct Progress {
 }
 
 /// Where an errand stands before anything is sent.
-enum Standing {
+pub(super) enum Standing {
     Sequenced(TradeState),
     Absent,
 }
@@ -71,7 +77,9 @@ impl Errand {
     ) -> Result<(), Problem> {
         let work = match self.task {
             Task::Submit { .. } => Work::New,
-            Task::Instruct(_) => Work::Preparing,
+            Task::Instruct(_) | Task::InstructToSettleBy(_) | Task::CoordinateToSettleBy(_) => {
+                Work::Preparing
+            }
             Task::Coordinate(_) => Work::Prepared,
         };
         let Err(shut) = door(work) else { return Ok(()) };
@@ -124,28 +132,35 @@ impl Desk<'_> {
             let what = "The sealed trade names another submitter";
             return Err(Problem::new(Code::PermissionDenied, what).into());
         }
+        header.key.check_is_no_attempt()?;
         let terms =
             terms.filter(|_| header.authority == Authority::Mandates).ok_or_else(unsound)?;
         Ok(Errand::new(&header.key, header.expires_at, Task::Submit { request, terms }))
     }
 
-    pub fn instruct(&self, instruction: Instruction, expires_at: Offset) -> Answer<Errand> {
+    pub fn instruct(&self, instruction: Instruction, term: impl Into<Term>) -> Answer<Errand> {
+        instruction.key.check_is_no_attempt()?;
         self.check_hosts(&instruction.party)?;
         instruction.check()?;
         self.context.directory.host(&instruction.key.submitter)?;
         for leg in &instruction.legs {
             self.context.directory.confirmers(leg)?;
         }
-        Ok(Errand::new(&instruction.key.clone(), expires_at, Task::Instruct(instruction)))
+        let term = term.into();
+        let task = if term.retries() { Task::InstructToSettleBy } else { Task::Instruct };
+        Ok(Errand::new(&instruction.key.clone(), term.end(), task(instruction)))
     }
 
-    pub fn coordinate(&self, coordination: Coordination, expires_at: Offset) -> Answer<Errand> {
+    pub fn coordinate(&self, coordination: Coordination, term: impl Into<Term>) -> Answer<Errand> {
+        coordination.key.check_is_no_attempt()?;
         self.check_hosts(&coordination.key.submitter)?;
         coordination.check()?;
         for side in &coordination.sides {
             self.context.directory.host(side)?;
         }
-        Ok(Errand::new(&coordination.key.clone(), expires_at, Task::Coordinate(coordination)))
+        let term = term.into();
+        let task = if term.retries() { Task::CoordinateToSettleBy } else { Task::Coordinate };
+        Ok(Errand::new(&coordination.key.clone(), term.end(), task(coordination)))
     }
 
     /// Call this at first, whenever the errand's trade has been touched, and now and then as time
@@ -155,6 +170,8 @@ impl Desk<'_> {
             Task::Submit { terms, .. } => self.request_standing(&errand.key, *terms)?,
             Task::Coordinate(it) => self.request_standing(&it.key, seal::coordination_terms(it))?,
             Task::Instruct(instruction) => self.instruction_standing(instruction, errand)?,
+            Task::InstructToSettleBy(it) => self.standing_of_side(it)?,
+            Task::CoordinateToSettleBy(it) => self.standing_of_coordination(it)?,
         };
         let progress = |state, send, is_sequenced| {
             let status = TradeStatus { offset: self.offset, state, in_flight: None };
@@ -172,6 +189,16 @@ impl Desk<'_> {
         let mut send = match &errand.task {
             Task::Submit { request, .. } => Some(request.clone()),
             Task::Instruct(it) => Some(self.instruction_notice(it, errand.expires_at, rng)?),
+            Task::InstructToSettleBy(it) => {
+                let (instruction, settle_by) = (it.clone(), errand.expires_at);
+                let notice = Notice::InstructionToSettleBy { instruction, settle_by };
+                Some(self.note_to_self(notice, &(&it.key, Some(&it.party)), settle_by)?)
+            }
+            Task::CoordinateToSettleBy(it) => {
+                let (coordination, settle_by) = (it.clone(), errand.expires_at);
+                let notice = Notice::CoordinationToSettleBy { coordination, settle_by };
+                Some(self.note_to_self(notice, &("coordination", &it.key), settle_by)?)
+            }
             Task::Coordinate(it) => {
                 let awaited = self.awaited_hosts(it)?;
                 if !awaited.is_empty() {
@@ -199,14 +226,18 @@ impl Desk<'_> {
     fn instruction_standing(&self, instruction: &Instruction, errand: &Errand) -> Answer<Standing> {
         let Instruction { party, key, .. } = instruction;
         let record = TRADES.get(self.db, key)?.filter(|record| record.parties.contains(party));
-        let filed = INSTRUCTIONS.get(self.db, &(key.clone(), party.clone()))?;
+        let filed = INSTRUCTIONS.get(self.db, &(party.clone(), key.clone()))?;
         // One that lapsed unused makes way for one with a later expiry.
         let filed = filed.filter(|filed| {
             record.is_some()
-                || filed.expires_at > self.offset
-                || filed.expires_at >= errand.expires_at
+                || filed.term.end() > self.offset
+                || filed.term.end() >= errand.expires_at
+                || filed.term.retries()
+                || filed.cancelled_at.is_some()
         });
-        if filed.as_ref().is_some_and(|it| !instruction.matches(it.instruction.legs.iter())) {
+        let differs =
+            |it: &Instructed| it.term.retries() || !instruction.matches(it.instruction.legs.iter());
+        if filed.as_ref().is_some_and(differs) {
             return Err(conflict(key).into());
         }
         Ok(Standing::Sequenced(match (record, filed) {
@@ -216,16 +247,17 @@ impl Desk<'_> {
                 }
                 state => state,
             },
-            (None, Some(filed)) if filed.expires_at > self.offset => TradeState::Pending,
+            (None, Some(filed)) if filed.cancelled_at.is_some() => return Err(cancelled().into()),
+            (None, Some(filed)) if filed.term.end() > self.offset => TradeState::Pending,
             (None, Some(_)) => TradeState::Refused,
             (None, None) => return Ok(Standing::Absent),
         }))
     }
 
     /// Whether nothing that the node still knows of a trade says that the party's side was another.
-    fn could_be(&self, instruction: &Instruction, update: &Update) -> Answer<bool> {
+    pub(super) fn could_be(&self, instruction: &Instruction, update: &Update) -> Answer<bool> {
         let Instruction { party, key, legs } = instruction;
-        Ok(match (SIDES.get(self.db, &(key.clone(), party.clone()))?, update.outcome) {
+        Ok(match (SIDES.get(self.db, &(party.clone(), key.clone()))?, update.outcome) {
             (Some(side), _) => side == Side::of(legs),
             (None, Outcome::Aborted(_)) => true,
             // It committed under mandates. Once its legs are pruned, no instruction matches them.
@@ -235,7 +267,7 @@ impl Desk<'_> {
         })
     }
 
-    fn instruction_notice(
+    pub(super) fn instruction_notice(
         &self,
         instruction: &Instruction,
         expires_at: Offset,
@@ -247,8 +279,28 @@ impl Desk<'_> {
             (keyring.me(), Notice::Instruction { instruction: instruction.clone(), expires_at }),
             (directory.host(&instruction.key.submitter)?, Notice::Contribution(contribution)),
         ];
-        let once = self.once_tag(&(&instruction.key, Some(&instruction.party)));
-        check_size(Notice::submission(notices, once, expires_at, keyring).map_err(missing_key)?)
+        self.notices(notices, &(&instruction.key, Some(&instruction.party)), expires_at)
+    }
+
+    fn note_to_self(
+        &self,
+        notice: Notice,
+        subject: &impl serde::Serialize,
+        expires_at: Offset,
+    ) -> Result<Submission, Problem> {
+        self.notices([(self.context.me(), notice)], subject, expires_at)
+    }
+
+    /// Of all that have the same `subject`, the sequencer takes one in any of its windows.
+    pub(super) fn notices(
+        &self,
+        notices: impl IntoIterator<Item = (MemberId, Notice)>,
+        subject: &impl serde::Serialize,
+        expires_at: Offset,
+    ) -> Result<Submission, Problem> {
+        let (once, keyring) = (self.once_tag(subject), &self.context.keyring);
+        let submission = Notice::submission(notices, once, self.send_by(expires_at), keyring);
+        check_size(submission.map_err(missing_key)?)
     }
 
     fn awaited_hosts(&self, coordination: &Coordination) -> Answer<Vec<MemberId>> {
@@ -258,7 +310,7 @@ impl Desk<'_> {
     }
 
     /// `None` while a side has no live instruction.
-    fn assemble(
+    pub(super) fn assemble(
         &self,
         coordination: &Coordination,
         mut expires_at: Offset,
@@ -304,7 +356,11 @@ impl Desk<'_> {
     }
 }
 
-fn conflict(key: &TradeKey) -> Problem {
+pub(super) fn cancelled() -> Problem {
+    Problem::new(Code::Cancelled, "The instruction has been cancelled")
+}
+
+pub(super) fn conflict(key: &TradeKey) -> Problem {
     let what = format!("The id {} of {} is taken by other terms", key.id, key.submitter);
     Problem::new(Code::IdConflict, what)
 }

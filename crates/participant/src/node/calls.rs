@@ -12,9 +12,9 @@ use super::shared::Shared;
 use crate::{Desk, DeskError, Errand, MandateChange, Progress, Topic};
 
 /// An expiry passes without touching any topic, so a waiting call also looks this often.
-const LOOK_AGAIN: Duration = Duration::from_millis(250);
+pub const LOOK_AGAIN: Duration = Duration::from_millis(250);
 /// A call that has waited this long on an offset that stands still is sent to try elsewhere.
-const MAX_STANDSTILL: Duration = Duration::from_secs(3);
+pub const MAX_STANDSTILL: Duration = Duration::from_secs(3);
 /// How often a party without updates is told how far its node has read.
 const QUIET_STREAM_PERIOD: Duration = Duration::from_millis(500);
 
@@ -28,7 +28,7 @@ pub enum Until {
 }
 
 /// `NOT_READY` promises that the send did not go out, but a node can stop serving after it has.
-fn after_send(problem: Problem) -> Problem {
+pub fn after_send(problem: Problem) -> Problem {
     if problem.code != Code::NotReady {
         return problem;
     }
@@ -140,15 +140,24 @@ impl Shared {
         claims: &Claims,
         party: &Party,
         mut after: Offset,
+        with_allegements: bool,
         batches: &mpsc::Sender<Result<v1::UpdateBatch, tonic::Status>>,
     ) -> Result<(), Problem> {
         let mut listener = self.signals.listen(Topic::Updates(party.clone()));
         self.reach(after).await?;
         loop {
             claims.may_read(party)?;
-            let ((updates, through), offset) =
-                self.ask(|desk| Ok((desk.updates(party, after)?, desk.offset())))?;
-            let batch = v1::UpdateBatch { updates: convert_all(updates), offset: through.0 };
+            let (updates, (allegements, through), offset) = self.ask(|desk| {
+                let (mut updates, through) = desk.updates(party, after)?;
+                let alleged = match with_allegements {
+                    true => desk.allegements(party, after, through)?,
+                    false => (Vec::new(), through),
+                };
+                updates.retain(|update| update.offset <= alleged.1);
+                Ok((updates, alleged, desk.offset()))
+            })?;
+            let (updates, allegements) = (convert_all(updates), convert_all(allegements));
+            let batch = v1::UpdateBatch { updates, offset: through.0, allegements };
             if batches.send(Ok(batch)).await.is_err() {
                 return Ok(());
             }

@@ -246,6 +246,9 @@ fn apply(
         // A vote that cannot be sent costs its trade a timeout, and nothing more.
         let _ = serving.link.send(vote);
     }
+    core.follow_up(&mut rand::rng(), |submission, work| {
+        serving.link.admit(&submission, work).is_ok() && serving.link.send(submission).is_ok()
+    })?;
     serving.link.has_read(batch);
     *serving.context.write() = core.context().clone();
     if core.has_caught_up() && !had_caught_up {

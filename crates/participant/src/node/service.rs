@@ -9,7 +9,7 @@ use api::v1::ledger_server::Ledger;
 use api::{ReadAt, convert_all, optional, to_status, try_convert_all, v1};
 use commit::codec::{decode, encode};
 use ledger::{
-    Code, Coordination, Instruction, Offset, Party, Problem, Trade, TradeKey, TradeStatus,
+    Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeStatus,
 };
 use seal::{Registry, Sealed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -114,18 +114,20 @@ impl Service {
 
     async fn take_instruct(&self, caller: Caller, body: v1::InstructRequest) -> Taken {
         caller.acting_for(&body.party)?;
-        let (until, given) = (until(body.wait, Until::Sequenced), body.expires_at);
+        let (until, given) =
+            (until(body.wait, Until::Sequenced), (body.expires_at, body.settle_by));
         let instruction = Instruction::try_from(body)?;
-        let errand = self.shared.ask(|desk| desk.instruct(instruction, expiry(given, desk)))?;
+        let errand = self.shared.ask(|desk| desk.instruct(instruction, term(given, desk)?))?;
         self.run(errand, until).await
     }
 
     async fn take_coordinate(&self, caller: Caller, body: v1::CoordinateRequest) -> Taken {
         caller.acting_for(&body.coordinator)?;
-        let (until, given) = (until(body.wait, Until::Taken), body.expires_at);
+        let at_least = if body.settle_by == 0 { Until::Taken } else { Until::Sequenced };
+        let (until, given) = (until(body.wait, at_least), (body.expires_at, body.settle_by));
         let coordination = Coordination::try_from(body)?;
         let mut errand =
-            self.shared.ask(|desk| desk.coordinate(coordination, expiry(given, desk)))?;
+            self.shared.ask(|desk| desk.coordinate(coordination, term(given, desk)?))?;
         let progress = self.shared.run_errand(&mut errand, until).await?;
         if !progress.is_sequenced && !progress.status.state.is_final() {
             let shared = self.shared.clone();
@@ -144,6 +146,14 @@ impl Service {
 
 fn expiry(given: u64, desk: &Desk) -> Offset {
     if given == 0 { desk.default_expiry() } else { Offset(given) }
+}
+
+fn term(expiry_and_settle_by: (u64, u64), desk: &Desk) -> Result<Term, Problem> {
+    match expiry_and_settle_by {
+        (expires_at, 0) => Ok(Term::Once(expiry(expires_at, desk))),
+        (0, settle_by) => Ok(Term::SettleBy(Offset(settle_by))),
+        _ => Err(Problem::new(Code::InvalidRequest, "Give `expires_at` or `settle_by`, not both")),
+    }
 }
 
 fn until(wait: bool, otherwise: Until) -> Until {
@@ -227,6 +237,42 @@ impl Ledger for Service {
         self.answer(request, async |_, _| Ok(self.shared.read(ReadAt::Latest, read).await?.1)).await
     }
 
+    async fn list_instructions(
+        &self,
+        request: Request<v1::ListInstructionsRequest>,
+    ) -> Reply<v1::ListInstructionsResponse> {
+        self.answer(request, async |caller, body| {
+            self.shared.list_instructions(caller.reading(&body.party)?, body).await
+        })
+        .await
+    }
+
+    async fn get_instruction(
+        &self,
+        request: Request<v1::GetInstructionRequest>,
+    ) -> Reply<v1::InstructionStatus> {
+        self.answer(request, async |caller, body| {
+            let party = caller.reading(&body.party)?;
+            let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
+            self.shared.reach(Offset(body.min_offset)).await?;
+            self.shared.ask(|desk| desk.instruction(&party, &key, &|it| self.shared.is_silent(it)))
+        })
+        .await
+    }
+
+    async fn cancel_instruction(
+        &self,
+        request: Request<v1::CancelInstructionRequest>,
+    ) -> Reply<v1::InstructionStatus> {
+        self.answer(request, async |caller, body| {
+            let party = caller.acting_for(&body.party)?;
+            let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
+            self.shared.reach(Offset(body.min_offset)).await?;
+            self.shared.cancel_instruction(&party, &key).await
+        })
+        .await
+    }
+
     async fn set_mandates(
         &self,
         request: Request<v1::SetMandatesRequest>,
@@ -271,7 +317,7 @@ impl Ledger for Service {
             let shared = self.shared.clone();
             tokio::spawn(async move {
                 tokio::select! {
-                    Err(problem) = shared.follow(&caller.claims, &party, after, &batches) => {
+                    Err(problem) = shared.follow(&caller.claims, &party, after, body.allegements, &batches) => {
                         let _ = batches.send(Err(to_status(problem))).await;
                     }
                     () = batches.closed() => {}

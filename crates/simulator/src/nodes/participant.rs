@@ -7,6 +7,8 @@ use std::time::Duration;
 use backup::{Advanced, BackupError, Restored, Vault, Writer};
 use ledger::{Code, Problem};
 use participant::{Desk, DeskError, Participant, Sweep, Topic};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use store::{Store, StoreError};
 use stream::{Batch, Event, Start, StreamError, Submission, Timestamp};
 use workload::check::Node;
@@ -80,6 +82,8 @@ pub struct ParticipantNode {
     vault: Vault,
     phase: Phase,
     errands: Errands<Done>,
+    /// For what the node seals by itself.
+    salts: ChaCha8Rng,
     /// For the clients to take.
     pub touched: Vec<Topic>,
 }
@@ -94,6 +98,7 @@ impl ParticipantNode {
             vault: Vault::new(Arc::new(backups), member, node.replica, env.consortium.keys(member)),
             phase: Phase::Down,
             errands: Errands::new(process),
+            salts: ChaCha8Rng::seed_from_u64(u64::from(member.0) << 8 | node.replica as u64),
             touched: Vec::new(),
         }
     }
@@ -279,7 +284,12 @@ impl ParticipantNode {
             let _ = link.send(env, vote);
         }
         self.touched.extend(effects.touched);
-        Ok(())
+        let now = env.schedule.uptime(self.process);
+        let followed = core.follow_up(&mut self.salts, |submission, work| {
+            env.tally.count(Group::Calls, "follow-ups of instructions");
+            link.admit(now, &submission, work).is_ok() && link.send(env, submission).is_ok()
+        });
+        followed.map_err(|fault| self.halted(fault))
     }
 }
 

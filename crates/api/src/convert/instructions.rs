@@ -1,0 +1,192 @@
+//! The life of an instruction.
+
+use ledger::{
+    Allegement, Attempt, Code, InstructionState, InstructionStatus, Obstacle, Offset, Outcome,
+    Problem, Term,
+};
+
+use super::trades::key;
+use super::{convert_all, garbled, optional, or_empty, try_convert_all};
+use crate::v1;
+use crate::v1::instruction_status::State;
+use crate::v1::obstacle::Kind;
+
+/// `expires_at` and `settle_by`. On the wire, 0 would ask the node for a new expiry at each send.
+pub fn term_fields(term: Term) -> (u64, u64) {
+    match term {
+        Term::Once(expires_at) => (expires_at.0.max(1), 0),
+        Term::SettleBy(settle_by) => (0, settle_by.0.max(1)),
+    }
+}
+
+fn term(expires_at: u64, settle_by: u64) -> Option<Term> {
+    match (expires_at, settle_by) {
+        (0, 0) => None,
+        (_, 0) => Some(Term::Once(Offset(expires_at))),
+        _ => Some(Term::SettleBy(Offset(settle_by))),
+    }
+}
+
+/// A reason that only a newer node knows must not stop a reader: the trade has aborted.
+fn abort_code(problem: Option<&v1::Problem>) -> Code {
+    problem.and_then(|problem| problem.code.parse().ok()).unwrap_or(Code::Malformed)
+}
+
+impl From<InstructionStatus> for v1::InstructionStatus {
+    fn from(status: InstructionStatus) -> Self {
+        let (state, problem) = match status.state {
+            InstructionState::Alleged => (State::Alleged, None),
+            InstructionState::Unmatched => (State::Unmatched, None),
+            InstructionState::Mismatched => (State::Mismatched, None),
+            InstructionState::Pending => (State::Pending, None),
+            InstructionState::InFlight => (State::InFlight, None),
+            InstructionState::Settled => (State::Settled, None),
+            InstructionState::Failed(code) => (State::Failed, Some(Problem::from(code).into())),
+            InstructionState::Cancelled => (State::Cancelled, None),
+            InstructionState::Expired => (State::Expired, None),
+        };
+        let (expires_at, settle_by) = status.term.map(term_fields).unwrap_or_default();
+        Self {
+            offset: status.offset.0,
+            party: status.party.to_string(),
+            coordinator: status.key.submitter.to_string(),
+            trade_id: status.key.id.to_string(),
+            state: state.into(),
+            problem,
+            legs: convert_all(status.legs),
+            sides: status.sides.iter().map(ToString::to_string).collect(),
+            expires_at,
+            settle_by,
+            waiting_for: convert_all(status.waiting_for),
+            allegements: convert_all(status.allegements),
+            attempts: convert_all(status.attempts),
+        }
+    }
+}
+
+impl TryFrom<v1::InstructionStatus> for InstructionStatus {
+    type Error = Problem;
+
+    fn try_from(status: v1::InstructionStatus) -> Result<Self, Problem> {
+        let state = match status.state() {
+            State::Unspecified => return Err(garbled("state")),
+            State::Alleged => InstructionState::Alleged,
+            State::Unmatched => InstructionState::Unmatched,
+            State::Mismatched => InstructionState::Mismatched,
+            State::Pending => InstructionState::Pending,
+            State::InFlight => InstructionState::InFlight,
+            State::Settled => InstructionState::Settled,
+            State::Failed => InstructionState::Failed(abort_code(status.problem.as_ref())),
+            State::Cancelled => InstructionState::Cancelled,
+            State::Expired => InstructionState::Expired,
+        };
+        Ok(Self {
+            offset: Offset(status.offset),
+            party: status.party.parse()?,
+            key: key(&status.coordinator, &status.trade_id)?,
+            state,
+            legs: try_convert_all(status.legs)?,
+            sides: status.sides.iter().map(|side| side.parse()).collect::<Result<_, _>>()?,
+            term: term(status.expires_at, status.settle_by),
+            waiting_for: try_convert_all(status.waiting_for)?,
+            allegements: try_convert_all(status.allegements)?,
+            attempts: try_convert_all(status.attempts)?,
+        })
+    }
+}
+
+impl From<Obstacle> for v1::Obstacle {
+    fn from(obstacle: Obstacle) -> Self {
+        let text = obstacle.to_string();
+        let (kind, party, instrument) = match obstacle {
+            Obstacle::NotInstructed(party) => (Kind::NotInstructed, Some(party), None),
+            Obstacle::InstructedOtherwise(party) => (Kind::InstructedOtherwise, Some(party), None),
+            Obstacle::CancelledBy(party) => (Kind::Cancelled, Some(party), None),
+            Obstacle::Funds(instrument) => (Kind::Funds, None, Some(instrument)),
+            Obstacle::Node(party) => (Kind::Node, party, None),
+            Obstacle::Side(party) => (Kind::Side, Some(party), None),
+            Obstacle::Others => (Kind::Others, None, None),
+        };
+        Self { kind: kind.into(), party: or_empty(party), instrument: or_empty(instrument), text }
+    }
+}
+
+impl TryFrom<v1::Obstacle> for Obstacle {
+    type Error = Problem;
+
+    fn try_from(obstacle: v1::Obstacle) -> Result<Self, Problem> {
+        Ok(match obstacle.kind() {
+            Kind::NotInstructed => Self::NotInstructed(obstacle.party.parse()?),
+            Kind::InstructedOtherwise => Self::InstructedOtherwise(obstacle.party.parse()?),
+            Kind::Cancelled => Self::CancelledBy(obstacle.party.parse()?),
+            Kind::Funds => Self::Funds(obstacle.instrument.parse()?),
+            Kind::Node => Self::Node(optional(&obstacle.party)?),
+            Kind::Side => Self::Side(obstacle.party.parse()?),
+            Kind::Others | Kind::Unspecified => Self::Others,
+        })
+    }
+}
+
+impl From<Allegement> for v1::Allegement {
+    fn from(allegement: Allegement) -> Self {
+        let (expires_at, settle_by) = term_fields(allegement.term);
+        Self {
+            offset: allegement.offset.0,
+            coordinator: allegement.key.submitter.to_string(),
+            trade_id: allegement.key.id.to_string(),
+            from: allegement.from.to_string(),
+            legs: convert_all(allegement.legs),
+            expires_at,
+            settle_by,
+            withdrawn: allegement.is_withdrawn,
+        }
+    }
+}
+
+impl TryFrom<v1::Allegement> for Allegement {
+    type Error = Problem;
+
+    fn try_from(allegement: v1::Allegement) -> Result<Self, Problem> {
+        Ok(Self {
+            offset: Offset(allegement.offset),
+            key: key(&allegement.coordinator, &allegement.trade_id)?,
+            from: allegement.from.parse()?,
+            legs: try_convert_all(allegement.legs)?,
+            term: term(allegement.expires_at, allegement.settle_by)
+                .ok_or_else(|| garbled("expiry"))?,
+            is_withdrawn: allegement.withdrawn,
+        })
+    }
+}
+
+impl From<Attempt> for v1::Attempt {
+    fn from(Attempt { trade_id, requested_at, outcome }: Attempt) -> Self {
+        let (status, offset, problem) = match outcome {
+            None => (v1::Status::Pending, 0, None),
+            Some((Outcome::Committed, at)) => (v1::Status::Committed, at.0, None),
+            Some((Outcome::Aborted(code), at)) => {
+                (v1::Status::Aborted, at.0, Some(Problem::of_abort(code, &trade_id).into()))
+            }
+        };
+        let (trade_id, requested_at) = (trade_id.to_string(), requested_at.0);
+        Self { trade_id, requested_at, status: status.into(), offset, problem }
+    }
+}
+
+impl TryFrom<v1::Attempt> for Attempt {
+    type Error = Problem;
+
+    fn try_from(attempt: v1::Attempt) -> Result<Self, Problem> {
+        let outcome = match attempt.status() {
+            v1::Status::Pending => None,
+            v1::Status::Committed => Some(Outcome::Committed),
+            v1::Status::Aborted => Some(Outcome::Aborted(abort_code(attempt.problem.as_ref()))),
+            v1::Status::Unknown | v1::Status::Refused => return Err(garbled("outcome")),
+        };
+        Ok(Self {
+            trade_id: attempt.trade_id.parse()?,
+            requested_at: Offset(attempt.requested_at),
+            outcome: outcome.map(|outcome| (outcome, Offset(attempt.offset))),
+        })
+    }
+}

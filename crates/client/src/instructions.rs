@@ -1,0 +1,78 @@
+//! Where instructions stand, and cancelling them.
+
+use api::{try_convert_all, v1};
+use bytes::Bytes;
+use ledger::{InstructionStatus, Party, Problem, TradeKey};
+
+use crate::client::rpc;
+use crate::{AsOf, Client};
+
+/// Which of a party's instructions to list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Show {
+    /// Its own that are not over, and others' that await it.
+    Open,
+    /// Also those that have settled, failed, expired or been cancelled.
+    All,
+}
+
+impl Client {
+    /// Every page. Each status has its own offset, and the answer's is the last of those.
+    pub async fn instructions(
+        &self,
+        party: &Party,
+        show: Show,
+    ) -> Result<AsOf<Vec<InstructionStatus>>, Problem> {
+        let (mut all, mut page_token) = (Vec::new(), Bytes::new());
+        loop {
+            let request = v1::ListInstructionsRequest {
+                party: party.to_string(),
+                include_finished: show == Show::All,
+                page_size: 1000,
+                page_token,
+                min_offset: self.floor().unwrap_or_default().0,
+            };
+            let page = self.call(request, rpc!(list_instructions)).await?;
+            let offset = self.observe(page.offset);
+            all.extend(try_convert_all::<_, InstructionStatus>(page.instructions)?);
+            page_token = page.next_page_token;
+            if page_token.is_empty() {
+                return Ok(AsOf { offset, value: all });
+            }
+        }
+    }
+
+    pub async fn instruction(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+    ) -> Result<InstructionStatus, Problem> {
+        let request = v1::GetInstructionRequest {
+            party: party.to_string(),
+            coordinator: key.submitter.to_string(),
+            trade_id: key.id.to_string(),
+            min_offset: self.floor().unwrap_or_default().0,
+        };
+        let status = self.call(request, rpc!(get_instruction)).await?;
+        self.observe(status.offset);
+        status.try_into()
+    }
+
+    /// Succeeds once the instruction can never settle, and fails with
+    /// [`TooLate`](ledger::Code::TooLate) if a trade got ahead of it. It is safe to repeat.
+    pub async fn cancel_instruction(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+    ) -> Result<InstructionStatus, Problem> {
+        let request = v1::CancelInstructionRequest {
+            party: party.to_string(),
+            coordinator: key.submitter.to_string(),
+            trade_id: key.id.to_string(),
+            min_offset: self.floor().unwrap_or_default().0,
+        };
+        let status = self.call(request, rpc!(cancel_instruction)).await?;
+        self.observe(status.offset);
+        status.try_into()
+    }
+}

@@ -1,0 +1,143 @@
+//! Instructions and allegements, as text for people and as JSON for scripts.
+
+use ledger::{Allegement, Attempt, InstructionState, InstructionStatus, Obstacle, Outcome, Term};
+use serde_json::{Value, json};
+
+use super::render::{leg_json, legs_text, outcome_name};
+use crate::output::table;
+
+pub fn list_text(instructions: &[InstructionStatus]) -> String {
+    let mut rows = table(["coordinator", "id", "state", "attempts", "waiting for"]);
+    for it in instructions {
+        rows.add_row([
+            it.key.submitter.to_string(),
+            it.key.id.to_string(),
+            state_text(it.state),
+            it.attempts.len().to_string(),
+            waiting_text(it),
+        ]);
+    }
+    rows.to_string()
+}
+
+pub fn status_text(status: &InstructionStatus) -> String {
+    let InstructionStatus { key, offset, .. } = status;
+    let state = state_text(status.state);
+    let mut lines = vec![format!(
+        "Instruction {} of {} is {state}, as of offset {offset}.",
+        key.id, key.submitter
+    )];
+    if !status.state.is_final() {
+        let waiting = Some(waiting_text(status)).filter(|text| !text.is_empty());
+        lines.extend(waiting.map(|text| format!("It is waiting for {text}.")));
+        lines.extend(status.term.map(|term| format!("It stands {}.", term_text(term))));
+    }
+    if !status.legs.is_empty() {
+        lines.push(legs_text(&status.legs));
+    }
+    lines.extend(status.allegements.iter().map(allegement_text));
+    lines.extend(status.attempts.iter().map(|Attempt { trade_id, outcome, .. }| match outcome {
+        None => format!("Trade {trade_id} is in flight."),
+        Some((Outcome::Committed, at)) => format!("Trade {trade_id} committed at offset {at}."),
+        Some((Outcome::Aborted(code), at)) => {
+            format!("Trade {trade_id} aborted ({code}) at offset {at}.")
+        }
+    }));
+    lines.join("\n")
+}
+
+pub fn allegement_text(
+    Allegement { key, from, legs, term, is_withdrawn, .. }: &Allegement,
+) -> String {
+    let what = format!("{} of {}", key.id, key.submitter);
+    if *is_withdrawn {
+        format!("{from} has cancelled {what}.")
+    } else if legs.is_empty() {
+        format!("{from} has instructed {what}, {}.", term_text(*term))
+    } else {
+        format!("{from} has instructed {what}, {}:\n{}", term_text(*term), legs_text(legs))
+    }
+}
+
+fn state_text(state: InstructionState) -> String {
+    match state {
+        InstructionState::Failed(code) => format!("failed ({code})"),
+        state => state.as_str().to_owned(),
+    }
+}
+
+fn waiting_text(status: &InstructionStatus) -> String {
+    if status.state == InstructionState::Alleged {
+        return format!("{} itself", status.party);
+    }
+    Vec::from_iter(status.waiting_for.iter().map(Obstacle::to_string)).join("; ")
+}
+
+fn term_text(term: Term) -> String {
+    match term {
+        Term::Once(end) => format!("for one trade by offset {end}"),
+        Term::SettleBy(end) => format!("to settle by offset {end}"),
+    }
+}
+
+pub fn status_json(status: &InstructionStatus) -> Value {
+    let code = if let InstructionState::Failed(code) = status.state { Some(code) } else { None };
+    let (expires_at, settle_by) = term_json(status.term);
+    json!({
+        "offset": status.offset,
+        "coordinator": status.key.submitter,
+        "trade_id": status.key.id,
+        "state": status.state.as_str().replace(' ', "_"),
+        "code": code,
+        "legs": Value::from_iter(status.legs.iter().map(leg_json)),
+        "sides": status.sides,
+        "expires_at": expires_at,
+        "settle_by": settle_by,
+        "waiting_for": Value::from_iter(status.waiting_for.iter().map(obstacle_json)),
+        "allegements": Value::from_iter(status.allegements.iter().map(allegement_json)),
+        "attempts": Value::from_iter(status.attempts.iter().map(attempt_json)),
+    })
+}
+
+pub fn allegement_json(allegement: &Allegement) -> Value {
+    let (expires_at, settle_by) = term_json(Some(allegement.term));
+    json!({
+        "offset": allegement.offset,
+        "coordinator": allegement.key.submitter,
+        "trade_id": allegement.key.id,
+        "from": allegement.from,
+        "legs": Value::from_iter(allegement.legs.iter().map(leg_json)),
+        "expires_at": expires_at,
+        "settle_by": settle_by,
+        "withdrawn": allegement.is_withdrawn,
+    })
+}
+
+fn obstacle_json(obstacle: &Obstacle) -> Value {
+    let (kind, party, instrument) = match obstacle {
+        Obstacle::NotInstructed(party) => ("not_instructed", Some(party), None),
+        Obstacle::InstructedOtherwise(party) => ("instructed_otherwise", Some(party), None),
+        Obstacle::CancelledBy(party) => ("cancelled", Some(party), None),
+        Obstacle::Funds(instrument) => ("funds", None, Some(instrument)),
+        Obstacle::Node(party) => ("node", party.as_ref(), None),
+        Obstacle::Side(party) => ("side", Some(party), None),
+        Obstacle::Others => ("others", None, None),
+    };
+    json!({ "kind": kind, "party": party, "instrument": instrument, "text": obstacle.to_string() })
+}
+
+fn attempt_json(Attempt { trade_id, requested_at, outcome }: &Attempt) -> Value {
+    let code = if let Some((Outcome::Aborted(code), _)) = outcome { Some(code) } else { None };
+    json!({
+        "trade_id": trade_id,
+        "requested_at": requested_at,
+        "status": outcome.map_or("pending", |(outcome, _)| outcome_name(outcome)),
+        "offset": outcome.map(|(_, offset)| offset),
+        "code": code,
+    })
+}
+
+fn term_json(term: Option<Term>) -> (Value, Value) {
+    let end = |retries| json!(term.filter(|it| it.retries() == retries).map(Term::end));
+    (end(false), end(true))
+}

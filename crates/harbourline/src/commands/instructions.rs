@@ -1,0 +1,84 @@
+//! `harbourline instructions`: where a party's instructions stand, and cancelling one.
+
+use std::process::ExitCode;
+
+use client::Show;
+use ledger::{Party, TradeId, TradeKey};
+use serde_json::{Value, json};
+
+use crate::calls::instructions::{list_text, status_json, status_text};
+use crate::calls::{Caller, Connection};
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+An instruction is alleged (another party awaits yours), unmatched, mismatched, pending or in flight,
+and in the end settled, failed, cancelled or expired.
+
+Examples:
+  harbourline instructions list --as bank-b
+  harbourline instructions show t3 --coordinator registrar --as bank-b
+  harbourline instructions cancel t3 --coordinator registrar --as bank-a")]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List your open instructions, and those of others that await you
+    List {
+        /// Also those that have settled, failed, expired or been cancelled
+        #[arg(long)]
+        all: bool,
+        #[command(flatten)]
+        caller: Caller,
+    },
+    /// Show one: your legs, the counterparties', its attempts, and what it is waiting for
+    Show(One),
+    /// Cancel one, unless a trade has got ahead. Its id stays used
+    Cancel(One),
+}
+
+#[derive(clap::Args)]
+struct One {
+    /// The id that the instruction names
+    id: TradeId,
+    /// The coordinator that it names [default: the caller]
+    #[arg(long, value_name = "PARTY")]
+    coordinator: Option<Party>,
+    #[command(flatten)]
+    caller: Caller,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    let (One { id, coordinator, caller }, cancels) = match arguments.action {
+        Action::List { all, caller } => {
+            let show = if all { Show::All } else { Show::Open };
+            return caller.call(async |connection| list(&connection, show, output).await);
+        }
+        Action::Show(one) => (one, false),
+        Action::Cancel(one) => (one, true),
+    };
+    caller.call(async |connection| {
+        let (client, party) = (&connection.client, connection.party()?);
+        let key = TradeKey { submitter: coordinator.unwrap_or_else(|| party.clone()), id };
+        let status = match cancels {
+            true => client.cancel_instruction(party, &key).await?,
+            false => client.instruction(party, &key).await?,
+        };
+        output.print(status_text(&status), status_json(&status))
+    })
+}
+
+async fn list(connection: &Connection, show: Show, output: Output) -> Result<(), Failure> {
+    let listed = connection.client.instructions(connection.party()?, show).await?;
+    let footer = format!("Instructions: {}, as of offset {}.", listed.value.len(), listed.offset);
+    let text = match listed.value.is_empty() {
+        true => footer,
+        false => format!("{}\n{footer}", list_text(&listed.value)),
+    };
+    let instructions = Value::from_iter(listed.value.iter().map(status_json));
+    output.print(text, json!({ "offset": listed.offset, "instructions": instructions }))
+}

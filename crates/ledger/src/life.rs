@@ -1,0 +1,153 @@
+//! The life of an instruction, as its party's back office sees it.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, Instrument, Leg, Offset, Outcome, Party, TradeId, TradeKey};
+
+/// After this many aborted trades, an instruction with a settle-by time has failed.
+pub const MAX_ATTEMPTS: u8 = 100;
+
+/// Until when an instruction stands, and what it does about an abort. All sides and the
+/// coordinator must choose the same kind, and the earliest of their times counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Term {
+    /// One trade, under the instruction's own id, whose outcome is the instruction's.
+    Once(Offset),
+    /// As many attempts as it takes, each a trade under an id of its own.
+    SettleBy(Offset),
+}
+
+impl Term {
+    /// The last offset at which a trade may be sequenced.
+    pub fn end(self) -> Offset {
+        let (Self::Once(end) | Self::SettleBy(end)) = self;
+        end
+    }
+
+    pub fn retries(self) -> bool {
+        matches!(self, Self::SettleBy(_))
+    }
+}
+
+/// An expiry and nothing more.
+impl From<Offset> for Term {
+    fn from(expires_at: Offset) -> Self {
+        Self::Once(expires_at)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InstructionState {
+    /// Another party has instructed, and awaits this party's instruction or coordination.
+    Alleged,
+    /// A counterparty has not instructed, or has cancelled.
+    Unmatched,
+    /// A counterparty has instructed something else.
+    Mismatched,
+    /// Matched, and not yet settled.
+    Pending,
+    /// A trade is sequenced and undecided.
+    InFlight,
+    Settled,
+    /// Its last trade aborted with this code, and there will be no other.
+    Failed(Code),
+    Cancelled,
+    Expired,
+}
+
+impl InstructionState {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Alleged => "alleged",
+            Self::Unmatched => "unmatched",
+            Self::Mismatched => "mismatched",
+            Self::Pending => "pending",
+            Self::InFlight => "in flight",
+            Self::Settled => "settled",
+            Self::Failed(_) => "failed",
+            Self::Cancelled => "cancelled",
+            Self::Expired => "expired",
+        }
+    }
+
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Settled | Self::Failed(_) | Self::Cancelled | Self::Expired)
+    }
+}
+
+/// One thing that stands between an instruction and its settlement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    NotInstructed(Party),
+    InstructedOtherwise(Party),
+    CancelledBy(Party),
+    /// The party's own holdings do not cover its legs. It is never said of another party.
+    Funds(Instrument),
+    /// The node that hosts this party is not keeping up. `None` stands for the mediator.
+    Node(Option<Party>),
+    /// For a coordinator: this side has instructed, and is not ready. It does not say why.
+    Side(Party),
+    /// For a side: it has done its part, and the coordinator, or another side, has not.
+    Others,
+}
+
+/// To follow "waiting for".
+impl fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NotInstructed(party) => write!(f, "{party} to instruct"),
+            Self::InstructedOtherwise(party) => write!(f, "{party}, which instructed otherwise"),
+            Self::CancelledBy(party) => write!(f, "{party}, which has cancelled"),
+            Self::Funds(instrument) => write!(f, "its own {instrument}"),
+            Self::Node(Some(party)) => write!(f, "the node of {party}"),
+            Self::Node(None) => write!(f, "the mediator"),
+            Self::Side(party) => write!(f, "{party} to be ready"),
+            Self::Others => write!(f, "the coordinator or another side"),
+        }
+    }
+}
+
+/// What one party's node tells another's: the legs between those two, as the first instructed them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Allegement {
+    /// When it arrived, or was withdrawn.
+    pub offset: Offset,
+    pub key: TradeKey,
+    pub from: Party,
+    /// None for a mere coordinator, and none once it is withdrawn.
+    pub legs: Vec<Leg>,
+    pub term: Term,
+    pub is_withdrawn: bool,
+}
+
+/// One trade that was made of an instruction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attempt {
+    pub trade_id: TradeId,
+    pub requested_at: Offset,
+    /// With its offset. `None` while it is in flight.
+    pub outcome: Option<(Outcome, Offset)>,
+}
+
+/// All that one party has to do with one id of one coordinator: as a side, as the coordinator, or both.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InstructionStatus {
+    /// The offset that this answer reflects.
+    pub offset: Offset,
+    pub party: Party,
+    pub key: TradeKey,
+    pub state: InstructionState,
+    /// The party's own, unless they are older than the node's history.
+    pub legs: Vec<Leg>,
+    /// If the party coordinates with a settle-by time.
+    pub sides: BTreeSet<Party>,
+    /// The party's own, while the node remembers it.
+    pub term: Option<Term>,
+    pub waiting_for: Vec<Obstacle>,
+    pub allegements: Vec<Allegement>,
+    /// Oldest first. All but the last have aborted.
+    pub attempts: Vec<Attempt>,
+}

@@ -1,0 +1,199 @@
+//! All that the node knows of one party's part in one instructed trade, and the state that follows.
+//!
+//! No state is stored. It is read off rows that only the log changes, so replicas agree on it, and
+//! what a client is shown is what the node acts on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::{
+    Code, Coordination, Instruction, InstructionState, Instrument, Obstacle, Offset, Outcome,
+    Party, Term, TradeKey, TradeState,
+};
+use seal::Contribution;
+
+use super::{Answer, Desk};
+use crate::attempts::{Attempts, attempt};
+use crate::schema::{
+    ALLEGEMENTS, Alleged, CONTRIBUTIONS, COORDINATIONS, Case, Coordinated, HOLDINGS, INSTRUCTIONS,
+    Instructed, LOTS, SIDES, TRADES,
+};
+
+pub(super) struct Dossier {
+    pub party: Party,
+    pub key: TradeKey,
+    pub side: Option<Instructed>,
+    pub coordination: Option<Coordinated>,
+    /// From those that the party has named: counterparties, sides and coordinator.
+    pub heard: BTreeMap<Party, Alleged>,
+    pub attempts: Attempts,
+    /// The instruction has one trade to settle in, and other terms have committed under that id.
+    is_usurped: bool,
+}
+
+impl Dossier {
+    /// The earlier, if the party is both a side and the coordinator.
+    pub fn term(&self) -> Option<Term> {
+        let coordinates = self.coordination.as_ref().map(|it| Term::SettleBy(it.settle_by));
+        self.side.iter().map(|it| it.term).chain(coordinates).min_by_key(|term| term.end())
+    }
+
+    pub fn cancelled_at(&self) -> Option<Offset> {
+        let coordination = self.coordination.as_ref().and_then(|it| it.cancelled_at);
+        self.side.as_ref().and_then(|it| it.cancelled_at).or(coordination)
+    }
+
+    /// The state, if its trades, a cancellation or the time say what it is.
+    pub fn fate(&self, now: Offset) -> Option<InstructionState> {
+        if self.is_usurped {
+            return Some(InstructionState::Failed(Code::IdConflict));
+        }
+        let last = self.attempts.made.last();
+        let abort = match last.map(|it| (it.outcome, it.requested_at)) {
+            // Only a request that came before the cancellation can still commit.
+            Some((None, at)) if self.cancelled_at().is_none_or(|cancelled| at < cancelled) => {
+                return Some(InstructionState::InFlight);
+            }
+            Some((Some((Outcome::Committed, _)), _)) => return Some(InstructionState::Settled),
+            Some((Some((Outcome::Aborted(code), _)), _)) => Some(code),
+            Some((None, _)) | None => None,
+        };
+        let is_hopeless = |code: &Code| {
+            self.attempts.next.is_none()
+                || matches!(code, Code::InstructionMismatch | Code::LotLabelTaken)
+        };
+        if self.cancelled_at().is_some() {
+            Some(InstructionState::Cancelled)
+        } else if let Some(code) = abort.filter(is_hopeless) {
+            Some(InstructionState::Failed(code))
+        } else {
+            let has_expired = self.term().map_or(last.is_some(), |term| term.end() <= now);
+            has_expired.then_some(InstructionState::Expired)
+        }
+    }
+
+    /// Where the counterparties' instructions do not agree with the party's own.
+    pub fn disagreements(&self) -> Vec<Obstacle> {
+        let Some(Instructed { instruction, term, .. }) = &self.side else { return Vec::new() };
+        let counterparties = instruction.counterparties();
+        let mut found = Vec::from_iter(counterparties.iter().filter_map(|other| {
+            let ours = instruction.legs_with(other);
+            self.disagreement(other, |it| it.term.retries() == term.retries() && it.legs == ours)
+        }));
+        let coordinator = &self.key.submitter;
+        if !counterparties.contains(coordinator) && self.has_cancelled(coordinator) {
+            found.push(Obstacle::CancelledBy(coordinator.clone()));
+        }
+        found
+    }
+
+    /// Where the sides' instructions do not agree with the party's coordination.
+    pub fn absences(&self) -> impl Iterator<Item = Obstacle> {
+        let sides = self.coordination.iter().flat_map(|it| &it.sides);
+        sides.filter_map(|side| match &self.side {
+            Some(own) if *side == self.party => {
+                (!own.term.retries()).then(|| Obstacle::InstructedOtherwise(side.clone()))
+            }
+            _ => self.disagreement(side, |it| it.term.retries()),
+        })
+    }
+
+    pub fn has_cancelled(&self, other: &Party) -> bool {
+        self.heard.get(other).is_some_and(|it| it.is_withdrawn)
+    }
+
+    fn disagreement(&self, other: &Party, agrees: impl Fn(&Alleged) -> bool) -> Option<Obstacle> {
+        match self.heard.get(other) {
+            None => Some(Obstacle::NotInstructed(other.clone())),
+            Some(it) if it.is_withdrawn => Some(Obstacle::CancelledBy(other.clone())),
+            Some(it) => (!agrees(it)).then(|| Obstacle::InstructedOtherwise(other.clone())),
+        }
+    }
+
+    /// The key of the trade that may come next.
+    pub fn next_trade(&self) -> Option<TradeKey> {
+        self.attempts.next.map(|number| self.key.attempt(number))
+    }
+
+    pub fn last_abort_at(&self) -> Option<Offset> {
+        self.attempts.made.last().and_then(|it| it.outcome).map(|(_, at)| at)
+    }
+}
+
+impl Desk<'_> {
+    /// It takes point reads only.
+    pub(super) fn dossier(&self, case @ (party, key): &Case) -> Answer<Dossier> {
+        let (side, coordination) =
+            (INSTRUCTIONS.get(self.db, case)?, COORDINATIONS.get(self.db, case)?);
+        let counterparties = side.iter().flat_map(|it| it.instruction.counterparties());
+        let others = counterparties.chain(coordination.iter().flat_map(|it| &it.sides));
+        let mut heard = BTreeMap::new();
+        for other in BTreeSet::from_iter(others.chain([&key.submitter])) {
+            let alleged = ALLEGEMENTS.get(self.db, &(case.clone(), other.clone()))?;
+            heard.extend(alleged.map(|it| (other.clone(), it)));
+        }
+        let is_once = match &side {
+            Some(side) => !side.term.retries(),
+            None => coordination.is_none() && SIDES.get(self.db, case)?.is_some(),
+        };
+        let mut is_usurped = false;
+        let attempts = if is_once {
+            let record = TRADES.get(self.db, key)?.filter(|it| it.parties.contains(party));
+            if let (Some(side), Some(record)) = (&side, &record)
+                && let TradeState::Decided(update) = self.state(party, key, record)?
+            {
+                is_usurped = !self.could_be(&side.instruction, &update)?;
+            }
+            Attempts { made: Vec::from_iter(record.map(|it| attempt(key, &it))), next: None }
+        } else {
+            Attempts::read(self.db, party, key)?
+        };
+        let (party, key) = case.clone();
+        Ok(Dossier { party, key, side, coordination, heard, attempts, is_usurped })
+    }
+
+    /// The instruments of which the party's committed holdings do not cover what it is to send.
+    pub(super) fn shortfalls(&self, side: &Instruction) -> Answer<BTreeSet<Instrument>> {
+        let (mut short, mut due) = (BTreeSet::new(), BTreeMap::<_, u128>::new());
+        for leg in side.legs.iter().filter(|leg| leg.sender == side.party && !leg.is_issue()) {
+            let account = (side.party.clone(), leg.instrument.clone());
+            let Some(name) = &leg.lot else {
+                *due.entry(account).or_default() += u128::from(leg.amount);
+                continue;
+            };
+            if LOTS.get(self.db, &(account, name.clone()))?.is_none_or(|it| it.amount != leg.amount)
+            {
+                short.insert(leg.instrument.clone());
+            }
+        }
+        for (account, amount) in due {
+            if HOLDINGS.get(self.db, &account)?.unwrap_or_default().pooled.amount < amount {
+                short.insert(account.1);
+            }
+        }
+        Ok(short)
+    }
+
+    /// Until when the party has released the next attempt, if it has.
+    pub(super) fn released_until(&self, dossier: &Dossier) -> Answer<Option<Offset>> {
+        let Some(trade) = dossier.next_trade() else { return Ok(None) };
+        let release = INSTRUCTIONS.get(self.db, &(dossier.party.clone(), trade))?;
+        Ok(release.map(|it| it.term.end()).filter(|end| self.offset < *end))
+    }
+
+    /// What keeps a coordinator from making the next attempt.
+    pub(super) fn unready_sides(&self, attempt: &Coordination) -> Answer<Vec<Obstacle>> {
+        let (mut unready, mut ready) = (Vec::new(), Vec::<Contribution>::new());
+        for side in &attempt.sides {
+            let contribution = CONTRIBUTIONS.get(self.db, &(attempt.key.clone(), side.clone()))?;
+            match contribution.filter(|it| self.offset < it.expires_at) {
+                Some(contribution) => ready.push(contribution),
+                None => unready.push(Obstacle::Side(side.clone())),
+            }
+        }
+        if unready.is_empty() && seal::check_counts(&ready).is_err() {
+            // The coordinator has left a side out, or has named one too many.
+            unready.push(Obstacle::InstructedOtherwise(attempt.key.submitter.clone()));
+        }
+        Ok(unready)
+    }
+}
