@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use envelope::{SecretKeys, SymmetricKey};
+use envelope::{Keychain, Purpose, SecretKeys, SymmetricKey};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
@@ -10,6 +10,7 @@ use stream::{MemberId, Timestamp};
 
 use crate::chain::{Hash, Listing, Name, Piece};
 
+const KEY: Purpose = "harbourline backup";
 const CODE: &str = "BACKUP_DAMAGED";
 
 /// Something that was stored, and that the object store does not have as it was written.
@@ -30,6 +31,8 @@ pub struct Vault {
     member: MemberId,
     pub(crate) replica: u8,
     key: SymmetricKey,
+    /// A chain may be older than a rotation.
+    other_keys: Vec<SymmetricKey>,
 }
 
 impl Vault {
@@ -40,7 +43,15 @@ impl Vault {
         replica: u8,
         keys: &SecretKeys,
     ) -> Self {
-        Self { objects, member, replica, key: keys.own_key("harbourline backup") }
+        Self { objects, member, replica, key: keys.own_key(KEY), other_keys: Vec::new() }
+    }
+
+    /// Reads with any of the member's keys, and writes with those that the registry announces, which
+    /// all of its replicas must have.
+    pub fn with_keys(self, all: &Keychain, announced: &SecretKeys) -> Self {
+        let others = all.iter().rev().filter(|it| it.public() != announced.public());
+        let other_keys = others.map(|it| it.own_key(KEY)).collect();
+        Self { key: announced.own_key(KEY), other_keys, ..self }
     }
 
     /// For an audit: the plaintext of each of this replica's pieces, whether or not a restore needs it.
@@ -95,7 +106,8 @@ impl Vault {
             Err(Error::NotFound { .. }) => return Ok(Err(Damage::Missing(path.into()))),
             found => found?.bytes().await?,
         };
-        let rows = self.key.decrypt(&self.context(name), &ciphertext).ok();
+        let mut keys = std::iter::once(&self.key).chain(&self.other_keys);
+        let rows = keys.find_map(|key| key.decrypt(&self.context(name), &ciphertext).ok());
         Ok(rows.filter(|_| hash(&ciphertext) == name.hash).ok_or_else(|| self.altered(name)))
     }
 

@@ -234,8 +234,8 @@ impl Client {
 /// The node's own answer.
 impl From<Problem> for Miss {
     fn from(problem: Problem) -> Self {
-        // Of a silent node, a twin would say the same.
-        if problem.retryable() && problem.code != Code::NodeSilent {
+        // Of a silent node or a stale registry, a twin would say the same.
+        if problem.retryable() && !matches!(problem.code, Code::NodeSilent | Code::StaleRegistry) {
             Self::CannotServe(problem)
         } else {
             Self::Final(problem)

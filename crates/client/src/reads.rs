@@ -12,10 +12,9 @@ use seal::Registry;
 use crate::Client;
 use crate::client::rpc;
 
-/// A registry of this age is still used, while the next is fetched behind the caller's back.
+/// A registry of this age is still used, while the next is fetched behind the caller's back. It can
+/// do no harm: a new name is looked up afresh, and a node turns away what is sealed for retired keys.
 const RENEW_REGISTRY_AFTER: Duration = Duration::from_secs(60);
-/// One of this age is not, because a trade that is sealed with a retired key aborts.
-const REGISTRY_STALE_AFTER: Duration = Duration::from_secs(600);
 
 /// An answer, and the offset that it reflects: every commit up to there, and none after.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,11 +123,11 @@ impl Client {
     pub async fn registry(&self) -> Result<Arc<Registry>, Problem> {
         match self.shared.registry.get().map(|(it, fetched_at)| (it, fetched_at.elapsed())) {
             Some((registry, age)) if age < RENEW_REGISTRY_AFTER => Ok(registry),
-            Some((registry, age)) if age < REGISTRY_STALE_AFTER => {
+            Some((registry, _)) => {
                 drop(self.shared.registry.refresh(self.clone().fetch_registry()));
                 Ok(registry)
             }
-            _ => self.refresh_registry().await,
+            None => self.refresh_registry().await,
         }
     }
 

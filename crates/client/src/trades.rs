@@ -6,6 +6,7 @@ use bytes::Bytes;
 use ledger::{
     Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeStatus,
 };
+use parking_lot::Mutex;
 use seal::Registry;
 
 use crate::Client;
@@ -102,8 +103,8 @@ impl Client {
             return until_final(|| self.send(order, expires_at, wait)).await;
         };
         // Sealing is the costly part, and retries come when time is short.
-        let sealed = persist(|| self.seal(trade, expires_at)).await?;
-        until_final(|| self.send_sealed(&trade.key.submitter, sealed.clone(), wait)).await
+        let kept = Mutex::new(None);
+        until_final(|| self.send_kept(trade, &kept, expires_at, wait)).await
     }
 
     /// Hands in an order once. To retry, give the same order and the same expiry.
@@ -128,8 +129,31 @@ impl Client {
         expires_at: Offset,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
-        let sealed = self.seal(trade, expires_at).await?;
-        self.send_sealed(&trade.key.submitter, sealed, wait).await
+        self.send_kept(trade, &Mutex::new(None), expires_at, wait).await
+    }
+
+    /// Sends what is `kept` of an earlier sealing, if there is any and its keys are still good.
+    async fn send_kept(
+        &self,
+        trade: &Trade,
+        kept: &Mutex<Option<Bytes>>,
+        expires_at: Offset,
+        wait: Wait,
+    ) -> Result<TradeStatus, Problem> {
+        let mut may_seal_again = true;
+        loop {
+            let earlier = kept.lock().clone();
+            let sealed = match earlier {
+                Some(sealed) => sealed,
+                None => self.seal(trade, expires_at).await?,
+            };
+            *kept.lock() = Some(sealed.clone());
+            let answer = self.send_sealed(&trade.key.submitter, sealed, wait).await;
+            if !is_stale(&answer) || !std::mem::take(&mut may_seal_again) {
+                return answer;
+            }
+            *kept.lock() = None;
+        }
     }
 
     /// Sends an [`Order::Plain`].
@@ -217,7 +241,7 @@ impl Client {
         sealed.map(Bytes::from)
     }
 
-    /// Hands in what [`seal`](Self::seal) made.
+    /// Hands in what [`seal`](Self::seal) made. After [`Code::StaleRegistry`], seal it again.
     pub async fn send_sealed(
         &self,
         submitter: &Party,
@@ -226,13 +250,21 @@ impl Client {
     ) -> Result<TradeStatus, Problem> {
         let (submitter, wait) = (submitter.to_string(), wait == Wait::ForOutcome);
         let request = v1::SubmitSealedRequest { submitter, sealed, wait };
-        self.status(self.hand_in(Call::SubmitSealed(request)).await?)
+        let answer = self.hand_in(Call::SubmitSealed(request)).await;
+        if is_stale(&answer) {
+            self.shared.registry.forget_if(|_| true);
+        }
+        self.status(answer?)
     }
 
     fn status(&self, answer: v1::TradeStatus) -> Result<TradeStatus, Problem> {
         self.observe(answer.offset);
         answer.try_into()
     }
+}
+
+fn is_stale<T>(answer: &Result<T, Problem>) -> bool {
+    answer.as_ref().is_err_and(|problem| problem.code == Code::StaleRegistry)
 }
 
 /// On the wire, 0 would ask the node for a new expiry at each send.

@@ -60,7 +60,8 @@ pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), Cl
         directory.instruments.insert(plan.name.parse()?, listing);
     }
     let decision_timeout = Duration::from_millis(consortium.decision_timeout_ms.into());
-    let registry = Registry { roster: Roster { decision_timeout, members }, directory };
+    let registry =
+        Registry { roster: Roster { decision_timeout, members, ..Roster::default() }, directory };
     founding.write_sequencers(consortium, &registry, &governance_keys)?;
     founding.write_object_servers()?;
     founding.make_folder_for_backups()

@@ -1,15 +1,17 @@
 //! One member's secret keys, together with everybody's public ones as of some moment in the log.
+//!
+//! It writes with the keys that the roster announces, and no others. It reads with those, and with
+//! retired ones until their time is up, so a rotation takes nothing back from what is on its way.
 
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use envelope::{Channels, PairKeys, Purpose, SecretKeys, Signature, Tag, Verifier};
+use envelope::{Channels, Keychain, PairKeys, Purpose, SecretKeys, Signature, Tag, Verifier};
 use shell::NodeError;
-use stream::MemberId;
+use stream::{MemberId, Timestamp};
 use tree::Hash;
 
 use crate::Roster;
-use crate::codec::{Malformed, encode};
+use crate::codec::{Malformed, encode, require};
 
 /// A node that went on would reject what its replicas approve, and so must stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,42 +24,72 @@ impl From<MissingKey> for NodeError {
     }
 }
 
-/// For a node's shell: the keys that its seed file stands for.
-pub fn read_keys(seed_file: &Path) -> Result<SecretKeys, NodeError> {
-    let unusable = |error: &dyn std::error::Error| {
-        let message = format!("cannot use {} ({error}); restore it", seed_file.display());
-        NodeError::permanent("BAD_KEY_FILE", message)
-    };
-    let text = std::fs::read_to_string(seed_file).map_err(|error| unusable(&error))?;
-    Ok(SecretKeys::derive(&text.parse().map_err(|error| unusable(&error))?))
-}
-
 pub struct Keyring {
     me: MemberId,
-    secret: Arc<SecretKeys>,
+    keychain: Keychain,
+    /// Those of its own that still count, newest first. Never empty.
+    secrets: Vec<Arc<SecretKeys>>,
     channels: Channels,
     roster: Roster,
+    /// Retired keys are judged as of any time from here until `holds_until`.
+    time: Timestamp,
+    holds_until: Timestamp,
     /// By member id. Each costs a key exchange, so it is worked out once, when first needed.
-    pair_keys: Vec<OnceLock<PairKeys>>,
-    mediator: OnceLock<Verifier>,
+    pairs: Vec<OnceLock<Pair>>,
+    mediator: OnceLock<Vec<Verifier>>,
+}
+
+struct Pair {
+    current: PairKeys,
+    /// For each other combination of the two members' keys that still counts.
+    earlier: Box<[PairKeys]>,
 }
 
 impl Keyring {
     /// Knows no members until it is given a roster.
-    pub fn new(me: MemberId, secret: SecretKeys) -> Self {
-        let (channels, roster, pair_keys, mediator) = Default::default();
-        Self { me, secret: Arc::new(secret), channels, roster, pair_keys, mediator }
+    pub fn new(me: MemberId, keys: impl Into<Keychain>) -> Self {
+        let (keychain, (channels, roster, pairs, mediator)) = (keys.into(), Default::default());
+        let secrets = vec![keychain.first().clone()];
+        let (time, holds_until) = (Timestamp::ZERO, Timestamp::MAX);
+        Self { me, keychain, secrets, channels, roster, time, holds_until, pairs, mediator }
     }
 
     pub fn with_roster(&self, roster: Roster) -> Result<Self, MissingKey> {
-        if roster.keys(self.me) != Some(&self.secret.public()) {
-            return Err(MissingKey(self.me));
+        Self::build(self.me, self.keychain.clone(), roster, self.time)
+    }
+
+    /// With keys that a later roster may announce. Until one does, they change nothing.
+    pub fn with_keychain(&self, keychain: Keychain) -> Result<Self, MissingKey> {
+        if self.roster.members.is_empty() {
+            return Ok(Self::new(self.me, keychain));
         }
-        let last = roster.members.keys().last().map_or(0, |id| id.0);
-        let pair_keys = (0..=last).map(|_| OnceLock::new()).collect();
-        let (me, secret, (channels, mediator)) =
-            (self.me, Arc::clone(&self.secret), Default::default());
-        Ok(Self { me, secret, channels, roster, pair_keys, mediator })
+        Self::build(self.me, keychain, self.roster.clone(), self.time)
+    }
+
+    /// Another keyring, if some retired keys do not count for what is sequenced at `time`.
+    pub fn lapsed_by(&self, time: Timestamp) -> Option<Self> {
+        (time > self.holds_until).then(|| {
+            Self::build(self.me, self.keychain.clone(), self.roster.clone(), time)
+                .expect("it has the keys that it had")
+        })
+    }
+
+    fn build(
+        me: MemberId,
+        keychain: Keychain,
+        roster: Roster,
+        time: Timestamp,
+    ) -> Result<Self, MissingKey> {
+        if roster.keys(me).is_none() || roster.keys_ever(me).any(|it| keychain.find(it).is_none()) {
+            return Err(MissingKey(me));
+        }
+        let secrets =
+            roster.keys_at(me, time).filter_map(|it| keychain.find(it).cloned()).collect();
+        let ends = roster.retired.iter().map(|it| it.until).filter(|until| time <= *until);
+        let holds_until = ends.min().unwrap_or(Timestamp::MAX);
+        let pairs = (0..roster.next_member().0).map(|_| OnceLock::new()).collect();
+        let (channels, mediator) = Default::default();
+        Ok(Self { me, keychain, secrets, channels, roster, time, holds_until, pairs, mediator })
     }
 
     pub fn me(&self) -> MemberId {
@@ -65,7 +97,22 @@ impl Keyring {
     }
 
     pub fn secret(&self) -> &SecretKeys {
-        &self.secret
+        &self.secrets[0]
+    }
+
+    /// For what must come out the same before a rotation and after it.
+    pub fn first_secret(&self) -> &SecretKeys {
+        let first = self.roster.keys_ever(self.me).next();
+        first.and_then(|it| self.keychain.find(it)).unwrap_or(self.keychain.first())
+    }
+
+    pub fn keychain(&self) -> &Keychain {
+        &self.keychain
+    }
+
+    /// For what anyone may have sealed for this member. Tries each of its keys that still count.
+    pub fn open<T, E>(&self, open: impl Fn(&SecretKeys) -> Result<T, E>) -> Result<T, Malformed> {
+        self.secrets.iter().find_map(|secret| open(secret).ok()).ok_or(Malformed)
     }
 
     /// For the requests that this node seals itself.
@@ -83,9 +130,9 @@ impl Keyring {
         message: &[u8],
         signature: &Signature,
     ) -> Result<(), Malformed> {
-        let keys = self.roster.keys(MemberId::MEDIATOR).ok_or(Malformed)?;
-        let verifier = self.mediator.get_or_init(|| keys.verifier());
-        Ok(verifier.verify(purpose, message, signature)?)
+        let keys = self.roster.keys_at(MemberId::MEDIATOR, self.time);
+        let verifiers = self.mediator.get_or_init(|| keys.map(|it| it.verifier()).collect());
+        require(verifiers.iter().any(|it| it.verify(purpose, message, signature).is_ok()))
     }
 
     /// Only `recipient` can read this, and it can be sure that this member wrote it.
@@ -96,7 +143,8 @@ impl Keyring {
         plaintext: &[u8],
     ) -> Result<Vec<u8>, Malformed> {
         Ok(self
-            .pair_keys(recipient)?
+            .pair(recipient)?
+            .current
             .cipher
             .encrypt(&encode(&(purpose, self.me, recipient)), plaintext))
     }
@@ -107,10 +155,8 @@ impl Keyring {
         purpose: Purpose,
         ciphertext: &[u8],
     ) -> Result<Vec<u8>, Malformed> {
-        Ok(self
-            .pair_keys(sender)?
-            .cipher
-            .decrypt(&encode(&(purpose, sender, self.me)), ciphertext)?)
+        let context = encode(&(purpose, sender, self.me));
+        self.pair(sender)?.read(|keys| keys.cipher.decrypt(&context, ciphertext))
     }
 
     /// Convinces `recipient`, and nobody else, that this member stands behind `digest`.
@@ -120,7 +166,8 @@ impl Keyring {
         purpose: Purpose,
         digest: &Hash,
     ) -> Result<Tag, Malformed> {
-        Ok(self.pair_keys(recipient)?.tags.tag(purpose, direction(self.me, recipient), &digest.0))
+        let key = &self.pair(recipient)?.current.tags;
+        Ok(key.tag(purpose, direction(self.me, recipient), &digest.0))
     }
 
     pub fn check_tag(
@@ -130,17 +177,27 @@ impl Keyring {
         digest: &Hash,
         tag: &[u8],
     ) -> Result<(), Malformed> {
-        let key = &self.pair_keys(sender)?.tags;
-        Ok(key.check(purpose, direction(sender, self.me), &digest.0, tag)?)
+        let direction = direction(sender, self.me);
+        self.pair(sender)?.read(|keys| keys.tags.check(purpose, direction, &digest.0, tag))
     }
 
-    fn pair_keys(&self, member: MemberId) -> Result<&PairKeys, Malformed> {
-        let slot = self.pair_keys.get(usize::from(member.0)).ok_or(Malformed)?;
+    fn pair(&self, member: MemberId) -> Result<&Pair, Malformed> {
+        let slot = self.pairs.get(usize::from(member.0)).ok_or(Malformed)?;
         if let Some(known) = slot.get() {
             return Ok(known);
         }
-        let keys = self.roster.keys(member).ok_or(Malformed)?;
-        Ok(slot.get_or_init(|| self.secret.pair_with(keys)))
+        let mut all = self.secrets.iter().flat_map(|ours| {
+            self.roster.keys_at(member, self.time).map(|theirs| ours.pair_with(theirs))
+        });
+        let current = all.next().ok_or(Malformed)?;
+        Ok(slot.get_or_init(|| Pair { current, earlier: all.collect() }))
+    }
+}
+
+impl Pair {
+    fn read<T, E>(&self, read: impl Fn(&PairKeys) -> Result<T, E>) -> Result<T, Malformed> {
+        let mut all = std::iter::once(&self.current).chain(&self.earlier);
+        all.find_map(|keys| read(keys).ok()).ok_or(Malformed)
     }
 }
 

@@ -10,6 +10,7 @@
 
 pub mod codec;
 mod keyring;
+mod keys;
 mod request;
 mod roster;
 mod verdict;
@@ -17,11 +18,12 @@ mod vote;
 
 use bytes::Bytes;
 use envelope::Signature;
-pub use keyring::{Keyring, MissingKey, read_keys};
+pub use keyring::{Keyring, MissingKey};
+pub use keys::{Announcement, passes, passes_in, read_keys};
 pub use request::{
     BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, Root, TradeSecret, Vouched,
 };
-pub use roster::{Member, Roster};
+pub use roster::{Member, Retired, Roster};
 use serde::{Deserialize, Serialize};
 pub use verdict::{Decision, SealedVerdict, Verdict};
 pub use vote::{Ballot, Reason, Vote};

@@ -1,12 +1,13 @@
 //! The half of the registry that everybody may see: members, their keys, and the timeout.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
 use envelope::{PublicKeys, Purpose, SecretKeys, Signature};
 use serde::{Deserialize, Serialize};
-use stream::{Class, MemberId, Submission, Timestamp};
+use stream::{Class, MemberId, PassHashes, Submission, Timestamp};
 
 use crate::Message;
 use crate::codec::{Malformed, decode, encode};
@@ -19,25 +20,81 @@ pub struct Member {
     pub keys: PublicKeys,
 }
 
+/// Keys that a member had before a rotation. They stay listed, so that what they signed can be checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retired {
+    pub member: MemberId,
+    pub keys: PublicKeys,
+    /// The last roster in which they were the member's own.
+    pub last_edition: u64,
+    /// What was made with them counts if it is sequenced by then, since it may have been on its way.
+    pub until: Timestamp,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
+    /// How many rosters came before this one.
+    pub edition: u64,
     /// A request without a verdict this long after its timestamp has aborted.
     pub decision_timeout: Duration,
     /// The mediator and the participants.
     pub members: BTreeMap<MemberId, Member>,
+    /// Oldest first.
+    pub retired: Vec<Retired>,
+    pub passes: PassHashes,
+    /// The addresses of the replicas that are not where the ledger was founded.
+    pub moved_sequencers: BTreeMap<u8, String>,
 }
 
 impl Default for Roster {
     fn default() -> Self {
-        Self { decision_timeout: Self::DEFAULT_DECISION_TIMEOUT, members: BTreeMap::new() }
+        let (members, retired, passes, moved_sequencers) = Default::default();
+        let decision_timeout = Self::DEFAULT_DECISION_TIMEOUT;
+        Self { edition: 0, decision_timeout, members, retired, passes, moved_sequencers }
     }
 }
 
 impl Roster {
     pub const DEFAULT_DECISION_TIMEOUT: Duration = Duration::from_secs(2);
+    /// Below these, a change of sequencer leader would abort every trade in flight.
+    pub const DECISION_TIMEOUTS: RangeInclusive<Duration> =
+        Duration::from_millis(500)..=Duration::from_secs(60);
 
     pub fn keys(&self, member: MemberId) -> Option<&PublicKeys> {
         self.members.get(&member).map(|member| &member.keys)
+    }
+
+    /// Every set of keys that a member has had, oldest first.
+    pub fn keys_ever(&self, member: MemberId) -> impl Iterator<Item = &PublicKeys> {
+        let retired = self.retired.iter().filter(move |it| it.member == member);
+        retired.map(|it| &it.keys).chain(self.keys(member))
+    }
+
+    /// The keys that count for what is sequenced at `time`, newest first.
+    pub fn keys_at(&self, member: MemberId, time: Timestamp) -> impl Iterator<Item = &PublicKeys> {
+        let retired = self.retired.iter().rev();
+        let retired = retired.filter(move |it| it.member == member && time <= it.until);
+        self.keys(member).into_iter().chain(retired.map(|it| &it.keys))
+    }
+
+    /// The keys that an earlier edition announced and this one does not.
+    pub fn retired_since(&self, edition: u64) -> impl Iterator<Item = &Retired> {
+        self.retired.iter().rev().take_while(move |it| it.last_edition >= edition)
+    }
+
+    pub fn named(&self, name: &str) -> Option<MemberId> {
+        self.members.iter().find(|(_, member)| member.name == name).map(|(id, _)| *id)
+    }
+
+    /// No id is ever given twice, as no member is ever removed.
+    pub fn next_member(&self) -> MemberId {
+        let last = self.members.keys().last().unwrap_or(&MemberId::MEDIATOR);
+        MemberId(last.0.saturating_add(1))
+    }
+
+    /// Whether a reader that has `earlier` takes this. An old roster is still signed, and is not taken.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.edition > earlier.edition || earlier.members.is_empty()
     }
 
     /// The last timestamp that a verdict on this request can have.
@@ -48,16 +105,19 @@ impl Roster {
     pub fn publish(&self, governance: &SecretKeys) -> Submission {
         let roster = Bytes::from(encode(self));
         let signature = governance.sign(PURPOSE, &roster);
+        let readers = [MemberId::GOVERNANCE].into_iter().chain(self.members.keys().copied());
+        let passes = (!self.passes.is_empty()).then(|| encode(&self.passes).into());
+        let passes = passes.map(|part| (MemberId::SEQUENCER, part));
         Submission {
             class: Class::Registry,
             expires_at: Timestamp::MAX,
             once: None,
             common: encode(&Message::Roster { roster, signature }).into(),
-            parts: self.members.keys().map(|member| (*member, Bytes::new())).collect(),
+            parts: readers.map(|member| (member, Bytes::new())).chain(passes).collect(),
         }
     }
 
-    /// The sender matters as well as the signature, or any member could replay an old roster.
+    /// The sender matters as well as the signature, or any member could show a newcomer an old roster.
     pub fn open(
         sender: MemberId,
         roster: &[u8],

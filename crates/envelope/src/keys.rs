@@ -123,6 +123,14 @@ impl PublicKeys {
     pub fn verifier(&self) -> Verifier {
         Verifier::new(self.signing)
     }
+
+    /// Whether a secret can be agreed with them, which it cannot with a point of small order.
+    pub fn are_usable(&self) -> bool {
+        let any = StaticSecret::from([1; 32]);
+        [self.sealing, self.pairing]
+            .iter()
+            .all(|it| any.diffie_hellman(&(*it).into()).was_contributory())
+    }
 }
 
 #[cfg(test)]

@@ -11,12 +11,14 @@
 //! Each use names its [`Purpose`], so that bytes made for one cannot be replayed as another.
 
 mod channel;
+mod keychain;
 mod keys;
 mod signature;
 mod symmetric;
 mod tag;
 
 pub use channel::Channels;
+pub use keychain::Keychain;
 pub use keys::{PairKeys, PublicKeys, SecretKeys, Seed};
 pub use signature::{Signature, Verifier};
 pub use symmetric::SymmetricKey;

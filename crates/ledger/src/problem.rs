@@ -60,6 +60,7 @@ codes! {
     NotReady "NOT_READY" true "Try again after the delay given.",
     Overloaded "OVERLOADED" true "Send it again under the same id, after the delay given.",
     NodeSilent "NODE_SILENT" true "Send it again under the same id, after the delay given. Trades with others go on.",
+    StaleRegistry "STALE_REGISTRY" true "Send it again under the same id. If you sealed it, fetch the registry and seal it afresh.",
     Unavailable "UNAVAILABLE" true "The outcome is not known. Try again under the same id.",
     Internal "INTERNAL" true "Try again under the same id. If it persists, tell the node's operator.",
     // The trade is over, and nothing moved.

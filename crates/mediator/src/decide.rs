@@ -13,7 +13,7 @@ use commit::{
     BlindTree, Decision, Keyring, Message, MissingKey, Reason, Root, Roster, TradeSecret, Verdict,
     Vote, Vouched,
 };
-use envelope::{PublicKeys, SecretKeys};
+use envelope::{Keychain, PublicKeys};
 use stream::{Batch, Delivery, MemberId, Start, Submission, Timestamp};
 
 use crate::tally::Tally;
@@ -58,7 +58,7 @@ struct Request {
 impl Mediator {
     pub const START: Start = Start::Recent(LOOKBACK);
 
-    pub fn new(keys: SecretKeys, governance: PublicKeys) -> Self {
+    pub fn new(keys: impl Into<Keychain>, governance: PublicKeys) -> Self {
         Self {
             keyring: Keyring::new(MemberId::MEDIATOR, keys),
             governance,
@@ -73,6 +73,12 @@ impl Mediator {
 
     pub fn offset(&self) -> Timestamp {
         self.offset
+    }
+
+    /// Give it the seed file's keys again before a batch that [changes the registry](Batch::is_governed).
+    pub fn on_keys(&mut self, keys: Keychain) -> Result<(), MissingKey> {
+        self.keyring = self.keyring.with_keychain(keys)?;
+        Ok(())
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -126,6 +132,9 @@ impl Mediator {
 
     /// Any member can address anything to the mediator. What makes no sense is passed over.
     fn read(&mut self, delivery: &Delivery) -> Result<(), MissingKey> {
+        if let Some(keyring) = self.keyring.lapsed_by(delivery.timestamp) {
+            self.keyring = keyring;
+        }
         match decode(&delivery.common) {
             Ok(Message::Request) => self.on_request(delivery),
             Ok(Message::Vote) if !self.undecided.is_empty() => {
@@ -135,7 +144,9 @@ impl Mediator {
             }
             Ok(Message::Roster { roster, signature }) => {
                 let roster = Roster::open(delivery.sender, &roster, &signature, &self.governance);
-                if let Ok(roster) = roster {
+                if let Ok(roster) = roster
+                    && roster.follows(self.roster())
+                {
                     self.keyring = self.keyring.with_roster(roster)?;
                 }
             }
@@ -154,7 +165,7 @@ impl Mediator {
             return;
         }
         let mut request = Request { requested_at, deadline, recipients, tree: None };
-        let Ok(tree) = BlindTree::open(&delivery.part, self.keyring.secret()) else {
+        let Ok(tree) = self.keyring.open(|keys| BlindTree::open(&delivery.part, keys)) else {
             return self.decide(&request, Decision::Abort(Reason::Malformed));
         };
         let root = tree.root();

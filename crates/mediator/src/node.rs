@@ -45,6 +45,7 @@ async fn mediate(
         config.sequencers.clone(),
         config.nearest_sequencer,
         &config.tls,
+        commit::passes_in(&config.seed),
         Mediator::START,
     )?;
     let (mut is_connected, mut vitals) = (false, Vitals::new());
@@ -69,11 +70,17 @@ async fn mediate(
             }
             Event::Batch(batch) => {
                 mediator.on_log_time(sender.log_time());
+                if batch.is_governed() {
+                    mediator.on_keys(commit::read_keys(&config.seed)?)?;
+                }
                 for verdict in mediator.on_batch(&batch)? {
                     // A verdict that cannot be sent costs its trade a timeout, and nothing more.
                     let _ = sender.send(verdict);
                 }
                 sender.has_read(&batch);
+                if batch.is_governed() {
+                    sender.learn_addresses(&mediator.roster().moved_sequencers);
+                }
                 if !events.is_empty() {
                     // The link may share this thread, and these must not wait for the backlog.
                     tokio::task::yield_now().await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use commit::Keyring;
 use ledger::{Instrument, Leg, Party};
-use seal::Directory;
+use seal::{Directory, Registry};
 use stream::MemberId;
 
 #[derive(Clone)]
@@ -16,6 +16,10 @@ pub struct Context {
 impl Context {
     pub fn me(&self) -> MemberId {
         self.keyring.me()
+    }
+
+    pub fn registry(&self) -> Registry {
+        Registry { roster: self.keyring.roster().clone(), directory: (*self.directory).clone() }
     }
 
     pub fn hosts(&self, party: &Party) -> bool {

@@ -38,7 +38,7 @@ use std::time::Duration;
 
 use commit::codec::decode;
 use commit::{Decision, Keyring, Message, MissingKey, Reason, Roster, SealedVerdict, Vote};
-use envelope::{PublicKeys, SecretKeys};
+use envelope::{Keychain, PublicKeys};
 use ledger::{Code, Offset, Outcome, Party, TradeKey};
 use rand::CryptoRng;
 use seal::{Directory, Era};
@@ -124,7 +124,7 @@ impl Participant {
     /// Carries on from whatever the store holds, which may be nothing.
     pub fn open(
         me: MemberId,
-        keys: SecretKeys,
+        keys: impl Into<Keychain>,
         governance: PublicKeys,
         store: Arc<dyn Store>,
     ) -> Result<Self, Fault> {
@@ -193,6 +193,12 @@ impl Participant {
 
     pub fn in_flight(&self) -> usize {
         self.flights.count()
+    }
+
+    /// Give it the seed file's keys again before a batch that [changes the registry](Batch::is_governed).
+    pub fn on_keys(&mut self, keys: Keychain) -> Result<(), Fault> {
+        self.context.keyring = self.context.keyring.with_keychain(keys)?.into();
+        Ok(())
     }
 
     pub fn is_pruning(&self) -> bool {
@@ -271,6 +277,9 @@ impl Step<'_> {
     /// Any member can address anything to this node. What makes no sense is passed over, by every
     /// replica and every replay alike.
     fn read(&mut self, delivery: &Delivery, governance: &PublicKeys) -> Result<(), Fault> {
+        if let Some(keyring) = self.context.keyring.lapsed_by(delivery.timestamp) {
+            self.context.keyring = keyring.into();
+        }
         match decode(&delivery.common) {
             Ok(Message::Request) => {
                 let flight = self.confirm(delivery)?;
@@ -280,7 +289,9 @@ impl Step<'_> {
             Ok(Message::Verdict(verdict)) => self.on_verdict(delivery, &verdict)?,
             Ok(Message::Notice) => self.on_notices(delivery)?,
             Ok(Message::Roster { roster, signature }) => {
-                if let Ok(roster) = Roster::open(delivery.sender, &roster, &signature, governance) {
+                if let Ok(roster) = Roster::open(delivery.sender, &roster, &signature, governance)
+                    && roster.follows(self.context.keyring.roster())
+                {
                     let era = Era::between(self.context.keyring.roster(), &roster);
                     ERAS.put(&mut self.db, &delivery.timestamp, &era);
                     ROSTER.put(&mut self.db, &(), &roster);
@@ -290,7 +301,9 @@ impl Step<'_> {
             Ok(Message::Directory { ciphertext, signature }) => {
                 let keys = self.context.keyring.secret();
                 let opened = Directory::open(delivery, &ciphertext, &signature, governance, keys);
-                if let Ok(directory) = opened {
+                if let Ok(directory) = opened
+                    && directory.follows(&self.context.directory)
+                {
                     DIRECTORY.put(&mut self.db, &(), &directory);
                     self.context.directory = directory.into();
                 }

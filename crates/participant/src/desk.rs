@@ -83,7 +83,7 @@ impl<'a> Desk<'a> {
     }
 
     fn once_tag(&self, subject: &impl Serialize) -> OnceTag {
-        let key = self.context.keyring.secret().own_key("harbourline once tag");
+        let key = self.context.keyring.first_secret().own_key("harbourline once tag");
         OnceTag(*key.fingerprint(&encode(subject)).first_chunk().expect("it has 32 bytes"))
     }
 }

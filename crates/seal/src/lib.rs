@@ -9,6 +9,7 @@
 //! Everything here is a pure function of its arguments.
 
 mod eras;
+mod governor;
 mod indexed;
 mod instructed;
 mod receipt;
@@ -18,6 +19,7 @@ mod view;
 
 pub use envelope::Channels;
 pub use eras::{ConsortiumKeys, Era};
+pub use governor::{Change, Governor, Standing, WrongKey};
 pub use indexed::Indexed;
 pub use instructed::{Contribution, assemble, check_counts, coordination_terms};
 pub use receipt::{Excerpt, Finality, Receipt};

@@ -41,24 +41,33 @@ impl Registry {
         governance: &SecretKeys,
         rng: &mut impl CryptoRng,
     ) -> Result<Vec<Submission>, CryptoError> {
+        Ok(vec![self.roster.publish(governance), self.publish_directory(governance, rng)?])
+    }
+
+    /// Governance reads it too, since it makes the next from this one.
+    pub(crate) fn publish_directory(
+        &self,
+        governance: &SecretKeys,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Submission, CryptoError> {
         let seed = Seed::random(rng);
         let ciphertext = Bytes::from(seed.key(KEY).encrypt(&[], &encode(&self.directory)));
         let signature = governance.sign(SIGNATURE, &ciphertext);
         let participants = self.roster.members.range(MemberId::FIRST_PARTICIPANT..);
         let channels = Channels::default();
-        let parts = participants
-            .map(|(id, member)| {
-                Ok((*id, channels.seal(&member.keys, KEY, &encode(&seed), rng)?.into()))
-            })
+        let readers = participants.map(|(id, member)| (*id, member.keys));
+        let parts = [(MemberId::GOVERNANCE, governance.public())]
+            .into_iter()
+            .chain(readers)
+            .map(|(id, keys)| Ok((id, channels.seal(&keys, KEY, &encode(&seed), rng)?.into())))
             .collect::<Result<_, _>>()?;
-        let directory = Submission {
+        Ok(Submission {
             class: Class::Registry,
             expires_at: Timestamp::MAX,
             once: None,
             common: encode(&Message::Directory { ciphertext, signature }).into(),
             parts,
-        };
-        Ok(vec![self.roster.publish(governance), directory])
+        })
     }
 }
 
@@ -74,6 +83,19 @@ impl Directory {
         governance.verifier().verify(SIGNATURE, ciphertext, signature)?;
         let seed: Seed = decode(&reader.open(KEY, &delivery.part)?)?;
         decode(&seed.key(KEY).decrypt(&[], ciphertext)?)
+    }
+
+    /// Whether a reader that has `earlier` takes this: only if it changes no answer that `earlier`
+    /// gave. So a trade's stakeholders and their hosts are the same at its commit as at its request,
+    /// and an old directory cannot be brought back.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        earlier.parties.iter().all(|(party, host)| self.parties.get(party) == Some(host))
+            && earlier.instruments.iter().all(|(name, it)| self.instruments.get(name) == Some(it))
+    }
+
+    /// A directory only grows, so of two, the larger is the later.
+    pub fn size(&self) -> usize {
+        self.parties.len() + self.instruments.len()
     }
 
     pub fn host(&self, party: &Party) -> Result<MemberId, Problem> {

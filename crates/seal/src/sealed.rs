@@ -29,11 +29,9 @@ pub fn seal(
     channels: &Channels,
     rng: &mut impl CryptoRng,
 ) -> Result<Sealed, Problem> {
-    Draft::of_trade(trade, expires_at, &registry.directory, key, rng)?.encrypt(
-        &registry.roster,
-        channels,
-        rng,
-    )
+    let draft = Draft::of_trade(trade, expires_at, &registry.directory, key, rng)?;
+    let sealed = draft.encrypt(&registry.roster, channels, rng)?;
+    Ok(Sealed { directory_size: registry.directory.size(), ..sealed })
 }
 
 /// A request before encryption: what the mediator will see, and what each participant will.
@@ -123,13 +121,17 @@ impl Draft {
                 keys.and_then(|keys| channels.seal(keys, view::PURPOSE, &encode(view), rng).ok());
             parts.insert(*member, part.ok_or_else(|| no_key(*member))?.into());
         }
-        Ok(Sealed { parts })
+        Ok(Sealed { edition: roster.edition, directory_size: 0, parts })
     }
 }
 
 /// A request that lacks only the tags of the submitter's host.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sealed {
+    /// Of the roster whose keys it was sealed for.
+    pub edition: u64,
+    /// The [size](Directory::size) of the directory, if a client sealed it.
+    pub directory_size: usize,
     pub parts: BTreeMap<MemberId, Bytes>,
 }
 

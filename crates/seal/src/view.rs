@@ -107,7 +107,7 @@ pub struct Seams {
 /// A view does not say who confirms its leaves. The reader works that out from its own directory,
 /// so a tree in which a leaf names anyone but its stakeholders' hosts yields another root here.
 pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Opened, Malformed> {
-    let view: View = decode(&reader.secret().open(PURPOSE, sealed)?)?;
+    let view: View = decode(&reader.open(|keys| keys.open(PURPOSE, sealed))?)?;
     let header = &view.header.value;
     let (legs, expires_at) = match (header.authority, view.contents) {
         (Authority::Mandates, Contents::Legs(legs)) => (legs, header.expires_at),

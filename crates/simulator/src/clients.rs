@@ -81,6 +81,8 @@ pub struct Clients {
     mandates: Mandates,
     sealing_key: Seed,
     channels: seal::Channels,
+    /// Fetched from some node, and kept until one turns a trade away for it.
+    registry: Option<seal::Registry>,
     deals: Vec<Deal>,
     by_key: BTreeMap<TradeKey, TradeIndex>,
     orders: Vec<Order>,
@@ -119,6 +121,7 @@ impl Clients {
             mandates: Mandates::new(env),
             sealing_key: Seed::random(&mut env.dice.0),
             channels: seal::Channels::default(),
+            registry: None,
             deals: Vec::new(),
             by_key: BTreeMap::new(),
             orders: Vec::new(),
@@ -203,6 +206,8 @@ impl Clients {
                 deal.beaten.is_none_or(|beaten| deal.outcome.is_some_and(|it| it.0 != beaten)),
                 "{id} was called a conflict, though no other terms took it"
             );
+            let is_malformed = |it| it == ledger::Outcome::Aborted(ledger::Code::Malformed);
+            require!(!deal.outcome.is_some_and(|it| is_malformed(it.1)), "{id} was misread");
             let outcome = match deal.outcome {
                 None => "refused",
                 Some((_, ledger::Outcome::Committed)) => "committed",

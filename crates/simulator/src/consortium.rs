@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use commit::{Keyring, Member, Roster};
-use envelope::{SecretKeys, Seed};
-use seal::{Directory, Listing, Registry};
+use commit::{Member, Roster};
+use envelope::{Keychain, SecretKeys, Seed};
+use seal::{Change, Directory, Listing, Registry};
 use stream::{MemberId, Submission};
 use workload::driver::names::Names;
 use workload::trace::{self, ParticipantId, PartyId, World};
@@ -17,10 +17,12 @@ pub struct Consortium {
     /// As the checker knows it.
     pub world: World,
     pub names: Names,
-    /// As the nodes know it.
+    /// As the nodes know it once the `additions` are made, with everybody's first keys.
     pub registry: Registry,
     pub governance: SecretKeys,
     pub founding: Vec<Submission>,
+    pub additions: Vec<Change>,
+    founders: Registry,
     keys: BTreeMap<MemberId, SecretKeys>,
 }
 
@@ -51,26 +53,52 @@ impl Consortium {
         let members = keys
             .iter()
             .map(|(id, keys)| (*id, Member { name: id.to_string(), keys: keys.public() }));
-        let roster =
-            Roster { decision_timeout: scenario.decision_timeout, members: members.collect() };
+        let roster = Roster {
+            decision_timeout: scenario.decision_timeout,
+            members: members.collect(),
+            ..Roster::default()
+        };
         let registry = Registry { roster, directory };
         let governance = draw_keys();
-        let founding = registry.publish(&governance, &mut dice.0).expect("the keys are sound");
-        Self { world, names, registry, governance, founding, keys }
+        let mut founders = registry.clone();
+        let additions = if scenario.grows { hold_back(&mut founders, dice) } else { Vec::new() };
+        let founding = founders.publish(&governance, &mut dice.0).expect("the keys are sound");
+        Self { world, names, registry, governance, founding, additions, founders, keys }
     }
 
     pub fn keys(&self, member: MemberId) -> &SecretKeys {
         &self.keys[&member]
     }
 
-    pub fn keyring(&self, member: MemberId) -> Keyring {
-        let keyring = Keyring::new(member, self.keys(member).clone());
-        keyring.with_roster(self.registry.roster.clone()).expect("it is on the roster")
+    pub fn seed_files(&self) -> BTreeMap<MemberId, Keychain> {
+        self.keys.iter().map(|(member, keys)| (*member, keys.clone().into())).collect()
+    }
+
+    pub fn is_founder(&self, member: MemberId) -> bool {
+        self.founders.roster.members.contains_key(&member)
     }
 
     pub fn host(&self, party: PartyId) -> ParticipantId {
         self.world[party].participant
     }
+}
+
+/// Takes some of a registry away, and returns the changes that put it back, in order.
+fn hold_back(Registry { roster, directory }: &mut Registry, dice: &mut Dice) -> Vec<Change> {
+    let mut changes = Vec::new();
+    // The next id must be the one that it has, so not if the hostile member's comes after it.
+    if let Some(last) = roster.members.last_entry().filter(|it| *it.key() != HostileNode::MEMBER) {
+        let (id, Member { name, keys }) = last.remove_entry();
+        let parties = directory.parties.extract_if(.., |_, host| *host == id);
+        changes.push(Change::Admit { name, keys, parties: parties.map(|it| it.0).collect() });
+    }
+    let late = directory.parties.extract_if(.., |_, _| dice.chance(20));
+    changes.extend(late.map(|(party, host)| Change::AddParty { party, host: host.to_string() }));
+    let Directory { parties, instruments } = directory;
+    let late =
+        instruments.extract_if(.., |_, it| !parties.contains_key(&it.issuer) || dice.chance(20));
+    changes.extend(late.map(|(instrument, listing)| Change::AddInstrument { instrument, listing }));
+    changes
 }
 
 fn draw_world(scenario: &Scenario, dice: &mut Dice) -> World {

@@ -1,6 +1,12 @@
 //! All that lies outside the processes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use commit::Keyring;
+use envelope::Keychain;
+use ledger::{Code, Problem};
+use stream::MemberId;
 
 use crate::consortium::Consortium;
 use crate::dice::Dice;
@@ -9,11 +15,13 @@ use crate::objects::Objects;
 use crate::scenario::Scenario;
 use crate::schedule::{ProcessId, Schedule};
 use crate::tally::Tally;
-use crate::witness::Witness;
+use crate::witness::{Ballots, Witness};
 
 pub struct Environment<'a> {
     pub scenario: &'a Scenario,
     pub consortium: &'a Consortium,
+    /// No fault touches them, as they are kept apart from the data disks.
+    pub seed_files: BTreeMap<MemberId, Keychain>,
     pub dice: Dice,
     pub schedule: Schedule,
     pub network: Network,
@@ -29,6 +37,25 @@ impl Environment<'_> {
 
     pub fn is_calm(&self) -> bool {
         self.now() >= self.scenario.calm_at
+    }
+
+    /// As of the latest roster in the log.
+    pub fn keyring(&self, member: MemberId) -> Keyring {
+        let keyring = Keyring::new(member, self.seed_files[&member].clone());
+        keyring.with_roster(self.witness.log.roster.clone()).expect("it is on the roster")
+    }
+
+    /// Lets the witness read what is written under the latest keys.
+    pub fn ballots(&mut self) -> (&mut Ballots, &mut Tally) {
+        if self.witness.ballots.mediator.roster() != &self.witness.log.roster {
+            self.witness.ballots.mediator = self.keyring(MemberId::MEDIATOR);
+        }
+        (&mut self.witness.ballots, &mut self.tally)
+    }
+
+    /// Whether a call has named what governance may yet add.
+    pub fn is_too_early(&self, problem: &Problem) -> bool {
+        self.scenario.grows && matches!(problem.code, Code::UnknownParty | Code::UnknownInstrument)
     }
 
     /// A process drops its connections and all that it had under way, as if it had just started.

@@ -50,6 +50,8 @@ BrokenConnections "connections broken",
 pub enum Event {
     /// With how long it lasts.
     Strike(Fault, Duration),
+    /// Cuts a process off from all others until the calm.
+    Strand(ProcessId),
     Start(ProcessId),
     Resume(Life),
 }
@@ -80,6 +82,9 @@ pub fn plan(env: &mut Environment) -> Vec<Duration> {
             moments.extend([begins, begins + lasts]);
         }
     }
+    if scenario.strands_a_mediator {
+        env.schedule.at(WARM_UP, schedule::Event::Fault(Event::Strand(scenario.sequencers)));
+    }
     moments
 }
 
@@ -91,6 +96,12 @@ pub fn handle(
 ) -> Checked<Vec<(Life, Step)>> {
     match event {
         Event::Strike(fault, lasts) => strike(env, nodes, fault, lasts),
+        Event::Strand(process) => {
+            for other in 0..env.schedule.process_count() {
+                env.network.cut(process, other, env.scenario.calm_at);
+                env.network.cut(other, process, env.scenario.calm_at);
+            }
+        }
         Event::Start(process) => {
             if !nodes.start(env, process)? {
                 env.schedule.after(millis(20), schedule::Event::Fault(Event::Start(process)));

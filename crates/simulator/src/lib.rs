@@ -34,5 +34,6 @@ mod tally;
 mod witness;
 
 pub use faults::Fault;
+pub use scenario::FIRST_GOVERNED_SEED;
 pub use sweep::{Failure, Sweep, running_seed, sweep};
 pub use tally::{Group, Tally};

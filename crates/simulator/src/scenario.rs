@@ -14,6 +14,10 @@ use crate::hostile::Attack;
 
 pub const DECISION_TIMEOUTS: [Duration; 3] = [millis(400), millis(2_000), millis(2_000)];
 
+/// From this seed on, governance also admits a participant, adds parties and instruments, and
+/// rotates keys.
+pub const FIRST_GOVERNED_SEED: u64 = 1_000_000_000;
+
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
 
@@ -28,6 +32,10 @@ pub struct Scenario {
     pub decision_timeout: Duration,
     /// How often governance changes it.
     pub amendments: usize,
+    /// Whether some of the consortium is missing from the registry at first.
+    pub grows: bool,
+    /// How often some member's keys are rotated.
+    pub rotations: usize,
     pub retention: Retention,
     pub backup_interval: Duration,
     pub backup_limits: Limits,
@@ -48,6 +56,8 @@ pub struct Scenario {
     /// Whether it also floods the sequencer.
     pub has_flood: bool,
     pub fault_count: usize,
+    /// Whether one mediator is also cut off from the first trade until the calm.
+    pub strands_a_mediator: bool,
     /// How many of the faults that need a victim choose a sequencer.
     pub sequencer_percent: u32,
     pub longest_fault: Duration,
@@ -93,6 +103,8 @@ impl Scenario {
             instruments: dice.between(1, 3),
             decision_timeout: dice.pick(&DECISION_TIMEOUTS),
             amendments: dice.pick(&[0, 0, 0, 1, 3]),
+            grows: seed >= FIRST_GOVERNED_SEED && dice.chance(50),
+            rotations: if seed >= FIRST_GOVERNED_SEED { dice.pick(&[1, 3, 8]) } else { 0 },
             retention: Retention {
                 segment_bytes,
                 local_bytes: segment_bytes * dice.pick(&[0, 1, 4]),
@@ -114,13 +126,30 @@ impl Scenario {
             attacks,
             has_flood: dice.chance(15),
             fault_count: dice.between(2, 6 + calm_at.as_secs() as usize),
+            strands_a_mediator: false,
             sequencer_percent: dice.pick(&[15, 50, 90]),
             longest_fault: calm_at / dice.pick(&[2, 4, 12]),
             lingering_percent: dice.pick(&[0, 0, 8, 25]),
             trade_count: dice.between(8, 32),
             calm_at,
         };
+        if seed >= FIRST_GOVERNED_SEED && dice.chance(15) {
+            return scenario.strand_a_mediator();
+        }
         if dice.chance(25) { scenario.besiege_the_sequencers(dice) } else { scenario }
+    }
+
+    /// It comes back to a log that has been pruned past it, and to other keys. Left to chance, one run
+    /// in 1,500 gets there.
+    fn strand_a_mediator(self) -> Self {
+        let retention = Retention {
+            segment_bytes: 1 << 10,
+            local_bytes: 0,
+            backlog_bytes: 1 << 20,
+            archive_ms: 0,
+        };
+        let calm_at = self.calm_at.max(millis(14_000));
+        Self { mediators: 2, strands_a_mediator: true, retention, calm_at, ..self }
     }
 
     /// The restart rule is put to the test only by a lost disk, an election and late messages all at

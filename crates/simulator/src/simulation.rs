@@ -45,13 +45,14 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     let mut env = Environment {
         scenario: &scenario,
         consortium: &consortium,
+        seed_files: consortium.seed_files(),
         dice,
         schedule: Schedule::new(process_count),
         network: Network::new(process_count),
         objects: Objects::default(),
         witness: Witness {
             log: TrueLog::new(scenario.sequencers),
-            ballots: Ballots::new(consortium.keyring(MemberId::MEDIATOR)),
+            ballots: Ballots::new(consortium.keys(MemberId::MEDIATOR).clone()),
             promises: Default::default(),
         },
         tally: Tally::default(),

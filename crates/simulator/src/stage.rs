@@ -16,14 +16,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use commit::codec::decode;
-use commit::{Ballot, Keyring, Member, Message, Roster, Vote};
-use envelope::{SecretKeys, Seed};
+use commit::{Announcement, Ballot, Keyring, Member, Message, Roster, Vote};
+use envelope::{Keychain, SecretKeys, Seed};
 use ledger::{Code, InstrumentKind, Party, Problem};
 use mediator::Mediator;
 use participant::{Desk, DeskError, Errand, Fault, Participant};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use seal::{Directory, Listing, Registry};
+use seal::{Change, Directory, Governor, Listing, Registry, Standing};
 use sequencer::Sequenced;
 use store::{MemoryStore, Store};
 use stream::{Batch, MemberId, ONCE_WINDOW, Position, Submission, Timestamp};
@@ -60,9 +60,9 @@ struct Node {
 }
 
 impl Node {
-    fn open(member: MemberId, store: MemoryStore) -> Self {
+    fn open(member: MemberId, keychain: Keychain, store: MemoryStore) -> Self {
         let (store, governance) = (Arc::new(store), keys(MemberId::GOVERNANCE).public());
-        Self { core: Participant::open(member, keys(member), governance, store.clone()), store }
+        Self { core: Participant::open(member, keychain, governance, store.clone()), store }
     }
 }
 
@@ -71,6 +71,8 @@ pub struct Stage {
     pub log: Vec<Sequenced>,
     pub rng: ChaCha8Rng,
     now: Timestamp,
+    /// Of the members that have been given more than their first keys.
+    seed_files: BTreeMap<MemberId, Keychain>,
     nodes: BTreeMap<MemberId, Node>,
     mediator: Mediator,
     /// Members that read nothing for now.
@@ -111,6 +113,7 @@ impl Stage {
             log: Vec::new(),
             rng: ChaCha8Rng::seed_from_u64(0),
             now: Timestamp(1_000_000),
+            seed_files: BTreeMap::new(),
             nodes: BTreeMap::new(),
             mediator: Mediator::new(keys(MemberId::MEDIATOR), keys(MemberId::GOVERNANCE).public()),
             paused: Vec::new(),
@@ -122,8 +125,8 @@ impl Stage {
 
     /// Another stage with copies of this one's log and disks, on which every node has restarted.
     pub fn fork(&self) -> Self {
-        let (log, now) = (self.log.clone(), self.now);
-        let mut fork = Self { log, now, ..Self::empty(self.registry.clone()) };
+        let (log, now, seed_files) = (self.log.clone(), self.now, self.seed_files.clone());
+        let mut fork = Self { log, now, seed_files, ..Self::empty(self.registry.clone()) };
         for name in NODES {
             fork.start(member(name), self.disk(name));
         }
@@ -133,10 +136,51 @@ impl Stage {
     }
 
     pub fn publish_registry(&mut self) {
+        self.registry.roster.edition += 1;
         let published = self.registry.publish(&keys(MemberId::GOVERNANCE), &mut self.rng);
         for submission in published.expect("the keys are sound") {
             self.send(MemberId::GOVERNANCE, submission);
         }
+    }
+
+    /// Governance, once it has read all that the log holds.
+    pub fn governor(&self) -> Governor {
+        let mut governor = Governor::new(keys(MemberId::GOVERNANCE));
+        let stream = (self.log.iter()).filter_map(|it| {
+            it.submission.delivery_to(MemberId::GOVERNANCE, it.sender, it.timestamp)
+        });
+        let through = Position { offset: self.now, ..Position::default() };
+        governor.on_head(self.now);
+        governor
+            .on_batch(&Batch { deliveries: stream.collect(), through })
+            .expect("it has the key");
+        governor
+    }
+
+    pub fn govern(&mut self, change: &Change) -> Result<(), Problem> {
+        while let Standing::Send(submission) = self.governor().advance(change, &mut self.rng)? {
+            self.send(MemberId::GOVERNANCE, submission).expect("it has no rival");
+        }
+        self.registry = self.governor().registry().clone();
+        Ok(())
+    }
+
+    pub fn rotate_keys(&mut self, name: &str) {
+        let next = SecretKeys::derive(&Seed::random(&mut self.rng));
+        let (to, keychain) = (Announcement::from(&next), self.keychain(member(name)).with(next));
+        match self.nodes.get_mut(&member(name)).map(|node| &mut node.core) {
+            Some(core) => {
+                core.iter_mut().for_each(|it| it.on_keys(keychain.clone()).expect("more"))
+            }
+            None => self.mediator.on_keys(keychain.clone()).expect("it has more than before"),
+        }
+        self.seed_files.insert(member(name), keychain);
+        let overlap = *Change::OVERLAPS.start();
+        self.govern(&Change::RotateKeys { name: name.into(), to, overlap }).expect("they are new");
+    }
+
+    fn keychain(&self, member: MemberId) -> Keychain {
+        self.seed_files.get(&member).cloned().unwrap_or_else(|| keys(member).into())
     }
 
     pub fn now(&self) -> Timestamp {
@@ -196,12 +240,12 @@ impl Stage {
     /// It has no disk, and reads the log again.
     pub fn restart_mediator(&mut self) {
         self.mediator =
-            Mediator::new(keys(MemberId::MEDIATOR), keys(MemberId::GOVERNANCE).public());
+            Mediator::new(self.keychain(MemberId::MEDIATOR), keys(MemberId::GOVERNANCE).public());
         self.mediator.on_head(self.now);
     }
 
     fn start(&mut self, member: MemberId, disk: MemoryStore) {
-        let mut node = Node::open(member, disk);
+        let mut node = Node::open(member, self.keychain(member), disk);
         node.core.iter_mut().for_each(|core| core.on_head(self.now));
         self.nodes.insert(member, node);
         self.errands.retain(|(owner, _)| *owner != member);
@@ -223,7 +267,7 @@ impl Stage {
     }
 
     pub fn keyring(&self, member: MemberId) -> Keyring {
-        let keyring = Keyring::new(member, keys(member));
+        let keyring = Keyring::new(member, self.keychain(member));
         keyring.with_roster(self.registry.roster.clone()).expect("it is on the roster")
     }
 

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use harbourline_simulator::{Fault, Group, Sweep, sweep};
+use harbourline_simulator::{FIRST_GOVERNED_SEED, Fault, Group, Sweep, sweep};
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
     let threads = NonZeroUsize::new(threads).expect("at least one");
@@ -22,7 +22,6 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         (Group::Faults, "torn write"),
         (Group::Recovery, "sequencer disks repaired"),
         (Group::Recovery, "segments read from the archive"),
-        (Group::Recovery, "mediators left behind by pruning"),
         (Group::Recovery, "steps that pruned history"),
         (Group::Calls, "answered from pruned history"),
         (Group::Calls, "plain submissions"),
@@ -41,6 +40,25 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
     assert!(tally.get(Group::Outcomes, "committed") > 5 * 667, "too little committed: {tally:?}");
+}
+
+#[test]
+fn every_guarantee_holds_while_the_registry_changes() {
+    let tally = passing(FIRST_GOVERNED_SEED..FIRST_GOVERNED_SEED + 200, 4).tally;
+    for (group, name) in [
+        (Group::Calls, "participants admitted"),
+        (Group::Calls, "parties added"),
+        (Group::Calls, "instruments added"),
+        (Group::Calls, "keys rotated"),
+        (Group::Calls, "decision timeouts changed"),
+        (Group::Calls, "turned away for an old registry"),
+        (Group::Recovery, "backups restored"),
+        (Group::Recovery, "mediators left behind by pruning"),
+        (Group::Checked, "votes cast again"),
+    ] {
+        assert!(tally.get(group, name) > 0, "no run exercised: {name}");
+    }
+    assert!(tally.get(Group::Outcomes, "committed") > 5 * 200, "too little committed: {tally:?}");
 }
 
 #[test]

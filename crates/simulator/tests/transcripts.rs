@@ -10,6 +10,7 @@ use commit::codec::decode;
 use commit::{Ballot, BlindTree, Decision, Message, Verdict};
 use harbourline_simulator::stage::{Stage, key, keys, legs, member, party, trade};
 use ledger::{Amount, Offset, Outcome, Problem, TradeState};
+use seal::Change;
 use sequencer::Sequenced;
 use store::MemoryStore;
 use stream::MemberId;
@@ -48,6 +49,10 @@ transcripts! {
     instructions_that_differ,
     halt_on_unapproved_commit,
     halt_on_missing_key,
+    keys_rotate_in_flight,
+    instruction_outlives_a_rotation,
+    retired_keys_lapse,
+    timeout_changes_in_flight,
     contested_lot,
     one_contract_pays_many_at_once,
     a_doomed_trade_takes_no_other_down,
@@ -141,6 +146,9 @@ impl Play {
             ["mediator", "wrongly", "commits", name] => {
                 self.commit_regardless(name, self.deadline(name));
             }
+            ["mediator's", "first", "keys", "commit", name] => {
+                assert!(self.commit_regardless(name, self.deadline(name)).is_some());
+            }
             ["log", "wrongly", "takes", "a", "late", "commit", "of", name] => {
                 assert!(self.commit_regardless(name, Offset::MAX) > Some(self.deadline(name)));
             }
@@ -148,6 +156,20 @@ impl Play {
                 let announced = stage.registry.roster.members.get_mut(&member(node));
                 announced.expect("a member").keys = keys(MemberId(999)).public();
                 stage.publish_registry();
+            }
+
+            ["governance", "rotates", "the", "keys", "of"] => {
+                tail.split(", ").for_each(|node| stage.rotate_keys(node));
+            }
+            ["governance", "sets", "the", "timeout", "to", seconds, "s"] => {
+                let timeout = Duration::from_secs(seconds.parse().expect("a number"));
+                stage.govern(&Change::DecisionTimeout(timeout)).expect("it is allowed");
+            }
+            [seconds, "s", "pass"] => {
+                stage.pass_to(since.plus(Duration::from_secs(seconds.parse().expect("a number"))));
+            }
+            ["retired", "keys", "lapse"] => {
+                stage.pass_to(stage.registry.roster.retired.last().expect("some are").until);
             }
 
             ["call", "answers"] => assert_eq!(self.answer, tail),
@@ -229,7 +251,9 @@ impl Play {
     /// What a mediator with a bug, or a thief with its keys, could do.
     fn commit_regardless(&mut self, name: &str, expires_at: Offset) -> Option<Offset> {
         let (request, mediator) = (&self.requests[name], keys(MemberId::MEDIATOR));
-        let tree = BlindTree::open(&request.submission.parts[0].1, &mediator).expect("it opens");
+        let (part, reader) =
+            (&request.submission.parts[0].1, self.stage.keyring(MemberId::MEDIATOR));
+        let tree = BlindTree::open(part, reader.secret()).expect("it opens");
         let verdict = Verdict {
             requested_at: request.timestamp,
             root: tree.root(),

@@ -7,21 +7,25 @@
 //! replica, driven by a [`Subscription`]. Both are cores without I/O, which [`connect`] puts on
 //! sockets.
 
+mod addresses;
 mod attendance;
 mod door;
 mod link;
 mod log;
 mod outbox;
 mod own_pace;
+mod pass;
 mod route;
 mod subscription;
 pub mod wire;
 
+pub use addresses::Addresses;
 pub use attendance::Attendance;
 pub use door::{Shut, Work};
 pub use link::{Receiver, Sender, connect, connect_near};
 pub use log::*;
 pub use outbox::{Busy, Outbox};
+pub use pass::{MAX_PASSES, Pass, PassHash, PassHashes};
 pub use route::{Route, TICK};
 pub use subscription::{Event, Subscription};
 pub use wire::StreamError;

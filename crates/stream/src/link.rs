@@ -13,8 +13,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
-    Attendance, Batch, Busy, Event, MemberId, Outbox, Route, Shut, Start, Submission, Subscription,
-    TICK, Timestamp, Work,
+    Addresses, Attendance, Batch, Busy, Event, MemberId, Outbox, Pass, Route, Shut, Start,
+    Submission, Subscription, TICK, Timestamp, Work,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.
@@ -37,8 +37,9 @@ pub struct Sender {
 
 struct Link {
     member: MemberId,
-    sequencers: Vec<String>,
+    sequencers: Addresses,
     tls: Tls,
+    passes: Box<dyn Fn() -> Vec<Pass> + Send + Sync>,
     started: Instant,
     outbox: Mutex<Outbox>,
     has_requests: Notify,
@@ -54,14 +55,16 @@ pub fn connect(
     tls: &TlsFiles,
     start: Start,
 ) -> Result<(Sender, Receiver), NodeError> {
-    connect_near(sequencers, None, tls, start)
+    connect_near(sequencers, None, tls, Vec::new, start)
 }
 
 /// As [`connect`], but it tries the replica `nearest` first, and reads from it whenever that works.
+/// It asks for the member's `passes` each time that it dials.
 pub fn connect_near(
     sequencers: Vec<String>,
     nearest: Option<u8>,
     tls: &TlsFiles,
+    passes: impl Fn() -> Vec<Pass> + Send + Sync + 'static,
     start: Start,
 ) -> Result<(Sender, Receiver), NodeError> {
     let tls = Tls::load(tls)?;
@@ -76,8 +79,9 @@ pub fn connect_near(
     let route = Route::new(replica_count, nearest.unwrap_or(rand::random_range(..replica_count)));
     let link = Arc::new(Link {
         member: MemberId(member),
-        sequencers,
+        sequencers: Addresses::new(sequencers),
         tls,
+        passes: Box::new(passes),
         started: Instant::now(),
         outbox: Mutex::new(Outbox::new(route.clone(), rand::random())),
         has_requests: Notify::new(),
@@ -128,6 +132,11 @@ impl Sender {
         self.link.outbox().reaches_leader()
     }
 
+    /// Takes the addresses that the registry gives, by replica.
+    pub fn learn_addresses<'a>(&self, moved: impl IntoIterator<Item = (&'a u8, &'a String)>) {
+        moved.into_iter().for_each(|(replica, to)| self.link.sequencers.learn(*replica, to));
+    }
+
     /// See [`Outbox::log_time`].
     pub fn log_time(&self) -> Timestamp {
         self.link.outbox().log_time()
@@ -172,7 +181,13 @@ impl Link {
     }
 
     async fn dial(&self, replica: u8) -> io::Result<Connection> {
-        self.tls.connect(&self.sequencers[usize::from(replica)], Identity::Sequencer(replica)).await
+        let mut connection = self.sequencers.dial(&self.tls, replica).await?;
+        let (passes, mut buffer) = ((self.passes)(), Vec::new());
+        if !passes.is_empty() {
+            frame::put(&mut buffer, &Request::Show(passes));
+            frame::flush(&mut connection, &mut buffer).await?;
+        }
+        Ok(connection)
     }
 
     async fn keep_sending(self: Arc<Self>, abandoned: impl Fn(&Outbox) -> bool) {

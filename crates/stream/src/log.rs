@@ -64,6 +64,8 @@ impl MemberId {
     pub const GOVERNANCE: Self = Self(0);
     pub const MEDIATOR: Self = Self(1);
     pub const FIRST_PARTICIPANT: Self = Self(2);
+    /// No member: the part of a change to the registry that the replicas read themselves.
+    pub const SEQUENCER: Self = Self(u16::MAX);
 }
 
 impl fmt::Display for MemberId {
@@ -224,6 +226,13 @@ pub struct Batch {
     pub deliveries: Vec<Delivery>,
     /// The reader has now been sent everything addressed to it up to and including here.
     pub through: Position,
+}
+
+impl Batch {
+    /// Whether it may change the registry.
+    pub fn is_governed(&self) -> bool {
+        self.deliveries.iter().any(|delivery| delivery.sender == MemberId::GOVERNANCE)
+    }
 }
 
 /// Where a reader begins.

@@ -34,6 +34,9 @@ pub struct Subscription {
     /// As given on the current connection.
     head: Option<Timestamp>,
     broken: bool,
+    /// A member that is told once that its keys are retired may have dialled just before it was
+    /// given the new ones. The second time, it has looked for them.
+    was_refused: bool,
     /// The replica in the member's own site.
     home: Option<u8>,
     scout_at: Duration,
@@ -51,6 +54,7 @@ impl Subscription {
             recent,
             head: None,
             broken: false,
+            was_refused: false,
             home: None,
             scout_at: Duration::ZERO,
         }
@@ -116,10 +120,16 @@ impl Subscription {
         let fork = StreamError::Fork { at: self.position.offset };
         match (reply, self.head) {
             (Reply::Alive, _) => None,
+            (Reply::Broken(StreamError::KeysRetired), _) if !self.was_refused => {
+                self.was_refused = true;
+                self.route.close(now);
+                None
+            }
             (Reply::Broken(error), _) => Some(self.stop(now, error)),
             (Reply::Head(head), None) if head < self.position.offset => Some(self.stop(now, fork)),
             (Reply::Head(head), None) => {
                 (self.head, self.scout_at) = (Some(head), now + SCOUT_EVERY);
+                self.was_refused = false;
                 Some(Event::Head(head))
             }
             (Reply::Batch { after, batch }, Some(head)) if self.is_next(after, &batch) => {

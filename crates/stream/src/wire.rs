@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attendance, Batch, Class, MAX_SUBMISSION_BYTES, MemberId, Position, Submission, Timestamp,
+    Attendance, Batch, Class, MAX_SUBMISSION_BYTES, MemberId, Pass, Position, Submission, Timestamp,
 };
 
 /// Room for the largest submission and its recipients.
@@ -52,6 +52,8 @@ pub enum Request {
     BackedUp(Timestamp),
     /// The member has dealt with its stream up to here, and has room for more.
     HasRead(Timestamp),
+    /// Before all else, from a member that has rotated its keys, or is about to.
+    Show(Vec<Pass>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +131,11 @@ pub enum StreamError {
          restore from a backup that covers them"
     )]
     Pruned { through: Timestamp },
+    #[error(
+        "MISSING_KEY: governance has rotated this member's keys, and this node does not have the \
+         new ones; give it the seed file to which they were added"
+    )]
+    KeysRetired,
 }
 
 impl From<StreamError> for shell::NodeError {
@@ -143,6 +150,7 @@ impl StreamError {
         match self {
             Self::Fork { .. } => "LOG_FORKED",
             Self::Pruned { .. } => "LOG_PRUNED",
+            Self::KeysRetired => "MISSING_KEY",
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use commit::{Member, Roster};
+use commit::{Member, Retired, Roster};
 use envelope::PublicKeys;
 use ledger::{InstrumentKind, Offset, Problem};
 use seal::{Directory, Listing, Registry};
@@ -15,12 +15,18 @@ use crate::v1::instrument::Kind;
 impl v1::GetRegistryResponse {
     pub fn new(registry: &Registry, offset: Offset, this_member: MemberId) -> Self {
         let Registry { roster, directory } = registry;
-        let members = roster.members.iter().map(|(id, Member { name, keys })| v1::Member {
+        let member = |id: MemberId, keys: &PublicKeys| v1::Member {
             id: id.0.into(),
-            name: name.clone(),
+            name: roster.members.get(&id).map(|it| it.name.clone()).unwrap_or_default(),
             signing_key: keys.signing.to_vec().into(),
             sealing_key: keys.sealing.to_vec().into(),
             pairing_key: keys.pairing.to_vec().into(),
+        };
+        let members = roster.members.iter().map(|(id, it)| member(*id, &it.keys));
+        let retired = roster.retired.iter().map(|it| v1::RetiredKeys {
+            member: Some(member(it.member, &it.keys)),
+            last_edition: it.last_edition,
+            until: it.until.0,
         });
         let (parties, instruments) = write_directory(directory);
         Self {
@@ -30,6 +36,8 @@ impl v1::GetRegistryResponse {
             parties,
             instruments,
             this_member: this_member.0.into(),
+            edition: roster.edition,
+            retired_keys: retired.collect(),
         }
     }
 }
@@ -39,14 +47,15 @@ impl TryFrom<v1::GetRegistryResponse> for Registry {
 
     fn try_from(answer: v1::GetRegistryResponse) -> Result<Self, Problem> {
         let decision_timeout = Duration::from_millis(answer.decision_timeout_ms.into());
-        let mut roster = Roster { decision_timeout, ..Roster::default() };
+        let mut roster = Roster { edition: answer.edition, decision_timeout, ..Roster::default() };
         for member in answer.members {
-            let keys = PublicKeys {
-                signing: key(&member.signing_key)?,
-                sealing: key(&member.sealing_key)?,
-                pairing: key(&member.pairing_key)?,
-            };
+            let keys = keys(&member)?;
             roster.members.insert(member_id(member.id)?, Member { name: member.name, keys });
+        }
+        for v1::RetiredKeys { member, last_edition, until } in answer.retired_keys {
+            let member = member.ok_or_else(|| garbled("member"))?;
+            let (keys, member) = (keys(&member)?, member_id(member.id)?);
+            roster.retired.push(Retired { member, keys, last_edition, until: Offset(until) });
         }
         Ok(Self { roster, directory: read_directory(answer.parties, answer.instruments)? })
     }
@@ -95,6 +104,14 @@ pub(super) fn key(bytes: &[u8]) -> Result<[u8; 32], Problem> {
     bytes.try_into().map_err(|_| garbled("key"))
 }
 
+fn keys(member: &v1::Member) -> Result<PublicKeys, Problem> {
+    Ok(PublicKeys {
+        signing: key(&member.signing_key)?,
+        sealing: key(&member.sealing_key)?,
+        pairing: key(&member.pairing_key)?,
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -104,6 +121,9 @@ mod tests {
         let mut registry = Registry::default();
         let keys = PublicKeys { signing: [1; 32], sealing: [2; 32], pairing: [3; 32] };
         registry.roster.members.insert(MemberId(2), Member { name: "p001".into(), keys });
+        let (keys, until) = (PublicKeys { signing: [4; 32], ..keys }, Offset(9));
+        registry.roster.retired.push(Retired { member: MemberId(2), keys, last_edition: 3, until });
+        registry.roster.edition = 5;
         registry.directory.parties.insert("bank-a".parse().unwrap(), MemberId(2));
         for kind in [InstrumentKind::Cash, InstrumentKind::Bond, InstrumentKind::Fund] {
             let listing = Listing { kind, issuer: "bank-a".parse().unwrap() };

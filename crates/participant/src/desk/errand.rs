@@ -31,6 +31,7 @@ enum Task {
     Submit {
         request: Submission,
         terms: Terms,
+        edition: u64,
     },
     Instruct(Instruction),
     Coordinate(Coordination),
@@ -127,7 +128,11 @@ impl Desk<'_> {
     /// The node opens only its own view, and vouches for the root if the header names `submitter`.
     pub fn submit_sealed(&self, submitter: &Party, sealed: Sealed) -> Answer<Errand> {
         self.check_hosts(submitter)?;
-        let (request, Opened { header, terms, .. }) = self.vouch(sealed)?;
+        let edition = sealed.edition;
+        let is_current = edition == self.context.keyring.roster().edition
+            && sealed.directory_size <= self.context.directory.size();
+        let vouched = self.vouch(sealed).map_err(|it| if is_current { it } else { stale() });
+        let (request, Opened { header, terms, .. }) = vouched?;
         if header.key.submitter != *submitter {
             let what = "The sealed trade names another submitter";
             return Err(Problem::new(Code::PermissionDenied, what).into());
@@ -135,7 +140,7 @@ impl Desk<'_> {
         header.key.check_is_no_attempt()?;
         let terms =
             terms.filter(|_| header.authority == Authority::Mandates).ok_or_else(unsound)?;
-        Ok(Errand::new(&header.key, header.expires_at, Task::Submit { request, terms }))
+        Ok(Errand::new(&header.key, header.expires_at, Task::Submit { request, terms, edition }))
     }
 
     pub fn instruct(&self, instruction: Instruction, term: impl Into<Term>) -> Answer<Errand> {
@@ -187,7 +192,10 @@ impl Desk<'_> {
             return progress(TradeState::Pending, None, false);
         }
         let mut send = match &errand.task {
-            Task::Submit { request, .. } => Some(request.clone()),
+            Task::Submit { request, edition, .. } => {
+                self.check_keys_are_current(request, *edition)?;
+                Some(request.clone())
+            }
             Task::Instruct(it) => Some(self.instruction_notice(it, errand.expires_at, rng)?),
             Task::InstructToSettleBy(it) => {
                 let (instruction, settle_by) = (it.clone(), errand.expires_at);
@@ -213,6 +221,18 @@ impl Desk<'_> {
             errand.sent_until = Some(submission.expires_at);
         }
         progress(TradeState::Pending, send, false)
+    }
+
+    /// Retired keys are for what was on its way. Nothing new goes out under them.
+    fn check_keys_are_current(&self, request: &Submission, edition: u64) -> Result<(), Problem> {
+        let roster = self.context.keyring.roster();
+        let is_recipient = |member| request.parts.iter().any(|(it, _)| *it == member);
+        if edition > roster.edition
+            || roster.retired_since(edition).any(|it| is_recipient(it.member))
+        {
+            return Err(stale());
+        }
+        Ok(())
     }
 
     fn request_standing(&self, key: &TradeKey, terms: Terms) -> Answer<Standing> {
@@ -363,6 +383,12 @@ pub(super) fn cancelled() -> Problem {
 pub(super) fn conflict(key: &TradeKey) -> Problem {
     let what = format!("The id {} of {} is taken by other terms", key.id, key.submitter);
     Problem::new(Code::IdConflict, what)
+}
+
+fn stale() -> Problem {
+    let what =
+        "The trade was sealed with another registry than this node's, so this send did not go out";
+    Problem::new(Code::StaleRegistry, what)
 }
 
 fn unsound() -> Problem {

@@ -7,7 +7,8 @@ use std::num::NonZero;
 use std::time::{Duration, Instant};
 
 use backup::{Advanced, BackupError, Limits, Vault, Writer};
-use envelope::SecretKeys;
+use commit::Keyring;
+use envelope::Keychain;
 use serde::{Deserialize, Serialize};
 use shell::{Alarm, ObjectStoreConfig};
 use store::{Store, StoreError};
@@ -38,11 +39,11 @@ impl BackupConfig {
 }
 
 /// The error says why the object store cannot be used at present.
-pub fn open_vault(config: &Config, keys: &SecretKeys) -> Result<Vault, String> {
+pub fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, String> {
     let BackupConfig { store, replica, .. } = &config.backup;
     store.check_present()?;
     let objects = store.open().map_err(|error| error.message)?;
-    Ok(Vault::new(objects, config.member, *replica, keys))
+    Ok(Vault::new(objects, config.member, *replica, keys.first()).with_keys(keys, keys.first()))
 }
 
 /// Blocks until `work` is done, or else until `stop`.
@@ -59,13 +60,12 @@ pub fn block_until<T>(stop: &CancellationToken, work: impl Future<Output = T>) -
 /// Ends only with a failure of the node's own store.
 pub async fn keep_backing_up(
     config: &Config,
-    keys: &SecretKeys,
     disk: &dyn Store,
     serving: &Serving,
     shared: &Shared,
 ) -> StoreError {
     let interval = Duration::from_millis(config.backup.interval_ms.get().into());
-    let mut taker = Taker { config, keys, vault: None, writer: Writer::new(Limits::default()) };
+    let mut taker = Taker { config, vault: None, writer: Writer::new(Limits::default()) };
     // Or nodes that started together would go on taking their backups at the same moment.
     let mut pause = interval.mul_f64(rand::random());
     let warn = |what| shared.set_alarm(Alarm::BackupFailing, what);
@@ -76,7 +76,8 @@ pub async fn keep_backing_up(
             return error;
         }
         taker.writer.note_removed(serving.sweeper.take_removed_bytes());
-        let (began, mut step) = (Instant::now(), std::pin::pin!(taker.advance(disk)));
+        let keyring = serving.context.read().keyring.clone();
+        let (began, mut step) = (Instant::now(), std::pin::pin!(taker.advance(disk, &keyring)));
         let advanced = match tokio::time::timeout(STALLED_AFTER, &mut step).await {
             Ok(advanced) => advanced,
             Err(_) => {
@@ -110,20 +111,23 @@ pub async fn keep_backing_up(
 
 struct Taker<'a> {
     config: &'a Config,
-    keys: &'a SecretKeys,
     /// Opened when it first can be, so that a node can start while its object store is away.
     vault: Option<Vault>,
     writer: Writer,
 }
 
 impl Taker<'_> {
-    async fn advance(&mut self, store: &dyn Store) -> Result<Result<Advanced, String>, StoreError> {
+    async fn advance(
+        &mut self,
+        store: &dyn Store,
+        keyring: &Keyring,
+    ) -> Result<Result<Advanced, String>, StoreError> {
         let vault = match &self.vault {
             Some(vault) => self.config.backup.store.check_present().map(|()| vault.clone()),
-            None => open_vault(self.config, self.keys),
+            None => open_vault(self.config, keyring.keychain()),
         };
         let vault = match vault {
-            Ok(vault) => self.vault.insert(vault),
+            Ok(vault) => self.vault.insert(vault.with_keys(keyring.keychain(), keyring.secret())),
             Err(why) => return self.writer.wait(store).map(|()| Err(why)),
         };
         match self.writer.advance(vault, store).await {

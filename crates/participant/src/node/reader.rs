@@ -6,7 +6,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use envelope::SecretKeys;
+use envelope::Keychain;
 use ledger::Offset;
 use parking_lot::RwLock;
 use shell::NodeError;
@@ -61,10 +61,10 @@ pub async fn keep_reading(
 }
 
 fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Result<(), NodeError> {
-    let keys = commit::read_keys(&config.seed)?;
     let mut finding = Finding::Nothing;
     shared.report(Offset::ZERO, Some("its store to open"));
     while !stop.is_cancelled() {
+        let keys = commit::read_keys(&config.seed)?;
         let waiting_for = match open_and_read(config, &keys, &mut finding, shared, stop) {
             Ok(()) => continue,
             Err(Stop::Node(error)) => return Err(error),
@@ -90,7 +90,7 @@ fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Res
 /// When this returns the store is closed, so its folder can be opened again or moved.
 fn open_and_read(
     config: &Config,
-    keys: &SecretKeys,
+    keys: &Keychain,
     finding: &mut Finding,
     shared: &Shared,
     stop: &CancellationToken,
@@ -109,7 +109,7 @@ fn open_and_read(
 
 fn read_and_back_up(
     config: &Config,
-    keys: &SecretKeys,
+    keys: &Keychain,
     store: Arc<dyn Store>,
     shared: &Shared,
     stop: CancellationToken,
@@ -124,9 +124,11 @@ fn read_and_back_up(
             config.sequencers.clone(),
             config.nearest_sequencer,
             &config.tls,
+            commit::passes_in(&config.seed),
             start,
         )
     })?;
+    link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
     let context = RwLock::new(core.context().clone());
     let (state, flusher, failure) = (core.state().clone(), Flusher::default(), OnceLock::new());
     let serving = Arc::new(Serving {
@@ -142,7 +144,7 @@ fn read_and_back_up(
     std::thread::scope(|threads| {
         named("backups")
             .spawn_scoped(threads, || {
-                serving.rely_on(&runtime, keep_backing_up(config, keys, &*store, &serving, shared));
+                serving.rely_on(&runtime, keep_backing_up(config, &*store, &serving, shared));
             })
             .expect("a node can have a few threads");
         named("flusher")
@@ -157,7 +159,7 @@ fn read_and_back_up(
                 serving.rely_on(&runtime, sweeps);
             })
             .expect("a node can have a few threads");
-        let result = this_thread.block_on(read(core, events, &serving, shared));
+        let result = this_thread.block_on(read(config, core, events, &serving, shared));
         shared.set_serving(None);
         serving.stop.cancel();
         // It may be looking up a name, which cannot be interrupted.
@@ -172,6 +174,7 @@ fn named(name: &str) -> std::thread::Builder {
 }
 
 async fn read(
+    config: &Config,
     mut core: Participant,
     mut events: stream::Receiver,
     serving: &Arc<Serving>,
@@ -204,7 +207,14 @@ async fn read(
             }
             Some(Event::Batch(mut batch)) => {
                 next = merge_waiting(&mut batch, &mut events);
+                let is_governed = batch.is_governed();
+                if is_governed {
+                    core.on_keys(commit::read_keys(&config.seed)?)?;
+                }
                 apply(&mut core, &batch, serving, shared)?;
+                if is_governed {
+                    serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
+                }
             }
             Some(Event::Disconnected) => is_connected = false,
             Some(Event::Broken(StreamError::Pruned { through })) => {

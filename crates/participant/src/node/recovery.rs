@@ -10,7 +10,7 @@ use std::io;
 use std::path::Path;
 
 use backup::{BackupError, Damage, Restored};
-use envelope::SecretKeys;
+use envelope::Keychain;
 use ledger::Offset;
 use store::{RocksStore, StoreError};
 use tokio_util::sync::CancellationToken;
@@ -38,7 +38,7 @@ pub enum Finding {
 /// Acts on the finding, and clears it once that is done. `None` if it was told to stop.
 pub fn open_store(
     config: &Config,
-    keys: &SecretKeys,
+    keys: &Keychain,
     finding: &mut Finding,
     shared: &Shared,
     stop: &CancellationToken,
@@ -68,7 +68,7 @@ pub fn open_store(
 /// Without a backup it leaves the disk as it is, which will do if the whole log is still there.
 async fn restore(
     config: &Config,
-    keys: &SecretKeys,
+    keys: &Keychain,
     at_least: Offset,
     shared: &Shared,
 ) -> Result<(), Stop> {

@@ -11,7 +11,7 @@ use commit::codec::{decode, encode};
 use ledger::{
     Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeStatus,
 };
-use seal::{Registry, Sealed};
+use seal::Sealed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Status, Streaming};
@@ -378,9 +378,7 @@ impl Ledger for Service {
     ) -> Reply<v1::GetRegistryResponse> {
         let registry = |desk: &Desk| {
             let context = desk.context();
-            let (roster, directory) = (context.keyring.roster(), &*context.directory);
-            let registry = Registry { roster: roster.clone(), directory: directory.clone() };
-            Ok(v1::GetRegistryResponse::new(&registry, desk.offset(), context.me()))
+            Ok(v1::GetRegistryResponse::new(&context.registry(), desk.offset(), context.me()))
         };
         self.answer(request, async |_, _| self.shared.ask(registry)).await
     }

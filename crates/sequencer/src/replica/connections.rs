@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use stream::wire::Reply;
-use stream::{Delivery, MemberId};
+use stream::{Delivery, MAX_PASSES, MemberId, Pass, PassHash, PassHashes};
 
 use crate::Output;
 
@@ -20,6 +20,7 @@ pub struct ConnectionId(pub u64);
 
 struct Connection {
     member: MemberId,
+    shown: Vec<PassHash>,
     unflushed_weight: usize,
 }
 
@@ -39,7 +40,7 @@ impl Connections {
         if existing.len() >= MAX_PER_MEMBER {
             self.close(existing[0]);
         }
-        self.open.insert(connection, Connection { member, unflushed_weight: 0 });
+        self.open.insert(connection, Connection { member, shown: Vec::new(), unflushed_weight: 0 });
         self.by_member.insert((member, connection));
     }
 
@@ -50,6 +51,25 @@ impl Connections {
 
     pub fn member(&self, connection: ConnectionId) -> Option<MemberId> {
         self.open.get(&connection).map(|open| open.member)
+    }
+
+    pub fn show(&mut self, connection: ConnectionId, passes: &[Pass]) {
+        if let Some(open) = self.open.get_mut(&connection) {
+            open.shown = passes.iter().take(MAX_PASSES).map(Pass::hash).collect();
+        }
+    }
+
+    pub fn lacks_pass(&self, connection: ConnectionId, wanted: &PassHashes) -> bool {
+        let lacks = |it: &Connection| wanted.get(&it.member).is_some_and(|h| !it.shown.contains(h));
+        self.open.get(&connection).is_some_and(lacks)
+    }
+
+    /// A member that has its new keys shows their pass when it dials again.
+    pub fn close_those_without_pass(&mut self, wanted: &PassHashes) {
+        let rotated = wanted.keys().flat_map(|member| self.of(*member));
+        for connection in Vec::from_iter(rotated.filter(|it| self.lacks_pass(*it, wanted))) {
+            self.close(connection);
+        }
     }
 
     pub fn has_room(&self, connection: ConnectionId) -> bool {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use shell::NodeError;
-use stream::{Batch, Class, MemberId, ONCE_WINDOW, Position, Timestamp};
+use stream::{Batch, Class, MemberId, ONCE_WINDOW, PassHashes, Position, Timestamp};
 
 use super::once::OnceTags;
 use super::resends::Resends;
@@ -82,6 +82,13 @@ impl History {
             self.closed.push_back(Arc::new(std::mem::replace(&mut self.open, next)));
         }
         Ok(())
+    }
+
+    /// As the latest change to the registry that speaks of them has them.
+    pub fn passes(&self) -> PassHashes {
+        let mut parts = self.registry.iter().rev().filter_map(|it| it.submission.parts.last());
+        let ours = parts.find(|(recipient, _)| *recipient == MemberId::SEQUENCER);
+        ours.and_then(|(_, part)| postcard::from_bytes(part).ok()).unwrap_or_default()
     }
 
     pub fn closed_weight(&self) -> usize {

@@ -3,7 +3,8 @@
 //! **Invariant.** Whatever any replica sends to a reader is in the one committed log, for ever. It
 //! holds because readers are served from [`History`] alone, which takes only what [`Consensus`]
 //! hands over as committed. Who a connection speaks for is given when it opens, by the shell, and
-//! nothing that arrives on it can change that.
+//! nothing that arrives on it can change that. Once the log has rotated a member's keys, a
+//! connection without the new [`stream::Pass`] is closed before anything later is served.
 //!
 //! To drive one: give it each [`Input`] as it happens, then [`Replica::poll`] it and carry out the
 //! [`Output`]s in order. Poll it at least every [`TICK`], and again at once while it
@@ -38,7 +39,7 @@ use leader::Leader;
 use readers::Readers;
 use shell::{Alarm, Health, NodeError};
 use stream::wire::{Refusal, Reply, Request};
-use stream::{MemberId, Position, Timestamp};
+use stream::{MemberId, PassHashes, Position, StreamError, Timestamp};
 
 use crate::archive::{Job, Outcome};
 use crate::consensus::Consensus;
@@ -117,6 +118,8 @@ pub struct Replica {
     heads: Heads,
     archiving: Archiving,
     connections: Connections,
+    /// As of [`History::head`].
+    passes: PassHashes,
     readers: Readers,
     /// Present from when this replica, as leader, has applied its whole log.
     leader: Option<Leader>,
@@ -133,10 +136,13 @@ impl Replica {
         let mut heads = Heads::default();
         // For its own sake: a replica is not ready until it has caught up.
         heads.want();
+        let consensus = Consensus::new(seat, term, base.checkpoint.id, entries, seed);
+        let history = History::new(base);
         Self {
             retention,
-            consensus: Consensus::new(seat, term, base.checkpoint.id, entries, seed),
-            history: History::new(base),
+            consensus,
+            passes: history.passes(),
+            history,
             clock: Clock::new(seat),
             cadence: Cadence::default(),
             heads,
@@ -177,7 +183,12 @@ impl Replica {
             }
             Input::Archive(Outcome::Pruned) => self.archiving.pruned(now.monotonic),
             Input::Archive(Outcome::Read(connection, stretch)) => {
-                self.readers.fetched(connection, stretch, &mut self.connections);
+                self.readers.fetched(
+                    connection,
+                    stretch,
+                    self.history.offset(),
+                    &mut self.connections,
+                );
             }
         }
         self.forget_closed();
@@ -202,6 +213,10 @@ impl Replica {
             }
             _ if self.lobby.contains_key(&connection) || self.readers.has(connection) => {
                 return Err(Refusal::OutOfTurn);
+            }
+            (Request::Show(passes), None) => self.connections.show(connection, &passes),
+            _ if self.connections.lacks_pass(connection, &self.passes) => {
+                self.connections.close_with(connection, Reply::Broken(StreamError::KeysRetired));
             }
             (Request::Subscribe { after, recent }, None) => {
                 self.readers.subscribe(connection, self.heads.want(), after, recent);
@@ -264,6 +279,7 @@ impl Replica {
 
     fn turn(&mut self, now: Now) -> Result<(), NodeError> {
         let progress = self.consensus.turn(now, || self.history.base_at(self.history.start()));
+        let registry_count = self.history.head.registry_count;
         if let Some(base) = progress.snapshot {
             self.history = History::new(base);
             self.archiving.restarted();
@@ -276,6 +292,11 @@ impl Replica {
             self.history.apply(entry, &mut addressed)?;
             self.committed_at = Some(now.monotonic);
             self.cadence.note_entry(now.monotonic, entry.data.len());
+        }
+        if self.history.head.registry_count != registry_count {
+            self.passes = self.history.passes();
+            self.connections.close_those_without_pass(&self.passes);
+            self.forget_closed();
         }
         self.readers.wake(addressed.into_iter().flat_map(|member| self.connections.of(member)));
         for (question, index) in progress.heads {

@@ -139,13 +139,18 @@ impl Readers {
         &mut self,
         connection: ConnectionId,
         stretch: Result<Stretch, String>,
+        head: Timestamp,
         connections: &mut Connections,
     ) {
         let Some(reader) = self.readers.get_mut(&connection) else { return };
         (reader.is_fetching, reader.is_checked) = (false, true);
         self.due.insert(connection);
         match stretch {
-            Ok(Stretch::Batches(batches)) => reader.fetched = batches.into(),
+            // The archive may be ahead of this replica, and past a rotation that shuts the reader out.
+            Ok(Stretch::Batches(batches)) => {
+                reader.fetched =
+                    batches.into_iter().filter(|it| it.through.offset <= head).collect();
+            }
             Ok(Stretch::NothingLost { through }) => reader.from = through,
             Ok(Stretch::Broken(StreamError::Pruned { through })) if reader.may_begin_later => {
                 reader.from = through;

@@ -91,11 +91,19 @@ impl Mandates {
         let mut patience = millis(40);
         if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
             let grantor = env.consortium.names.party(*grantor);
+            let mut known = grant.clone();
             let sent = node.ask(|desk| {
+                // What governance has yet to add must not hold up the rest.
+                let directory = &desk.context().directory;
+                for mandate in &mut known {
+                    mandate.instruments.retain(|it| directory.issuer(it).is_ok());
+                }
+                known
+                    .retain(|it| directory.host(&it.grantee).is_ok() && !it.instruments.is_empty());
                 desk.change_mandates(
                     &grantor,
                     revoke,
-                    grant,
+                    &known,
                     &format!("{index}-{}", desk.offset()),
                     Offset::MAX,
                 )
@@ -103,9 +111,12 @@ impl Mandates {
             match sent.and_then(|it| node.send(env, it.submission).map(|()| it.receipt)) {
                 Ok(receipt) => {
                     env.tally.count(Group::Calls, "changes of mandates");
-                    self.receipts.insert(receipt, index);
+                    if known == *grant {
+                        self.receipts.insert(receipt, index);
+                    }
                     patience = millis(1_000);
                 }
+                Err(problem) if env.is_too_early(&problem) => {}
                 Err(problem) => require!(problem.retryable(), "a mandate was refused: {problem}"),
             }
         }

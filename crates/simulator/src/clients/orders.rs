@@ -194,7 +194,8 @@ impl Clients {
                     ("plain submissions", desk.submit(trade, expires_at, &mut env.dice.0))
                 }
                 Kind::Whole(trade) => {
-                    let (registry, key) = (&env.consortium.registry, &self.sealing_key);
+                    let registry = self.registry.get_or_insert_with(|| desk.context().registry());
+                    let key = &self.sealing_key;
                     let sealed = seal::seal(
                         trade,
                         expires_at,
@@ -293,6 +294,11 @@ impl Clients {
                 let is_excused = env.now() < env.scenario.calm_at + TIME_TO_BE_HEARD;
                 require!(is_excused, "long after the last fault, {} was told: {problem}", trade.id);
                 env.tally.count(Group::Calls, "turned away for a silent node");
+                return Ok(());
+            }
+            Err(problem) if problem.code == Code::StaleRegistry || env.is_too_early(&problem) => {
+                env.tally.count(Group::Calls, "turned away for an old registry");
+                self.registry = None;
                 return Ok(());
             }
             Err(problem) if problem.retryable() => {

@@ -16,10 +16,11 @@ fn stranger(what: Stranger) -> Breach {
     Breach(format!("a node showed {what}, which no client knows"))
 }
 
-/// `None` if the node is not ready, which is the only reason that a read of what it keeps may fail.
-fn if_ready<T>(answer: Result<T, Problem>) -> Checked<Option<T>> {
+/// `None` if the node is not ready, or has yet to hear of the party. No other read of what it keeps may fail.
+fn if_ready<T>(env: &Environment, answer: Result<T, Problem>) -> Checked<Option<T>> {
     if let Err(problem) = &answer {
-        require!(problem.code == ledger::Code::NotReady, "a read failed: {problem}");
+        let is_excused = problem.code == ledger::Code::NotReady || env.is_too_early(problem);
+        require!(is_excused, "a read failed: {problem}");
     }
     Ok(answer.ok())
 }
@@ -155,7 +156,7 @@ impl Clients {
         if pruned_through(env, node, Some(after), &answer)?.is_some() {
             return Ok(None);
         }
-        let news = if_ready(answer)?.filter(|(_, through)| *through > after);
+        let news = if_ready(env, answer)?.filter(|(_, through)| *through > after);
         news.map(|(shown, through)| self.batch(env, node, shown, through)).transpose()
     }
 
@@ -204,7 +205,7 @@ impl Clients {
         let (deal, names) = (&self.deals[index], &env.consortium.names);
         let (name, key) = (names.party(party), names.key(&deal.terms[0]));
         if let Some(status) =
-            if_ready(node.ask(|it| it.status(&name, &key, Some(deal.expires_at)))?)?
+            if_ready(env, node.ask(|it| it.status(&name, &key, Some(deal.expires_at)))?)?
         {
             check_receipt(env, node, &name, &key, &status.state)?;
             let answer = Answer {
@@ -275,7 +276,7 @@ fn read(env: &Environment, node: &ParticipantNode, query: Query) -> Checked<Opti
     if pruned_through(env, node, at, &answer)?.is_some() {
         return Ok(None);
     }
-    let Some((offset, found)) = if_ready(answer)? else { return Ok(None) };
+    let Some((offset, found)) = if_ready(env, answer)? else { return Ok(None) };
     Ok(Some(Read {
         party,
         as_issuer,

@@ -1,38 +1,115 @@
-//! Governance, which may publish the registry again in mid-storm, with another decision timeout.
+//! Governance, which changes the registry in mid-storm, and takes a change up again after a crash.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use seal::Registry;
-use stream::{MemberId, Start, Timestamp};
+use commit::Announcement;
+use envelope::{SecretKeys, Seed};
+use seal::{Change, Governor, Standing};
+use stream::{Event, MemberId, StreamError, Timestamp};
 
 use super::link::Link;
 use super::{Loss, Process};
-use crate::environment::{Checked, Environment, narrate};
+use crate::consortium::member_of;
+use crate::dice::millis;
+use crate::environment::{Breach, Checked, Environment, narrate};
 use crate::scenario::DECISION_TIMEOUTS;
 use crate::schedule::{ProcessId, Step};
 use crate::tally::Group;
 
 pub struct GovernanceNode {
     process: ProcessId,
-    amendments_due: Vec<Duration>,
-    link: Option<Link>,
+    /// In the order in which they are to be made, each not before its time.
+    agenda: VecDeque<(Duration, Item)>,
+    running: Option<(Governor, Link)>,
+}
+
+enum Item {
+    /// The member is given its next keys, some time before governance announces them.
+    NewKeys(MemberId, Box<SecretKeys>),
+    Change(Box<Change>),
 }
 
 impl GovernanceNode {
     pub fn new(env: &mut Environment, process: ProcessId) -> Self {
-        let due = (0..env.scenario.amendments).map(|_| env.dice.up_to(env.scenario.calm_at));
-        Self { process, amendments_due: due.collect(), link: None }
+        let (scenario, consortium) = (env.scenario, env.consortium);
+        let mut agenda = Vec::new();
+        let mut plan = |time, change| agenda.push((time, Item::Change(Box::new(change))));
+        for number in 1..=scenario.amendments {
+            // Each differs from the last, or there would be nothing to send.
+            let timeout = env.dice.pick(&DECISION_TIMEOUTS) + millis(number as u64);
+            plan(env.dice.up_to(scenario.calm_at), Change::DecisionTimeout(timeout));
+        }
+        let mut time = Duration::ZERO;
+        for addition in &consortium.additions {
+            time += env.dice.up_to(scenario.calm_at / 2 / consortium.additions.len() as u32);
+            plan(time, addition.clone());
+        }
+        let members = consortium.world.participant_ids().map(member_of);
+        let members = Vec::from_iter(members.chain([MemberId::MEDIATOR; 2]));
+        for _ in 0..scenario.rotations {
+            let member = env.dice.pick(&members);
+            let earliest = if consortium.is_founder(member) { Duration::ZERO } else { time };
+            let made_at = earliest + env.dice.up_to(scenario.calm_at - earliest);
+            let announced_at =
+                (made_at + env.dice.pick(&[millis(0), millis(300)])).min(scenario.calm_at);
+            let keys = SecretKeys::derive(&Seed::random(&mut env.dice.0));
+            let (name, to) = (member.to_string(), Announcement::from(&keys));
+            let change = Change::RotateKeys { name, to, overlap: *Change::OVERLAPS.start() };
+            agenda.push((made_at, Item::NewKeys(member, keys.into())));
+            agenda.push((announced_at, Item::Change(change.into())));
+        }
+        agenda.sort_by_key(|(time, _)| *time);
+        Self { process, agenda: agenda.into(), running: None }
+    }
+
+    fn work(&mut self, env: &mut Environment) -> Checked {
+        let Some((core, link)) = &mut self.running else { return Ok(()) };
+        let halt = |error: &dyn std::fmt::Display| Breach(format!("governance halted: {error}"));
+        match link.next_event(env) {
+            Some(Event::Head(head)) => core.on_head(head),
+            Some(Event::Batch(batch)) => core.on_batch(&batch).map_err(|it| halt(&it))?,
+            Some(Event::Broken(StreamError::Pruned { .. })) => {
+                env.begin_again(self.process);
+                return self.start(env).map(drop);
+            }
+            Some(Event::Broken(error)) => return Err(halt(&error)),
+            Some(Event::Disconnected) | None => {}
+        }
+        while let Some((_, item)) = self.agenda.front().filter(|(time, _)| *time <= env.now()) {
+            match item {
+                Item::NewKeys(member, keys) => {
+                    narrate!(env, "{member} is given new keys");
+                    let longer = env.seed_files[member].clone().with((**keys).clone());
+                    env.seed_files.insert(*member, longer);
+                }
+                Item::Change(change) => {
+                    match core.advance(change, &mut env.dice.0).map_err(|it| halt(&it))? {
+                        Standing::Done(at) => narrate!(env, "as of {at}: {change:?}"),
+                        Standing::Waiting => break,
+                        Standing::Send(submission) => {
+                            // If it does not go out, it expires, and is made again.
+                            let _ = link.send(env, submission);
+                            break;
+                        }
+                    }
+                    env.tally.count(Group::Calls, describe(change));
+                }
+            }
+            self.agenda.pop_front();
+        }
+        Ok(())
     }
 }
 
-fn amend(env: &mut Environment, link: &mut Link) {
-    let mut registry: Registry = env.consortium.registry.clone();
-    registry.roster.decision_timeout = env.dice.pick(&DECISION_TIMEOUTS);
-    narrate!(env, "the decision timeout is to be {:?}", registry.roster.decision_timeout);
-    env.tally.count(Group::Calls, "changes to the registry");
-    let submissions = registry.publish(&env.consortium.governance, &mut env.dice.0);
-    for submission in submissions.expect("the keys are sound") {
-        let _ = link.send(env, submission);
+fn describe(change: &Change) -> &'static str {
+    match change {
+        Change::Admit { .. } => "participants admitted",
+        Change::AddParty { .. } => "parties added",
+        Change::AddInstrument { .. } => "instruments added",
+        Change::RotateKeys { .. } => "keys rotated",
+        Change::MoveSequencer { .. } => "sequencers moved",
+        Change::DecisionTimeout(_) => "decision timeouts changed",
     }
 }
 
@@ -42,34 +119,28 @@ impl Process for GovernanceNode {
     }
 
     fn start(&mut self, env: &mut Environment) -> Checked<bool> {
-        let open =
-            || Link::open(env, self.process, MemberId::GOVERNANCE, Start::Recent(Duration::ZERO));
-        self.link = (!self.amendments_due.is_empty()).then(open);
+        self.running = (!self.agenda.is_empty()).then(|| {
+            let link = Link::open(env, self.process, MemberId::GOVERNANCE, Governor::START);
+            (Governor::new(env.consortium.governance.clone()), link)
+        });
         Ok(true)
     }
 
     fn step(&mut self, env: &mut Environment, step: Step) -> Checked {
-        let Some(link) = &mut self.link else { return Ok(()) };
+        let Some((_, link)) = &mut self.running else { return Ok(()) };
         match step {
-            Step::Tick => {
-                link.tick(env);
-                let now = env.now();
-                for _ in self.amendments_due.extract_if(.., |due| *due <= now) {
-                    amend(env, link);
-                }
-            }
+            Step::Tick => link.tick(env),
             Step::Packet(connection, packet) => link.receive(env, connection, packet),
-            _ => drop(link.next_event(env)),
+            _ => self.work(env)?,
         }
         Ok(())
     }
 
     fn crash(&mut self, _: &mut Environment, _: Loss) {
-        self.link = None;
+        self.running = None;
     }
 
-    /// Nobody waits for it.
     fn health(&self, _: &Environment) -> Result<Timestamp, String> {
-        Ok(Timestamp::MAX)
+        if self.agenda.is_empty() { Ok(Timestamp::MAX) } else { Err("a change to be made".into()) }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use sequencer::ConnectionId;
+use stream::wire::Request;
 use stream::{
     Busy, Event, MemberId, Outbox, Route, Shut, Start, Submission, Subscription, TICK, Timestamp,
     Work,
@@ -163,6 +164,15 @@ impl Link {
         env.schedule.step_after(delay, self.process, Step::Work);
     }
 
+    fn dial(&self, env: &mut Environment, replica: u8) -> ConnectionId {
+        let connection = env.dial(self.process, self.member, replica);
+        let passes = env.seed_files.get(&self.member).map(commit::passes).unwrap_or_default();
+        if !passes.is_empty() {
+            env.send(connection, End::Member, Packet::Request(Request::Show(passes)));
+        }
+        connection
+    }
+
     /// Hangs up, dials and writes, as the two cores wish.
     fn pump(&mut self, env: &mut Environment) {
         let now = env.schedule.uptime(self.process);
@@ -170,7 +180,7 @@ impl Link {
             env.send(connection, End::Member, Packet::Close);
         }
         if let Some(replica) = self.outbox.dial(now) {
-            self.sending = Some(env.dial(self.process, self.member, replica));
+            self.sending = Some(self.dial(env, replica));
             self.unacknowledged_weight[0] = 0;
         }
         while let Some((connection, request)) = self.sending.zip(self.outbox.next_request()) {
@@ -183,12 +193,12 @@ impl Link {
             self.hand_on(env, event);
         }
         if let Some((replica, request)) = self.subscription.dial(now) {
-            let connection = env.dial(self.process, self.member, replica);
+            let connection = self.dial(env, replica);
             env.send(connection, End::Member, Packet::Request(request));
             (self.reading, self.unacknowledged_weight[1]) = (Some(connection), 0);
         }
         if let Some((replica, request)) = self.subscription.scout(now) {
-            let connection = env.dial(self.process, self.member, replica);
+            let connection = self.dial(env, replica);
             env.send(connection, End::Member, Packet::Request(request));
             if let Some(earlier) = self.scouting.replace(connection) {
                 env.send(earlier, End::Member, Packet::Close);

@@ -26,12 +26,15 @@ impl MediatorNode {
             Some(Event::Batch(batch)) => {
                 let halt = |error| Breach(format!("a mediator halted: {error}"));
                 core.on_log_time(link.log_time());
+                if batch.is_governed() {
+                    core.on_keys(env.seed_files[&MemberId::MEDIATOR].clone()).map_err(halt)?;
+                }
                 for verdict in core.on_batch(&batch).map_err(halt)? {
                     require!(
                         batch.through.offset >= link.head_at_start,
                         "a mediator decided before it had caught up"
                     );
-                    env.witness.ballots.verdict(&verdict)?;
+                    env.ballots().0.verdict(&verdict)?;
                     let _ = link.send(env, verdict);
                 }
             }
@@ -55,7 +58,7 @@ impl Process for MediatorNode {
     }
 
     fn start(&mut self, env: &mut Environment) -> Checked<bool> {
-        let keys = env.consortium.keys(MemberId::MEDIATOR).clone();
+        let keys = env.seed_files[&MemberId::MEDIATOR].clone();
         let link = Link::open(env, self.process, MemberId::MEDIATOR, Mediator::START);
         self.running = Some((Mediator::new(keys, env.consortium.governance.public()), link));
         Ok(true)

@@ -160,7 +160,16 @@ impl ParticipantNode {
         let Phase::Reading(reading) = &self.phase else { return Err(self.halted("it is down")) };
         let member = member_of(self.node.participant);
         check_state(env, member, &*reading.store, reading.core.position())?;
-        env.witness.promises.check_kept(member, &self.vault)
+        env.witness.promises.check_kept(member, &self.vault(env))
+    }
+
+    fn vault(&self, env: &Environment) -> Vault {
+        let keys = &env.seed_files[&member_of(self.node.participant)];
+        let announced = match &self.phase {
+            Phase::Reading(reading) => reading.core.context().keyring.secret(),
+            _ => keys.first(),
+        };
+        self.vault.clone().with_keys(keys, announced)
     }
 
     fn halted(&self, error: impl std::fmt::Display) -> Breach {
@@ -174,7 +183,7 @@ impl ParticipantNode {
         };
         let member = member_of(self.node.participant);
         let (keys, governance) =
-            (env.consortium.keys(member).clone(), env.consortium.governance.public());
+            (env.seed_files[&member].clone(), env.consortium.governance.public());
         let core = Participant::open(member, keys, governance, store.clone());
         let core = core.map_err(|fault| self.halted(fault))?;
         let link = Link::open(env, self.process, member, Start::After(core.position()));
@@ -197,7 +206,7 @@ impl ParticipantNode {
     }
 
     fn visit_backups(&mut self, env: &mut Environment) {
-        let vault = self.vault.clone();
+        let vault = self.vault(env);
         match &mut self.phase {
             &mut Phase::Restoring(at_least) => self.errands.start(env, async move {
                 let empty_store = || Ok(ForgetfulStore::default());
@@ -269,7 +278,9 @@ impl ParticipantNode {
     fn apply(&mut self, env: &mut Environment, batch: &Batch) -> Checked {
         let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
         let Reading { core, link, .. } = &mut **reading;
-        let effects = match core.on_batch(batch) {
+        let keys = &env.seed_files[&member_of(self.node.participant)];
+        let has_keys = if batch.is_governed() { core.on_keys(keys.clone()) } else { Ok(()) };
+        let effects = match has_keys.and_then(|()| core.on_batch(batch)) {
             Ok(effects) => effects,
             Err(fault) => return Err(self.halted(fault)),
         };
@@ -280,7 +291,8 @@ impl ParticipantNode {
             self.name()
         );
         for vote in effects.votes {
-            env.witness.ballots.vote(member_of(self.node.participant), &vote, &mut env.tally)?;
+            let (ballots, tally) = env.ballots();
+            ballots.vote(member_of(self.node.participant), &vote, tally)?;
             let _ = link.send(env, vote);
         }
         self.touched.extend(effects.touched);

@@ -185,10 +185,12 @@ impl Running {
                 Input::Connected { connection, member }
             }
             Packet::Request(request) => {
-                if let Request::Subscribe { recent, .. } = &request
-                    && let Some(reader) = self.readers.get_mut(&connection)
-                {
-                    reader.subscribes(*recent, &env.witness.log);
+                match (&request, self.readers.get_mut(&connection)) {
+                    (Request::Subscribe { recent, .. }, Some(reader)) => {
+                        reader.subscribes(*recent, &env.witness.log);
+                    }
+                    (Request::Show(passes), Some(reader)) => reader.shown = passes.clone(),
+                    _ => {}
                 }
                 Input::Request { connection, request }
             }

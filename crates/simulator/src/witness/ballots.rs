@@ -4,19 +4,21 @@ use std::collections::BTreeMap;
 
 use commit::codec::decode;
 use commit::{Ballot, Keyring, Message, Vote};
+use envelope::SecretKeys;
 use stream::{Delivery, MemberId, Submission, Timestamp};
 
 use crate::environment::{Breach, Checked, require};
 use crate::tally::{Group, Tally};
 
 pub struct Ballots {
-    mediator: Keyring,
+    pub mediator: Keyring,
     votes: BTreeMap<(MemberId, Timestamp), Ballot>,
     verdicts: BTreeMap<Timestamp, Submission>,
 }
 
 impl Ballots {
-    pub fn new(mediator: Keyring) -> Self {
+    pub fn new(mediator: SecretKeys) -> Self {
+        let mediator = Keyring::new(MemberId::MEDIATOR, mediator);
         Self { mediator, votes: BTreeMap::new(), verdicts: BTreeMap::new() }
     }
 

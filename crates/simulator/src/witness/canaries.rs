@@ -52,7 +52,7 @@ pub fn search_for_canaries(
     for &member in consortium.registry.roster.members.keys() {
         let participant = world.participant_ids().find(|id| member_of(*id) == member);
         let name = participant.map_or("an outsider", |id| &world[id].name);
-        let (keyring, mut readable) = (consortium.keyring(member), Vec::new());
+        let (keyring, mut readable) = (env.keyring(member), Vec::new());
         for it in &log.submissions {
             let delivery = it.submission.delivery_to(member, it.sender, it.timestamp);
             delivery.inspect(|delivery| decrypt(delivery, &keyring, &mut readable));
@@ -85,7 +85,8 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, readable: &mut Vec<u8>) {
         let purposes =
             if reader.me() == MemberId::MEDIATOR { [BLIND_TREE, VIEW] } else { [VIEW, BLIND_TREE] };
         let sealed = commit::Vouched::split(&delivery.part).map_or(&[][..], |part| part.sealed);
-        let opened = purposes.into_iter().find_map(|it| reader.secret().open(it, sealed).ok());
+        let opened =
+            purposes.into_iter().find_map(|it| reader.open(|keys| keys.open(it, sealed)).ok());
         let opened = opened.unwrap_or_default();
         if let Ok(View { contents: Contents::Parcels(placed), .. }) = decode(&opened) {
             parcels.extend(placed.into_iter().map(|it| (it.author, it.ciphertext)));

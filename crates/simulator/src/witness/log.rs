@@ -12,7 +12,7 @@ use commit::codec::decode;
 use commit::{Message, Roster};
 use ledger::{Code, Outcome, Update};
 use sequencer::{Entry, Sequenced};
-use stream::{MemberId, ONCE_WINDOW, OnceTag, Position, Timestamp};
+use stream::{MemberId, ONCE_WINDOW, OnceTag, PassHash, PassHashes, Position, Timestamp};
 
 use crate::disk::SimulatedDisk;
 use crate::environment::{Breach, Checked, require};
@@ -44,6 +44,8 @@ pub struct TrueLog {
     verdicts: BTreeMap<Timestamp, Timestamp>,
     /// Each from when it was sequenced.
     decision_timeouts: BTreeMap<Timestamp, Duration>,
+    passes: BTreeMap<Timestamp, PassHashes>,
+    pub roster: Roster,
 }
 
 impl TrueLog {
@@ -58,6 +60,8 @@ impl TrueLog {
             tags: BTreeMap::new(),
             verdicts: BTreeMap::new(),
             decision_timeouts: BTreeMap::new(),
+            passes: BTreeMap::new(),
+            roster: Roster::default(),
         }
     }
 
@@ -78,6 +82,16 @@ impl TrueLog {
     pub fn between(&self, after: Timestamp, through: Timestamp) -> &[Sequenced] {
         let up_to = |time| self.submissions.partition_point(|it| it.timestamp <= time);
         &self.submissions[up_to(after)..up_to(through.max(after))]
+    }
+
+    /// Those of which a member must have shown one to be sent what is sequenced at `time`. None if
+    /// its keys had not been rotated by then.
+    pub fn passes_for(&self, member: MemberId, time: Timestamp) -> Vec<PassHash> {
+        let then = self.passes.range(..=time).next_back();
+        let Some((since, _)) = then.filter(|(_, it)| it.contains_key(&member)) else {
+            return Vec::new();
+        };
+        self.passes.range(since..).filter_map(|(_, it)| it.get(&member).copied()).collect()
     }
 
     /// A replica is about to write these.
@@ -166,6 +180,12 @@ impl TrueLog {
                 (MemberId::GOVERNANCE, Ok(Message::Roster { roster, .. })) => {
                     let roster: Roster = decode(&roster).expect("governance is honest");
                     self.decision_timeouts.insert(timestamp, roster.decision_timeout);
+                    self.passes.insert(timestamp, roster.passes.clone());
+                    require!(
+                        self.roster.members.is_empty() || roster.edition == self.roster.edition + 1,
+                        "{sequenced:?} was not made from the roster before it"
+                    );
+                    self.roster = roster;
                 }
                 _ => {}
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stream::wire::Reply;
-use stream::{Class, MemberId, Timestamp};
+use stream::{Class, MemberId, Pass, Timestamp};
 
 use super::TrueLog;
 use crate::environment::{Checked, require};
@@ -11,6 +11,7 @@ use crate::objects::Bucket;
 
 pub struct Reader {
     member: MemberId,
+    pub shown: Vec<Pass>,
     /// What had been committed when it subscribed.
     least_head: Timestamp,
     recent: Option<Duration>,
@@ -24,6 +25,7 @@ impl Reader {
     pub fn new(member: MemberId) -> Self {
         Self {
             member,
+            shown: Vec::new(),
             least_head: Timestamp::ZERO,
             recent: None,
             skips_through: Timestamp::ZERO,
@@ -50,6 +52,11 @@ impl Reader {
             Reply::Batch { after, batch } => {
                 let (after, through) = (after.offset, batch.through.offset);
                 require!(log.contains(batch.through), "{member} was sent {through} uncommitted");
+                let passes = log.passes_for(member, through);
+                require!(
+                    passes.is_empty() || self.shown.iter().any(|it| passes.contains(&it.hash())),
+                    "{through} was sent to somebody who has only the retired keys of {member}"
+                );
                 let pruned = self.may_begin_later.then(|| archive.latest("pruned")).flatten();
                 let mut owed = Vec::new();
                 for it in log.between(after, through) {

@@ -24,7 +24,7 @@ pub fn rows(store: &dyn Store) -> Vec<Row> {
 pub fn replay(env: &Environment, member: MemberId, at: Position) -> Checked<Participant> {
     let stream = env.witness.log.between(Timestamp::ZERO, at.offset).iter();
     let stream = stream.filter_map(|it| it.submission.delivery_to(member, it.sender, it.timestamp));
-    let (keys, fresh) = (env.consortium.keys(member).clone(), Arc::new(MemoryStore::default()));
+    let (keys, fresh) = (env.seed_files[&member].clone(), Arc::new(MemoryStore::default()));
     Participant::open(member, keys, env.consortium.governance.public(), fresh)
         .and_then(|mut core| {
             core.on_batch(&Batch { deliveries: stream.collect(), through: at })?;

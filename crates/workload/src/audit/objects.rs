@@ -52,7 +52,8 @@ impl Auditor {
         }
         let Some(config) = participant else { return Ok(()) };
         let keys = commit::read_keys(&folder.join(config.seed))?;
-        let vault = Vault::new(store.open()?, config.member, config.backup.replica, &keys);
+        let vault = Vault::new(store.open()?, config.member, config.backup.replica, keys.first());
+        let vault = vault.with_keys(&keys, keys.first());
         let place = || format!("{}'s backups", node.name);
         let search = |piece| match piece {
             Ok(rows) => self.owned_by(&node.name, Source::Backups, place(), rows),

@@ -132,7 +132,9 @@ impl MediatorKeys {
     /// The plaintext as it is, and not as decoded, so that padding hides nothing.
     fn open(&self, delivery: &Delivery) -> Result<Vec<u8>, Malformed> {
         match decode(&delivery.common)? {
-            Message::Request => BlindTree::decrypt(&delivery.part, self.keyring.read().secret()),
+            Message::Request => {
+                self.keyring.read().open(|keys| BlindTree::decrypt(&delivery.part, keys))
+            }
             Message::Vote => Vote::decrypt(delivery, &self.keyring.read()),
             _ => require(delivery.part.is_empty()).map(|()| Vec::new()),
         }

@@ -58,13 +58,18 @@ impl Sending<'_> {
         join(instructions, coordination).await.1
     }
 
-    /// Seals once, however often it has to send.
+    /// Seals once, however often it has to send, unless keys are rotated meanwhile.
     pub async fn sealed(self, submitter: PartyId, trade: ledger::Trade) -> Sent {
         let client = &self.desk.host(submitter).any.client;
         let once = tokio::sync::OnceCell::new();
         let send = || async {
             let sealed = once.get_or_try_init(|| client.seal(&trade, self.expires_at)).await?;
-            client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::ForOutcome).await
+            match client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::ForOutcome).await {
+                Err(Problem { code: Code::StaleRegistry, .. }) => {
+                    client.submit_sealed(&trade, self.expires_at, Wait::ForOutcome).await
+                }
+                answer => answer,
+            }
         };
         self.until_answered(submitter, Request::Submit, send).await
     }

@@ -117,7 +117,7 @@ fn open_as_mediator(cluster: &Cluster, node: &Node, request: &Sequenced) -> Resu
     let Sequenced { timestamp, sender, submission } = request;
     let delivery = submission.delivery_to(MemberId::MEDIATOR, *sender, *timestamp);
     let delivery = delivery.ok_or_else(|| unreadable("the mediator got no envelope"))?;
-    let tree = BlindTree::open(&delivery.part, &keys).map_err(unreadable)?;
+    let tree = BlindTree::open(&delivery.part, keys.first()).map_err(unreadable)?;
     let leaves = tree.leaves.iter().map(|leaf| {
         let confirmers = leaf.confirmers.iter().map(|member| name_of(cluster, *member));
         (hex::encode(leaf.content.0), confirmers.collect())

@@ -1,0 +1,115 @@
+//! What governance can and cannot do to the registry, on the [`Stage`].
+
+use std::time::Duration;
+
+use harbourline_simulator::stage::{Stage, keys, member, party, trade};
+use ledger::{Amount, Code, InstrumentKind, Offset, Outcome};
+use seal::{Change, Listing, Registry, Sealed, SealingKey, Standing};
+use stream::{MemberId, Submission};
+
+fn add_party(name: &str, host: &str) -> Change {
+    Change::AddParty { party: party(name), host: host.into() }
+}
+
+fn registry_at(stage: &Stage, node: &str) -> Registry {
+    stage.ask(&party(node), |desk| Ok(desk.context().registry())).expect("the node answers")
+}
+
+fn first_step(stage: &mut Stage, change: &Change) -> Submission {
+    let Ok(Standing::Send(submission)) = stage.governor().advance(change, &mut stage.rng) else {
+        panic!("{change:?} needs nothing sent");
+    };
+    submission
+}
+
+#[test]
+fn of_two_changes_made_from_one_registry_the_log_takes_only_the_first() {
+    let mut stage = Stage::default();
+    let changes = [add_party("d", "a"), Change::DecisionTimeout(Duration::from_secs(7))];
+    let [first, second] = changes.each_ref().map(|change| first_step(&mut stage, change));
+    assert!(stage.send(MemberId::GOVERNANCE, first).is_some());
+    assert!(stage.send(MemberId::GOVERNANCE, second.clone()).is_none());
+    stage.pass_to(second.expires_at);
+    assert!(stage.send(MemberId::GOVERNANCE, second).is_none());
+
+    stage.govern(&changes[1]).unwrap();
+    let Registry { roster, directory } = registry_at(&stage, "b");
+    assert_eq!(
+        (roster.decision_timeout.as_secs(), directory.host(&party("d"))),
+        (7, Ok(member("a")))
+    );
+}
+
+#[test]
+fn an_old_registry_is_not_taken_even_from_governances_own_connection() {
+    let mut stage = Stage::default();
+    let founding = Vec::from_iter(stage.log.iter().map(|it| it.submission.clone()));
+    stage.govern(&add_party("d", "a")).unwrap();
+    stage.govern(&Change::DecisionTimeout(Duration::from_secs(7))).unwrap();
+    stage.rotate_keys("a");
+    for old in founding {
+        stage.send(MemberId::GOVERNANCE, old).unwrap();
+    }
+    assert_eq!(stage.governor().registry(), &stage.registry);
+    stage.fund("a", "1 EUR");
+    for node in ["a", "b"] {
+        assert_eq!(registry_at(&stage, node), stage.registry);
+    }
+}
+
+#[test]
+fn nothing_that_a_trade_in_flight_relied_on_can_be_changed() {
+    let mut stage = Stage::default();
+    stage.fund("a", "100 EUR");
+    stage.trust("b", "a", Amount::MAX);
+    stage.pause("mediator");
+    stage.submit(&trade("a/t1", "a pays b 100 EUR")).unwrap();
+
+    let listing = Listing { kind: InstrumentKind::Cash, issuer: party("c") };
+    let instrument = "EUR".parse().unwrap();
+    for change in [add_party("b", "c"), Change::AddInstrument { instrument, listing }] {
+        assert_eq!(stage.govern(&change).unwrap_err().code, Code::InvalidRequest);
+    }
+    // Nor do the nodes take it from a governance that signs it by other means.
+    stage.registry.directory.parties.insert(party("b"), member("c"));
+    stage.publish_registry();
+
+    stage.wake("mediator");
+    assert_eq!(stage.outcome("b", "a/t1"), Some(Outcome::Committed));
+    assert_eq!((stage.balance("b", "EUR", "b"), stage.balance("b", "EUR", "mint")), (100, 100));
+}
+
+#[test]
+fn keys_are_announced_once_and_only_if_they_can_be_used() {
+    let mut stage = Stage::default();
+    stage.rotate_keys("a");
+    let mut unusable = keys(MemberId(99)).public();
+    unusable.sealing = [0; 32];
+    for keys in [keys(member("a")).public(), keys(member("b")).public(), unusable] {
+        let to = commit::Announcement { keys, pass: stream::PassHash([0; 32]) };
+        let change = Change::RotateKeys { name: "a".into(), to, overlap: Duration::ZERO };
+        assert_eq!(stage.govern(&change).unwrap_err().code, Code::InvalidRequest);
+    }
+}
+
+#[test]
+fn a_trade_sealed_for_retired_keys_is_not_sent_but_still_gets_its_outcome() {
+    let mut stage = Stage::default();
+    stage.fund("a", "100 EUR");
+    stage.trust("b", "a", Amount::MAX);
+    let (old, key) = (stage.registry.clone(), SealingKey::random(&mut stage.rng));
+    let hand_in = |stage: &Stage, name| {
+        let (trade, rng) = (trade(name, "a pays b 1 EUR"), &mut stage.rng.clone());
+        let sealed: Sealed = seal::seal(&trade, Offset::MAX, &old, &key, &Default::default(), rng)?;
+        stage.ask(&party("a"), |desk| {
+            desk.advance(&mut desk.submit_sealed(&party("a"), sealed)?, rng)
+        })
+    };
+    stage.rotate_keys("c");
+    let request = hand_in(&stage, "a/t1").unwrap().send.expect("it is not for c");
+    stage.send(member("a"), request);
+
+    stage.rotate_keys("b");
+    assert_eq!(hand_in(&stage, "a/t2").err().map(|it| it.code), Some(Code::StaleRegistry));
+    assert!(hand_in(&stage, "a/t1").unwrap().status.state.is_final());
+}

@@ -1,0 +1,50 @@
+//! Where the sequencer's replicas are, as they move.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use shell::Identity;
+use shell::tls::{Connection, Tls};
+
+/// An address gives no authority, as whoever answers there must still prove to be the replica. So
+/// the last one is tried beside the new, and a move may be announced before it happens.
+#[derive(Clone)]
+pub struct Addresses(Arc<Mutex<Vec<Whereabouts>>>);
+
+#[derive(Clone)]
+struct Whereabouts {
+    latest: String,
+    before: Option<String>,
+}
+
+impl Addresses {
+    /// In replica order.
+    pub fn new(configured: Vec<String>) -> Self {
+        let replicas = configured.into_iter().map(|latest| Whereabouts { latest, before: None });
+        Self(Arc::new(Mutex::new(replicas.collect())))
+    }
+
+    pub fn learn(&self, replica: u8, address: &str) {
+        if let Some(known) = self.lock().get_mut(usize::from(replica))
+            && known.latest != address
+        {
+            tracing::info!(replica, address, "a sequencer replica has a new address");
+            known.before = Some(std::mem::replace(&mut known.latest, address.to_owned()));
+        }
+    }
+
+    pub async fn dial(&self, tls: &Tls, replica: u8) -> io::Result<Connection> {
+        let Whereabouts { latest, before } = self.lock()[usize::from(replica)].clone();
+        let peer = Identity::Sequencer(replica);
+        let Some(before) = before else { return tls.connect(&latest, peer).await };
+        tokio::select! {
+            Ok(connection) = tls.connect(&latest, peer) => Ok(connection),
+            Ok(connection) = tls.connect(&before, peer) => Ok(connection),
+            else => Err(io::ErrorKind::ConnectionRefused.into()),
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<Whereabouts>> {
+        self.0.lock().expect("nothing panics while it holds the addresses")
+    }
+}

@@ -1,0 +1,39 @@
+//! How the sequencer tells a member from whoever has only that member's retired keys.
+//!
+//! A certificate cannot be taken back without a list that every replica has to be given. So the log
+//! is that list. When governance rotates a member's keys, it puts the hash of a new secret there,
+//! and from then on the member's certificate opens nothing without that secret.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::MemberId;
+
+/// A member shows this many of its newest passes at most.
+pub const MAX_PASSES: usize = 16;
+
+/// A secret that a member shows to sequencer replicas, inside TLS, and to nobody else.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass(pub [u8; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct PassHash(#[serde(with = "hex")] pub [u8; 32]);
+
+/// The part of a change to the registry that is addressed to [`MemberId::SEQUENCER`]. A member that
+/// is not listed has never rotated, and its certificate is enough.
+pub type PassHashes = BTreeMap<MemberId, PassHash>;
+
+impl Pass {
+    pub fn hash(&self) -> PassHash {
+        PassHash(blake3::derive_key("harbourline pass hash", &self.0))
+    }
+}
+
+impl fmt::Debug for Pass {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Pass(..)")
+    }
+}
