@@ -37,6 +37,7 @@ tests:
       - { series: 'harbourline_ready{instance="s1"}', values: 0x20 }
       - { series: 'harbourline_leader{instance="s1"}', values: 1x20 }
       - { series: 'harbourline_sequencer_elections_won_total{instance="s1"}', values: 0+1x20 }
+      - { series: 'harbourline_ready{instance="a"}', values: 1x20 }
       - { series: 'harbourline_alarm{instance="a", code="NO_MEDIATOR"}', values: 1x20 }
     promql_expr_test:
       - expr: &firing count by (alertname, instance, member) (ALERTS{alertstate="firing"})
@@ -48,7 +49,7 @@ tests:
           - { labels: '{alertname="NODE_DOWN", instance="s0"}', value: 1 }
           - { labels: '{alertname="NODE_NOT_READY", instance="s1"}', value: 1 }
 
-  - name: a member holds others up, and a mediator that is cut off is not believed
+  - name: a member holds others up, and a node that is cut off is not believed
     interval: 15s
     input_series:
       - { series: 'harbourline_ready{instance="m0"}', values: 1x20 }
@@ -57,6 +58,7 @@ tests:
       - { series: 'harbourline_member_missed_votes_total{instance="m0", member="a"}', values: 0x9 3x10 }
       - { series: 'harbourline_member_overloaded{instance="m0", member="c"}', values: 1x20 }
       - { series: 'harbourline_ready{instance="m1"}', values: 0x20 }
+      - { series: 'harbourline_alarm{instance="m1", code="NO_MEDIATOR"}', values: 1x20 }
       - { series: 'harbourline_member_silent{instance="m1", member="b"}', values: 1x20 }
     promql_expr_test:
       - expr: *firing

@@ -13,7 +13,7 @@ groups:
           runbook: docs/runbook.md#no_leader
 
       - alert: NO_MEDIATOR
-        expr: max(harbourline_alarm{code="NO_MEDIATOR"}) == 1
+        expr: max(harbourline_alarm{code="NO_MEDIATOR"} and on (instance) harbourline_ready == 1) == 1
         for: 15s
         labels: { severity: critical }
         annotations:
@@ -92,7 +92,7 @@ groups:
 
       - alert: TRADES_SLOW
         expr: histogram_quantile(0.99, rate(harbourline_decision_seconds_bucket[5m])) > 0.5
-        for: 5m
+        for: 6m
         labels: { severity: warning }
         annotations:
           summary: "At {{ $labels.instance }}, over 1% of trades take half a second to be decided."
@@ -124,7 +124,7 @@ groups:
 
       - alert: SYNC_SLOW
         expr: histogram_quantile(0.99, rate(harbourline_sequencer_sync_seconds_bucket[5m])) > 0.05
-        for: 5m
+        for: 6m
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} takes over 50 ms for 1% of its syncs."

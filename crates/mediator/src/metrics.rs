@@ -10,8 +10,9 @@ use stream::{MemberId, Timestamp};
 
 use crate::Mediator;
 
-/// In sequencer time, so that batches are the clock and no timer wakes an idle node.
-const VITALS_EVERY: Duration = Duration::from_millis(250);
+/// In sequencer time, so that batches are the clock and no timer wakes an idle node. Each time
+/// costs 0.2 ms for a thousand members, during which no vote is counted.
+const VITALS_EVERY: Duration = Duration::from_secs(1);
 
 static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     commits: metrics::counter("mediator_commits", "Verdicts to commit"),
@@ -57,13 +58,14 @@ impl Vitals {
 
         let (attendance, paced) = (link.attendance(), link.paced());
         health.silent.clear();
-        for (id, member) in &core.roster().members {
+        for (id, member) in core.roster().members.iter().filter(|it| *it.0 != MemberId::MEDIATOR) {
             let missed = counts.missed_votes.get(id).copied().unwrap_or(0);
             METRICS.missed_votes.of(&member.name).inc_by(missed);
             METRICS.overloaded.of(&member.name).set(paced.contains(id).into());
+            let silent = METRICS.silent.of(&member.name);
             // Without a leader nobody knows, and an alert must not end for that.
-            if let Some(attendance) = attendance.as_ref().filter(|_| *id != MemberId::MEDIATOR) {
-                METRICS.silent.of(&member.name).set((!attendance.has(*id)).into());
+            if let Some(attendance) = &attendance {
+                silent.set((!attendance.has(*id)).into());
                 health.silent.extend((!attendance.has(*id)).then(|| member.name.clone()));
             }
         }

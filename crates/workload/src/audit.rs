@@ -42,6 +42,7 @@ pub enum Source {
     Files,
     /// A participant's rows, decompressed.
     Stores,
+    /// Health checks and metrics.
     Health,
     /// What clients were told when a call failed.
     Errors,
@@ -165,6 +166,13 @@ impl Auditor {
         self.public(Source::Health, format!("{node}'s health check"), json);
     }
 
+    /// A node that does not answer shows a scraper nothing.
+    pub async fn metrics(&self, node: &cluster::Node) {
+        if let Ok(text) = shell::health::scrape(&node.health).await {
+            self.public(Source::Health, format!("{}'s metrics", node.name), text.into_bytes());
+        }
+    }
+
     /// Applications log their errors, so not even a stakeholder's may quote a memo.
     pub fn error(&self, problem: &ledger::Problem) {
         let place = format!("a client's error {}", problem.code);
@@ -196,7 +204,10 @@ pub async fn audit_machine(
         if let Some(pid) = pid {
             audit.auditor.memory(&node.name, pid).await;
         }
-        health.inspect(|health| audit.auditor.health(&node.name, health));
+        if let Some(health) = health {
+            audit.auditor.health(&node.name, &health);
+            audit.auditor.metrics(&node).await;
+        }
     }
     audit.auditor.objects(cluster).await;
     let mut tally = audit.finish(&[]);

@@ -170,6 +170,9 @@ pub async fn replay(
         faults: struck,
     };
     site.audit_memory(&site.select(|_| true)).await;
+    if let Some(auditor) = &site.auditor {
+        futures::future::join_all(site.cluster.nodes.iter().map(|it| auditor.metrics(it))).await;
+    }
     if let Some(supervisor) = site.supervisor() {
         supervisor.stop_all().await;
     }

@@ -176,7 +176,8 @@ fn rows(statuses: &[NodeStatus]) -> comfy_table::Table {
                 None => node.name.clone(),
             },
             state(status),
-            number(health.lag_ms),
+            // A node that hears nothing has no lag to speak of.
+            number(health.lag_ms.filter(|lag_ms| health.ready || *lag_ms > 0)),
             number(health.in_flight),
             number(health.backup_age_ms.map(|age_ms| age_ms / 1000)),
             number(health.disk.map(|it| it.free_bytes >> 30)),
