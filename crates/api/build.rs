@@ -13,12 +13,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let descriptors = protox::compile(["harbourline/v1/ledger.proto"], [DEFINITIONS])?;
     let out_dir = PathBuf::from(env::var("OUT_DIR")?);
     fs::write(out_dir.join("descriptors.bin"), descriptors.encode_to_vec())?;
+    let mut messages = tonic_prost_build::Config::new();
+    messages.enable_type_names();
     tonic_prost_build::configure()
         .bytes(".")
         // A derived `Debug` would put memos in logs.
         .skip_debug([".harbourline.v1.Leg"])
         // The large variant is the usual one.
         .enum_attribute("ExchangeResponse.answer", "#[allow(clippy::large_enum_variant)]")
-        .compile_fds(descriptors)?;
+        .compile_fds_with_config(descriptors, messages)?;
     Ok(())
 }

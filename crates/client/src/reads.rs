@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use api::{ReadAt, try_convert_all, v1};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use ledger::{Balance, Contract, Instrument, Offset, Party, Problem};
+use ledger::{Balance, Comparison, Contract, Instrument, Offset, Party, Problem};
 use seal::Registry;
 
 use crate::Client;
@@ -117,6 +117,13 @@ impl Client {
             contracts: try_convert_all(answer.contracts)?,
             next: Some(PageToken(answer.next_page_token)).filter(|token| !token.0.is_empty()),
         })
+    }
+
+    /// How what `party` owns or issues last compared with the other node that stores it. Each of a
+    /// participant's replicas answers for its own disk.
+    pub async fn reconciliation(&self, party: &Party) -> Result<Vec<Comparison>, Problem> {
+        let request = v1::GetReconciliationRequest { party: party.to_string() };
+        try_convert_all(self.call(request, rpc!(get_reconciliation)).await?.comparisons)
     }
 
     /// The members, parties and instruments of the consortium, from a cache that renews itself.

@@ -31,6 +31,9 @@ pub struct Consortium {
     /// For how long each participant keeps updates, and holdings as of past offsets.
     #[serde(default = "participant::Config::default_history_seconds")]
     pub history_seconds: NonZero<u32>,
+    /// How often each participant has its peers compare the contracts that they share.
+    #[serde(default = "participant::Config::default_reconcile_interval_ms")]
+    pub reconcile_interval_ms: NonZero<u32>,
     #[serde(default)]
     pub retention: Retention,
     /// With any, `init` makes a bundle for each, and every node must name one.
@@ -149,6 +152,7 @@ impl Consortium {
             objects: None,
             backup_interval_ms: default_backup_interval_ms(),
             history_seconds: participant::Config::default_history_seconds(),
+            reconcile_interval_ms: participant::Config::default_reconcile_interval_ms(),
             retention: Retention::default(),
             machines: Vec::new(),
             object_servers: Vec::new(),

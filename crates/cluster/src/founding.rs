@@ -173,6 +173,7 @@ impl Founding<'_> {
                 governance: self.governance,
                 data_dir: "data".into(),
                 history_seconds: self.consortium.history_seconds,
+                reconcile_interval_ms: self.consortium.reconcile_interval_ms,
                 api: participant::ApiConfig {
                     listen: replica.api.listen.to_string(),
                     certificate,

@@ -4,12 +4,31 @@
 //! error names the field at fault and never its value, which could be a memo.
 
 use ledger::{Code, Problem};
+use prost::Name;
 use prost_reflect::{DynamicMessage, Kind, MessageDescriptor, SerializeOptions};
 use serde_json::{Map, Value};
 use serde_path_to_error::Track;
 
+use crate::route::DEFINITION;
+
 /// No field's path is nearly as long, so an error need not repeat more.
 const MAX_PATH_CHARS: usize = 100;
+
+/// As a call's answer would be written.
+pub fn to_json<M: Name>(message: &M) -> Vec<u8> {
+    let mut dynamic = DynamicMessage::new(descriptor_of::<M>());
+    dynamic.transcode_from(message).expect("it is of that type");
+    write(&dynamic)
+}
+
+/// `None` unless it is such a message.
+pub fn from_json<M: Name + Default>(json: &[u8]) -> Option<M> {
+    read(descriptor_of::<M>(), json).ok()?.transcode_to().ok()
+}
+
+fn descriptor_of<M: Name>() -> MessageDescriptor {
+    DEFINITION.get_message_by_name(&M::full_name()).expect("it is a message of the API")
+}
 
 /// Every field is written, even if it is zero or empty, but for a message that is absent.
 pub fn write(message: &DynamicMessage) -> Vec<u8> {
@@ -88,7 +107,6 @@ mod tests {
     use api::v1;
 
     use super::*;
-    use crate::route::DEFINITION;
 
     fn descriptor(name: &str) -> MessageDescriptor {
         DEFINITION.get_message_by_name(&format!("harbourline.v1.{name}")).unwrap()

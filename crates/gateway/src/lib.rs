@@ -24,6 +24,7 @@ use axum::routing::get;
 use ledger::{Code, Problem};
 use tower::Service;
 
+pub use crate::json::{from_json, to_json};
 use crate::route::Route;
 
 const JSON: &str = "application/json";

@@ -77,6 +77,14 @@ enum Command {
     Contracts(commands::contracts::Arguments),
     /// Show the consortium's parties and instruments
     Registry(commands::registry::Arguments),
+    /// Export proof that a party's legs of a trade committed
+    Receipt(commands::receipt::Arguments),
+    /// Export the consortium's public keys, for `verify`
+    PublicKeys(commands::public_keys::Arguments),
+    /// Check a receipt, offline
+    Verify(commands::verify::Arguments),
+    /// Show whether owner's and issuer's nodes hold the same contracts
+    Reconciliation(commands::reconciliation::Arguments),
     /// Print a party's address, certificate authority and token, for curl or Python
     Env(commands::env::Arguments),
 
@@ -127,6 +135,10 @@ impl Command {
             Self::Balances(arguments) => commands::balances::run(arguments, output),
             Self::Contracts(arguments) => commands::contracts::run(arguments, output),
             Self::Registry(arguments) => commands::registry::run(arguments, output),
+            Self::Receipt(arguments) => commands::receipt::run(arguments, output),
+            Self::PublicKeys(arguments) => commands::public_keys::run(arguments, output),
+            Self::Verify(arguments) => commands::verify::run(arguments, output),
+            Self::Reconciliation(arguments) => commands::reconciliation::run(arguments, output),
             Self::Env(arguments) => commands::env::run(arguments, output),
 
             // Measuring it.

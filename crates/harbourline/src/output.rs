@@ -14,6 +14,13 @@ pub enum Output {
 }
 
 impl Output {
+    /// For a result that is a file to keep. It is the API's JSON either way, indented for people.
+    pub fn print_message(self, message: &impl prost::Name) -> Result<(), Failure> {
+        let json: serde_json::Value =
+            serde_json::from_slice(&gateway::to_json(message)).expect("it has just been written");
+        self.print(format!("{json:#}"), json)
+    }
+
     /// Prints one result in the chosen form. JSON takes exactly one line.
     pub fn print(self, text: impl Display, json: serde_json::Value) -> Result<(), Failure> {
         let mut stdout = io::stdout().lock();

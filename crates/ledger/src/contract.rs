@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use stream::MemberId;
 
 use crate::{Amount, Code, Instrument, LotLabel, Offset, Party, Problem};
 
@@ -95,4 +96,17 @@ pub struct Balance {
     pub contracts: u64,
     pub amount_in_lots: u64,
     pub lots: u64,
+}
+
+/// Whether the owner's node and the issuer's held the same contracts of one instrument.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Comparison {
+    pub owner: Party,
+    pub instrument: Instrument,
+    /// The other of the two.
+    pub peer: MemberId,
+    pub peer_replica: u8,
+    /// As of which both were read.
+    pub offset: Offset,
+    pub agrees: bool,
 }

@@ -13,7 +13,7 @@ mod problem;
 mod trade;
 
 pub use amount::Amount;
-pub use contract::{Balance, Contract, ContractId, ContractRun, LotName};
+pub use contract::{Balance, Comparison, Contract, ContractId, ContractRun, LotName};
 pub use life::{
     Allegement, Attempt, InstructionState, InstructionStatus, MAX_ATTEMPTS, Obstacle, Term,
 };

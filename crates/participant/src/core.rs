@@ -53,7 +53,7 @@ use self::needs::Resource;
 use self::queues::Queues;
 use crate::diary::Diary;
 use crate::schema::{DIRECTORY, ERAS, FLIGHTS, LAST_DELIVERY, POSITION, PROOFS, Proof, ROSTER};
-use crate::{Context, Pruning, State};
+use crate::{Context, Pruning, State, Statement};
 
 /// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,6 +85,8 @@ pub struct Effects {
     pub touched: Vec<Topic>,
     /// Of the trades that were decided, each with how long after its request. For operators.
     pub outcomes: Vec<(Outcome, Duration)>,
+    /// For the [`Reconciler`](crate::Reconciler), each with its sender.
+    pub statements: Vec<(MemberId, Statement)>,
 }
 
 pub struct Participant {
@@ -118,6 +120,7 @@ struct Step<'a> {
     changed: BTreeSet<Resource>,
     touched: Vec<Topic>,
     outcomes: Vec<(Outcome, Duration)>,
+    statements: Vec<(MemberId, Statement)>,
 }
 
 impl Participant {
@@ -223,6 +226,7 @@ impl Participant {
             changed: BTreeSet::new(),
             touched: Vec::new(),
             outcomes: Vec::new(),
+            statements: Vec::new(),
         };
         for delivery in &batch.deliveries {
             // A verdict at the very deadline is in time.
@@ -236,13 +240,14 @@ impl Participant {
             pruning.carry_out(&mut step.db)?;
         }
         let outcomes = std::mem::take(&mut step.outcomes);
+        let statements = std::mem::take(&mut step.statements);
         let (changes, mut touched) = step.finish(batch);
         touched.sort_unstable();
         touched.dedup();
         self.diary.wake_the_short(&touched);
         self.state.stage(changes);
         self.position = batch.through;
-        Ok(Effects { votes: self.votes_due(), touched, outcomes })
+        Ok(Effects { votes: self.votes_due(), touched, outcomes, statements })
     }
 
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and

@@ -5,6 +5,7 @@
 //! | [`Participant`] | reads the node's stream: confirms, votes, applies. The only writer | none but its store |
 //! | [`Desk`] | answers clients, and turns their calls into submissions. Changes nothing | none but a snapshot |
 //! | [`Sweep`] | finds history that is past its time, for the core to remove | none but a snapshot |
+//! | [`Reconciler`] | compares the node's contracts with those of the other nodes that store them | none but a snapshot |
 //! | [`run`] | the shell: sockets, threads, tokens, waiting | all of it |
 //!
 //! A client's call never touches the state. It goes out to the log, and counts when it comes back.
@@ -19,6 +20,7 @@ mod inspect;
 mod node;
 mod notice;
 mod pool;
+mod reconcile;
 mod schema;
 mod state;
 mod sweep;
@@ -31,6 +33,7 @@ pub use desk::{
 pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};
 pub use notice::{Notice, Shared};
+pub use reconcile::{Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement};
 pub use state::State;
 pub use sweep::{Pruning, Sweep};
 

@@ -8,6 +8,7 @@ mod flusher;
 mod instructions;
 mod metrics;
 mod reader;
+mod reconciliation;
 mod recovery;
 mod server;
 mod service;
@@ -45,11 +46,19 @@ pub struct Config {
     /// For how long updates, and holdings as of past offsets, can be read. Outcomes stay for ever.
     #[serde(default = "Config::default_history_seconds")]
     pub history_seconds: NonZero<u32>,
+    /// How often it sends its peers the digests of the contracts that they share.
+    #[serde(default = "Config::default_reconcile_interval_ms")]
+    pub reconcile_interval_ms: NonZero<u32>,
     pub api: ApiConfig,
     pub backup: BackupConfig,
 }
 
 impl Config {
+    /// An hour, so that every contract is read from the disk three times a day.
+    pub fn default_reconcile_interval_ms() -> NonZero<u32> {
+        NonZero::new(3_600_000).expect("it is not zero")
+    }
+
     /// A week, so that an application that fails before a long weekend can still catch up.
     pub fn default_history_seconds() -> NonZero<u32> {
         NonZero::new(7 * 24 * 3600).expect("it is not zero")

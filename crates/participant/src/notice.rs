@@ -11,6 +11,8 @@ use seal::Contribution;
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Submission};
 
+use crate::Statement;
+
 const PURPOSE: Purpose = "harbourline notice";
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,6 +32,8 @@ pub enum Notice {
     Allegement { from: Party, key: TradeKey, term: Term, to: BTreeMap<Party, Shared> },
     /// The same, and to the hosts of the issuers, which must lock nothing on its word any more.
     Cancellation { from: Party, key: TradeKey, term: Term, to: BTreeSet<Party> },
+    /// From an owner's host to an issuer's, or the other way round.
+    Statement(Statement),
 }
 
 /// What an allegement says to one party.

@@ -17,6 +17,8 @@ pub const DECISION_TIMEOUTS: [Duration; 3] = [millis(400), millis(2_000), millis
 /// From this seed on, governance also admits a participant, adds parties and instruments, and
 /// rotates keys.
 pub const FIRST_GOVERNED_SEED: u64 = 1_000_000_000;
+/// From this seed on, participants also reconcile their contracts.
+pub const FIRST_RECONCILING_SEED: u64 = 2_000_000_000;
 
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
@@ -41,6 +43,7 @@ pub struct Scenario {
     pub backup_limits: Limits,
     /// How much of it participants keep, if not all.
     pub history: Option<Duration>,
+    pub reconcile_interval: Option<Duration>,
 
     /// The least that a packet, a sync and a turn of the processor take.
     pub network_delay: Duration,
@@ -117,6 +120,8 @@ impl Scenario {
                 journal_bytes: dice.pick(&[2_000, 1 << 30]),
             },
             history: HISTORIES[(seed % HISTORIES.len() as u64) as usize],
+            reconcile_interval: (seed >= FIRST_RECONCILING_SEED)
+                .then(|| millis(dice.pick(&[150, 1_000]))),
             network_delay: dice.span(micros(40), millis(6)),
             disk_delay: dice.span(micros(100), millis(12)),
             work_delay: dice.span(micros(10), millis(2)),

@@ -146,6 +146,26 @@ fn a_commit_that_was_signed_and_never_sequenced_reaches_no_member() {
 }
 
 #[test]
+fn receipts_from_before_during_and_after_a_rotation_verify() {
+    let mut stage = market();
+    stage.submit(&trade("a/before", "a pays b 1 EUR")).unwrap();
+    let early = export(&stage, "a", "a/before").unwrap();
+    let old_keys = public_keys(&stage);
+    stage.delay("mediator");
+    stage.submit(&trade("a/during", "a pays b 1 EUR")).unwrap();
+    stage.rotate_keys("mediator");
+    stage.rotate_keys("a");
+    stage.let_through("mediator");
+    stage.submit(&trade("a/after", "a pays b 1 EUR")).unwrap();
+
+    early.verify(&public_keys(&stage)).unwrap();
+    for name in ["a/before", "a/during", "a/after"] {
+        export(&stage, "a", name).unwrap().verify(&public_keys(&stage)).unwrap();
+    }
+    assert_fails(&export(&stage, "b", "a/after").unwrap(), &old_keys, "mediator");
+}
+
+#[test]
 fn a_key_counts_for_the_trades_of_its_own_time() {
     let mut stage = market();
     stage.submit(&trade("a/t1", LEGS)).unwrap();

@@ -2,7 +2,9 @@
 
 use std::num::NonZeroUsize;
 
-use harbourline_simulator::{FIRST_GOVERNED_SEED, Fault, Group, Sweep, sweep};
+use harbourline_simulator::{
+    FIRST_GOVERNED_SEED, FIRST_RECONCILING_SEED, Fault, Group, Sweep, sweep,
+};
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
     let threads = NonZeroUsize::new(threads).expect("at least one");
@@ -59,6 +61,16 @@ fn every_guarantee_holds_while_the_registry_changes() {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
     assert!(tally.get(Group::Outcomes, "committed") > 5 * 200, "too little committed: {tally:?}");
+}
+
+#[test]
+fn no_fault_makes_reconciliation_raise_a_false_alarm() {
+    let tally = passing((FIRST_RECONCILING_SEED..).take(120), 4).tally;
+    assert!(tally.get(Group::Checked, "accounts reconciled") > 10 * 120, "too few: {tally:?}");
+    for name in ["backups restored", "steps that pruned history"] {
+        assert!(tally.get(Group::Recovery, name) > 0, "no run exercised: {name}");
+    }
+    assert!(tally.get(Group::Runs, "with twins") > 0);
 }
 
 #[test]

@@ -47,6 +47,12 @@ pub trait Store: Send + Sync {
     /// The store as it is now, unmoved by later writes.
     fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_>;
 
+    /// The same, for a reader that passes over much of the store once. Its scans push nothing out
+    /// of the cache.
+    fn uncached_snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
+        self.snapshot()
+    }
+
     fn write(&self, changes: &Changes) -> Result<(), StoreError>;
 
     /// About the bytes of its keys and values, uncompressed. It may leave out the latest writes, and

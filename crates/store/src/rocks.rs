@@ -85,7 +85,11 @@ fn options() -> Options {
 
 impl Store for RocksStore {
     fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
-        Box::new(self.0.snapshot())
+        Box::new(Moment { snapshot: self.0.snapshot(), fills_cache: true })
+    }
+
+    fn uncached_snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
+        Box::new(Moment { snapshot: self.0.snapshot(), fills_cache: false })
     }
 
     fn sync(&self) -> Result<(), StoreError> {
@@ -116,9 +120,14 @@ impl Store for RocksStore {
     }
 }
 
-impl Read for Snapshot<'_> {
+struct Moment<'a> {
+    snapshot: Snapshot<'a>,
+    fills_cache: bool,
+}
+
+impl Read for Moment<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
-        Ok(Snapshot::get(self, key)?.map(Cow::Owned))
+        Ok(self.snapshot.get(key)?.map(Cow::Owned))
     }
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
@@ -127,7 +136,8 @@ impl Read for Snapshot<'_> {
         }
         let mut options = ReadOptions::default();
         options.set_iterate_range(keys);
-        let rows = self.iterator_opt(IteratorMode::Start, options);
+        options.fill_cache(self.fills_cache);
+        let rows = self.snapshot.iterator_opt(IteratorMode::Start, options);
         Box::new(rows.map(|row| Ok(row.map(|(key, value)| (key.into_vec(), value.into_vec()))?)))
     }
 }

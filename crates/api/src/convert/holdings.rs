@@ -1,7 +1,8 @@
 //! Contracts, balances, and the moment that a read of them reflects.
 
-use ledger::{Amount, Balance, Contract, ContractId, ContractRun, Offset, Problem};
+use ledger::{Amount, Balance, Comparison, Contract, ContractId, ContractRun, Offset, Problem};
 
+use super::registry::member_id;
 use super::{garbled, optional, or_empty};
 use crate::v1;
 use crate::v1::read_at::Moment;
@@ -105,6 +106,34 @@ impl TryFrom<v1::ContractRun> for ContractRun {
             count: run.count,
             amount: run.amount,
             lot: optional(&run.lot)?,
+        })
+    }
+}
+
+impl From<Comparison> for v1::Comparison {
+    fn from(comparison: Comparison) -> Self {
+        Self {
+            owner: comparison.owner.to_string(),
+            instrument: comparison.instrument.to_string(),
+            peer: comparison.peer.0.into(),
+            peer_replica: comparison.peer_replica.into(),
+            offset: comparison.offset.0,
+            agrees: comparison.agrees,
+        }
+    }
+}
+
+impl TryFrom<v1::Comparison> for Comparison {
+    type Error = Problem;
+
+    fn try_from(comparison: v1::Comparison) -> Result<Self, Problem> {
+        Ok(Self {
+            owner: comparison.owner.parse()?,
+            instrument: comparison.instrument.parse()?,
+            peer: member_id(comparison.peer)?,
+            peer_replica: comparison.peer_replica.try_into().map_err(|_| garbled("replica"))?,
+            offset: Offset(comparison.offset),
+            agrees: comparison.agrees,
         })
     }
 }

@@ -19,6 +19,9 @@ pub mod issue;
 pub mod mandate;
 pub mod node;
 pub mod plot;
+pub mod public_keys;
+pub mod receipt;
+pub mod reconciliation;
 pub mod redeem;
 pub mod registry;
 pub mod replay;
@@ -32,6 +35,7 @@ pub mod trace;
 pub mod trade;
 pub mod up;
 pub mod updates;
+pub mod verify;
 
 use std::path::PathBuf;
 

@@ -18,6 +18,8 @@ mod http;
 mod instruments;
 mod mandates;
 mod reads;
+mod receipts;
+mod reconciliation;
 mod replicas;
 mod silence;
 mod tokens;

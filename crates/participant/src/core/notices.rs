@@ -59,6 +59,10 @@ impl Step<'_> {
                 {
                     self.file_contribution(side, delivery.timestamp)?;
                 }
+                // One about the future would wait in the reconciler's queue, and hold up the rest.
+                Notice::Statement(statement) if statement.at < delivery.timestamp => {
+                    self.statements.push((delivery.sender, statement.clone()));
+                }
                 _ => {}
             }
         }

@@ -20,6 +20,7 @@ use super::Config;
 use super::backups::{block_until, keep_backing_up};
 use super::flusher::Flusher;
 use super::metrics::{METRICS, Vitals};
+use super::reconciliation::Reconciliation;
 use super::recovery::{self, Finding};
 use super::shared::{Serving, Shared};
 use super::sweeper::Sweeper;
@@ -135,6 +136,7 @@ fn read_and_back_up(
         state,
         flusher,
         sweeper: Sweeper::default(),
+        reconciliation: Reconciliation::default(),
         link,
         context,
         failure,
@@ -156,7 +158,11 @@ fn read_and_back_up(
             .spawn_scoped(threads, || {
                 let history = Duration::from_secs(config.history_seconds.get().into());
                 let sweeps = serving.sweeper.keep_sweeping(&*store, &serving.state, history);
-                serving.rely_on(&runtime, sweeps);
+                let rounds =
+                    serving.reconciliation.keep_reconciling(config, &*store, &serving, shared);
+                serving.rely_on(&runtime, async {
+                    tokio::select! { error = sweeps => error, error = rounds => error }
+                });
             })
             .expect("a node can have a few threads");
         let result = this_thread.block_on(read(config, core, events, &serving, shared));
@@ -259,6 +265,9 @@ fn apply(
     core.follow_up(&mut rand::rng(), |submission, work| {
         serving.link.admit(&submission, work).is_ok() && serving.link.send(submission).is_ok()
     })?;
+    for (sender, statement) in effects.statements {
+        serving.reconciliation.deliver(sender, statement);
+    }
     serving.link.has_read(batch);
     *serving.context.write() = core.context().clone();
     if core.has_caught_up() && !had_caught_up {

@@ -372,6 +372,17 @@ impl Ledger for Service {
         .await
     }
 
+    async fn get_reconciliation(
+        &self,
+        request: Request<v1::GetReconciliationRequest>,
+    ) -> Reply<v1::GetReconciliationResponse> {
+        self.answer(request, async |caller, body| {
+            let comparisons = self.shared.comparisons(&caller.reading(&body.party)?)?;
+            Ok(v1::GetReconciliationResponse { comparisons: convert_all(comparisons) })
+        })
+        .await
+    }
+
     async fn get_registry(
         &self,
         request: Request<v1::GetRegistryRequest>,

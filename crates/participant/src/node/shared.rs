@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ledger::{Code, Offset, Problem};
+use ledger::{Code, Comparison, Offset, Party, Problem};
 use parking_lot::RwLock;
 use shell::{Alarm, Health};
 use store::StoreError;
@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::backups::block_until;
 use super::flusher::Flusher;
+use super::reconciliation::Reconciliation;
 use super::signals::Signals;
 use super::sweeper::Sweeper;
 use crate::{Context, Desk, DeskError, State};
@@ -33,6 +34,7 @@ pub struct Serving {
     pub state: Arc<State>,
     pub flusher: Flusher,
     pub sweeper: Sweeper,
+    pub reconciliation: Reconciliation,
     pub link: stream::Sender,
     pub context: RwLock<Context>,
     /// What a client's read or a backup ran into. The reader deals with it as if it had met it itself.
@@ -120,6 +122,14 @@ impl Shared {
             serving.fail(error);
         }
         self.ask(question)
+    }
+
+    pub fn comparisons(&self, party: &Party) -> Result<Vec<Comparison>, Problem> {
+        let serving = self.serving()?;
+        self.ask(|desk| {
+            desk.check_hosts(party)?;
+            Ok(serving.reconciliation.comparisons(party, desk.context()))
+        })
     }
 
     pub fn send(&self, submission: Submission) -> Result<(), Problem> {

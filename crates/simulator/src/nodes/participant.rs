@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use backup::{Advanced, BackupError, Restored, Vault, Writer};
 use ledger::{Code, Problem};
-use participant::{Desk, DeskError, Participant, Sweep, Topic};
+use participant::{Desk, DeskError, Participant, Reconciler, Sweep, Topic};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use store::{Store, StoreError};
@@ -42,9 +42,32 @@ struct Reading {
     writer: Option<Writer>,
     sweep: Option<Sweep>,
     removed_bytes: u64,
+    reconciler: Reconciler,
+    reconcile_at: Duration,
 }
 
 impl Reading {
+    /// No disk here is ever altered, so any difference is a false alarm.
+    fn reconcile(&mut self, env: &mut Environment) -> Checked {
+        let Some(interval) = env.scenario.reconcile_interval else { return Ok(()) };
+        let failed = |error| Breach(format!("a reconciliation failed: {error}"));
+        let (disk, keyring) = (self.store.snapshot(), &self.core.context().keyring);
+        if env.schedule.now >= self.reconcile_at {
+            self.reconcile_at = env.schedule.now + interval;
+            self.reconciler.begin_round(&*disk).map_err(failed)?;
+        }
+        let rows = env.dice.pick(&[1, 50, 1_000]);
+        let done = self.reconciler.step(&*disk, keyring, rows).map_err(failed)?.unwrap_or_default();
+        if let Some((_, statement)) = done.send {
+            let _ = self.link.send(env, statement);
+        }
+        for comparison in done.found.into_iter().flat_map(|(_, found)| found) {
+            require!(comparison.agrees, "{} raises a false alarm: {comparison:?}", keyring.me());
+            env.tally.count(Group::Checked, "accounts reconciled");
+        }
+        Ok(())
+    }
+
     /// Hands the core the next step that removes anything, if there is one before the sweep's end.
     fn sweep(&mut self, env: &mut Environment) -> Result<(), StoreError> {
         let Some(history) = env.scenario.history.filter(|_| !self.core.is_pruning()) else {
@@ -190,7 +213,18 @@ impl ParticipantNode {
         let writer = Some(Writer::new(env.scenario.backup_limits));
         let flush_at = env.schedule.now;
         self.phase = Phase::Reading(
-            Reading { core, link, store, flush_at, writer, sweep: None, removed_bytes: 0 }.into(),
+            Reading {
+                core,
+                link,
+                store,
+                flush_at,
+                writer,
+                sweep: None,
+                removed_bytes: 0,
+                reconciler: Reconciler::new(self.node.replica),
+                reconcile_at: flush_at,
+            }
+            .into(),
         );
         self.wake_after(env, Duration::ZERO);
         Ok(())
@@ -277,7 +311,7 @@ impl ParticipantNode {
 
     fn apply(&mut self, env: &mut Environment, batch: &Batch) -> Checked {
         let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
-        let Reading { core, link, .. } = &mut **reading;
+        let Reading { core, link, reconciler, .. } = &mut **reading;
         let keys = &env.seed_files[&member_of(self.node.participant)];
         let has_keys = if batch.is_governed() { core.on_keys(keys.clone()) } else { Ok(()) };
         let effects = match has_keys.and_then(|()| core.on_batch(batch)) {
@@ -295,6 +329,7 @@ impl ParticipantNode {
             ballots.vote(member_of(self.node.participant), &vote, tally)?;
             let _ = link.send(env, vote);
         }
+        effects.statements.into_iter().for_each(|(from, it)| reconciler.on_statement(from, it));
         self.touched.extend(effects.touched);
         let now = env.schedule.uptime(self.process);
         let followed = core.follow_up(&mut self.salts, |submission, work| {
@@ -324,6 +359,7 @@ impl Process for ParticipantNode {
             }
             (Step::Tick, Phase::Reading(reading)) => {
                 reading.link.tick(env);
+                reading.reconcile(env)?;
                 if let Err(error) = reading.sweep(env) {
                     return Err(self.halted(error));
                 }

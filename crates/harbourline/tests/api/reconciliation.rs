@@ -1,0 +1,101 @@
+//! A contract that is altered on one node's disk raises the alarm, there and at its peer.
+
+use std::num::NonZero;
+
+use cluster::Consortium;
+use ledger::Comparison;
+use store::{RocksStore, Store};
+
+use crate::helpers::*;
+use crate::support::{consortium, failure, harbourline, success};
+
+/// Waits until `of` has compared something as of a later offset, and all of it that late.
+async fn compared(test: &TestCluster, of: &str, after: Offset) -> Vec<Comparison> {
+    let client = test.client(of).await;
+    eventually("the contracts are compared", async || {
+        let found = client.reconciliation(&party(of)).await.ok()?;
+        (!found.is_empty() && found.iter().all(|it| it.offset > after)).then_some(found)
+    })
+    .await
+}
+
+fn differing(comparisons: Vec<Comparison>) -> Vec<String> {
+    let differing = comparisons.into_iter().filter(|it| !it.agrees);
+    differing.map(|it| format!("{} {}", it.owner, it.instrument)).collect()
+}
+
+async fn is_alarmed(test: &TestCluster, node: &str) -> bool {
+    let address = &test.cluster().node(node).unwrap().health;
+    let metrics = shell::health::scrape(address).await.unwrap();
+    assert!(!metrics.contains("XS0001"));
+    let is_alarmed =
+        shell::health::probe(address).await.unwrap().alarms.contains_key("BOOKS_DIFFER");
+    let line = format!("harbourline_alarm{{code=\"BOOKS_DIFFER\"}} {}", u8::from(is_alarmed));
+    assert!(metrics.contains(&line), "{metrics}");
+    is_alarmed
+}
+
+/// Sets the amount of one of `bank-b`'s bonds, which no balance shows, with sound checksums.
+/// Returns the offset at which the node is back.
+async fn alter_a_contract(test: &TestCluster, from: u8, to: u8) -> Offset {
+    test.nodes.stop("custodian").await.unwrap();
+    let store = RocksStore::open(&test.cluster().data_dir("custodian").join("store")).unwrap();
+    let account = b"cbank-b\0XS0001\0".to_vec()..b"cbank-b\0XS0001\x01".to_vec();
+    let (key, mut value) = store.snapshot().scan(account).nth(1_500).unwrap().unwrap();
+    // After it come the sum of those before, in three bytes, and the queue's front, in one.
+    let amount = value.len() - 5;
+    assert_eq!(value[amount], from);
+    value[amount] = to;
+    store.write(&[(key, Some(value))].into()).unwrap();
+    store.close_durably().unwrap();
+    test.nodes.start_all().await.unwrap();
+    test.client("bank-b").await.offset().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_contract_altered_on_one_disk_raises_an_alarm_that_names_the_instrument() {
+    let reconcile_interval_ms = NonZero::new(300).unwrap();
+    let test =
+        TestCluster::start_with(&Consortium { reconcile_interval_ms, ..consortium(3) }).await;
+    fund(test.cluster(), "bank-b", "EUR", 50).await;
+    fund(test.cluster(), "pension-fund", "XS0001", 60).await;
+    trust(test.cluster(), "bank-b", "registrar", &["XS0001"]).await;
+    let bonds = issue("registrar", "bank-b", "XS0001", 300_000, 3_000);
+    let issued = commit(test.cluster(), trade("registrar", "bonds", vec![bonds])).await.offset;
+    let command = |of: &str| {
+        let mut command = harbourline();
+        command.env("HARBOURLINE_DIR", test.dir()).args(["reconciliation", "--as", of]);
+        command
+    };
+    for of in ["bank-b", "registrar"] {
+        assert!(differing(compared(&test, of, issued).await).is_empty());
+    }
+    let shown = success(&mut command("registrar"));
+    assert_eq!(shown["comparisons"].as_array().unwrap().len(), 2);
+    assert_eq!(shown["comparisons"][0]["peer"], "custodian");
+    assert!(!is_alarmed(&test, "custodian").await);
+
+    let altered = alter_a_contract(&test, 100, 101).await;
+    for (of, node) in [("bank-b", "custodian"), ("registrar", "registrar")] {
+        assert_eq!(differing(compared(&test, of, altered).await), ["bank-b XS0001"]);
+        assert!(is_alarmed(&test, node).await);
+        let (code, message) = failure(&mut command(of));
+        assert!(code == "BOOKS_DIFFER" && message.contains("XS0001"), "{code}: {message}");
+        let log = std::fs::read_to_string(test.cluster().log_file(node)).unwrap();
+        assert!(log.lines().any(|it| it.contains("BOOKS_DIFFER") && it.contains("XS0001")));
+        assert!(!log.contains("bank-b"));
+    }
+    for of in ["pension-fund", "central-bank"] {
+        let found = compared(&test, of, altered).await;
+        assert!(found.len() == 1 && found[0].agrees, "{of} is shown {found:?}");
+    }
+    assert!(!is_alarmed(&test, "central-bank").await);
+    let neighbour = test.client("pension-fund").await;
+    assert_eq!(failed(neighbour.reconciliation(&party("bank-b")).await), Code::PermissionDenied);
+
+    let restored = alter_a_contract(&test, 101, 100).await;
+    for (of, node) in [("bank-b", "custodian"), ("registrar", "registrar")] {
+        assert!(differing(compared(&test, of, restored).await).is_empty());
+        assert!(!is_alarmed(&test, node).await);
+    }
+}

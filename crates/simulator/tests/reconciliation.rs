@@ -1,0 +1,150 @@
+//! What reconciliation finds on a disk that has been altered, and what it costs.
+
+#![allow(clippy::unwrap_used)]
+
+use std::sync::Arc;
+
+use harbourline_simulator::stage::{Stage, key, keys, legs, member, party, trade};
+use ledger::{Amount, Leg, LegKind, Offset, Trade};
+use participant::{Digest, Participant, ROUNDS_PER_SCRUB, Reconciler, Statement};
+use store::{MemoryStore, Row, Store};
+use stream::{Batch, MemberId, Position, Submission};
+
+const CONTRACTS: u32 = 20_000;
+
+/// `a` has many contracts of `EUR`, and a lot of `BOND`.
+fn market() -> Stage {
+    let mut stage = Stage::default();
+    stage.fund("a", "5 BOND as L1");
+    stage.trust("a", "mint", Amount::MAX);
+    stage.trust("b", "a", Amount::MAX);
+    let kind = LegKind::Issue { contracts: CONTRACTS };
+    let legs = vec![Leg { kind, ..legs("mint issues a 200000 EUR").remove(0) }];
+    stage.submit(&Trade { key: key("mint/many"), legs }).unwrap();
+    stage
+}
+
+/// Returns the statements of one round, and how many rows it read.
+fn round(
+    stage: &Stage,
+    name: &str,
+    reconciler: &mut Reconciler,
+    disk: &MemoryStore,
+) -> (Vec<Submission>, usize) {
+    let (db, keyring) = (disk.snapshot(), stage.keyring(member(name)));
+    reconciler.begin_round(&*db).unwrap();
+    let steps =
+        Vec::from_iter(std::iter::from_fn(|| reconciler.step(&*db, &keyring, 100).unwrap()));
+    assert!(steps.iter().all(|step| step.rows < 1_300), "a step is not bounded");
+    let rows = steps.iter().map(|step| step.rows).sum();
+    (steps.into_iter().filter_map(|step| Some(step.send?.1)).collect(), rows)
+}
+
+/// What each recipient finds to differ, once it has read the submissions.
+fn alarms(stage: &Stage, sender: &str, submissions: Vec<Submission>) -> Vec<String> {
+    let mut alarms = Vec::new();
+    for name in ["a", "b", "mint", "registrar"] {
+        let (me, disk, offset) = (member(name), Arc::new(stage.disk(name)), stage.now().0 + 1);
+        let governance = keys(MemberId::GOVERNANCE).public();
+        let mut core = Participant::open(me, keys(me), governance, disk).unwrap();
+        let deliveries =
+            submissions.iter().filter_map(|it| it.delivery_to(me, member(sender), Offset(offset)));
+        let through = Position { offset: Offset(offset), ..Position::default() };
+        let effects = core.on_batch(&Batch { deliveries: deliveries.collect(), through }).unwrap();
+
+        let mut reconciler = Reconciler::new(0);
+        effects.statements.into_iter().for_each(|(from, it)| reconciler.on_statement(from, it));
+        let db = core.state().snapshot();
+        while let Some(step) = reconciler.step(&*db, &core.context().keyring, 100).unwrap() {
+            let differing =
+                step.found.into_iter().flat_map(|(_, found)| found).filter(|it| !it.agrees);
+            alarms.extend(differing.map(|it| format!("{name}: {} {}", it.owner, it.instrument)));
+        }
+        assert!(reconciler.is_idle());
+    }
+    alarms
+}
+
+/// Some row of a table, which its tag and the account name.
+fn row(disk: &MemoryStore, prefix: &str) -> Row {
+    let end = [prefix.as_bytes(), &[u8::MAX]].concat();
+    let mut rows = disk.snapshot().scan(prefix.into()..end).collect::<Result<Vec<_>, _>>().unwrap();
+    rows.swap_remove(rows.len() / 2)
+}
+
+fn alter(disk: &MemoryStore, prefix: &str) {
+    let (key, mut value) = row(disk, prefix);
+    value[0] ^= 2;
+    disk.write(&[(key, Some(value))].into()).unwrap();
+}
+
+#[test]
+fn an_altered_or_missing_contract_lot_or_balance_is_found_by_the_one_peer_that_shares_it() {
+    let stage = market();
+    let found = |disk: &MemoryStore| {
+        alarms(&stage, "a", round(&stage, "a", &mut Reconciler::new(0), disk).0)
+    };
+    assert!(found(&stage.disk("a")).is_empty());
+    for (prefix, alarm) in
+        [("ca\0EUR", "mint: a EUR"), ("ha\0EUR", "mint: a EUR"), ("La\0BOND", "registrar: a BOND")]
+    {
+        let disk = stage.disk("a");
+        alter(&disk, prefix);
+        assert_eq!(found(&disk), [alarm]);
+        if !prefix.starts_with('h') {
+            disk.write(&[(row(&disk, prefix).0, None)].into()).unwrap();
+            assert_eq!(found(&disk), [alarm]);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_has_lost_a_whole_account_learns_it_from_its_peer() {
+    let mut stage = market();
+    let disk = stage.disk("a");
+    disk.write(&[(row(&disk, "ha\0EUR").0, None)].into()).unwrap();
+    stage.restart("a", disk);
+    let (statements, _) = round(&stage, "mint", &mut Reconciler::new(0), &stage.disk("mint"));
+    assert_eq!(alarms(&stage, "mint", statements), ["a: a EUR"]);
+}
+
+#[test]
+fn commits_after_a_statement_make_no_difference() {
+    let mut stage = market();
+    let (statements, _) = round(&stage, "a", &mut Reconciler::new(0), &stage.disk("a"));
+    stage.submit(&trade("a/t1", "a pays b 15005 EUR, a pays b 5 BOND as L1")).unwrap();
+    stage.fund("a", "7 BOND as L2");
+    assert_eq!(stage.balance("b", "EUR", "mint"), 15_005);
+    assert!(alarms(&stage, "a", statements).is_empty());
+}
+
+#[test]
+fn a_round_reads_a_share_of_the_rows_and_a_few_rounds_find_a_row_altered_since_it_was_read() {
+    let (mut stage, mut reconciler) = (market(), Reconciler::new(0));
+    let (_, first) = round(&stage, "a", &mut reconciler, &stage.disk("a"));
+    assert!(first > CONTRACTS as usize);
+
+    stage.submit(&trade("a/t1", "a pays b 25 EUR")).unwrap();
+    let disk = stage.disk("a");
+    alter(&disk, "ca\0EUR");
+    let rounds = (0..ROUNDS_PER_SCRUB).map(|_| round(&stage, "a", &mut reconciler, &disk));
+    let (mut statements, rows): (Vec<_>, Vec<_>) = rounds.unzip();
+    assert!(rows.iter().sum::<usize>() < first * 3 / 2, "{rows:?} after {first}");
+    assert_eq!(alarms(&stage, "a", statements.pop().unwrap()), ["mint: a EUR"]);
+}
+
+#[test]
+fn a_hostile_member_raises_an_alarm_only_about_what_it_could_share() {
+    let stage = market();
+    let accounts = [("a", "EUR"), ("b", "EUR"), ("mallory", "EUR"), ("a", "JUNK"), ("a", "NONE")];
+    let lies = accounts.map(|(owner, it)| ((party(owner), it.parse().unwrap()), Digest::default()));
+    let tell = |at| {
+        let statement = Statement::new(7, at, &lies.clone().into());
+        let mallory = stage.keyring(member("mallory"));
+        let to = |name| statement.clone().submission(member(name), stage.now(), &mallory).unwrap();
+        alarms(&stage, "mallory", ["a", "b", "mint", "registrar"].map(to).into())
+    };
+    assert_eq!(tell(stage.now()), ["a: a JUNK", "mint: mallory EUR"]);
+    assert_eq!(tell(Offset::ZERO), ["a: a JUNK", "mint: mallory EUR"]);
+    assert!(tell(Offset::MAX).is_empty());
+}
