@@ -32,6 +32,12 @@ erase everybody's history. A week covers an application that fails before a long
 - **Receipts of mandates.** We meant to prune them. But a change takes effect once "however often it is sent", and a later
   copy may carry any expiry, so there is no time after which a receipt cannot matter.
 
+**One gap stays.** An instruction for a trade that committed *under mandates* gets the outcome while the trade's legs are there to
+compare, and `ID_CONFLICT` afterwards. We looked at closing it. A hash for every side of every such trade would be kept for ever, for
+the sake of a call that no retry makes, as that trade never had the instruction. Answering "committed" without comparing would tell
+a party that legs had settled which had not. What we did find was that the error's advice, to take a new id, could have a client pay
+twice. It now says to ask for the outcome first.
+
 Streams have a mark for each party, at the last update that is really gone. With one horizon for the node, following from 0
 would have failed on a ledger that had lost nothing.
 

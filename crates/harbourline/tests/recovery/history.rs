@@ -139,6 +139,18 @@ async fn a_pruned_instruction_is_still_told_from_other_legs_under_its_id() {
 }
 
 #[tokio::test]
+async fn an_instruction_that_can_no_longer_be_compared_is_not_advised_to_take_a_new_id() {
+    let test = forgetful_market(1).await;
+    let paid = trade("bank-a", "paid", vec![leg("bank-a", "bank-c", "EUR", 100)]);
+    let client = test.client("bank-c").await;
+    pruned(&client, "bank-c", commit(test.cluster(), paid.clone()).await.offset).await;
+    let side = Instruction { party: party("bank-c"), key: paid.key, legs: paid.legs };
+    let problem = client.settle(side).await.unwrap_err();
+    assert_eq!(problem.code, Code::IdConflict);
+    assert!(problem.message.contains("Ask for its outcome"), "{problem}");
+}
+
+#[tokio::test]
 async fn the_disk_and_the_backups_shrink_once_history_has_gone() {
     const TRADES: usize = 160;
     const WRITTEN_BYTES: u64 = (TRADES * MAX_LEGS * MAX_MEMO_BYTES) as u64;

@@ -263,7 +263,8 @@ impl Desk<'_> {
         Ok(Standing::Sequenced(match (record, filed) {
             (Some(record), _) => match self.state(party, key, &record)? {
                 TradeState::Decided(update) if !self.could_be(instruction, &update)? => {
-                    return Err(conflict(key).into());
+                    let problem = if update.is_pruned { old_conflict(key) } else { conflict(key) };
+                    return Err(problem.into());
                 }
                 state => state,
             },
@@ -389,6 +390,15 @@ fn stale() -> Problem {
     let what =
         "The trade was sealed with another registry than this node's, so this send did not go out";
     Problem::new(Code::StaleRegistry, what)
+}
+
+/// The legs may well be the same, and the usual advice to take a new id would then pay twice.
+fn old_conflict(TradeKey { submitter, id }: &TradeKey) -> Problem {
+    let message = format!(
+        "The trade {id} of {submitter} was decided before this node's history begins, and nothing \
+         that is left of it matches this instruction. Ask for its outcome before you take a new id."
+    );
+    Problem { message, ..Code::IdConflict.into() }
 }
 
 fn unsound() -> Problem {
