@@ -18,34 +18,51 @@ use crate::files::{self, Readers};
 use crate::layout::CLUSTER_FILE;
 use crate::{Cluster, ClusterError, Node, Role};
 
-/// In a data folder: the id of the cluster whose data it is.
-const OWNER_FILE: &str = "cluster.id";
+/// In a data folder, or governance's: the id of the cluster whose it is.
+pub(crate) const OWNER_FILE: &str = "cluster.id";
 
 /// Deals the nodes of a cluster that has just been made out to its machines.
 pub(crate) fn split(cluster: &Cluster) -> Result<(), ClusterError> {
-    let rename =
-        |from: &Path, to: &Path| fs::rename(from, to).map_err(ClusterError::io("move", from));
     files::create_folder(&cluster.founding_dir())?;
-    for machine in &cluster.machines {
-        let dir = cluster.bundle_dir(&machine.name);
-        files::create_folder(&dir.join("nodes"))?;
-        let bundle = Cluster { dir, this_machine: Some(machine.name.clone()), ..cluster.clone() };
-        for Node { name, role, .. } in bundle.nodes_here() {
-            let data_dir = cluster.data_dir(name);
-            if *role == Role::Sequencer {
-                rename(&data_dir, &cluster.founding_dir().join(name))?;
-            } else if data_dir.exists() {
-                fs::remove_dir_all(&data_dir).map_err(ClusterError::io("delete", &data_dir))?;
-            }
-            rename(&cluster.node_dir(name), &bundle.node_dir(name))?;
-        }
-        files::create(&bundle.dir.join(CLUSTER_FILE), &files::to_toml(&bundle)?, Readers::Anyone)?;
+    for Node { name, .. } in cluster.nodes_with(Role::Sequencer) {
+        rename(&cluster.data_dir(name), &cluster.founding_dir().join(name))?;
     }
-    let (nodes, objects) = (cluster.dir.join("nodes"), cluster.objects_dir());
-    fs::remove_dir(&nodes).map_err(ClusterError::io("delete", &nodes))?;
+    for machine in &cluster.machines {
+        describe(cluster, &machine.name)?;
+    }
+    deal_out(cluster, &Vec::from_iter(&cluster.nodes))?;
+    let objects = cluster.objects_dir();
     fs::remove_dir(&objects).map_err(ClusterError::io("delete", &objects))?;
     let founding = cluster.founding_dir().join(OWNER_FILE);
     files::create(&founding, &cluster.id, Readers::Anyone)
+}
+
+/// Moves the folders of nodes that have never run into their machines' bundles.
+pub(crate) fn deal_out(cluster: &Cluster, nodes: &[&Node]) -> Result<(), ClusterError> {
+    for node in nodes {
+        let data_dir = cluster.data_dir(&node.name);
+        if data_dir.exists() {
+            fs::remove_dir_all(&data_dir).map_err(ClusterError::io("delete", &data_dir))?;
+        }
+        rename(
+            &cluster.node_dir(&node.name),
+            &cluster.node_file_anywhere(node).with_file_name(""),
+        )?;
+    }
+    let emptied = cluster.dir.join("nodes");
+    fs::remove_dir(&emptied).map_err(ClusterError::io("delete", &emptied))
+}
+
+/// Makes a machine's bundle if there is none, and gives it the cluster's file as it is now.
+pub(crate) fn describe(cluster: &Cluster, machine: &str) -> Result<(), ClusterError> {
+    let dir = cluster.bundle_dir(machine);
+    files::create_folder(&dir.join("nodes"))?;
+    let bundle = Cluster { dir, this_machine: Some(machine.to_owned()), ..cluster.clone() };
+    files::replace(&bundle.dir.join(CLUSTER_FILE), &files::to_toml(&bundle)?, Readers::Anyone)
+}
+
+fn rename(from: &Path, to: &Path) -> Result<(), ClusterError> {
+    fs::rename(from, to).map_err(ClusterError::io("move", from))
 }
 
 pub struct Bundle(Cluster);

@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::path::Path;
 use std::str::FromStr;
+use std::time::Duration;
 
 use commit::Roster;
 use ledger::{Instrument, InstrumentKind, Party, Problem};
 use sequencer::Retention;
 use serde::{Deserialize, Serialize};
 use shell::ObjectStoreConfig;
+use stream::MemberId;
 
 use crate::loopback::Loopback;
 use crate::{ClusterError, Endpoint, Machine, Node, Role, files};
@@ -125,6 +127,12 @@ impl LocalParticipant {
     }
 }
 
+impl ReplicaPlan {
+    pub(crate) fn local(loopback: &mut Loopback) -> Result<Self, ClusterError> {
+        Ok(Self { machine: None, api: loopback.take()?, health: loopback.take()? })
+    }
+}
+
 impl InstrumentPlan {
     pub fn new(name: &str, kind: InstrumentKind, issuer: &str) -> Self {
         Self { name: name.to_owned(), kind, issuer: issuer.to_owned() }
@@ -170,13 +178,7 @@ impl Consortium {
         }
         for LocalParticipant { name, parties, replicas } in participants {
             let replicas = (0..replicas)
-                .map(|_| {
-                    Ok(ReplicaPlan {
-                        machine: None,
-                        api: loopback.take()?,
-                        health: loopback.take()?,
-                    })
-                })
+                .map(|_| ReplicaPlan::local(&mut loopback))
                 .collect::<Result<_, ClusterError>>()?;
             consortium.participants.push(ParticipantPlan { name, parties, replicas });
         }
@@ -224,6 +226,16 @@ impl Consortium {
         sequencers.chain(mediators).chain(participants).chain(object_servers).collect()
     }
 
+    pub(crate) fn sequencer_addresses(&self) -> Vec<String> {
+        self.sequencers.iter().map(|plan| plan.address.advertised.to_string()).collect()
+    }
+
+    /// Which has a participant's backups, or without a `member`, the archive.
+    pub(crate) fn object_server_of(&self, member: Option<MemberId>) -> Option<usize> {
+        let turn = member.map_or(0, |id| 1 + usize::from(id.0 - MemberId::FIRST_PARTICIPANT.0));
+        turn.checked_rem(self.object_servers.len())
+    }
+
     /// Fills in the addresses that follow from the machines, and checks everything that the file's
     /// shape alone does not guarantee.
     pub(crate) fn checked(self) -> Result<Self, ClusterError> {
@@ -248,7 +260,7 @@ impl Consortium {
         if mediators != 2 {
             return Err(format!("there are {mediators} mediators. List 2."));
         }
-        let most = usize::from(u16::MAX - stream::MemberId::FIRST_PARTICIPANT.0);
+        let most = usize::from(u16::MAX - MemberId::FIRST_PARTICIPANT.0);
         if !(1..=most).contains(&self.participants.len()) {
             let count = self.participants.len();
             return Err(format!("there are {count} participants. List from 1 to {most}."));
@@ -259,8 +271,9 @@ impl Consortium {
                 return Err(format!("participant `{name}` has {count} replicas. List 1 or 2."));
             }
         }
-        // Below the lower bound, a change of sequencer leader would abort every trade in flight.
-        if !(500..=60_000).contains(&self.decision_timeout_ms) {
+        if !Roster::DECISION_TIMEOUTS
+            .contains(&Duration::from_millis(self.decision_timeout_ms.into()))
+        {
             return Err("decision_timeout_ms is out of range. Give from 500 to 60000.".to_owned());
         }
         Ok(())

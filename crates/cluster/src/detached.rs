@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use shell::{Health, health};
 
 use crate::process::{self, Lifetime};
-use crate::supervisor::{POLL_INTERVAL, STOP_PATIENCE};
+use crate::supervisor::{POLL_INTERVAL, START_PATIENCE, STOP_PATIENCE};
 use crate::{Cluster, ClusterError, Node, Role, Supervisor, pid_file};
 
 /// Well within the usual limit of 1,024 open files.
@@ -47,6 +47,16 @@ pub async fn up(
     }
     supervisor.release();
     Ok(started)
+}
+
+/// Stops one node if it runs, starts it, and waits until it is ready.
+pub async fn restart(binary: &Path, cluster: &Cluster, node: &str) -> Result<(), ClusterError> {
+    let node = cluster.node(node)?;
+    stop(cluster, vec![node]).await?;
+    let supervisor = Supervisor::with_lifetime(binary, cluster.clone(), Lifetime::Detached);
+    supervisor.start_in_order(vec![node], START_PATIENCE).await?;
+    supervisor.release();
+    Ok(())
 }
 
 /// Stops every node that runs on this machine, whoever started it, and says how many there were.

@@ -91,6 +91,12 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    /// On the same hosts.
+    pub fn at_port(&self, port: u16) -> Self {
+        let at_port = |address: &Address| Address { port, ..address.clone() };
+        Self { advertised: at_port(&self.advertised), listen: at_port(&self.listen) }
+    }
+
     /// A port that has yet to be given its machine's address.
     pub(crate) fn bare(port: NonZero<u16>) -> Self {
         Address::from(SocketAddr::from((Ipv4Addr::UNSPECIFIED, port.get()))).into()

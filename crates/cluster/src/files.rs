@@ -45,6 +45,20 @@ pub(crate) fn create(path: &Path, content: &str, readers: Readers) -> Result<(),
         .map_err(ClusterError::io("write", path))
 }
 
+/// Whole or not at all, for a reader at any moment and after a loss of power.
+pub(crate) fn replace(path: &Path, content: &str, readers: Readers) -> Result<(), ClusterError> {
+    // A data folder links to its bundle's files, and must go on doing so.
+    let path = &fs::canonicalize(path)
+        .or_else(|_| std::path::absolute(path))
+        .map_err(ClusterError::io("find", path))?;
+    let draft = path.with_added_extension("new");
+    let _ = fs::remove_file(&draft);
+    create(&draft, content, readers)?;
+    sync(&draft)?;
+    fs::rename(&draft, path).map_err(ClusterError::io("replace", path))?;
+    sync(&path.with_file_name(""))
+}
+
 pub(crate) fn create_folder(path: &Path) -> Result<(), ClusterError> {
     fs::create_dir_all(path).map_err(ClusterError::io("create", path))
 }

@@ -18,12 +18,14 @@ use seal::{Directory, Listing, Registry, SealingKey};
 use shell::{Authority, Credentials, Identity, ObjectStoreConfig, TlsFiles};
 use stream::{MemberId, Timestamp};
 
+use crate::bundle::OWNER_FILE;
 use crate::files::{self, Readers};
+use crate::governance::CONSORTIUM_FILE;
 use crate::node_file::{NodeFile, RoleConfig};
 use crate::{Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, Role};
 
 /// For the tokens in the profiles that `init` writes. `harbourline token` issues others.
-const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+pub(crate) const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Every member's traffic passes through a server, while a thousand members may share a machine.
 const SERVER_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
@@ -35,24 +37,15 @@ const BACKUPS: &str = "backups";
 pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), ClusterError> {
     let governance = Seed::random(&mut rand::rng());
     let governance_keys = SecretKeys::derive(&governance);
-    let sequencers = cluster.nodes_with(Role::Sequencer).filter_map(|node| node.address.clone());
-    let local_objects = ObjectStoreConfig::Directory { path: "../../objects".into() };
-    let founding = Founding {
-        consortium,
-        cluster,
-        authority: Authority::generate()?,
-        governance: governance_keys.public(),
-        sequencers: sequencers.collect(),
-        objects: consortium.objects.clone().unwrap_or(local_objects),
-        tenants: RefCell::new(vec![Vec::new(); consortium.object_servers.len()]),
-    };
+    let founding =
+        Founding::new(consortium, cluster, Authority::generate()?, governance_keys.public());
     founding.write_governance(&governance)?;
 
     let mut members = BTreeMap::from([(MemberId::MEDIATOR, founding.write_mediators(consortium)?)]);
     let mut directory = Directory::default();
     let ids = (MemberId::FIRST_PARTICIPANT.0..=u16::MAX).map(MemberId);
     for (id, plan) in ids.zip(&consortium.participants) {
-        members.insert(id, founding.write_participant(id, plan)?);
+        members.insert(id, founding.write_participant(id, plan, &Seed::random(&mut rand::rng()))?);
         directory.parties.extend(parties_of(plan)?.into_iter().map(|party| (party, id)));
     }
     for plan in &consortium.instruments {
@@ -67,7 +60,7 @@ pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), Cl
     founding.make_folder_for_backups()
 }
 
-struct Founding<'a> {
+pub(crate) struct Founding<'a> {
     consortium: &'a Consortium,
     cluster: &'a Cluster,
     authority: Authority,
@@ -78,12 +71,37 @@ struct Founding<'a> {
     tenants: RefCell<Vec<Vec<(String, String)>>>,
 }
 
-impl Founding<'_> {
+impl<'a> Founding<'a> {
+    pub(crate) fn new(
+        consortium: &'a Consortium,
+        cluster: &'a Cluster,
+        authority: Authority,
+        governance: PublicKeys,
+    ) -> Self {
+        let local_objects = ObjectStoreConfig::Directory { path: "../../objects".into() };
+        Self {
+            consortium,
+            cluster,
+            authority,
+            governance,
+            sequencers: consortium.sequencer_addresses(),
+            objects: consortium.objects.clone().unwrap_or(local_objects),
+            tenants: RefCell::new(vec![Vec::new(); consortium.object_servers.len()]),
+        }
+    }
+
+    /// The credentials for object servers that were given out, and the folder that each opens.
+    pub(crate) fn into_tenants(self) -> Vec<(String, String)> {
+        self.tenants.into_inner().concat()
+    }
+
     fn write_governance(&self, seed: &Seed) -> Result<(), ClusterError> {
         let folder = Keys::create(self.cluster.dir(), "governance")?;
         folder.secret("seed", &seed.to_hex())?;
         folder.credentials("authority", &self.authority.credentials())?;
         folder.credentials("member", &self.authority.issue(member(MemberId::GOVERNANCE))?)?;
+        folder.public(CONSORTIUM_FILE, &files::to_toml(self.consortium)?)?;
+        folder.public(OWNER_FILE, &self.cluster.id)?;
 
         let clients = Keys::create(self.cluster.dir(), "clients")?;
         clients.public("authority.pem", &self.authority.certificate())?;
@@ -121,6 +139,7 @@ impl Founding<'_> {
                 replica,
                 listen: plan.address.listen.to_string(),
                 replicas: self.sequencers.clone(),
+                moved_to: None,
                 tls,
                 data_dir: "data".into(),
                 archive: self.objects(node, &keys, None)?,
@@ -149,12 +168,12 @@ impl Founding<'_> {
         Ok(Member { name: "mediator".to_owned(), keys: SecretKeys::derive(&seed).public() })
     }
 
-    fn write_participant(
+    pub(crate) fn write_participant(
         &self,
         id: MemberId,
         plan: &ParticipantPlan,
+        seed: &Seed,
     ) -> Result<Member, ClusterError> {
-        let seed = Seed::random(&mut rand::rng());
         let token_key = TokenKey::random(&mut rand::rng());
         for (node, replica) in self.cluster.replicas_of(&plan.name).zip(&plan.replicas) {
             let (keys, tls) = self.write_identity(node, member(id))?;
@@ -190,7 +209,7 @@ impl Founding<'_> {
             files::create_private_folder(&self.cluster.data_dir(&node.name))?;
         }
         self.write_profiles(plan, &token_key)?;
-        Ok(Member { name: plan.name.clone(), keys: SecretKeys::derive(&seed).public() })
+        Ok(Member { name: plan.name.clone(), keys: SecretKeys::derive(seed).public() })
     }
 
     /// They share one sealing key, so that a retry from another profile is known for a retry.
@@ -222,7 +241,7 @@ impl Founding<'_> {
     ) -> Result<ObjectStoreConfig, ClusterError> {
         let part = member.map_or(ARCHIVE, |_| BACKUPS);
         let servers = &self.consortium.object_servers;
-        if servers.is_empty() {
+        let Some(server) = self.consortium.object_server_of(member) else {
             let mut store = self.objects.clone();
             match &mut store {
                 ObjectStoreConfig::Directory { path } => path.push(part),
@@ -231,9 +250,7 @@ impl Founding<'_> {
                 }
             }
             return Ok(store);
-        }
-        let turn = member.map_or(0, |id| 1 + usize::from(id.0 - MemberId::FIRST_PARTICIPANT.0));
-        let server = turn % servers.len();
+        };
         let credentials = format!("{}:{}", node.name, Seed::random(&mut rand::rng()).to_hex());
         let file = keys.secret("objects.key", &credentials)?;
         let folder = member.map_or(part.to_owned(), |id| format!("{part}/{id}"));
@@ -294,7 +311,7 @@ impl Founding<'_> {
             },
             role,
         };
-        file.save(&self.cluster.node_file(&node.name))
+        files::create(&self.cluster.node_file(&node.name), &file.to_toml()?, Readers::Anyone)
     }
 }
 

@@ -75,7 +75,7 @@ fn create(consortium: &Consortium, dir: &Path, disposable: bool) -> Result<Clust
     made.map(|()| cluster)
 }
 
-fn describe(consortium: &Consortium, dir: &Path, disposable: bool) -> Cluster {
+pub(crate) fn describe(consortium: &Consortium, dir: &Path, disposable: bool) -> Cluster {
     let participants = consortium.participants.iter();
     Cluster {
         dir: dir.to_owned(),

@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterError, InstrumentPlan, Machine, files};
+use crate::{ClusterError, Consortium, InstrumentPlan, Machine, files, init};
 
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
 
@@ -113,6 +113,11 @@ impl Cluster {
         Ok(Self { dir, ..files::read_toml(&file)? })
     }
 
+    /// The same cluster, with the nodes, parties and instruments of `consortium`.
+    pub(crate) fn as_in(&self, consortium: &Consortium) -> Self {
+        Self { id: self.id.clone(), ..init::describe(consortium, &self.dir, self.disposable) }
+    }
+
     pub fn dir(&self) -> &Path {
         &self.dir
     }
@@ -155,6 +160,12 @@ impl Cluster {
 
     pub fn node_file(&self, node: &str) -> PathBuf {
         self.node_dir(node).join("node.toml")
+    }
+
+    /// In its machine's bundle, if it has one. Only where `init` ran are all bundles at hand.
+    pub(crate) fn node_file_anywhere(&self, node: &Node) -> PathBuf {
+        let home = node.machine.as_ref().map_or(self.dir.clone(), |it| self.bundle_dir(it));
+        home.join("nodes").join(&node.name).join("node.toml")
     }
 
     /// The node's data disk. Its keys, configuration and log are outside it.

@@ -4,6 +4,7 @@
 //! for each node, which can be copied to that node's machine, and a profile for each client. If it
 //! lists machines, each gets a [`Bundle`] of its own nodes' folders, which [`serve`] runs. On one
 //! machine, a [`Supervisor`] runs the nodes as its children, and [`up`] leaves them running.
+//! [`Governance`] changes a cluster while it runs.
 
 mod bundle;
 mod consortium;
@@ -12,6 +13,7 @@ mod endpoint;
 mod error;
 mod files;
 mod founding;
+mod governance;
 mod init;
 mod layout;
 mod loopback;
@@ -31,9 +33,10 @@ pub use consortium::{
     Consortium, InstrumentPlan, LocalParticipant, MediatorPlan, ParticipantPlan, ReplicaPlan,
     ServerPlan,
 };
-pub use detached::{NodeStatus, down, status, up};
+pub use detached::{NodeStatus, down, restart, status, up};
 pub use endpoint::{Address, Endpoint};
 pub use error::ClusterError;
+pub use governance::{Governance, Made, NewKeys, Placement, new_keys};
 pub use init::{init, init_disposable};
 pub use layout::{Cluster, Node, Participant, Role};
 pub use ledger::InstrumentKind;

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, ClusterError, files};
+use crate::files::{self, Readers};
+use crate::{Cluster, ClusterError};
 
 const PREAMBLE: &str =
     "# Run it with `harbourline node THIS_FILE`. Paths are relative to this file.\n";
@@ -44,14 +45,29 @@ impl RoleConfig {
     }
 }
 
+impl RoleConfig {
+    /// Where the node dials each sequencer replica, if it does.
+    pub(crate) fn sequencers(&mut self) -> Option<&mut Vec<String>> {
+        match self {
+            Self::Sequencer(config) => Some(&mut config.replicas),
+            Self::Mediator(config) => Some(&mut config.sequencers),
+            Self::Participant(config) => Some(&mut config.sequencers),
+            Self::Objects(_) => None,
+        }
+    }
+}
+
 impl NodeFile {
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
         files::read_toml(path)
     }
 
     pub fn save(&self, path: &Path) -> Result<(), ClusterError> {
-        let text = format!("{PREAMBLE}{}", files::to_toml(self)?);
-        std::fs::write(path, text).map_err(ClusterError::io("write", path))
+        files::replace(path, &self.to_toml()?, Readers::Anyone)
+    }
+
+    pub(crate) fn to_toml(&self) -> Result<String, ClusterError> {
+        Ok(format!("{PREAMBLE}{}", files::to_toml(self)?))
     }
 }
 
@@ -70,11 +86,8 @@ impl Cluster {
 
     /// Changes where one node dials each sequencer replica, such as to pass through a relay.
     pub fn route(&self, node: &str, sequencers: Vec<String>) -> Result<(), ClusterError> {
-        self.configure(node, |file| match &mut file.role {
-            RoleConfig::Sequencer(config) => config.replicas = sequencers,
-            RoleConfig::Mediator(config) => config.sequencers = sequencers,
-            RoleConfig::Participant(config) => config.sequencers = sequencers,
-            RoleConfig::Objects(_) => {}
+        self.configure(node, |file| {
+            file.role.sequencers().into_iter().for_each(|listed| listed.clone_from(&sequencers));
         })
     }
 }

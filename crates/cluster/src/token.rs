@@ -1,11 +1,15 @@
 //! Issuing a token, for which a participant's operator needs only that node's own folder.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use api::token::{Claims, TokenKey};
+use api::token::{Claims, Parties, TokenKey};
+use client::Profile;
+use ledger::Party;
 
-use crate::ClusterError;
+use crate::files::{self, Readers};
+use crate::founding::TOKEN_LIFETIME;
 use crate::node_file::{NodeFile, RoleConfig};
+use crate::{Cluster, ClusterError};
 
 /// The token holds at both replicas of the participant that `node_file` describes, and nowhere else.
 pub fn issue_token(node_file: &Path, claims: &Claims) -> Result<String, ClusterError> {
@@ -20,4 +24,22 @@ pub fn issue_token(node_file: &Path, claims: &Claims) -> Result<String, ClusterE
         ClusterError::config(format!("{}: {error}. Restore the file.", path.display()))
     })?;
     Ok(key.issue(claims))
+}
+
+/// As `init` would have made it, if the secrets of the party's host are in the cluster's folder.
+pub(crate) fn add_profile(
+    cluster: &Cluster,
+    host: &str,
+    party: Party,
+) -> Result<Option<PathBuf>, ClusterError> {
+    let (path, hosts) = (cluster.party_profile(party.as_str()), cluster.participant_profile(host));
+    let node_file = cluster.node_file(host);
+    if !hosts.exists() || !node_file.exists() {
+        return Ok(None);
+    }
+    let parties = Parties::from_iter([party.clone()]);
+    let token = issue_token(&node_file, &Claims::new(parties.clone(), parties, TOKEN_LIFETIME))?;
+    let (authority, party) = ("authority.pem".into(), Some(party));
+    let profile = Profile { authority, token, party, ..Profile::load(hosts)? };
+    files::replace(&path, &profile.to_toml()?, Readers::Owner).map(|()| Some(path))
 }

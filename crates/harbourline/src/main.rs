@@ -51,6 +51,10 @@ enum Command {
     Targets(commands::targets::Arguments),
     /// Issue a token for a participant's API
     Token(commands::token::Arguments),
+    /// Admit a participant, add a party or an instrument, rotate keys, move a sequencer, or set the timeout
+    Govern(commands::govern::Arguments),
+    /// Make a member's next keys on its own machine, for governance to announce
+    NewKeys(commands::new_keys::Arguments),
 
     // Using the ledger.
     /// Hand in a whole trade
@@ -121,6 +125,8 @@ impl Command {
             Self::Status(arguments) => commands::status::run(arguments, output),
             Self::Targets(arguments) => commands::targets::run(arguments, output),
             Self::Token(arguments) => commands::token::run(arguments, output),
+            Self::Govern(arguments) => commands::govern::run(arguments, output),
+            Self::NewKeys(arguments) => commands::new_keys::run(arguments, output),
 
             // Using the ledger.
             Self::Submit(arguments) => commands::submit::run(arguments, output),

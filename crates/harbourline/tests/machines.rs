@@ -99,6 +99,23 @@ impl Estate {
         self.services.insert(machine.to_owned(), service.expect("the binary runs"));
     }
 
+    /// Copies what governance has made for a machine over its bundle, and runs it afresh.
+    fn update(&mut self, machine: &str) {
+        if let Some(mut service) = self.services.remove(machine) {
+            signal(service.id(), Signal::SIGTERM);
+            service.wait().expect("it stops");
+        }
+        let made = self.cluster.bundle_dir(machine);
+        for path in files_under(&made).keys() {
+            let copy =
+                self.path(machine).join("bundle").join(path.strip_prefix(&made).expect("in it"));
+            fs::create_dir_all(copy.with_file_name(""))
+                .and_then(|()| fs::copy(path, copy))
+                .expect("room");
+        }
+        self.boot(machine);
+    }
+
     /// Leaves it off, with its bundle and an empty disk.
     async fn lose(&mut self, machine: &str) {
         let mut service = self.services.remove(machine).expect("it is running");
@@ -275,6 +292,62 @@ async fn a_replaced_machine_comes_back_by_itself_with_every_commit() {
         success(harbourline().arg("impact").arg(faults).arg("--dir").arg(estate.path("first")));
     let gap_ms = impact["kinds"]["nothing"]["longest_commit_gap_ms"].as_f64().unwrap();
     assert!(0.0 < gap_ms && gap_ms <= first.report["longest_commit_gap_ms"].as_f64().unwrap());
+}
+
+#[tokio::test]
+async fn governance_changes_an_estate_without_seeing_a_members_new_keys() {
+    let mut estate = Estate::start().await;
+    estate.replay("first");
+    let govern = |estate: &Estate, words: &[&str]| {
+        success(estate.on("operator", &["govern"]).args(words).args(["--dir", "."]))
+    };
+    let node_file = |node: &str| format!("bundle/nodes/{node}/node.toml");
+    let seed = |estate: &Estate, node| estate.node_file(node).0.join("keys/seed");
+
+    // The member makes its keys on one machine, and takes them to its other replica itself.
+    let made = estate.on(&estate.machine_of("p001"), &["new-keys", &node_file("p001")]).output();
+    fs::write(estate.path("operator/p001.keys"), made.unwrap().stdout).unwrap();
+    fs::copy(seed(&estate, "p001"), seed(&estate, "p001-1")).unwrap();
+    let mut mistaken = estate.on("operator", &["govern", "rotate-keys", "p002", "--dir", "."]);
+    assert_eq!(failure(mistaken.args(["--to", "p001.keys"])).0, "BAD_CONFIG");
+    govern(&estate, &["rotate-keys", "p001", "--to", "p001.keys"]);
+    let seeds = fs::read_to_string(seed(&estate, "p001")).unwrap();
+    let newest = seeds.lines().nth(1).unwrap();
+    assert!(files_under(&estate.path("operator")).values().all(|it| !it.contains(newest)));
+
+    // Governance is lent the files that it must change, and they hold no secret.
+    for node in ["sequencer-0", "objects-0", "objects-1"] {
+        let lent = estate.cluster.bundle_dir(&estate.machine_of(node)).join("nodes").join(node);
+        fs::create_dir_all(&lent).unwrap();
+        fs::copy(estate.node_file(node).0.join("node.toml"), lent.join("node.toml")).unwrap();
+    }
+    let host = estate.cluster.machines[0].address.rsplit_once('.').unwrap().0.to_owned();
+    let placement = format!(
+        "replicas = [{{ machine = 'south-1', api = 9100, health = 9101 }}]\n\
+         [[machine]]\nname = 'south-1'\naddress = '{host}.77'\nsite = 'south'\n"
+    );
+    fs::write(estate.path("operator/newcomer.toml"), placement).unwrap();
+    let admit = ["admit", "newcomer", "--parties", "newcomer", "--placement", "newcomer.toml"];
+    for change in [&admit[..], &["move-sequencer", "sequencer-0", &format!("{host}.78:9100")]] {
+        for it in govern(&estate, change)["to_copy"].as_array().unwrap() {
+            estate.update(it["machine"].as_str().unwrap());
+        }
+        estate.cluster = Cluster::load(&estate.path("operator")).unwrap();
+        estate.all_ready().await;
+    }
+
+    // This machine's bundle knows nothing of the move, and now nor does its disk.
+    let stale = estate.machine_of("sequencer-1");
+    estate.lose(&stale).await;
+    estate.boot(&stale);
+    estate.all_ready().await;
+    estate.replay("second");
+    let cash = &estate.cluster.instruments[0].name;
+    let issued = support::trading::fund(&estate.cluster, "newcomer", cash, 5).await;
+    assert_eq!(
+        support::trading::balance(&estate.cluster, "newcomer", cash, issued.offset).await,
+        5
+    );
 }
 
 #[tokio::test]

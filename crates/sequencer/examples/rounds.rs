@@ -85,6 +85,7 @@ fn start_replicas(home: &Path, authority: &Authority) -> Result<Vec<String>, Box
             replica,
             listen,
             replicas: replicas.clone(),
+            moved_to: None,
             tls: authority.issue_files(Identity::Sequencer(replica), &keys)?,
             data_dir: keys.join("data"),
             archive: ObjectStoreConfig::Directory { path: home.join("archive") },

@@ -12,6 +12,9 @@ pub struct Config {
     pub listen: String,
     /// Where this node dials each replica. There are three or five.
     pub replicas: Vec<String>,
+    /// Its own address, if it has moved since the ledger was founded. It tells the other replicas,
+    /// which cannot count on the log for it: one that starts must reach all before it reads any.
+    pub moved_to: Option<String>,
     pub tls: TlsFiles,
     pub data_dir: PathBuf,
     /// Where old segments go: one place that all the replicas share, and nothing else uses.

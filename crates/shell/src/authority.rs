@@ -9,8 +9,8 @@ use std::path::Path;
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,22 +67,38 @@ impl Credentials {
 
 /// The consortium's certificate authority.
 pub struct Authority {
-    issuer: CertifiedIssuer<'static, KeyPair>,
+    certificate: String,
+    issuer: Issuer<'static, KeyPair>,
 }
 
 impl Authority {
     pub fn generate() -> Result<Self, NodeError> {
+        let key = KeyPair::generate().map_err(cannot_issue)?;
+        let certificate = Self::params().self_signed(&key).map_err(cannot_issue)?.pem();
+        Ok(Self { certificate, issuer: Issuer::new(Self::params(), key) })
+    }
+
+    /// From the files that hold its [credentials](Self::credentials).
+    pub fn load(certificate: &Path, key: &Path) -> Result<Self, NodeError> {
+        let read = |path: &Path| {
+            std::fs::read_to_string(path)
+                .map_err(|error| cannot_issue(format_args!("{}: {error}", path.display())))
+        };
+        let key = KeyPair::from_pem(&read(key)?).map_err(cannot_issue)?;
+        Ok(Self { certificate: read(certificate)?, issuer: Issuer::new(Self::params(), key) })
+    }
+
+    fn params() -> CertificateParams {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "Harbourline consortium");
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate().map_err(cannot_issue)?;
-        Ok(Self { issuer: CertifiedIssuer::self_signed(params, key).map_err(cannot_issue)? })
+        params
     }
 
     /// The certificate (PEM) that every node and client trusts.
     pub fn certificate(&self) -> String {
-        self.issuer.pem()
+        self.certificate.clone()
     }
 
     /// The authority's own certificate and key, for safe keeping away from every node.

@@ -12,11 +12,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use members::{FromMember, ToMember};
 use metrics::METRICS;
-use peers::Peers;
+use peers::{Dialler, Peers};
 use shell::tls::Tls;
 use shell::{DataDir, Health, Identity, NodeError};
 use storage::{Archiver, DiskThread};
-use stream::{MemberId, Timestamp};
+use stream::{Addresses, MemberId, Timestamp};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
@@ -56,12 +56,14 @@ pub async fn run(
     let (inputs, from_inside) = mpsc::channel(QUEUE_CAPACITY);
     let (member_inputs, from_members) = mpsc::channel(QUEUE_CAPACITY);
     let mut tasks = JoinSet::new();
-    tasks.spawn(accept(listener, tls.clone(), inputs.clone(), member_inputs));
+    let dialler =
+        Dialler { tls, addresses: Addresses::new(config.replicas), moved_to: config.moved_to };
+    tasks.spawn(accept(listener, dialler.clone(), inputs.clone(), member_inputs));
     let mut node = Node {
         replica: Replica::new(recovered, config.retention, rand::random()),
         started: Instant::now(),
         members: HashMap::new(),
-        peers: Peers::dial(seat, &config.replicas, &tls, &mut tasks),
+        peers: Peers::dial(seat, &dialler, &mut tasks),
         archiver: Archiver::new(config.archive, inputs.clone()),
         disk: DiskThread::start(log, data_dir, inputs)?,
     };
@@ -173,7 +175,7 @@ impl Node {
 /// The certificate alone decides whether a caller is heard as a member or as a replica.
 async fn accept(
     listener: TcpListener,
-    tls: Tls,
+    dialler: Dialler,
     inputs: mpsc::Sender<Input>,
     member_inputs: mpsc::Sender<FromMember>,
 ) {
@@ -190,12 +192,13 @@ async fn accept(
                 continue;
             }
         };
-        let (tls, inputs, member_inputs) = (tls.clone(), inputs.clone(), member_inputs.clone());
+        let Dialler { tls, addresses, .. } = dialler.clone();
+        let (inputs, member_inputs) = (inputs.clone(), member_inputs.clone());
         tasks.spawn(async move {
             let (identity, socket) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
             drop(permit);
             let ended = match identity {
-                Identity::Sequencer(from) => peers::listen(from, socket, inputs).await,
+                Identity::Sequencer(from) => peers::listen(from, socket, addresses, inputs).await,
                 Identity::Member(member) => {
                     members::serve(connection, MemberId(member), socket, member_inputs).await
                 }

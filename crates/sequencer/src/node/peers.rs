@@ -1,11 +1,15 @@
 //! Connections between replicas. Each dials each other twice, for bulk and for the rest, and sends
 //! only on what it dialled. What cannot be sent is dropped, since Raft repeats itself.
+//!
+//! A connection begins with the dialler's own address, if it has moved. Of any two replicas, the one
+//! that moved last knows where the other is, so they meet whatever their files and disks say.
 
 use std::io;
 use std::time::Duration;
 
+use shell::frame;
 use shell::tls::{Connection, Tls};
-use shell::{Identity, frame};
+use stream::Addresses;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -27,16 +31,22 @@ pub struct Peers {
     queues: Vec<Option<[mpsc::Sender<PeerMessage>; 2]>>,
 }
 
+#[derive(Clone)]
+pub struct Dialler {
+    pub tls: Tls,
+    pub addresses: Addresses,
+    pub moved_to: Option<String>,
+}
+
 impl Peers {
-    pub fn dial(seat: Seat, addresses: &[String], tls: &Tls, tasks: &mut JoinSet<()>) -> Self {
-        let mut lane = |peer, address: &String| {
+    pub fn dial(seat: Seat, dialler: &Dialler, tasks: &mut JoinSet<()>) -> Self {
+        let mut lane = |peer| {
             let (queue, messages) = mpsc::channel(QUEUE_CAPACITY);
-            tasks.spawn(keep_sending(peer, address.clone(), tls.clone(), messages));
+            tasks.spawn(keep_sending(peer, dialler.clone(), messages));
             queue
         };
-        let queues = (0..).zip(addresses).map(|(peer, address)| {
-            (peer != seat.replica).then(|| [lane(peer, address), lane(peer, address)])
-        });
+        let queues = (0..seat.replica_count)
+            .map(|peer| (peer != seat.replica).then(|| [lane(peer), lane(peer)]));
         Self { queues: queues.collect() }
     }
 
@@ -47,9 +57,9 @@ impl Peers {
     }
 }
 
-async fn keep_sending(peer: u8, address: String, tls: Tls, mut queue: mpsc::Receiver<PeerMessage>) {
+async fn keep_sending(peer: u8, dialler: Dialler, mut queue: mpsc::Receiver<PeerMessage>) {
     loop {
-        let ended = send(peer, &address, &tls, &mut queue).await;
+        let ended = send(peer, &dialler, &mut queue).await;
         tracing::debug!(peer, ?ended, "no connection to a replica");
         sleep(REDIAL).await;
         while queue.try_recv().is_ok() {}
@@ -58,14 +68,15 @@ async fn keep_sending(peer: u8, address: String, tls: Tls, mut queue: mpsc::Rece
 
 async fn send(
     peer: u8,
-    address: &str,
-    tls: &Tls,
+    dialler: &Dialler,
     queue: &mut mpsc::Receiver<PeerMessage>,
 ) -> io::Result<()> {
-    let socket = timeout(DEAD_AFTER, tls.connect(address, Identity::Sequencer(peer))).await??;
+    let socket = timeout(DEAD_AFTER, dialler.addresses.dial(&dialler.tls, peer)).await??;
     let (mut reader, mut writer) = tokio::io::split(socket);
     let write = async {
         let mut buffer = Vec::new();
+        frame::put(&mut buffer, &dialler.moved_to);
+        frame::flush(&mut writer, &mut buffer).await?;
         while let Some(message) = queue.recv().await {
             frame::put(&mut buffer, &message);
             while buffer.len() < WRITE_BYTES
@@ -89,10 +100,18 @@ async fn send(
     }
 }
 
-pub async fn listen(from: u8, socket: Connection, inputs: mpsc::Sender<Input>) -> io::Result<()> {
+pub async fn listen(
+    from: u8,
+    socket: Connection,
+    addresses: Addresses,
+    inputs: mpsc::Sender<Input>,
+) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(socket);
     let read = async {
         let mut messages = frame::Reader::new(reader, MAX_MESSAGE_BYTES);
+        if let Some(moved_to) = messages.next::<Option<String>>().await? {
+            addresses.learn(from, &moved_to);
+        }
         while inputs.send(Input::Peer { from, message: messages.next().await? }).await.is_ok() {}
         Ok(())
     };

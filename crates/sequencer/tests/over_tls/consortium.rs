@@ -76,6 +76,7 @@ impl Consortium {
                 replica,
                 listen: replicas[usize::from(replica)].clone(),
                 replicas: replicas.clone(),
+                moved_to: None,
                 tls: authority.issue_files(Identity::Sequencer(replica), &home).unwrap(),
                 data_dir: home.join("data"),
                 archive: ObjectStoreConfig::Directory { path: directory.path().join("archive") },

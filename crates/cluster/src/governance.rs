@@ -1,0 +1,210 @@
+//! Changing a consortium while it runs: first the registry, through the log, and then the files.
+//!
+//! Any change may be made again after it was cut short. What the log has is not sent twice, and
+//! nothing is recorded in the files that the log does not have.
+
+mod admission;
+mod moving;
+mod rotation;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use envelope::SecretKeys;
+use ledger::{Instrument, InstrumentKind, Offset, Party};
+use seal::{Change, Governor, Listing, Standing};
+use shell::{DataDir, TlsFiles};
+use stream::Event;
+
+pub use self::admission::Placement;
+pub use self::rotation::{NewKeys, new_keys};
+use crate::bundle::OWNER_FILE;
+use crate::files::{self, Readers};
+use crate::layout::CLUSTER_FILE;
+use crate::supervisor::POLL_INTERVAL;
+use crate::{Cluster, ClusterError, Consortium, InstrumentPlan, Role};
+
+/// In the governance folder: the consortium as `init` made it, with every change since.
+pub(crate) const CONSORTIUM_FILE: &str = "consortium.toml";
+
+/// For the log to take a change. It covers two sends that expire, and an election.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// For ready nodes to read a change, so that whatever is tried next finds it in force.
+const READING_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Governance {
+    cluster: Cluster,
+    consortium: Consortium,
+    folder: PathBuf,
+    keys: SecretKeys,
+    governor: Governor,
+    link: stream::Sender,
+    events: stream::Receiver,
+    _alone: DataDir,
+}
+
+/// A change that is in force.
+#[derive(Debug, Default)]
+pub struct Made {
+    pub offset: Offset,
+    /// Client profiles that came with it.
+    pub profiles: Vec<PathBuf>,
+    /// The nodes that are new, or must start again to read their changed files.
+    pub to_start: Vec<String>,
+}
+
+impl Governance {
+    /// Reads the registry from the log. `folder` is the one that `init` made as `governance`.
+    pub async fn open(cluster: Cluster, folder: &Path) -> Result<Self, ClusterError> {
+        let keys = commit::read_keys(&folder.join("seed")).map_err(|_| {
+            let message = format!(
+                "there is no governance key in {}. Name the folder that `init` made as governance/.",
+                folder.display()
+            );
+            ClusterError::new("NOT_GOVERNANCE", message)
+        })?;
+        let keys = SecretKeys::clone(keys.first());
+        let id = std::fs::read_to_string(folder.join(OWNER_FILE)).unwrap_or_default();
+        if id.trim() != cluster.id {
+            let message =
+                format!("{} belongs to another `init`. Name this cluster's own.", folder.display());
+            return Err(ClusterError::new("NOT_GOVERNANCE", message));
+        }
+        let _alone = DataDir::lock(folder)?;
+        let consortium: Consortium = files::read_toml(&folder.join(CONSORTIUM_FILE))?;
+        let tls = TlsFiles {
+            authority: folder.join("authority.pem"),
+            certificate: folder.join("member.pem"),
+            key: folder.join("member.key"),
+        };
+        let (link, events) =
+            stream::connect(consortium.sequencer_addresses(), &tls, Governor::START)?;
+        let (governor, folder) = (Governor::new(keys.clone()), folder.to_owned());
+        let mut this = Self { cluster, consortium, folder, keys, governor, link, events, _alone };
+        let deadline = Instant::now() + PATIENCE;
+        while !this.governor.is_caught_up() {
+            this.read(deadline).await?;
+        }
+        Ok(this)
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    pub async fn set_decision_timeout(&mut self, timeout: Duration) -> Result<Made, ClusterError> {
+        let decision_timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
+        let next = Consortium { decision_timeout_ms, ..self.consortium.clone() }.checked()?;
+        let timeout = Duration::from_millis(decision_timeout_ms.into());
+        let offset = self.make(&Change::DecisionTimeout(timeout)).await?;
+        self.record(next).map(|()| Made { offset, ..Made::default() })
+    }
+
+    pub async fn add_instrument(
+        &mut self,
+        instrument: Instrument,
+        kind: InstrumentKind,
+        issuer: Party,
+    ) -> Result<Made, ClusterError> {
+        let plan = InstrumentPlan::new(instrument.as_str(), kind, issuer.as_str());
+        let listing = Listing { kind, issuer };
+        let offset = self.make(&Change::AddInstrument { instrument, listing }).await?;
+        let mut next = self.consortium.clone();
+        if !next.instruments.contains(&plan) {
+            next.instruments.push(plan);
+        }
+        self.record(next).map(|()| Made { offset, ..Made::default() })
+    }
+
+    /// It also writes the party's profile, if the host's secrets are in the cluster's folder.
+    pub async fn add_party(&mut self, party: Party, host: &str) -> Result<Made, ClusterError> {
+        let offset =
+            self.make(&Change::AddParty { party: party.clone(), host: host.into() }).await?;
+        let mut next = self.consortium.clone();
+        for plan in next.participants.iter_mut().filter(|plan| plan.name == host) {
+            if !plan.parties.iter().any(|hosted| hosted == party.as_str()) {
+                plan.parties.push(party.to_string());
+            }
+        }
+        self.record(next)?;
+        let profiles = Vec::from_iter(crate::token::add_profile(&self.cluster, host, party)?);
+        Ok(Made { offset, profiles, ..Made::default() })
+    }
+
+    /// Returns an offset as of which the registry has the change.
+    async fn make(&mut self, change: &Change) -> Result<Offset, ClusterError> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.governor.advance(change, &mut rand::rng())? {
+                Standing::Done(offset) => {
+                    self.let_nodes_read(offset).await?;
+                    return Ok(offset);
+                }
+                Standing::Send(submission) => {
+                    while self.link.send(submission.clone()).is_err() {
+                        self.read(deadline).await?;
+                    }
+                }
+                Standing::Waiting => self.read(deadline).await?,
+            }
+        }
+    }
+
+    async fn read(&mut self, deadline: Instant) -> Result<(), ClusterError> {
+        match tokio::time::timeout_at(deadline.into(), self.events.recv()).await {
+            Ok(Some(Event::Head(head))) => self.governor.on_head(head),
+            Ok(Some(Event::Batch(batch))) => {
+                self.governor.on_batch(&batch).map_err(|error| {
+                    ClusterError::new("NOT_GOVERNANCE", format!("{error}. Use this ledger's own."))
+                })?;
+                self.link.has_read(&batch);
+            }
+            Ok(Some(Event::Broken(error))) => return Err(shell::NodeError::from(error).into()),
+            Ok(Some(Event::Disconnected)) if Instant::now() < deadline => {}
+            _ => {
+                let message = "the sequencer is not ordering, or does not know this governance \
+                               folder's certificate. Look at `harbourline status`, and make the same change again.";
+                return Err(ClusterError::new("NOT_READY", message).retryable());
+            }
+        }
+        Ok(())
+    }
+
+    /// A node that is down or behind reads the change when it gets there, and is not waited for.
+    async fn let_nodes_read(&self, offset: Offset) -> Result<(), ClusterError> {
+        let all_have_read = async {
+            loop {
+                let statuses = crate::status(&self.cluster).await?;
+                let participants = statuses.iter().filter(|it| it.node.role == Role::Participant);
+                let mut healths = participants.filter_map(|status| status.health.as_ref());
+                if healths.all(|health| !health.ready || health.offset >= offset.0) {
+                    return Ok(());
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::time::timeout(READING_PATIENCE, all_have_read).await.unwrap_or(Ok(()))
+    }
+
+    /// The cluster's file goes first, so that a change which the consortium's file has is complete.
+    fn record(&mut self, consortium: Consortium) -> Result<(), ClusterError> {
+        self.consortium = consortium;
+        self.cluster = self.cluster.as_in(&self.consortium);
+        let cluster_file = self.cluster.dir().join(CLUSTER_FILE);
+        files::replace(&cluster_file, &files::to_toml(&self.cluster)?, Readers::Anyone)?;
+        let text = files::to_toml(&self.consortium)?;
+        files::replace(&self.folder.join(CONSORTIUM_FILE), &text, Readers::Anyone)
+    }
+
+    /// For a change that cannot do without a node's file. It holds no secret.
+    fn node_file(&self, node: &str) -> Result<PathBuf, ClusterError> {
+        let file = self.cluster.node_file_anywhere(self.cluster.node(node)?);
+        if !file.exists() {
+            let path = file.display();
+            return Err(ClusterError::config(format!(
+                "this changes {node}'s file. Put a copy at {path}."
+            )));
+        }
+        Ok(file)
+    }
+}

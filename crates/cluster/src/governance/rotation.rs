@@ -1,0 +1,112 @@
+//! Rotating a member's keys. The member makes them, and governance sees only their public half.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use commit::Announcement;
+use envelope::{SecretKeys, Seed};
+use seal::Change;
+use serde::{Deserialize, Serialize};
+use stream::MemberId;
+
+use super::{Governance, Made};
+use crate::files::{self, Readers};
+use crate::{ClusterError, NodeFile, Role, RoleConfig};
+
+/// What a member sends to governance. It is no secret, but must not be changed on its way.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewKeys {
+    member: MemberId,
+    announcement: Announcement,
+}
+
+impl NewKeys {
+    pub fn load(path: &Path) -> Result<Self, ClusterError> {
+        files::read_toml(path)
+    }
+
+    pub fn to_toml(&self) -> Result<String, ClusterError> {
+        files::to_toml(self)
+    }
+}
+
+/// Adds one new seed to the seed files of a member's replicas. It does nothing until governance
+/// announces it.
+pub fn new_keys(node_files: &[PathBuf]) -> Result<NewKeys, ClusterError> {
+    let seed_files: Vec<_> = node_files.iter().map(|it| seed_file(it)).collect::<Result<_, _>>()?;
+    let member = seed_files.first().map(|(member, _)| *member);
+    let member = member.filter(|member| seed_files.iter().all(|(other, _)| other == member));
+    let member = member.ok_or_else(|| ClusterError::config("name the replicas of one member."))?;
+    let seed = Seed::random(&mut rand::rng());
+    for (_, path) in &seed_files {
+        let older = std::fs::read_to_string(path).map_err(ClusterError::io("read", path))?;
+        files::replace(
+            path,
+            &format!("{}\n{}\n", older.trim_end(), seed.to_hex()),
+            Readers::Owner,
+        )?;
+    }
+    Ok(NewKeys { member, announcement: Announcement::from(&SecretKeys::derive(&seed)) })
+}
+
+fn seed_file(node_file: &Path) -> Result<(MemberId, PathBuf), ClusterError> {
+    let NodeFile { name, role, .. } = NodeFile::load(node_file)?;
+    let (member, seed) = match role {
+        RoleConfig::Mediator(config) => (MemberId::MEDIATOR, config.seed),
+        RoleConfig::Participant(config) => (config.member, config.seed),
+        _ => {
+            let message =
+                format!("{name} is no member. Name a participant's file, or a mediator's.");
+            return Err(ClusterError::config(message));
+        }
+    };
+    Ok((member, node_file.with_file_name("").join(seed)))
+}
+
+impl Governance {
+    /// Without `keys` it makes them, which it can only in a cluster on one machine. The retired keys
+    /// count for another `overlap`.
+    pub async fn rotate_keys(
+        &mut self,
+        name: &str,
+        keys: Option<NewKeys>,
+        overlap: Duration,
+    ) -> Result<Made, ClusterError> {
+        if !Change::OVERLAPS.contains(&overlap) {
+            return Err(ClusterError::config(
+                "the overlap is out of range. Give from a minute to 30 days.",
+            ));
+        }
+        let member = self.governor.registry().roster.named(name).ok_or_else(|| {
+            let message =
+                format!("there is no member `{name}`. Name a participant, or `mediator`.");
+            ClusterError::new("UNKNOWN_NODE", message)
+        })?;
+        let keys = match keys {
+            Some(keys) => keys,
+            None if self.cluster.machines.is_empty() => {
+                let replicas = self.cluster.nodes.iter().filter(|node| match member {
+                    MemberId::MEDIATOR => node.role == Role::Mediator,
+                    _ => node.participant.as_deref() == Some(name),
+                });
+                new_keys(&Vec::from_iter(replicas.map(|it| self.cluster.node_file(&it.name))))?
+            }
+            None => {
+                let message = format!(
+                    "{name} makes its own keys, with `harbourline new-keys`. Give what that prints."
+                );
+                return Err(ClusterError::config(message));
+            }
+        };
+        if keys.member != member {
+            let message = format!(
+                "those keys were made for {}, and {name} is {member}. Check the file.",
+                keys.member
+            );
+            return Err(ClusterError::config(message));
+        }
+        let change = Change::RotateKeys { name: name.to_owned(), to: keys.announcement, overlap };
+        Ok(Made { offset: self.make(&change).await?, ..Made::default() })
+    }
+}

@@ -1,0 +1,201 @@
+//! `harbourline govern`: changes to the consortium, while trades flow.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use cluster::{Address, ClusterError, Endpoint, Governance, Made, NewKeys, Placement};
+use ledger::{Instrument, InstrumentKind, Party};
+use serde_json::json;
+
+use super::{ClusterDir, block_on, this_binary};
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Each change goes through the log, so all nodes take it at one offset. If a command is cut short, run it again.
+
+Examples:
+  harbourline govern admit bank-d --parties bank-d,fund-d
+  harbourline govern add-party fund-a --host bank-a
+  harbourline govern add-instrument USD --kind cash --issuer central-bank
+  harbourline govern rotate-keys bank-a
+  harbourline govern move-sequencer sequencer-1 127.0.0.1:7100
+  harbourline govern set-timeout 5s")]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Admit a participant, and make its keys, its configuration and its clients' profiles
+    Admit {
+        name: String,
+        /// The parties that it hosts
+        #[arg(long, value_name = "PARTY", value_delimiter = ',')]
+        parties: Vec<Party>,
+        /// How many replicas it has, in a cluster on one machine
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+        replicas: u8,
+        /// Where it runs: its `replicas` and any new `[[machine]]`, as in the consortium's file
+        #[arg(long, value_name = "FILE", conflicts_with = "replicas")]
+        placement: Option<PathBuf>,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Add a party to a participant, for good
+    AddParty {
+        party: Party,
+        /// The participant that hosts it
+        #[arg(long)]
+        host: String,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Add an instrument, for good
+    AddInstrument {
+        instrument: Instrument,
+        #[arg(long)]
+        kind: Kind,
+        #[arg(long, value_name = "PARTY")]
+        issuer: Party,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Give a member new keys, and shut out whoever has only its old ones
+    RotateKeys {
+        /// A participant, or `mediator`
+        member: String,
+        /// What `harbourline new-keys` printed on the member's machine [default: make them here]
+        #[arg(long, value_name = "FILE")]
+        to: Option<PathBuf>,
+        /// How long what was already made with the old keys stays good, such as a waiting instruction
+        #[arg(long, default_value = "10m", value_parser = humantime::parse_duration, value_name = "SPAN")]
+        overlap: Duration,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Move a sequencer replica to a new address
+    MoveSequencer {
+        /// Such as sequencer-1
+        node: String,
+        /// HOST:PORT, where the other nodes will dial it
+        address: Address,
+        /// Where it listens [default: at that address]
+        #[arg(long, value_name = "HOST:PORT")]
+        listen: Option<Address>,
+        /// Where its health check moves to, on the same host as it listens [default: it stays]
+        #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+        health_port: Option<u16>,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Change how long a trade waits for a silent confirmer. Trades in flight keep their deadlines
+    SetTimeout {
+        /// From 500ms to 60s
+        #[arg(value_parser = humantime::parse_duration, value_name = "SPAN")]
+        timeout: Duration,
+        #[command(flatten)]
+        governed: Governed,
+    },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Kind {
+    Cash,
+    Bond,
+    Fund,
+}
+
+#[derive(clap::Args)]
+struct Governed {
+    #[command(flatten)]
+    cluster: ClusterDir,
+    /// The folder with the governance key [default: `governance`, in the cluster's folder]
+    #[arg(long, value_name = "DIR")]
+    key: Option<PathBuf>,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    match arguments.action {
+        Action::Admit { name, parties, replicas, placement, governed } => {
+            let placement = match placement {
+                Some(file) => Placement::load(&file)?,
+                None => Placement::local(replicas.into())?,
+            };
+            let done = format!("{name} is a member");
+            governed.make(&done, output, async |it| it.admit(&name, parties, placement).await)
+        }
+        Action::AddParty { party, host, governed } => {
+            let done = format!("{host} hosts {party}");
+            governed.make(&done, output, async |it| it.add_party(party, &host).await)
+        }
+        Action::AddInstrument { instrument, kind, issuer, governed } => {
+            let kind = match kind {
+                Kind::Cash => InstrumentKind::Cash,
+                Kind::Bond => InstrumentKind::Bond,
+                Kind::Fund => InstrumentKind::Fund,
+            };
+            let done = format!("{issuer} issues {instrument}");
+            governed
+                .make(&done, output, async |it| it.add_instrument(instrument, kind, issuer).await)
+        }
+        Action::RotateKeys { member, to, overlap, governed } => {
+            let keys = to.as_deref().map(NewKeys::load).transpose()?;
+            let done = format!("{member} has new keys");
+            governed.make(&done, output, async |it| it.rotate_keys(&member, keys, overlap).await)
+        }
+        Action::MoveSequencer { node, address, listen, health_port, governed } => {
+            let done = format!("Nodes look for {node} at {address}");
+            let address =
+                Endpoint { listen: listen.unwrap_or(address.clone()), advertised: address };
+            let health = health_port.map(|port| address.at_port(port));
+            governed.make(&done, output, async |it| it.move_sequencer(&node, address, health).await)
+        }
+        Action::SetTimeout { timeout, governed } => {
+            let done = format!("The decision timeout is {timeout:?}");
+            governed.make(&done, output, async |it| it.set_decision_timeout(timeout).await)
+        }
+    }
+}
+
+impl Governed {
+    fn make(
+        self,
+        done: &str,
+        output: Output,
+        change: impl AsyncFnOnce(&mut Governance) -> Result<Made, ClusterError>,
+    ) -> Result<ExitCode, Failure> {
+        let key = self.key.unwrap_or_else(|| self.cluster.dir.join("governance"));
+        let cluster = self.cluster.load()?;
+        block_on(async {
+            let mut governance = Governance::open(cluster, &key).await?;
+            let Made { offset, profiles, to_start } = change(&mut governance).await?;
+            let (cluster, mut text) =
+                (governance.cluster(), format!("{done}, as of offset {offset}."));
+            for profile in &profiles {
+                text += &format!("\nA client's profile is in {}.", profile.display());
+            }
+            let (mut started, mut to_copy) = (Vec::new(), Vec::new());
+            for name in to_start {
+                let Some(machine) = &cluster.node(&name)?.machine else {
+                    cluster::restart(&this_binary()?, cluster, &name).await?;
+                    text += &format!("\nStarted {name}, and it is ready.");
+                    started.push(name);
+                    continue;
+                };
+                let bundle = cluster.bundle_dir(machine);
+                text += &format!(
+                    "\nFor {name}: copy {} to {machine}, and `run` it afresh.",
+                    bundle.display()
+                );
+                to_copy.push(json!({ "node": name, "machine": machine, "bundle": bundle }));
+            }
+            let json = json!({ "offset": offset, "profiles": profiles, "started": started, "to_copy": to_copy });
+            output.print(text, json)?;
+            Ok(ExitCode::SUCCESS)
+        })
+    }
+}

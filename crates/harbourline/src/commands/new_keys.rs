@@ -1,0 +1,30 @@
+//! `harbourline new-keys`: a member's half of a rotation, on its own machine.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use serde_json::json;
+
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+It adds a line to the node's seed file, and prints the public keys for governance. Nothing changes
+until governance announces them. Before it does, copy the seed file to the member's other replica,
+and to the safe: a replica without it stops, and later backups cannot be read.
+
+Example:
+  harbourline new-keys /etc/harbourline/bundle/nodes/bank-a/node.toml > bank-a.keys")]
+pub struct Arguments {
+    /// The configuration of a participant or a mediator, and of its other replica if that is here too
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    let keys = cluster::new_keys(&arguments.files)?;
+    let text = keys.to_toml()?;
+    output.print(text.trim_end(), json!({ "file": text, "keys": keys }))?;
+    Ok(ExitCode::SUCCESS)
+}

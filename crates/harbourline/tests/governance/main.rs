@@ -1,0 +1,158 @@
+//! Each change to the consortium is one command, and no trade around it is lost.
+#![allow(clippy::unwrap_used)]
+
+mod keys;
+mod market;
+#[path = "../support/mod.rs"]
+mod support;
+
+use std::fs;
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use cluster::Role;
+use ledger::{Code, Outcome, TradeState};
+use market::{Market, outcome};
+use support::trading::{balance, fund, leg, trade, trust};
+use support::{TestCluster, connect, failure, success};
+
+const CHANGES: [&str; 6] = [
+    "admit bank-d --parties bank-d",
+    "add-party fund-a --host bank-a",
+    "add-instrument USD --kind cash --issuer bank-a",
+    "rotate-keys bank-a",
+    "move-sequencer sequencer-1 127.0.0.1:9",
+    "set-timeout 5s",
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_newcomer_and_new_names_trade_with_a_client_that_had_cached_the_registry() {
+    let market = Market::open().await;
+    market.pruned_past(market.buyer.offset().await.unwrap()).await;
+    market.govern("admit bank-d --parties bank-d,fund-d --replicas 2").await;
+    market.govern("add-party fund-c --host bank-c").await;
+    market.govern("add-instrument USD --kind cash --issuer bank-d").await;
+
+    let cluster = market.cluster();
+    fund(&cluster, "fund-c", "USD", 70).await;
+    for grantor in ["fund-c", "fund-d"] {
+        trust(&cluster, grantor, "bank-a", &["EUR", "USD"]).await;
+    }
+    let legs = vec![leg("fund-c", "fund-d", "USD", 70), leg("bank-a", "fund-d", "EUR", 3)];
+    let status = market.buyer.settle(trade("bank-a", "new-names", legs)).await.unwrap();
+    assert_eq!(outcome(&status), Some(Outcome::Committed));
+    assert_eq!(balance(&cluster, "fund-d", "USD", status.offset).await, 70);
+    success(&mut market.command("status"));
+
+    // A change that is made again changes nothing, and one that would take something back is refused.
+    let registry = market.buyer.refresh_registry().await.unwrap();
+    market.govern("add-party fund-c --host bank-c").await;
+    for (words, code) in [
+        ("add-party fund-c --host bank-a", "INVALID_REQUEST"),
+        ("add-party fund-e --host mediator", "INVALID_REQUEST"),
+        ("add-instrument EUR --kind cash --issuer bank-d", "INVALID_REQUEST"),
+        ("add-instrument CHF --kind cash --issuer nobody", "UNKNOWN_PARTY"),
+        ("admit bank-a", "BAD_CONFIG"),
+        ("admit bank-e --parties fund-d", "BAD_CONFIG"),
+        ("admit mediator", "INVALID_REQUEST"),
+        ("set-timeout 1ms", "BAD_CONFIG"),
+    ] {
+        assert_eq!(failure(&mut market.command(&format!("govern {words}"))).0, code, "{words}");
+    }
+    assert_eq!(market.buyer.refresh_registry().await.unwrap(), registry);
+    assert_eq!(market.cluster(), cluster);
+    market.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_sequencer_moves_and_nodes_with_old_files_follow() {
+    let market = Market::open().await;
+    let founded = market.cluster();
+    let old_files = ["bank-a", "mediator-0", "sequencer-2"]
+        .map(|node| (node, fs::read(founded.node_file(node)).unwrap()));
+    // As the command does, since the test's supervisor takes a node that another has stopped for failed.
+    let restart = async |node| cluster::restart(support::binary(), &founded, node).await.unwrap();
+    for node in founded.nodes_with(Role::Sequencer) {
+        let old: SocketAddr = node.address.as_ref().unwrap().parse().unwrap();
+        let new = SocketAddr::new(old.ip(), old.port() + 1000);
+        market.govern(&format!("move-sequencer {} {new}", node.name)).await;
+        assert!(TcpStream::connect(old).is_err() && TcpStream::connect(new).is_ok());
+
+        // As on machines whose bundles nobody has changed. The last of them loses its disk too.
+        for (name, old_file) in old_files.iter().filter(|_| node.replica == 1) {
+            market.test.nodes.kill(name).unwrap();
+            fs::write(founded.node_file(name), old_file).unwrap();
+            if *name == "sequencer-2" {
+                fs::remove_dir_all(founded.data_dir(name)).unwrap();
+            }
+            restart(*name).await;
+        }
+    }
+    // Its file now names no replica at all, and its store does.
+    fs::write(founded.node_file("bank-a"), &old_files[0].1).unwrap();
+    restart("bank-a").await;
+    market.test.nodes.kill("mediator-1").unwrap();
+    market.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_timeout_changes_while_trades_flow() {
+    let market = Market::open().await;
+    market.govern("set-timeout 30s").await;
+    assert_eq!(market.cluster().decision_timeout_ms, 30_000);
+    assert_eq!(
+        market.buyer.refresh_registry().await.unwrap().roster.decision_timeout.as_secs(),
+        30
+    );
+    market.close().await;
+}
+
+#[tokio::test]
+async fn a_trade_times_out_by_the_new_timeout() {
+    let test = TestCluster::start().await;
+    fund(test.cluster(), "bank-a", "EUR", 100).await;
+    trust(test.cluster(), "bank-c", "bank-a", &["EUR"]).await;
+    success(
+        support::harbourline().args(["govern", "set-timeout", "700ms", "--dir"]).arg(test.dir()),
+    );
+    let payer = connect(test.cluster(), "bank-a").await;
+    let timed_out =
+        support::eventually("a trade is sent before the silence is noticed", async || {
+            let (id, expiry) = (rand::random::<u64>().to_string(), payer.expiry().await.ok()?);
+            let trade = trade("bank-a", &id, vec![leg("bank-a", "bank-c", "EUR", 1)]);
+            test.nodes.pause("bank-c").unwrap();
+            let answer = payer.submit_plain(&trade, expiry, client::Wait::ForOutcome).await;
+            test.nodes.resume("bank-c").unwrap();
+            let TradeState::Decided(update) = answer.ok()?.state else { return None };
+            (update.outcome == Outcome::Aborted(Code::TimedOut)).then_some(update)
+        });
+    let update = timed_out.await;
+    assert_eq!(update.offset.since(update.requested_at), Duration::from_millis(700));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_change_is_made_without_this_ledgers_governance_key() {
+    let market = Market::open().await;
+    let (cluster, registry) = (market.cluster(), market.buyer.refresh_registry().await.unwrap());
+    let member_keys = cluster.node_dir("bank-a").join("keys");
+    let seeds = fs::read(member_keys.join("seed")).unwrap();
+    let stranger = TestCluster::init(&support::consortium(3));
+    // All of the real folder, its certificate included, but for the key that signs.
+    let almost = market.test.dir().join("almost");
+    fs::create_dir(&almost).unwrap();
+    for file in fs::read_dir(market.test.dir().join("governance")).unwrap().flatten() {
+        fs::copy(file.path(), almost.join(file.file_name())).unwrap();
+    }
+    fs::write(almost.join("seed"), &seeds).unwrap();
+
+    let nowhere = market.test.dir().join("nowhere");
+    for key in [nowhere, member_keys.clone(), stranger.dir().join("governance"), almost] {
+        for words in CHANGES {
+            let mut command = market.command(&format!("govern {words} --key"));
+            assert_eq!(failure(command.arg(&key)).0, "NOT_GOVERNANCE", "{words} with {key:?}");
+        }
+    }
+    assert_eq!(market.buyer.refresh_registry().await.unwrap(), registry);
+    assert_eq!((market.cluster(), fs::read(member_keys.join("seed")).unwrap()), (cluster, seeds));
+    market.close().await;
+}
