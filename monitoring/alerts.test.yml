@@ -81,6 +81,7 @@ tests:
       - { series: 'harbourline_alarm{instance="a", code="BACKUP_FAILING"}', values: 1x40 }
       - { series: 'harbourline_backup_age_seconds{instance="a"}', values: 800+15x40 }
       - { series: 'harbourline_alarm{instance="a", code="BOOKS_DIFFER"}', values: 1x40 }
+      - { series: 'harbourline_alarm{instance="a", code="IDENTITY_PROVIDER_FAILING"}', values: 1x40 }
       - { series: 'harbourline_start_seconds{instance="a"}', values: 0+15x40 }
       - { series: 'harbourline_decision_seconds_bucket{instance="a", le="1.0"}', values: 0+90x40 }
       - { series: 'harbourline_decision_seconds_bucket{instance="a", le="+Inf"}', values: 0+100x40 }
@@ -103,5 +104,6 @@ tests:
           - { labels: '{alertname="TRADES_SLOW", instance="a"}', value: 1 }
           - { labels: '{alertname="CALLS_REFUSED", instance="a"}', value: 1 }
           - { labels: '{alertname="ARCHIVE_FAILING", instance="s0"}', value: 1 }
+          - { labels: '{alertname="IDENTITY_PROVIDER_FAILING", instance="a"}', value: 1 }
           - { labels: '{alertname="SYNC_SLOW", instance="s0"}', value: 1 }
           - { labels: '{alertname="DISK_LOW", instance="s0"}', value: 1 }

@@ -114,6 +114,14 @@ groups:
           summary: "{{ $labels.instance }} has no recent backup."
           runbook: docs/runbook.md#backup_failing
 
+      - alert: IDENTITY_PROVIDER_FAILING
+        expr: harbourline_alarm{code="IDENTITY_PROVIDER_FAILING"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch its identity provider's keys."
+          runbook: docs/runbook.md#identity_provider_failing
+
       - alert: ARCHIVE_FAILING
         expr: harbourline_alarm{code="ARCHIVE_FAILING"} == 1
         for: 1m

@@ -1,7 +1,7 @@
 //! Bearer tokens, which name the parties that a caller may read and act for.
 //!
 //! A token is a JWT under HS256. Each participant has a key of its own, so a token for one node
-//! means nothing at another, and a bank's identity service can issue tokens without this crate.
+//! means nothing at another. The crate `access` takes those of a bank's identity provider as well.
 
 use std::collections::{BTreeSet, HashMap};
 use std::fmt;
@@ -15,7 +15,6 @@ use ledger::{Code, Party, Problem};
 use parking_lot::RwLock;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use tonic::metadata::MetadataMap;
 
 const ISSUER: &str = "harbourline";
 const AUDIENCE: &str = "harbourline.v1.Ledger";
@@ -135,15 +134,6 @@ impl TokenKey {
         EncodingKey::from_secret(&self.secret)
             .and_then(|key| jsonwebtoken::encode(&Header::new(Algorithm::HS256), &payload, &key))
             .expect("claims are plain JSON, and the key suits the algorithm")
-    }
-
-    /// Verifies the token in a call's `authorization` header.
-    pub fn authenticate(&self, headers: &MetadataMap) -> Result<Arc<Claims>, Problem> {
-        let header = headers.get("authorization").and_then(|value| value.to_str().ok());
-        match header.and_then(|header| header.split_once(' ')) {
-            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => self.verify(token),
-            _ => Err(rejected("The call has no bearer token")),
-        }
     }
 
     /// A token that has been verified before costs one look-up, however many parties it names.

@@ -198,6 +198,7 @@ impl<'a> Founding<'a> {
                     certificate,
                     key,
                     token_key: keys.secret("token.key", &token_key.to_hex())?,
+                    identity_provider: None,
                 },
                 backup: participant::BackupConfig {
                     replica: node.replica as u8,

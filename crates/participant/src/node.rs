@@ -72,6 +72,8 @@ pub struct ApiConfig {
     pub certificate: PathBuf,
     pub key: PathBuf,
     pub token_key: PathBuf,
+    /// Its tokens hold as well as those under `token_key`.
+    pub identity_provider: Option<Box<access::ProviderConfig>>,
 }
 
 pub async fn run(
@@ -84,7 +86,9 @@ pub async fn run(
     LazyLock::force(&metrics::METRICS);
     let shared = Arc::new(Shared::new(health));
     tokio::select! {
-        result = reader::keep_reading(&config, &shared, &shutdown) => result,
+        // A node whose API is badly configured ends before it has touched its store.
+        biased;
         result = server::serve(&config.api, listener, shared.clone()) => result,
+        result = reader::keep_reading(&config, &shared, &shutdown) => result,
     }
 }

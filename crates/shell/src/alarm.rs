@@ -10,18 +10,25 @@ pub enum Alarm {
     /// An owner's node and an issuer's disagree about the contracts that they share. Which
     /// instrument it is, the API tells those whose token may read it.
     BooksDiffer,
+    IdentityProviderFailing,
     NoMediator,
 }
 
 impl Alarm {
-    pub const ALL: [Self; 4] =
-        [Self::ArchiveFailing, Self::BackupFailing, Self::BooksDiffer, Self::NoMediator];
+    pub const ALL: [Self; 5] = [
+        Self::ArchiveFailing,
+        Self::BackupFailing,
+        Self::BooksDiffer,
+        Self::IdentityProviderFailing,
+        Self::NoMediator,
+    ];
 
     pub fn code(self) -> &'static str {
         match self {
             Self::ArchiveFailing => "ARCHIVE_FAILING",
             Self::BackupFailing => "BACKUP_FAILING",
             Self::BooksDiffer => "BOOKS_DIFFER",
+            Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",
             Self::NoMediator => "NO_MEDIATOR",
         }
     }

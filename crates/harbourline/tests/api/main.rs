@@ -15,6 +15,7 @@ mod following;
 mod grpc;
 mod helpers;
 mod http;
+mod identity_provider;
 mod instruments;
 mod mandates;
 mod reads;

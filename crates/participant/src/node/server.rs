@@ -5,13 +5,13 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
+use access::{Guard, Provider};
 use api::token::TokenKey;
 use api::v1::ledger_server::LedgerServer;
-use shell::{ApiTls, Health, NodeError};
+use shell::{Alarm, ApiTls, Health, NodeError};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tonic::service::Routes;
-use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Server;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
@@ -37,6 +37,13 @@ pub async fn serve(
     let unusable = |error: &dyn Display| NodeError::bad_key_file(&config.token_key, error);
     let tokens = fs::read_to_string(&config.token_key).map_err(|error| unusable(&error))?;
     let tokens: TokenKey = tokens.parse().map_err(|error| unusable(&error))?;
+    let provider = config.identity_provider.clone().map(|config| Provider::new(*config));
+    let provider = provider.transpose()?.map(Arc::new);
+    if let Some(provider) = provider.clone() {
+        let shared = shared.clone();
+        let report = move |what| shared.set_alarm(Alarm::IdentityProviderFailing, what);
+        tokio::spawn(async move { provider.keep_fresh(report).await });
+    }
     let tls = ApiTls::load(&config.certificate, &config.key)?;
     let (reporter, health) = tonic_health::server::health_reporter();
     tokio::spawn(report_health(reporter, shared.health()));
@@ -47,13 +54,7 @@ pub async fn serve(
     };
     let ledger =
         LedgerServer::new(Service::new(shared)).max_decoding_message_size(api::MAX_REQUEST_BYTES);
-    // Before the body is read, or a stranger could have the node hold 4 MiB for each open call.
-    let ledger = InterceptedService::new(ledger, move |mut request: tonic::Request<()>| {
-        let claims = tokens.authenticate(request.metadata());
-        let claims = claims.map_err(refused).map_err(api::to_status)?;
-        request.extensions_mut().insert(claims);
-        Ok(request)
-    });
+    let ledger = Guard::new(ledger, tokens, provider, refused);
 
     // A gRPC call is routed by its service's name, and never meets the gateway.
     let web = gateway::router(ledger.clone());

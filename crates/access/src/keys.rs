@@ -1,0 +1,144 @@
+//! A provider's public keys, and what a token that one of them has signed allows.
+
+use api::token::{Claims, Parties};
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::{Algorithm, DecodingKey, Header, Validation};
+use ledger::{Code, Problem};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::{ProviderConfig, rejected};
+
+/// How far the provider's clock may be ahead of the node's. A token's expiry gets no such grace.
+const CLOCK_SKEW_S: u64 = 60;
+
+#[derive(Default)]
+pub struct KeySet(Vec<Key>);
+
+struct Key {
+    id: Option<String>,
+    /// The only one that it may be used with, if the provider says.
+    algorithm: Option<Algorithm>,
+    public: DecodingKey,
+}
+
+impl KeySet {
+    /// Skips keys that are of an unknown kind or not for signing, as RFC 7517 asks.
+    pub fn parse(jwks: &[u8]) -> Result<Self, String> {
+        #[derive(Deserialize)]
+        struct Document {
+            keys: Vec<Value>,
+        }
+        let document: Document =
+            serde_json::from_slice(jwks).map_err(|_| "it is not a JSON Web Key Set")?;
+        Ok(Self(document.keys.iter().filter_map(Key::parse).collect()))
+    }
+
+    /// `None` if the token names a key that is not in the set.
+    pub fn verify(
+        &self,
+        config: &ProviderConfig,
+        token: &str,
+        header: &Header,
+    ) -> Option<Result<Claims, Problem>> {
+        let key = self.0.iter().find(|key| key.suits(header))?;
+        let mut validation = Validation::new(header.alg);
+        validation.set_issuer(&[&config.issuer]);
+        validation.set_audience(&[&config.audience]);
+        validation.set_required_spec_claims(&["exp", "iss", "aud"]);
+        (validation.validate_nbf, validation.leeway) = (true, CLOCK_SKEW_S);
+        let decoded = jsonwebtoken::decode::<Value>(token, &key.public, &validation);
+        Some(
+            decoded.map_err(|error| explain(error.kind())).and_then(|it| allow(config, &it.claims)),
+        )
+    }
+}
+
+impl Key {
+    fn parse(entry: &Value) -> Option<Self> {
+        let jwk = Jwk::deserialize(entry).ok()?;
+        if jwk.common.public_key_use.as_ref().is_some_and(|it| *it != PublicKeyUse::Signature) {
+            return None;
+        }
+        let algorithm = entry.get("alg").map(Algorithm::deserialize).transpose().ok()?;
+        Some(Self { algorithm, public: DecodingKey::from_jwk(&jwk).ok()?, id: jwk.common.key_id })
+    }
+
+    /// A provider that has only one key need not name it in its tokens.
+    fn suits(&self, header: &Header) -> bool {
+        (header.kid.is_none() || header.kid == self.id)
+            && self.public.family() == header.alg.family()
+            && self.algorithm.is_none_or(|algorithm| algorithm == header.alg)
+    }
+}
+
+fn allow(config: &ProviderConfig, payload: &Value) -> Result<Claims, Problem> {
+    let claims = Claims {
+        read: parties(&payload[&config.read_claim]),
+        act: parties(&payload[&config.act_claim]),
+        expires_at_s: payload["exp"].as_f64().unwrap_or_default() as u64,
+    };
+    claims.check_live()?;
+    if claims.read == Parties::NONE && claims.act == Parties::NONE {
+        let ProviderConfig { read_claim, act_claim, .. } = config;
+        let what = format!("The token names no party in `{read_claim}` or `{act_claim}`");
+        return Err(Problem::new(Code::PermissionDenied, what));
+    }
+    Ok(claims)
+}
+
+/// Providers write a list of one as a plain string, so here `"all"` is a name like any other.
+/// Whatever cannot be a party's name, such as another of the user's groups, grants nothing.
+fn parties(claim: &Value) -> Parties {
+    let names = claim.as_array().map_or(std::slice::from_ref(claim), Vec::as_slice);
+    names.iter().filter_map(|name| name.as_str()?.parse().ok()).collect()
+}
+
+fn explain(error: &ErrorKind) -> Problem {
+    rejected(match error {
+        ErrorKind::ExpiredSignature => "The token has expired",
+        ErrorKind::ImmatureSignature => "The token is not valid yet",
+        ErrorKind::InvalidSignature => "The token was not signed with the key that it names",
+        ErrorKind::InvalidIssuer => "The token is not from this node's identity provider",
+        ErrorKind::InvalidAudience => "The token is for another audience",
+        _ => "The token is malformed, or lacks its issuer, audience or expiry",
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_claim_grants_only_the_parties_that_it_names() {
+        let only = |name: &str| Parties::from_iter([name.parse().unwrap()]);
+        assert_eq!(parties(&json!(["bank-a", "CN=Traders, DC=bank", 7])), only("bank-a"));
+        assert_eq!(parties(&json!("bank-a")), only("bank-a"));
+        assert_eq!(parties(&json!("all")), only("all"));
+        assert_eq!(parties(&json!({ "sub": "bank-a" })), Parties::NONE);
+    }
+
+    #[test]
+    fn a_key_is_used_only_for_signing_and_with_its_own_algorithm() {
+        let rsa = |id: &str, field: &str, value: &str| json!({ "kty": "RSA", "n": "AQAB", "e": "AQAB", "kid": id, field: value });
+        let jwks = json!({ "keys": [
+            { "kty": "newer" },
+            rsa("encrypts", "use", "enc"),
+            rsa("wraps", "alg", "RSA-OAEP"),
+            rsa("pinned", "alg", "PS256"),
+            rsa("signs", "use", "sig"),
+        ] });
+        let keys = KeySet::parse(jwks.to_string().as_bytes()).unwrap();
+        let has = |id: &str, algorithm| {
+            let mut header = Header::new(algorithm);
+            header.kid = Some(id.to_owned());
+            keys.0.iter().any(|key| key.suits(&header))
+        };
+        assert!(has("signs", Algorithm::RS256) && has("pinned", Algorithm::PS256));
+        assert!(!has("signs", Algorithm::ES256) && !has("pinned", Algorithm::RS256));
+        assert!(!has("encrypts", Algorithm::RS256) && !has("wraps", Algorithm::RS256));
+    }
+}
