@@ -42,18 +42,19 @@ pub fn wrong_method(allowed: &'static str) -> Response {
 
 /// 429 and the 500s are exactly the problems that a retry can cure.
 fn http_status(code: Code) -> StatusCode {
-    match code {
-        Code::InvalidName | Code::InvalidAmount | Code::InvalidRequest => StatusCode::BAD_REQUEST,
-        Code::Unauthenticated => StatusCode::UNAUTHORIZED,
-        Code::PermissionDenied => StatusCode::FORBIDDEN,
-        Code::UnknownParty | Code::UnknownInstrument => StatusCode::NOT_FOUND,
-        Code::IdConflict => StatusCode::CONFLICT,
-        Code::HistoryPruned => StatusCode::GONE,
-        Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-        _ if !code.retryable() => StatusCode::UNPROCESSABLE_ENTITY,
-        Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-        Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,
-        _ => StatusCode::SERVICE_UNAVAILABLE,
+    use tonic::Code as Grpc;
+    match api::to_status(code.into()).code() {
+        Grpc::InvalidArgument => StatusCode::BAD_REQUEST,
+        Grpc::Unauthenticated => StatusCode::UNAUTHORIZED,
+        Grpc::PermissionDenied => StatusCode::FORBIDDEN,
+        Grpc::NotFound => StatusCode::NOT_FOUND,
+        Grpc::AlreadyExists => StatusCode::CONFLICT,
+        Grpc::OutOfRange if code == Code::HistoryPruned => StatusCode::GONE,
+        Grpc::OutOfRange => StatusCode::PAYLOAD_TOO_LARGE,
+        Grpc::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
+        Grpc::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        Grpc::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        _ => StatusCode::UNPROCESSABLE_ENTITY,
     }
 }
 
