@@ -18,6 +18,7 @@ mod http;
 mod identity_provider;
 mod instruments;
 mod mandates;
+mod python;
 mod reads;
 mod receipts;
 mod reconciliation;

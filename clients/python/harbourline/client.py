@@ -1,0 +1,259 @@
+"""One party's calls to its participant."""
+
+import random
+import time
+import tomllib
+import uuid
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import closing
+from datetime import timedelta
+from os import PathLike
+from pathlib import Path
+from typing import Any, Self
+
+from .messages import (
+    Balance,
+    Contract,
+    InstructionStatus,
+    Json,
+    Leg,
+    Problem,
+    TradeStatus,
+    UpdateBatch,
+    parse,
+)
+from .transport import SILENCE_SECONDS, Transport, unavailable
+
+LIFETIME = timedelta(seconds=30)
+
+
+class Client:
+    """Sends each call again, unchanged, for as long as a retry can help, or `patience` lasts.
+
+    That is safe because a call's id and expiry are fixed before its first send. To carry on after
+    a crash of your own, choose `expires_at` yourself, store it with the id and the legs, and make
+    the same call again. Do that too after any `Problem`, since an earlier send may have gone out.
+
+    A read reflects at least what this client has already seen. To see what another node has told
+    you, give that answer's offset as `at_least`.
+    """
+
+    def __init__(
+        self,
+        party: str,
+        urls: str | Sequence[str],
+        authority: str | PathLike[str],
+        token: str | Callable[[], str],
+        *,
+        patience: timedelta = timedelta(minutes=2),
+    ) -> None:
+        """`urls` are the replicas of one node. A `token` function is called for each request."""
+        self.party = party
+        self.patience = patience
+        urls = [urls] if isinstance(urls, str) else urls
+        self._transport = Transport(urls, authority, token if callable(token) else lambda: token)
+        self._seen = 0
+
+    @classmethod
+    def from_profile(cls, file: str | PathLike[str]) -> Self:
+        """From a party's profile, as `harbourline init` writes it."""
+        profile = tomllib.loads(Path(file).read_text())
+        urls = [f"https://{endpoint}" for endpoint in profile["endpoints"]]
+        return cls(
+            profile["party"], urls, Path(file).parent / profile["authority"], profile["token"]
+        )
+
+    def offset(self, after: timedelta = timedelta()) -> int:
+        """The ledger's time, now or `after` a while. Your own clock may disagree with it."""
+        return int(self.call("/v1/offset")["offset"]) + after // timedelta(microseconds=1)
+
+    def submit(self, trade_id: str, legs: Sequence[Leg], *, expires_at: int = 0) -> TradeStatus:
+        """Hands in a whole trade under the others' mandates, and returns its outcome.
+
+        The node sees every leg, so it takes only legs that concern a party that it hosts.
+        """
+        return self._settle(
+            "/v1/submit",
+            submitter=self.party,
+            trade_id=trade_id,
+            legs=[leg.to_json() for leg in legs],
+            **self._deadline(expires_at),
+        )
+
+    def instruct(
+        self,
+        coordinator: str,
+        trade_id: str,
+        legs: Sequence[Leg],
+        *,
+        expires_at: int = 0,
+        settle_by: int = 0,
+    ) -> TradeStatus:
+        """Gives this party's side of a trade, and returns once that is in the log.
+
+        With `settle_by`, the trade waits until then for funds or a node that are missing.
+        """
+        answer = self.call(
+            "/v1/instruct",
+            party=self.party,
+            coordinator=coordinator,
+            trade_id=trade_id,
+            legs=[leg.to_json() for leg in legs],
+            **self._deadline(expires_at, settle_by),
+        )
+        return parse(TradeStatus, answer)
+
+    def coordinate(
+        self, trade_id: str, sides: Sequence[str], *, expires_at: int = 0, settle_by: int = 0
+    ) -> TradeStatus:
+        """Submits a trade once all `sides` have instructed, and returns its outcome.
+
+        With `settle_by` it returns at once, and the node sees it through. Follow the updates.
+        """
+        deadline = self._deadline(expires_at, settle_by)
+        request = {
+            "coordinator": self.party,
+            "trade_id": trade_id,
+            "sides": list(sides),
+            **deadline,
+        }
+        if settle_by:
+            return parse(TradeStatus, self.call("/v1/coordinate", **request))
+        return self._settle("/v1/coordinate", **request)
+
+    def cancel(self, coordinator: str, trade_id: str) -> InstructionStatus:
+        """Withdraws an instruction, or raises `TOO_LATE` if its trade is in flight or settled."""
+        answer = self._ask("/v1/cancel-instruction", 0, coordinator=coordinator, trade_id=trade_id)
+        return parse(InstructionStatus, answer)
+
+    def instruction(
+        self, coordinator: str, trade_id: str, *, at_least: int = 0
+    ) -> InstructionStatus:
+        """Where an instruction stands, and what it is waiting for."""
+        answer = self._ask("/v1/instruction", at_least, coordinator=coordinator, trade_id=trade_id)
+        return parse(InstructionStatus, answer)
+
+    def instructions(
+        self, *, include_finished: bool = False, at_least: int = 0
+    ) -> Iterator[InstructionStatus]:
+        """This party's instructions, and those of others that await it."""
+        request = {"include_finished": include_finished, "min_offset": max(at_least, self._seen)}
+        for page in self._pages("/v1/instructions", request):
+            yield from parse(list[InstructionStatus], page["instructions"])
+
+    def trade(self, submitter: str, trade_id: str, *, at_least: int = 0) -> TradeStatus:
+        answer = self._ask("/v1/trade", at_least, submitter=submitter, trade_id=trade_id)
+        return parse(TradeStatus, answer)
+
+    def receipt(self, submitter: str, trade_id: str, *, at_least: int = 0) -> Json:
+        """Proof that this party's legs committed. Save it as JSON, for `harbourline verify`."""
+        return self._ask("/v1/receipt", at_least, submitter=submitter, trade_id=trade_id)
+
+    def balances(self, *, at_least: int = 0) -> list[Balance]:
+        answer = self.call("/v1/balances", party=self.party, at=self._moment(at_least))
+        return parse(list[Balance], answer["balances"])
+
+    def contracts(self, instrument: str = "", *, at_least: int = 0) -> Iterator[Contract]:
+        """All are as of one offset, however many pages they take."""
+        request = {"instrument": instrument, "at": self._moment(at_least)}
+        for page in self._pages("/v1/contracts", request):
+            yield from parse(list[Contract], page["contracts"])
+
+    def grant(self, grantee: str, instruments: Sequence[str], *, limit: int, until: int) -> int:
+        """Lets `grantee` move up to `limit` in each trade. Returns the offset from which it may."""
+        terms = {"limit": limit, "expires_at": until}
+        return self._set_mandates(grant=[{"grantee": grantee, "instruments": instruments, **terms}])
+
+    def revoke(self, grantee: str, instruments: Sequence[str] = ()) -> int:
+        """Without `instruments`, for all. Returns the offset from which `grantee` may no longer."""
+        return self._set_mandates(revoke=[{"grantee": grantee, "instruments": instruments}])
+
+    def follow(self, after: int) -> Generator[UpdateBatch, None, None]:
+        """Every update after an offset, once and in order, through any outage.
+
+        A batch comes about once a second, even if it is empty. Store its `offset` along with what
+        you did about it, and give that as `after` when you start again.
+        """
+        backoff = Backoff()
+        while True:
+            request = {"party": self.party, "after": after, "allegements": True}
+            has_begun, stalled_seconds = False, 0.0
+            try:
+                with closing(self._transport.lines("/v1/updates/stream", request)) as lines:
+                    while True:
+                        asked_at = time.monotonic()
+                        batch = parse(UpdateBatch, next(lines))
+                        stalled_seconds += time.monotonic() - asked_at
+                        if batch.offset > after:
+                            after, stalled_seconds, backoff = batch.offset, 0.0, Backoff()
+                        elif stalled_seconds > SILENCE_SECONDS:
+                            lines.throw(unavailable("The node is not hearing from the log"))
+                        has_begun, self._seen = True, max(self._seen, after)
+                        yield batch
+            except Problem as problem:
+                # A stream ends with its token, and the next request may get a fresh one.
+                if not (problem.retryable or has_begun and problem.code == "UNAUTHENTICATED"):
+                    raise
+                backoff.wait(problem)
+
+    def call(self, path: str, /, **request: Any) -> Json:
+        """Any call in /openapi.json but a stream. Give an id and an expiry if it takes them."""
+        return self._persist(path, request, lambda answer: True)
+
+    def _settle(self, path: str, /, **request: Any) -> TradeStatus:
+        def is_final(answer: Json) -> bool:
+            return parse(TradeStatus, answer).is_final
+
+        return parse(TradeStatus, self._persist(path, request | {"wait": True}, is_final))
+
+    def _persist(self, path: str, request: Json, will_do: Callable[[Json], bool]) -> Json:
+        backoff, gives_up_at = Backoff(), time.monotonic() + self.patience.total_seconds()
+        while True:
+            try:
+                with closing(self._transport.lines(path, request)) as lines:
+                    answer = next(lines)
+                self._seen = max(self._seen, int(answer.get("offset", 0)))
+                if will_do(answer):
+                    return answer
+                raise unavailable("The trade is not decided yet")
+            except Problem as problem:
+                if not problem.retryable:
+                    raise
+                if time.monotonic() >= gives_up_at:
+                    # The last problem may say that its own send did not go out, but not of the rest.
+                    raise unavailable(f"Gave up after {self.patience}") from problem
+                backoff.wait(problem)
+
+    def _deadline(self, expires_at: int, settle_by: int = 0) -> Json:
+        if settle_by:
+            return {"expires_at": expires_at, "settle_by": settle_by}
+        return {"expires_at": expires_at or self.offset(LIFETIME)}
+
+    def _set_mandates(self, **change: list[Json]) -> int:
+        once = {"change_id": uuid.uuid4().hex, **self._deadline(0)}
+        return int(self.call("/v1/set-mandates", grantor=self.party, **change, **once)["offset"])
+
+    def _ask(self, path: str, at_least: int, **request: str) -> Json:
+        return self.call(path, party=self.party, min_offset=max(at_least, self._seen), **request)
+
+    def _moment(self, at_least: int) -> Json:
+        return {"at_least": max(at_least, self._seen)}
+
+    def _pages(self, path: str, request: Json) -> Iterator[Json]:
+        token = ""
+        while True:
+            page = self.call(path, party=self.party, page_token=token, **request)
+            yield page
+            if not (token := page["next_page_token"]):
+                return
+
+
+class Backoff:
+    """Spreads out the calls that one fault has failed, lest they all come back together."""
+
+    def __init__(self) -> None:
+        self._seconds = 0.02
+
+    def wait(self, problem: Problem) -> None:
+        time.sleep(problem.retry_after_ms / 1000 + random.uniform(0.5, 1) * self._seconds)
+        self._seconds = min(2 * self._seconds, 1)

@@ -1,0 +1,194 @@
+"""The API's messages, under the names that /openapi.json explains.
+
+Amounts are whole numbers of an instrument's smallest unit. An offset is a sequencer timestamp in
+microseconds, and means the same moment on every node.
+"""
+
+from dataclasses import asdict, dataclass, field, fields, is_dataclass
+from types import UnionType
+from typing import Any, Literal, TypeVar, cast, get_args, get_origin
+
+Json = dict[str, Any]
+Status = Literal["unknown", "pending", "committed", "aborted", "refused"]
+T = TypeVar("T")
+
+
+@dataclass(eq=False)
+class Problem(Exception):
+    """Why a call failed, or why a trade did not commit. docs/errors.md lists the codes."""
+
+    code: str
+    message: str
+    retryable: bool = False
+    retry_after_ms: int = 0
+    earliest_offset: int = 0
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+@dataclass(frozen=True)
+class Leg:
+    sender: str
+    receiver: str
+    instrument: str
+    amount: int
+    kind: Literal["transfer", "issue", "redeem"] = "transfer"
+    lot: str = ""
+    contracts: int = 0
+    # Private to the leg's stakeholders, and so kept out of whatever prints or logs a leg.
+    memo: str = field(default="", repr=False)
+
+    def to_json(self) -> Json:
+        return asdict(self) | {"kind": f"KIND_{self.kind.upper()}"}
+
+
+@dataclass(frozen=True, order=True)
+class ContractId:
+    offset: int
+    leg: int
+    serial: int
+
+
+@dataclass(frozen=True)
+class Contract:
+    id: ContractId
+    owner: str
+    instrument: str
+    amount: int
+    lot: str
+
+
+@dataclass(frozen=True)
+class ContractRun:
+    owner: str
+    instrument: str
+    first: ContractId
+    last: ContractId
+    count: int
+    amount: int
+    lot: str
+
+
+@dataclass(frozen=True)
+class Balance:
+    owner: str
+    instrument: str
+    amount: int
+    contracts: int
+    amount_in_lots: int
+    lots: int
+
+
+@dataclass(frozen=True)
+class Update:
+    """The outcome of one trade, as one party sees it."""
+
+    offset: int
+    requested_at: int
+    submitter: str
+    trade_id: str
+    status: Status
+    problem: Problem | None
+    legs: list[Leg]
+    consumed: list[ContractRun]
+    created: list[ContractRun]
+    pruned: bool
+
+
+@dataclass(frozen=True)
+class TradeStatus:
+    status: Status
+    offset: int
+    update: Update | None
+    problem: Problem | None
+
+    @property
+    def is_final(self) -> bool:
+        return self.status in ("committed", "aborted", "refused")
+
+
+@dataclass(frozen=True)
+class Allegement:
+    """What the party `from_` has instructed, as far as it concerns this one."""
+
+    offset: int
+    coordinator: str
+    trade_id: str
+    from_: str
+    legs: list[Leg]
+    expires_at: int
+    settle_by: int
+    withdrawn: bool
+
+
+@dataclass(frozen=True)
+class UpdateBatch:
+    """With it, everything up to `offset` has been delivered."""
+
+    updates: list[Update]
+    allegements: list[Allegement]
+    offset: int
+
+
+@dataclass(frozen=True)
+class Obstacle:
+    kind: Literal[
+        "not_instructed", "instructed_otherwise", "cancelled", "funds", "node", "side", "others"
+    ]
+    party: str
+    instrument: str
+    text: str
+
+
+@dataclass(frozen=True)
+class Attempt:
+    trade_id: str
+    requested_at: int
+    status: Status
+    offset: int
+    problem: Problem | None
+
+
+@dataclass(frozen=True)
+class InstructionStatus:
+    offset: int
+    coordinator: str
+    trade_id: str
+    state: Literal[
+        "alleged",
+        "unmatched",
+        "mismatched",
+        "pending",
+        "in_flight",
+        "settled",
+        "failed",
+        "cancelled",
+        "expired",
+    ]
+    problem: Problem | None
+    legs: list[Leg]
+    sides: list[str]
+    expires_at: int
+    settle_by: int
+    waiting_for: list[Obstacle]
+    allegements: list[Allegement]
+    attempts: list[Attempt]
+
+
+def parse(kind: type[T], value: Any) -> T:
+    """Reads JSON as `kind`. Fields that a newer node has added are ignored."""
+    return cast(T, _parse(kind, value))
+
+
+def _parse(kind: Any, value: Any) -> Any:
+    origin = get_origin(kind)
+    if origin is UnionType:
+        return None if value is None else _parse(get_args(kind)[0], value)
+    if origin is list:
+        return [_parse(get_args(kind)[0], item) for item in value]
+    if origin is Literal:
+        return value.partition("_")[2].lower()
+    if isinstance(kind, type) and is_dataclass(kind):
+        return kind(*(_parse(it.type, value.get(it.name.rstrip("_"))) for it in fields(kind)))
+    return int(value) if kind is int else value

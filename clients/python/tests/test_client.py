@@ -1,0 +1,209 @@
+"""The client against a real cluster, which crates/harbourline/tests/api/python.rs starts."""
+
+import hmac
+import json
+import os
+import signal
+import subprocess
+import time
+import tomllib
+import unittest
+from base64 import urlsafe_b64encode
+from collections.abc import Generator, Iterator
+from dataclasses import fields, is_dataclass
+from datetime import timedelta
+from http.client import HTTPSConnection
+from pathlib import Path
+from ssl import create_default_context
+from typing import Any, Literal, get_args, get_origin
+from unittest import mock
+
+import harbourline
+from harbourline import Client, Leg, Problem, UpdateBatch
+from harbourline.messages import Json
+from harbourline.transport import Transport, unavailable
+
+CLUSTER = Path(os.environ["HARBOURLINE_DIR"])
+AUTHORITY = CLUSTER / "clients/authority.pem"
+HOUR = timedelta(hours=1)
+
+
+def client(party: str) -> Client:
+    return Client.from_profile(CLUSTER / f"clients/{party}.toml")
+
+
+def profile(party: str) -> Json:
+    return tomllib.loads((CLUSTER / f"clients/{party}.toml").read_text())
+
+
+def url(party: str) -> str:
+    return f"https://{profile(party)['endpoints'][0]}"
+
+
+def encode(part: bytes) -> str:
+    return urlsafe_b64encode(part).decode().rstrip("=")
+
+
+def issue(
+    trade_id: str, issuer: str, owner: str, instrument: str, amount: int, parts: int = 1
+) -> int:
+    holder = client(owner)
+    holder.grant(issuer, [instrument], limit=amount, until=holder.offset(HOUR))
+    leg = Leg(issuer, owner, instrument, amount, "issue", contracts=parts)
+    trade = client(issuer).submit(trade_id, [leg])
+    assert trade.status == "committed", trade
+    return trade.offset
+
+
+def held(party: str, instrument: str, at_least: int) -> int:
+    balances = client(party).balances(at_least=at_least)
+    return sum(balance.amount for balance in balances if balance.instrument == instrument)
+
+
+def ids_until(batches: Iterator[UpdateBatch], offset: int) -> list[str]:
+    ids = []
+    for batch in batches:
+        ids += [update.trade_id for update in batch.updates]
+        if batch.offset >= offset:
+            break
+    return ids
+
+
+class ClientTest(unittest.TestCase):
+    def assert_fails(self, code: str, call: Any, *arguments: Any) -> None:
+        with self.assertRaises(Problem) as caught:
+            call(*arguments)
+        self.assertEqual(caught.exception.code, code)
+
+    def test_a_call_whose_answers_are_lost_is_sent_again_unchanged_and_takes_effect_once(
+        self,
+    ) -> None:
+        sent: dict[str, list[str]] = {}
+        real = Transport.lines
+
+        def lossy(transport: Transport, path: str, request: Json) -> Generator[Json, None, None]:
+            sent.setdefault(path, []).append(json.dumps(request))
+            for line in real(transport, path, request):
+                if len(sent[path]) < 3:
+                    raise unavailable("The answer was lost")
+                yield line
+
+        # No parser that rounds could carry this amount.
+        amount = 2**62 + 1
+        with mock.patch.object(Transport, "lines", lossy):
+            offset = issue("once", "registrar", "bank-c", "LU0001", amount)
+        for path, fixed in [("/v1/submit", "expires_at"), ("/v1/set-mandates", "change_id")]:
+            self.assertGreaterEqual(len(sent[path]), 3)
+            self.assertEqual(len(set(sent[path])), 1)
+            self.assertTrue(json.loads(sent[path][0])[fixed])
+        self.assertEqual(held("bank-c", "LU0001", offset), amount)
+
+    def test_an_abort_is_an_outcome_and_a_refused_call_is_a_problem(self) -> None:
+        payer, legs = client("bank-a"), [Leg("bank-a", "bank-c", "EUR", 1, memo="canary")]
+        client("bank-c").grant("bank-a", ["EUR"], limit=1, until=payer.offset(HOUR))
+        client("bank-c").revoke("bank-a")
+        issue("funds", "central-bank", "bank-a", "EUR", 1)
+        trade = payer.submit("unwanted", legs)
+        assert trade.problem and trade.update
+        self.assertEqual((trade.status, trade.problem.code), ("aborted", "NO_MANDATE"))
+        self.assertEqual(payer.trade("bank-a", "unwanted").status, "aborted")
+        self.assertEqual(trade.update.legs, legs)
+        self.assertNotIn("canary", repr(trade))
+        self.assertEqual(payer.submit("late", legs, expires_at=1).status, "refused")
+        self.assert_fails("ID_CONFLICT", payer.submit, "unwanted", legs * 2)
+
+    def test_a_wrong_party_token_or_authority_is_refused(self) -> None:
+        for code, authority, holder in [
+            ("PERMISSION_DENIED", AUTHORITY, "pension-fund"),
+            ("UNAUTHENTICATED", AUTHORITY, "bank-a"),
+            ("INVALID_PROFILE", Path(os.environ["OTHER_AUTHORITY"]), "bank-b"),
+        ]:
+            stranger = Client("bank-b", url("bank-b"), authority, profile(holder)["token"])
+            self.assert_fails(code, stranger.balances)
+            self.assert_fails(code, next, stranger.follow(after=0))
+
+    def test_calls_and_a_stream_move_to_the_other_replica_when_one_is_killed(self) -> None:
+        issuer = client("central-bank")
+        batches = issuer.follow(after=issuer.offset())
+        leg = Leg("central-bank", "central-bank", "EUR", 1, "issue")
+        ids = ids_until(batches, issuer.submit("before", [leg]).offset)
+        os.kill(int(os.environ["FIRST_REPLICA_PID"]), signal.SIGKILL)
+        ids += ids_until(batches, issuer.submit("after", [leg]).offset)
+        batches.close()
+        self.assertEqual(ids, ["before", "after"])
+
+        alone = Client("central-bank", url("central-bank"), AUTHORITY, "", patience=timedelta())
+        self.assert_fails("UNAVAILABLE", alone.offset)
+
+    def test_a_stream_outlives_its_token_if_it_can_get_another(self) -> None:
+        secret = bytes.fromhex((CLUSTER / "nodes/custodian/keys/token.key").read_text())
+
+        def brief_token() -> str:
+            claims = {
+                "iss": "harbourline",
+                "aud": "harbourline.v1.Ledger",
+                "read": "all",
+                "act": [],
+            }
+            parts = [{"alg": "HS256"}, claims | {"exp": int(time.time()) + 3}]
+            signed = ".".join(encode(json.dumps(part).encode()) for part in parts)
+            return f"{signed}.{encode(hmac.digest(secret, signed.encode(), 'sha256'))}"
+
+        tokens = mock.Mock(side_effect=brief_token)
+        batches = Client("bank-b", url("bank-b"), AUTHORITY, tokens).follow(after=0)
+        while tokens.call_count < 2:
+            next(batches)
+        batches.close()
+
+    def test_contracts_come_from_every_page(self) -> None:
+        offset = issue("dust", "registrar", "bank-c", "XS0001", 2_500, parts=2_500)
+        contracts = list(client("bank-c").contracts("XS0001", at_least=offset))
+        self.assertEqual(len({contract.id for contract in contracts}), 2_500)
+
+    def test_an_instruction_is_alleged_waits_for_funds_settles_and_has_a_receipt(self) -> None:
+        sender, receiver = client("pension-fund"), client("bank-a")
+        legs, settle_by = [Leg("pension-fund", "bank-a", "LU0001", 5)], sender.offset(HOUR)
+        batches = receiver.follow(after=receiver.offset())
+        sender.instruct("pension-fund", "patient", legs, settle_by=settle_by)
+        self.assertEqual(sender.instruction("pension-fund", "patient").state, "unmatched")
+        alleged = next(it for batch in batches for it in batch.allegements)
+        self.assertEqual((alleged.from_, alleged.legs), ("pension-fund", legs))
+        self.assertEqual([it.state for it in receiver.instructions()], ["alleged"])
+
+        receiver.instruct("pension-fund", "patient", alleged.legs, settle_by=settle_by)
+        sender.coordinate("patient", ["pension-fund", "bank-a"], settle_by=settle_by)
+        while not any(
+            it.kind == "funds" for it in sender.instruction("pension-fund", "patient").waiting_for
+        ):
+            time.sleep(0.02)
+        issue("units", "registrar", "pension-fund", "LU0001", 5)
+        update = next(it for batch in batches for it in batch.updates if it.status == "committed")
+        batches.close()
+        self.assertEqual(receiver.instruction("pension-fund", "patient").state, "settled")
+        self.assert_fails("TOO_LATE", receiver.cancel, "pension-fund", "patient")
+
+        receipt, keys = CLUSTER / "receipt.json", CLUSTER / "keys.json"
+        receipt.write_text(json.dumps(receiver.receipt("pension-fund", update.trade_id)))
+        keys.write_text(json.dumps(receiver.call("/v1/public-keys")))
+        verify = [os.environ["HARBOURLINE_BINARY"], "verify", str(receipt), "--keys", str(keys)]
+        subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
+
+    def test_an_instruction_can_be_cancelled(self) -> None:
+        sender = client("bank-c")
+        sender.instruct("bank-c", "mistake", [Leg("bank-c", "bank-b", "EUR", 1)])
+        self.assertEqual(sender.cancel("bank-c", "mistake").state, "cancelled")
+
+    def test_each_type_has_only_fields_and_values_that_the_node_describes(self) -> None:
+        tls = create_default_context(cafile=AUTHORITY)
+        link = HTTPSConnection(profile("bank-a")["endpoints"][0], context=tls)
+        self.addCleanup(link.close)
+        link.request("GET", "/openapi.json")
+        schemas = json.load(link.getresponse())["components"]["schemas"]
+        for name in harbourline.__all__:
+            kind = getattr(harbourline, name)
+            for field in fields(kind) if is_dataclass(kind) else ():
+                described = schemas[name]["properties"][field.name.rstrip("_")]
+                if get_origin(field.type) is Literal:
+                    values = schemas[described["$ref"].rpartition("/")[2]]["enum"]
+                    words = {value.partition("_")[2].lower() for value in values}
+                    self.assertEqual(set(get_args(field.type)), words - {"unspecified"})

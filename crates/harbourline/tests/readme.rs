@@ -1,0 +1,98 @@
+//! A newcomer's way to a settled trade: the README's own commands, as written, and the examples.
+
+// The example names the library as an application would.
+extern crate client as harbourline_client;
+
+#[allow(dead_code, reason = "its `main` only reads the command line")]
+#[path = "../../client/examples/settle.rs"]
+mod example;
+mod support;
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use ledger::Offset;
+use support::trading::balance;
+use support::{PATIENCE, TestCluster, binary, consortium, harbourline};
+use tokio::process::Command;
+
+const README: &str = include_str!("../../../README.md");
+
+/// `cargo test` has done this already, and another build would replace the binary under other tests.
+const BUILD: &str = "scripts/setup && cargo build && ";
+
+/// The shell commands under a heading.
+fn commands(heading: &str) -> String {
+    let (_, rest) = README.split_once(&format!("# {heading}\n")).expect("the README has it");
+    let section = rest.split("\n##").next().unwrap_or_default();
+    let blocks = section.split("```sh\n").skip(1).filter_map(|block| block.split("```").next());
+    blocks.collect()
+}
+
+/// As much of a built clone as the README uses. Dropping it stops its cluster.
+struct Checkout(tempfile::TempDir);
+
+impl Checkout {
+    fn new() -> std::io::Result<Self> {
+        let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        let this = Self(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?);
+        for folder in ["examples", "target/debug"] {
+            fs::create_dir_all(this.path(folder))?;
+        }
+        symlink(binary(), this.path("target/debug/harbourline"))?;
+        for linked in ["clients", "examples/settle.py"] {
+            symlink(repository.join(linked), this.path(linked))?;
+        }
+        // Other clusters may be using the example's address, and keeping the machine busy.
+        let usual = consortium(3);
+        let example = fs::read_to_string(repository.join("examples/consortium.toml"))?
+            .replace("127.0.0.1", usual.sequencers[0].address.advertised.host())
+            .replace("timeout_ms = 2000", &format!("timeout_ms = {}", usual.decision_timeout_ms));
+        fs::write(this.path("examples/consortium.toml"), example)?;
+        Ok(this)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+}
+
+impl Drop for Checkout {
+    fn drop(&mut self) {
+        let _ = harbourline().arg("down").arg("--dir").arg(self.path("my-cluster")).output();
+    }
+}
+
+#[tokio::test]
+async fn the_readme_leads_to_a_settled_trade_by_command_line_by_curl_and_by_python() {
+    let sections = ["A first trade", "By command line", "By curl", "By Python", "Stopping"];
+    let script = sections.map(commands).join("echo ----\n");
+    assert!(script.starts_with(BUILD));
+    let checkout = Checkout::new().unwrap();
+    let mut shell = Command::new("bash");
+    shell.args(["-eu", "-c", &script[BUILD.len()..]]).current_dir(checkout.path("."));
+    shell.env_clear().envs(std::env::vars().filter(|(name, _)| name == "PATH" || name == "HOME"));
+    shell.env("PYTHONDONTWRITEBYTECODE", "1").kill_on_drop(true);
+    let output = tokio::time::timeout(PATIENCE, shell.output()).await.unwrap().unwrap();
+    let [printed, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success() && !printed.contains(r#"{"error""#), "{printed}\n{errors}");
+
+    let [_, by_command_line, by_curl, by_python, _] =
+        Vec::from_iter(printed.split("----\n")).try_into().unwrap();
+    assert!(by_command_line.contains("Trade t1 of bank-a committed"), "{by_command_line}");
+    let is_commit = |line: &str| line.contains(r#""trade_id":"t2~1","status":"STATUS_COMMITTED""#);
+    assert!(by_curl.lines().any(is_commit), "{by_curl}");
+    assert!(by_python.contains(" committed at offset "), "{by_python}");
+    // The price of all three trades.
+    assert!(by_python.contains("bank-b holds 20895 EUR"), "{by_python}");
+}
+
+#[tokio::test]
+async fn the_rust_example_settles_a_trade_each_time_that_it_is_run() {
+    let test = TestCluster::start().await;
+    for runs in 1..=2 {
+        tokio::time::timeout(PATIENCE, example::buy_a_bond(test.dir())).await.unwrap().unwrap();
+        assert_eq!(balance(test.cluster(), "bank-b", "EUR", Offset::ZERO).await, runs * 9_950);
+    }
+}
