@@ -92,6 +92,8 @@ pub enum Obstacle {
     Side(Party),
     /// For a side: it has done its part, and the coordinator, or another side, has not.
     Others,
+    /// The pause after an abort.
+    NextAttempt,
 }
 
 /// To follow "waiting for".
@@ -105,6 +107,7 @@ impl fmt::Display for Obstacle {
             Self::Node(Some(party)) => write!(f, "the node of {party}"),
             Self::Node(None) => write!(f, "the mediator"),
             Self::Side(party) => write!(f, "{party} to be ready"),
+            Self::NextAttempt => write!(f, "its next attempt"),
             Self::Others => write!(f, "the coordinator or another side"),
         }
     }

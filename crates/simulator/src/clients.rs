@@ -1,6 +1,7 @@
 //! The applications. They think of trades, hand them in until each has an outcome, follow updates
 //! and read, and keep a record of it all for the checker.
 
+mod back_offices;
 mod mandates;
 mod market;
 mod orders;
@@ -15,6 +16,7 @@ use participant::Topic;
 use workload::check::{self, Answer, Findings, Read, Record, Stream};
 use workload::trace::{PartyId, Trade, TradeIndex};
 
+use self::back_offices::BackOffices;
 use self::mandates::Mandates;
 use self::market::Market;
 pub use self::orders::CallId;
@@ -38,6 +40,9 @@ pub enum Event {
     Attempt(usize),
     /// Hands it in even so.
     Repeat(usize),
+    /// An instruction with a settle-by time, or a few.
+    Plan,
+    Chore(usize),
     ChangeMandate,
     AttemptMandate(usize),
     Look,
@@ -79,6 +84,7 @@ impl Deal {
 pub struct Clients {
     market: Market,
     mandates: Mandates,
+    back_offices: BackOffices,
     sealing_key: Seed,
     channels: seal::Channels,
     /// Fetched from some node, and kept until one turns a trade away for it.
@@ -98,13 +104,19 @@ impl Clients {
     pub fn new(env: &mut Environment, moments: &[Duration]) -> Self {
         let scenario = env.scenario;
         let round_trip = 4 * (scenario.network_delay + scenario.disk_delay + scenario.work_delay);
+        let some_time = |env: &mut Environment| match env.dice.chance(65) && !moments.is_empty() {
+            true => {
+                (env.dice.pick(moments) + round_trip).saturating_sub(env.dice.up_to(5 * round_trip))
+            }
+            false => WARM_UP + env.dice.up_to(scenario.calm_at - WARM_UP),
+        };
+        for _ in 0..scenario.plan_count {
+            let time = some_time(env).saturating_sub(env.dice.up_to(2 * round_trip));
+            Event::Plan.at(env, time.min(scenario.calm_at));
+        }
         let mut left = scenario.trade_count;
         while left > 0 {
-            let time = match env.dice.chance(65) && !moments.is_empty() {
-                true => (env.dice.pick(moments) + round_trip)
-                    .saturating_sub(env.dice.up_to(5 * round_trip)),
-                false => WARM_UP + env.dice.up_to(scenario.calm_at - WARM_UP),
-            };
+            let time = some_time(env);
             let burst = env.dice.pick(&[1, 1, 2, 4]).min(left);
             Event::Trade(burst).at(env, time.min(scenario.calm_at));
             left -= burst;
@@ -119,6 +131,7 @@ impl Clients {
         Self {
             market: Market::new(env),
             mandates: Mandates::new(env),
+            back_offices: BackOffices::default(),
             sealing_key: Seed::random(&mut env.dice.0),
             channels: seal::Channels::default(),
             registry: None,
@@ -146,6 +159,8 @@ impl Clients {
             }
             Event::Attempt(order) => self.attempt(env, nodes, order),
             Event::Repeat(order) => self.repeat(env, nodes, order),
+            Event::Plan => self.plan_something(env),
+            Event::Chore(chore) => self.do_chore(env, nodes, chore)?,
             Event::ChangeMandate => self.mandates.change_one(env),
             Event::AttemptMandate(change) => self.mandates.attempt(env, nodes, change)?,
             Event::Look => {
@@ -167,6 +182,7 @@ impl Clients {
         let touched = nodes.participant(process).map(|node| std::mem::take(&mut node.touched));
         for topic in touched.unwrap_or_default() {
             match topic {
+                Topic::Trade(key) if key.id.is_attempt() => self.meet_attempt(&key),
                 Topic::Trade(key) => {
                     let deal = self.by_key.get(&key).copied();
                     self.advance_calls(env, nodes, |call| call.waits_for(process, deal))?;
@@ -198,6 +214,7 @@ impl Clients {
 
     /// Judges the run. Every node must be ready, and past the last outcome.
     pub fn close(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
+        self.judge_plans(env, nodes)?;
         let closing = self.read_everything(env, nodes)?;
         for deal in &self.deals {
             let id = &deal.terms[0].id;
@@ -209,6 +226,8 @@ impl Clients {
             let is_malformed = |it| it == ledger::Outcome::Aborted(ledger::Code::Malformed);
             require!(!deal.outcome.is_some_and(|it| is_malformed(it.1)), "{id} was misread");
             let outcome = match deal.outcome {
+                // An instruction with a settle-by time, or an attempt that was never made.
+                None if deal.expires_at == ledger::Offset::MAX => continue,
                 None => "refused",
                 Some((_, ledger::Outcome::Committed)) => "committed",
                 Some((_, ledger::Outcome::Aborted(code))) => code.as_str(),

@@ -19,6 +19,8 @@ pub const DECISION_TIMEOUTS: [Duration; 3] = [millis(400), millis(2_000), millis
 pub const FIRST_GOVERNED_SEED: u64 = 1_000_000_000;
 /// From this seed on, participants also reconcile their contracts.
 pub const FIRST_RECONCILING_SEED: u64 = 2_000_000_000;
+/// From this seed on, there are also instructions with a settle-by time.
+pub const FIRST_SETTLE_BY_SEED: u64 = 3_000_000_000;
 
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
@@ -67,6 +69,8 @@ pub struct Scenario {
     /// How many faults last nearly until the calm even so.
     pub lingering_percent: u32,
     pub trade_count: usize,
+    /// How often the back offices think of something to settle by a time.
+    pub plan_count: usize,
     /// When the last fault ends, and the last trade has been thought of.
     pub calm_at: Duration,
 }
@@ -136,6 +140,7 @@ impl Scenario {
             longest_fault: calm_at / dice.pick(&[2, 4, 12]),
             lingering_percent: dice.pick(&[0, 0, 8, 25]),
             trade_count: dice.between(8, 32),
+            plan_count: if seed >= FIRST_SETTLE_BY_SEED { dice.between(3, 10) } else { 0 },
             calm_at,
         };
         if seed >= FIRST_GOVERNED_SEED && dice.chance(15) {

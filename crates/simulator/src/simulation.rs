@@ -104,8 +104,16 @@ impl Simulation<'_> {
             }
             self.env.tally.count(Group::Recovery, "fresh trades that had to be placed again");
         }
-        let head = self.env.witness.log.head().offset;
-        self.wait_for(|it| it.node_behind(head))
+        // The nodes may make another attempt at any time, such as with funds that have since left.
+        let unsettled = |it: &mut Self| it.clients.unsettled(&it.env, &it.nodes);
+        loop {
+            self.wait_for(unsettled)?;
+            let head = self.env.witness.log.head().offset;
+            self.wait_for(|it| it.node_behind(head))?;
+            if unsettled(self).is_none() {
+                return Ok(());
+            }
+        }
     }
 
     /// Runs until `obstacle` finds none.

@@ -10,6 +10,7 @@ pub enum Group {
     Recovery,
     Calls,
     Outcomes,
+    Instructions,
     Checked,
 }
 

@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
-    FIRST_GOVERNED_SEED, FIRST_RECONCILING_SEED, Fault, Group, Sweep, sweep,
+    FIRST_GOVERNED_SEED, FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, Fault, Group, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -71,6 +71,16 @@ fn no_fault_makes_reconciliation_raise_a_false_alarm() {
         assert!(tally.get(Group::Recovery, name) > 0, "no run exercised: {name}");
     }
     assert!(tally.get(Group::Runs, "with twins") > 0);
+}
+
+#[test]
+fn an_instruction_settles_by_itself_and_at_most_once_under_every_kind_of_fault() {
+    let tally = passing(FIRST_SETTLE_BY_SEED..FIRST_SETTLE_BY_SEED + 200, 4).tally;
+    let states =
+        ["unmatched", "mismatched", "pending", "settled", "failed", "cancelled", "expired"];
+    for name in states.into_iter().chain(["TOO_LATE", "settled by a later attempt"]) {
+        assert!(tally.get(Group::Instructions, name) > 0, "no run exercised: {name}");
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use commit::codec::decode;
 use commit::{Ballot, BlindTree, Decision, Message, Verdict};
 use harbourline_simulator::stage::{Stage, key, keys, legs, member, party, trade};
-use ledger::{Amount, Offset, Outcome, Problem, TradeState};
+use ledger::{Amount, InstructionStatus, Offset, Outcome, Problem, TradeState};
 use seal::Change;
 use sequencer::Sequenced;
 use store::MemoryStore;
@@ -47,6 +47,18 @@ transcripts! {
     conflict,
     instructed_trade,
     instructions_that_differ,
+    allegement,
+    mismatched_instructions,
+    cancelled_before_the_request,
+    cancelled_after_the_request,
+    cancelled_during_an_attempt,
+    cancelled_as_it_is_released,
+    settles_when_funds_arrive,
+    settles_when_a_node_returns,
+    settles_across_wipes,
+    settles_after_a_rotation,
+    settle_by_passes,
+    funds_leave_after_the_release,
     halt_on_unapproved_commit,
     halt_on_missing_key,
     keys_rotate_in_flight,
@@ -107,7 +119,22 @@ impl Play {
                 self.answer = describe(stage.coordinate(name, &Vec::from_iter(tail.split(", "))));
                 self.note_request(name, since);
             }
+            [side, "instructs", name, "to", "settle", "within", within] => {
+                let answer = stage.instruct_within(Some(span(within)), side, trade(name, tail));
+                self.answer = describe(answer);
+            }
+            [_, "coordinates", name, "to", "settle", "within", within] => {
+                let sides = Vec::from_iter(tail.split(", "));
+                self.answer = describe(stage.coordinate_within(Some(span(within)), name, &sides));
+            }
+            [party, "cancels", name] => {
+                self.answer = match stage.cancel(party, name) {
+                    Ok(is_done) => if is_done { "cancelled" } else { "not yet" }.into(),
+                    Err(problem) => problem.code.to_string(),
+                };
+            }
 
+            [time, "pass" | "passes"] => stage.pass_to(since.plus(span(time))),
             [node, "pauses"] => stage.pause(node),
             [node, "wakes"] => stage.wake(node),
             [node, "reads", "only", "as", "far", "as", name] => {
@@ -178,6 +205,24 @@ impl Play {
                     assert_eq!(describe(stage.state(party, name)), tail, "at {party}");
                 }
             }
+            [parties, "list" | "lists", name] => {
+                for party in parties.split(',') {
+                    assert_eq!(describe_life(stage.instruction(party, name)), tail, "at {party}");
+                }
+            }
+            [name, "is", "told", "by", from] => {
+                let (asker, from) = (party(name), party(from));
+                let told = stage.ask(&asker, |desk| desk.allegements(&asker, Offset::ZERO, since));
+                let told = told.expect("it answers").0.into_iter().find(|it| it.from == from);
+                match (told, tail) {
+                    (None, "nothing") => {}
+                    (Some(it), "it has cancelled") => assert!(it.is_withdrawn),
+                    (Some(it), "it has instructed") => {
+                        assert!(it.legs.is_empty() && !it.is_withdrawn)
+                    }
+                    (told, _) => assert_eq!(told.map(|it| it.legs), Some(legs(tail))),
+                }
+            }
             [parties, "date" | "dates", name, "at", "its", "deadline"] => {
                 for party in parties.split(',') {
                     let Ok(TradeState::Decided(update)) = self.stage.state(party, name) else {
@@ -225,6 +270,14 @@ impl Play {
                 let sent = stage.log.iter().filter(|it| it.sender == member(node));
                 assert_eq!(sent.filter(|it| is_request(it)).count().to_string(), count);
             }
+            ["log", "has", count, "notice" | "notices", "from", node, "to", to] => {
+                let sent = stage.log.iter().filter(|it| it.sender == member(node));
+                let notices = sent.filter(|it| {
+                    matches!(decode(&it.submission.common), Ok(Message::Notice))
+                        && it.submission.parts.iter().any(|(reader, _)| *reader == member(to))
+                });
+                assert_eq!(notices.count().to_string(), count);
+            }
             [node, "has", "halted"] => {
                 let fault = stage.halted(node).expect("it has halted").to_string();
                 assert!(fault.contains(tail), "{fault}");
@@ -267,6 +320,22 @@ impl Play {
 
 fn is_request(sequenced: &Sequenced) -> bool {
     matches!(decode(&sequenced.submission.common), Ok(Message::Request))
+}
+
+/// As in `2s`, `10m` or `1h`.
+fn span(text: &str) -> Duration {
+    let (count, unit) = text.split_at(text.len() - 1);
+    let unit = 60u64.pow("smh".find(unit).expect("a unit of time") as u32);
+    Duration::from_secs(unit * count.parse::<u64>().expect("a number"))
+}
+
+fn describe_life(answer: Result<InstructionStatus, Problem>) -> String {
+    let Ok(status) = answer else { return "nothing".into() };
+    let obstacles = Vec::from_iter(status.waiting_for.iter().map(ToString::to_string));
+    match obstacles.is_empty() {
+        true => status.state.as_str().into(),
+        false => format!("{}, waiting for {}", status.state.as_str(), obstacles.join(" and ")),
+    }
 }
 
 fn describe(answer: Result<TradeState, Problem>) -> String {

@@ -105,6 +105,7 @@ impl From<Obstacle> for v1::Obstacle {
             Obstacle::Funds(instrument) => (Kind::Funds, None, Some(instrument)),
             Obstacle::Node(party) => (Kind::Node, party, None),
             Obstacle::Side(party) => (Kind::Side, Some(party), None),
+            Obstacle::NextAttempt => (Kind::NextAttempt, None, None),
             Obstacle::Others => (Kind::Others, None, None),
         };
         Self { kind: kind.into(), party: or_empty(party), instrument: or_empty(instrument), text }
@@ -122,6 +123,7 @@ impl TryFrom<v1::Obstacle> for Obstacle {
             Kind::Funds => Self::Funds(obstacle.instrument.parse()?),
             Kind::Node => Self::Node(optional(&obstacle.party)?),
             Kind::Side => Self::Side(obstacle.party.parse()?),
+            Kind::NextAttempt => Self::NextAttempt,
             Kind::Others | Kind::Unspecified => Self::Others,
         })
     }

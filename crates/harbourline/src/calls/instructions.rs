@@ -121,6 +121,7 @@ fn obstacle_json(obstacle: &Obstacle) -> Value {
         Obstacle::Funds(instrument) => ("funds", None, Some(instrument)),
         Obstacle::Node(party) => ("node", party.as_ref(), None),
         Obstacle::Side(party) => ("side", Some(party), None),
+        Obstacle::NextAttempt => ("next_attempt", None, None),
         Obstacle::Others => ("others", None, None),
     };
     json!({ "kind": kind, "party": party, "instrument": instrument, "text": obstacle.to_string() })

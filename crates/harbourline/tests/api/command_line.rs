@@ -60,6 +60,32 @@ async fn a_first_trade_by_hand_shows_in_the_tables() {
 }
 
 #[tokio::test]
+async fn a_back_office_sees_what_an_instruction_waits_for_and_cancels_it() {
+    let test = TestCluster::start().await;
+    let run = |words: &str, legs: &[&str]| text(command(&test, words, legs));
+    let (id, payment) = ("t1 --coordinator registrar", ["50 EUR from bank-a to bank-b"]);
+    let given = run(&format!("instruct --id {id} --settle-within 1h --as bank-a"), &payment);
+    assert_shows(&given, "Instruction t1 of registrar is unmatched");
+    assert_shows(&given, "It is waiting for bank-b to instruct; its own EUR.");
+    let alleged = async || {
+        let listed = success(&mut command(&test, "instructions list --as bank-b", &[]));
+        Some(listed["instructions"].get(0)?.clone())
+    };
+    let alleged = eventually("bank-b is told", alleged).await;
+    assert_eq!(alleged["state"], "alleged");
+    assert_eq!(alleged["allegements"][0]["legs"][0]["amount"], 50);
+    assert_shows(&run("updates --as bank-b", &[]), "bank-a has instructed t1 of registrar");
+    assert_shows(&run(&format!("instructions show {id} --as bank-b"), &[]), "transfer 50 EUR");
+
+    let cancel = format!("instructions cancel {id} --as");
+    let not_its_own = failure(&mut command(&test, &format!("{cancel} bank-b"), &[]));
+    assert_eq!(not_its_own.0, "UNKNOWN_INSTRUCTION");
+    assert_shows(&run(&format!("{cancel} bank-a"), &[]), "is cancelled");
+    assert_shows(&run("instructions list --as bank-a", &[]), "Instructions: 0,");
+    assert_shows(&run("instructions list --all --as bank-a", &[]), "registrar t1 cancelled 0");
+}
+
+#[tokio::test]
 async fn a_script_gets_json_and_exit_codes() {
     let test = market().await;
     let run = |words: &str, legs: &[&str]| success(&mut command(&test, words, legs));

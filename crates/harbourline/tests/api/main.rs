@@ -16,6 +16,7 @@ mod grpc;
 mod helpers;
 mod http;
 mod identity_provider;
+mod instructions;
 mod instruments;
 mod mandates;
 mod python;

@@ -5,6 +5,7 @@ mod business;
 mod catching_up;
 mod disks;
 mod history;
+mod instructions;
 mod mediators;
 mod participants;
 mod s3;

@@ -4,6 +4,7 @@
 //! what a client is shown is what the node acts on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ledger::{
     Code, Coordination, Instruction, InstructionState, Instrument, Obstacle, Offset, Outcome,
@@ -17,6 +18,9 @@ use crate::schema::{
     ALLEGEMENTS, Alleged, CONTRIBUTIONS, COORDINATIONS, Case, Coordinated, HOLDINGS, INSTRUCTIONS,
     Instructed, LOTS, SIDES, TRADES,
 };
+
+/// The pause after the first abort, which doubles with each further one, and the longest.
+const BACKOFF: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
 
 pub(super) struct Dossier {
     pub party: Party,
@@ -114,8 +118,12 @@ impl Dossier {
         self.attempts.next.map(|number| self.key.attempt(number))
     }
 
-    pub fn last_abort_at(&self) -> Option<Offset> {
-        self.attempts.made.last().and_then(|it| it.outcome).map(|(_, at)| at)
+    /// No attempt is released before this.
+    pub fn rested_at(&self) -> Offset {
+        let doublings = self.attempts.made.len().saturating_sub(1).min(16);
+        let pause = BACKOFF.1.min(BACKOFF.0 * (1 << doublings));
+        let last = self.attempts.made.last().and_then(|it| it.outcome);
+        last.map_or(Offset::ZERO, |(_, aborted_at)| aborted_at.plus(pause))
     }
 }
 
@@ -154,13 +162,16 @@ impl Desk<'_> {
     /// The instruments of which the party's committed holdings do not cover what it is to send.
     pub(super) fn shortfalls(&self, side: &Instruction) -> Answer<BTreeSet<Instrument>> {
         let (mut short, mut due) = (BTreeSet::new(), BTreeMap::<_, u128>::new());
+        let mut named = BTreeSet::new();
         for leg in side.legs.iter().filter(|leg| leg.sender == side.party && !leg.is_issue()) {
             let account = (side.party.clone(), leg.instrument.clone());
             let Some(name) = &leg.lot else {
                 *due.entry(account).or_default() += u128::from(leg.amount);
                 continue;
             };
-            if LOTS.get(self.db, &(account, name.clone()))?.is_none_or(|it| it.amount != leg.amount)
+            let lot = LOTS.get(self.db, &(account, name.clone()))?;
+            if lot.is_none_or(|it| it.amount != leg.amount)
+                || !named.insert((&leg.instrument, name))
             {
                 short.insert(leg.instrument.clone());
             }

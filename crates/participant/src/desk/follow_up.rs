@@ -15,10 +15,9 @@ use crate::diary::ALLEGE_AFTER;
 use crate::notice::{Notice, Shared};
 use crate::schema::{Case, Instructed};
 
-/// A release is renewed after this, so that no coordinator holds parcels for days.
-const RELEASE_LIFETIME: Duration = Duration::from_secs(600);
-/// The pause after the first abort, which doubles with each further one, and the longest.
-const BACKOFF: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
+/// A release is then renewed. Keys that are rotated go on counting for at least this long, so every
+/// node can open the parcels of an attempt, and none falls behind in counting the attempts.
+const RELEASE_LIFETIME: Duration = *seal::Change::OVERLAPS.start();
 /// An outcome wakes its case. This is for a request that a hostile coordinator has dressed up.
 const IN_FLIGHT_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -61,8 +60,8 @@ impl Desk<'_> {
         if let Some(side) = &dossier.side {
             match self.released_until(&dossier)? {
                 Some(end) => until = end,
-                None if self.offset < rested_at(&dossier) => {
-                    return Ok(Next::Wait(rested_at(&dossier)));
+                None if self.offset < dossier.rested_at() => {
+                    return Ok(Next::Wait(dossier.rested_at()));
                 }
                 None if !self.shortfalls(&side.instruction)?.is_empty() => {
                     return Ok(Next::WaitForFunds(until));
@@ -115,10 +114,4 @@ impl Desk<'_> {
 /// Once, and once more for each counterparty that has since said that it has not heard.
 fn is_owed(side: &Instructed, dossier: &Dossier) -> bool {
     side.alleged_at.is_none_or(|at| dossier.heard.values().any(|it| it.asks && at < it.at))
-}
-
-fn rested_at(dossier: &Dossier) -> Offset {
-    let doublings = dossier.attempts.made.len().saturating_sub(1).min(16);
-    let pause = BACKOFF.1.min(BACKOFF.0 * (1 << doublings));
-    dossier.last_abort_at().map_or(Offset::ZERO, |at| at.plus(pause))
 }

@@ -208,7 +208,8 @@ impl Desk<'_> {
         obstacles.extend(silent.map(|party| Obstacle::Node(Some(party.clone()))));
         obstacles.extend(is_silent(MemberId::MEDIATOR).then_some(Obstacle::Node(None)));
         if obstacles.is_empty() {
-            obstacles.push(Obstacle::Others);
+            let is_resting = self.offset < dossier.rested_at();
+            obstacles.push(if is_resting { Obstacle::NextAttempt } else { Obstacle::Others });
         }
         let state = if is_matched {
             InstructionState::Pending

@@ -100,6 +100,14 @@ impl Market {
         (0..count).map(trade).collect()
     }
 
+    /// A trade whose first sender is far short, and an issue that would make that good.
+    pub fn unfunded(&mut self, env: &mut Environment) -> (Trade, Trade) {
+        let (sides, instrument) = ((any_party(env), any_party(env)), any_instrument(env));
+        let legs = vec![transfer(env, sides, instrument, 10 * OPENING_AMOUNT), self.leg(env)];
+        let funding = vec![issue(env, sides.0, instrument, 10 * OPENING_AMOUNT)];
+        (self.trade(any_party(env), true, legs), self.trade(any_party(env), true, funding))
+    }
+
     /// Notes where the lots of a committed trade have gone.
     pub fn committed(&mut self, trade: &Trade) {
         for leg in &trade.legs {

@@ -68,7 +68,7 @@ pub fn now_us(env: &Environment) -> u64 {
     env.now().as_micros() as u64
 }
 
-fn to_ledger(env: &Environment, leg: &Leg) -> ledger::Leg {
+pub fn to_ledger(env: &Environment, leg: &Leg) -> ledger::Leg {
     let contracts = if leg.lot.is_some() { 1 } else { leg.amount.min(1 + leg.amount % 7) };
     env.consortium.names.leg(leg, contracts as u32)
 }

@@ -333,7 +333,7 @@ impl ParticipantNode {
         self.touched.extend(effects.touched);
         let now = env.schedule.uptime(self.process);
         let followed = core.follow_up(&mut self.salts, |submission, work| {
-            env.tally.count(Group::Calls, "follow-ups of instructions");
+            env.tally.count(Group::Instructions, "sends by the nodes themselves");
             link.admit(now, &submission, work).is_ok() && link.send(env, submission).is_ok()
         });
         followed.map_err(|fault| self.halted(fault))

@@ -2,12 +2,13 @@
 
 use std::fmt::Debug;
 use std::str::FromStr;
+use std::time::Duration;
 
 use ledger::{
-    Amount, Coordination, Instruction, Leg, LegKind, Mandate, MandateTerms, Offset, Outcome, Party,
-    Problem, Revocation, Trade, TradeKey, TradeState, Update,
+    Amount, Coordination, Instruction, InstructionStatus, Leg, LegKind, Mandate, MandateTerms,
+    Offset, Outcome, Party, Problem, Revocation, Term, Trade, TradeKey, TradeState, Update,
 };
-use participant::{Desk, DeskError, Errand, Holdings};
+use participant::{Cancelling, Desk, DeskError, Errand, Holdings};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Stage, member};
@@ -50,6 +51,10 @@ pub fn trade(name: &str, text: &str) -> Trade {
     Trade { key: key(name), legs: legs(text) }
 }
 
+fn term(span: Option<Duration>, desk: &Desk) -> Term {
+    span.map_or(desk.default_expiry().into(), |span| Term::SettleBy(desk.offset().plus(span)))
+}
+
 impl Stage {
     /// Seals afresh, as the client library does, and hands the trade to its submitter's node.
     /// Returns the node's first answer.
@@ -70,16 +75,48 @@ impl Stage {
     }
 
     pub fn instruct(&mut self, side: &str, trade: Trade) -> Result<TradeState, Problem> {
-        let instruction = Instruction { party: party(side), key: trade.key, legs: trade.legs };
-        self.call(&party(side), |desk, _| desk.instruct(instruction, desk.default_expiry()))
+        self.instruct_within(None, side, trade)
     }
 
     pub fn coordinate(&mut self, name: &str, sides: &[&str]) -> Result<TradeState, Problem> {
+        self.coordinate_within(None, name, sides)
+    }
+
+    /// With a span, it has a settle-by time.
+    pub fn instruct_within(
+        &mut self,
+        span: Option<Duration>,
+        side: &str,
+        trade: Trade,
+    ) -> Result<TradeState, Problem> {
+        let instruction = Instruction { party: party(side), key: trade.key, legs: trade.legs };
+        self.call(&party(side), |desk, _| desk.instruct(instruction, term(span, desk)))
+    }
+
+    pub fn coordinate_within(
+        &mut self,
+        span: Option<Duration>,
+        name: &str,
+        sides: &[&str],
+    ) -> Result<TradeState, Problem> {
         let sides = sides.iter().copied().map(party).collect();
         let coordination = Coordination { key: key(name), sides };
-        self.call(&key(name).submitter, |desk, _| {
-            desk.coordinate(coordination, desk.default_expiry())
-        })
+        self.call(&key(name).submitter, |desk, _| desk.coordinate(coordination, term(span, desk)))
+    }
+
+    /// Whether it is done, rather than on its way or waiting for an outcome.
+    pub fn cancel(&mut self, asker: &str, name: &str) -> Result<bool, Problem> {
+        let ask = |desk: &Desk| desk.cancel(&party(asker), &key(name));
+        if let Cancelling::Send(submission) = self.ask(&party(asker), ask)? {
+            self.send(member(asker), submission);
+        }
+        Ok(matches!(self.ask(&party(asker), ask)?, Cancelling::Done(_)))
+    }
+
+    /// A node that is paused counts as silent.
+    pub fn instruction(&self, asker: &str, name: &str) -> Result<InstructionStatus, Problem> {
+        let (asker, is_silent) = (party(asker), |member| self.paused.contains(&member));
+        self.ask(&asker, |desk| desk.instruction(&asker, &key(name), &is_silent))
     }
 
     fn call(

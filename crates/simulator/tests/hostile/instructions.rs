@@ -19,20 +19,24 @@ fn instructed() -> (Scene, Vec<Contribution>) {
     for side in ["a", "mallory"] {
         scene.stage.instruct(side, trade("mallory/t1", PAYMENT)).unwrap();
     }
+    let sides = contributions(&scene, "mallory/t1");
+    (scene, sides)
+}
+
+pub fn contributions(scene: &Scene, name: &str) -> Vec<Contribution> {
     let (mallory, log) = (scene.stage.keyring(member("mallory")), scene.stage.log.iter());
     let deliveries =
         log.filter_map(|it| it.submission.delivery_to(mallory.me(), it.sender, it.timestamp));
     let notices = deliveries.flat_map(|it| Notice::open(&it, &mallory).unwrap_or_default());
     let sides = notices.filter_map(|notice| match notice {
-        Notice::Contribution(side) => Some(side),
+        Notice::Contribution(side) if side.key == key(name) => Some(side),
         _ => None,
     });
-    let sides = sides.collect();
-    (scene, sides)
+    sides.collect()
 }
 
 /// The request itself never expires.
-fn assemble(scene: &mut Scene, name: &str, sides: &[Contribution]) -> Offset {
+pub fn assemble(scene: &mut Scene, name: &str, sides: &[Contribution]) -> Offset {
     let stage = &mut scene.stage;
     let coordination = Coordination { key: key(name), sides: Default::default() };
     let directory = &stage.registry.directory;
@@ -41,7 +45,7 @@ fn assemble(scene: &mut Scene, name: &str, sides: &[Contribution]) -> Offset {
     scene.send(request)
 }
 
-fn ballots(scene: &Scene, at: Offset) -> [Ballot; 2] {
+pub fn ballots(scene: &Scene, at: Offset) -> [Ballot; 2] {
     ["a", "mint"].map(|node| scene.ballot(node, at))
 }
 

@@ -3,6 +3,8 @@
 // Helpers may panic as freely as the tests that call them.
 #![allow(clippy::unwrap_used)]
 
+mod allegements;
+mod attempts;
 mod extremes;
 mod forgeries;
 mod holdings;

@@ -1,0 +1,331 @@
+//! Instructions with a settle-by time. A back office hands one in and leaves, so whatever settles,
+//! the nodes have settled by themselves. Some are wrong, some are cancelled, and some cannot be paid
+//! until another has brought the funds.
+
+use std::time::Duration;
+
+use ledger::{
+    Code, Coordination, Instruction, InstructionState, InstructionStatus, Obstacle, Offset,
+    Outcome, Problem, Term, TradeKey, TradeState,
+};
+use participant::{Cancelling, Desk, DeskError, Holdings};
+use workload::check::{self, Answer, Request, Said};
+use workload::trace::{PartyId, Trade, TradeIndex};
+
+use super::orders::to_ledger;
+use super::{Clients, Deal, Event, is_running, pick_node};
+use crate::dice::{micros, millis};
+use crate::environment::{Breach, Checked, Environment, narrate, require};
+use crate::nodes::{Nodes, ParticipantNode};
+use crate::tally::Group;
+
+const FOR_THE_DAY: Duration = Duration::from_secs(8 * 3600);
+
+#[derive(Default)]
+pub struct BackOffices {
+    plans: Vec<Plan>,
+    chores: Vec<Chore>,
+}
+
+/// One id, as all of its parties mean it.
+struct Plan {
+    deal: TradeIndex,
+    key: TradeKey,
+    /// The sides, and the coordinator.
+    parties: Vec<PartyId>,
+    /// The earliest that anybody gave.
+    settle_by: Offset,
+    /// Whether some party has been told that it can never settle.
+    is_cancelled: bool,
+    attempts: Vec<TradeIndex>,
+}
+
+struct Chore {
+    plan: usize,
+    party: PartyId,
+    task: Task,
+    is_done: bool,
+}
+
+enum Task {
+    Instruct(Instruction, Term),
+    Coordinate(Coordination, Term),
+    Cancel,
+}
+
+impl Clients {
+    /// A trade of the market's, or one that has to wait for the issue that is planned with it.
+    pub(super) fn plan_something(&mut self, env: &mut Environment) {
+        if env.dice.chance(50) {
+            let count = env.dice.pick(&[1, 1, 3]);
+            for trade in self.market.burst(env, count) {
+                self.plan(env, trade, Duration::ZERO);
+            }
+        } else {
+            let (unfunded, funding) = self.market.unfunded(env);
+            let delay = env.dice.span(millis(5), millis(3_000));
+            self.plan(env, unfunded, Duration::ZERO);
+            self.plan(env, funding, delay);
+        }
+    }
+
+    fn plan(&mut self, env: &mut Environment, trade: Trade, delay: Duration) {
+        let (trade, names) = (Trade { blind: true, ..trade }, &env.consortium.names);
+        let now = env.witness.log.head().offset.max(crate::nodes::EPOCH).plus(delay);
+        let (key, mut settle_by, mut is_forbidden) = (names.key(&trade), Offset::MAX, false);
+        let mut term = |env: &mut Environment| {
+            let is_short = env.dice.chance(7);
+            let end = now.plus(if is_short {
+                env.dice.span(millis(5), millis(4_000))
+            } else {
+                FOR_THE_DAY
+            });
+            settle_by = settle_by.min(end);
+            Term::SettleBy(end)
+        };
+        let mut tasks = Vec::new();
+        for party in trade.sides() {
+            let own = trade.legs.iter().filter(|leg| leg.from == party || leg.to == party);
+            let mut legs = Vec::from_iter(own.cloned());
+            if env.dice.chance(4) {
+                is_forbidden = true;
+                match legs.iter_mut().find(|leg| leg.from != party) {
+                    Some(expected) => expected.amount += 1,
+                    None => continue,
+                }
+            }
+            let legs = legs.iter().map(|leg| to_ledger(env, leg)).collect();
+            let side = Instruction { party: names.party(party), key: key.clone(), legs };
+            tasks.push((party, Task::Instruct(side, term(env))));
+        }
+        let sides = trade.sides().into_iter().map(|side| names.party(side)).collect();
+        let coordination = Coordination { key: key.clone(), sides };
+        tasks.push((trade.submitter, Task::Coordinate(coordination, term(env))));
+        let parties = Vec::from_iter(tasks.iter().map(|(party, _)| *party));
+        if env.dice.chance(30) {
+            tasks.push((env.dice.pick(&parties), Task::Cancel));
+        }
+
+        narrate!(env, "{} is planned, to settle by {settle_by}: {trade:?}", trade.id);
+        let (deal, plan) =
+            (self.add_deal(&key, trade, is_forbidden), self.back_offices.plans.len());
+        let attempts = Vec::new();
+        let plans = &mut self.back_offices.plans;
+        plans.push(Plan { deal, key, parties, settle_by, is_cancelled: false, attempts });
+        let round_trip = 4 * (env.scenario.network_delay + env.scenario.disk_delay);
+        for (party, task) in tasks {
+            let after = match task {
+                // About when the first attempt is made.
+                Task::Cancel => env.dice.up_to(5 * round_trip),
+                _ if env.dice.chance(15) => env.dice.up_to(millis(2_000)),
+                _ => env.dice.span(micros(10), millis(2)),
+            };
+            Event::Chore(self.back_offices.chores.len()).after(env, delay + after);
+            self.back_offices.chores.push(Chore { plan, party, task, is_done: false });
+        }
+    }
+
+    fn add_deal(&mut self, key: &TradeKey, trade: Trade, is_forbidden: bool) -> TradeIndex {
+        let index = TradeIndex(self.deals.len() as u32);
+        self.by_key.insert(key.clone(), index);
+        let (terms, expires_at) = (vec![trade], Offset::MAX);
+        self.deals.push(Deal { terms, expires_at, outcome: None, beaten: None, is_forbidden });
+        index
+    }
+
+    /// To the checker, each attempt is a trade like any other.
+    pub(super) fn meet_attempt(&mut self, key: &TradeKey) {
+        let is_planned = |plan: &Plan| plan.key == key.instruction();
+        if !self.by_key.contains_key(key)
+            && let Some(plan) = self.back_offices.plans.iter().position(is_planned)
+        {
+            let planned = &self.deals[self.back_offices.plans[plan].deal.index()];
+            let trade = Trade { id: key.id.as_str().into(), ..planned.terms[0].clone() };
+            let attempt = self.add_deal(key, trade, planned.is_forbidden);
+            self.back_offices.plans[plan].attempts.push(attempt);
+        }
+    }
+
+    /// Each try is a call of its own, to either twin, and may cross the one before.
+    pub(super) fn do_chore(
+        &mut self,
+        env: &mut Environment,
+        nodes: &mut Nodes,
+        index: usize,
+    ) -> Checked {
+        let BackOffices { plans, chores } = &mut self.back_offices;
+        let chore = &mut chores[index];
+        let (plan, process) = (&mut plans[chore.plan], pick_node(env, nodes, chore.party));
+        let mut patience = env.dice.span(millis(1), millis(300));
+        if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
+            let (party, rng) = (env.consortium.names.party(chore.party), &mut env.dice.0);
+            let asked = node.ask(|desk| {
+                let mut errand = match &chore.task {
+                    Task::Instruct(side, term) => desk.instruct(side.clone(), *term)?,
+                    Task::Coordinate(sides, term) => desk.coordinate(sides.clone(), *term)?,
+                    Task::Cancel => {
+                        return Ok(match desk.cancel(&party, &plan.key)? {
+                            Cancelling::Done(_) => {
+                                plan.is_cancelled = true;
+                                (true, None)
+                            }
+                            Cancelling::Send(submission) => (false, Some(submission)),
+                            Cancelling::AwaitsOutcome => (false, None),
+                        });
+                    }
+                };
+                let progress = desk.advance(&mut errand, rng)?;
+                Ok((progress.is_sequenced || progress.status.state.is_final(), progress.send))
+            })?;
+            match asked {
+                Ok((is_done, send)) => {
+                    chore.is_done = is_done;
+                    send.map(|submission| node.send(env, submission));
+                }
+                Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. })
+                    if env.scenario.grows => {}
+                // This twin has yet to read the instruction, unless that has expired and been pruned.
+                Err(problem) if problem.code == Code::UnknownInstruction => {
+                    chore.is_done = answer(node, |desk| Ok(desk.offset()))? > plan.settle_by;
+                    patience = patience.min(millis(5));
+                }
+                Err(problem) if matches!(problem.code, Code::TooLate | Code::Cancelled) => {
+                    env.tally.count(Group::Instructions, problem.code.as_str());
+                    chore.is_done = true;
+                }
+                Err(problem) => {
+                    require!(problem.retryable(), "{} was told: {problem}", plan.key.id)
+                }
+            }
+        }
+        if !chore.is_done {
+            Event::Chore(index).after(env, patience);
+        }
+        Ok(())
+    }
+
+    /// An instruction that the nodes could take further, and have not.
+    pub fn unsettled(&self, env: &Environment, nodes: &Nodes) -> Option<String> {
+        let BackOffices { plans, chores } = &self.back_offices;
+        if let Some(chore) = chores.iter().find(|chore| !chore.is_done) {
+            return Some(format!("a call about {}", plans[chore.plan].key.id));
+        }
+        plans.iter().find_map(|plan| match self.is_at_rest(env, nodes, plan) {
+            Ok(true) => None,
+            Ok(false) => {
+                let shown = statuses(env, nodes, plan).into_iter().flatten();
+                let shown =
+                    Vec::from_iter(shown.map(|(_, it)| (it.party, it.state, it.waiting_for)));
+                Some(format!("{} to settle: {shown:?}", plan.key.id))
+            }
+            Err(breach) => Some(breach.0),
+        })
+    }
+
+    fn is_at_rest(&self, env: &Environment, nodes: &Nodes, plan: &Plan) -> Checked<bool> {
+        let shown = statuses(env, nodes, plan)?;
+        let any = |state| shown.iter().any(|(_, it)| it.state == state);
+        if any(InstructionState::InFlight) {
+            return Ok(false);
+        } else if any(InstructionState::Settled) {
+            return Ok(shown.iter().all(|(_, it)| it.state == InstructionState::Settled));
+        }
+        let mut is_short = false;
+        for (node, status) in &shown {
+            for obstacle in &status.waiting_for {
+                let Obstacle::Funds(instrument) = obstacle else { continue };
+                let holdings = Holdings {
+                    party: status.party.clone(),
+                    instrument: Some(instrument.clone()),
+                    as_issuer: false,
+                };
+                let held = answer(node, |desk| desk.balances(&holdings, desk.offset()))?;
+                let paid = status.legs.iter().filter(|leg| {
+                    (&leg.sender, &leg.instrument) == (&status.party, instrument) && !leg.is_issue()
+                });
+                let (lots, amounts): (Vec<_>, Vec<_>) = paid.partition(|leg| leg.lot.is_some());
+                let due: u64 = amounts.iter().map(|leg| leg.amount.get()).sum();
+                is_short |= !lots.is_empty() || held.iter().map(|it| it.amount).sum::<u64>() < due;
+            }
+        }
+        Ok(is_short
+            || plan.is_cancelled
+            || self.deals[plan.deal.index()].is_forbidden
+            || nodes.participants.iter().all(|node| {
+                answer(node, |desk| Ok(desk.offset())).is_ok_and(|now| plan.settle_by < now)
+            })
+            || shown.iter().any(|(_, it)| matches!(it.state, InstructionState::Failed(_))))
+    }
+
+    /// The outcomes are asked for trade by trade, and not of the code that keeps the promise.
+    pub(super) fn judge_plans(&mut self, env: &mut Environment, nodes: &Nodes) -> Checked {
+        for plan in &self.back_offices.plans {
+            let (id, mut commits) = (&plan.key.id, Vec::new());
+            for attempt in &plan.attempts {
+                let deal = &mut self.deals[attempt.index()];
+                let (key, host) = (
+                    env.consortium.names.key(&deal.terms[0]),
+                    env.consortium.host(deal.terms[0].submitter),
+                );
+                let node = nodes.participants.iter().find(|it| it.node.participant == host);
+                let status = |desk: &Desk| desk.status(&key.submitter, &key, None);
+                if let TradeState::Decided(update) =
+                    answer(node.expect("it has one"), status)?.state
+                {
+                    deal.outcome = Some((0, update.outcome));
+                    // No client handed it in, but the checker wants to see that somebody did.
+                    let call = check::Call { node: None, began_us: 0, ended_us: 0, offset: None };
+                    let (party, request, said) =
+                        (deal.terms[0].submitter, Request::Submit, Said::Lost);
+                    self.answers
+                        .push((None, Answer { trade: *attempt, party, request, call, said }));
+                    match update.outcome {
+                        Outcome::Committed => commits.push(update.requested_at),
+                        Outcome::Aborted(_) => {
+                            env.tally.count(Group::Instructions, "attempts that aborted")
+                        }
+                    }
+                }
+            }
+            require!(commits.len() <= 1, "{id} has settled {} times", commits.len());
+            require!(commits.iter().all(|at| *at <= plan.settle_by), "{id} settled too late");
+            require!(commits.is_empty() || !plan.is_cancelled, "{id} settled, though cancelled");
+            let shown = statuses(env, nodes, plan)?;
+            for (_, status) in &shown {
+                let is_settled = status.state == InstructionState::Settled;
+                require!(is_settled != commits.is_empty(), "{id} is shown as {status:?}");
+                env.tally.count(Group::Instructions, status.state.as_str());
+                if is_settled && status.attempts.len() > 1 {
+                    env.tally.count(Group::Instructions, "settled by a later attempt");
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn answer<T>(
+    node: &ParticipantNode,
+    question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+) -> Checked<T> {
+    node.ask(question)?.map_err(|problem| Breach(format!("an answer, and has: {problem}")))
+}
+
+/// What every process shows each of the plan's parties, unless it has nothing left of it.
+fn statuses<'a>(
+    env: &Environment,
+    nodes: &'a Nodes,
+    plan: &Plan,
+) -> Checked<Vec<(&'a ParticipantNode, InstructionStatus)>> {
+    let mut shown = Vec::new();
+    for party in &plan.parties {
+        let (name, host) = (env.consortium.names.party(*party), env.consortium.host(*party));
+        for node in nodes.participants.iter().filter(|it| it.node.participant == host) {
+            match node.ask(|desk| desk.instruction(&name, &plan.key, &|_| false))? {
+                Ok(status) => shown.push((node, status)),
+                Err(problem) => require!(problem.code == Code::UnknownInstruction, "{problem}"),
+            }
+        }
+    }
+    Ok(shown)
+}

@@ -1,0 +1,116 @@
+//! A hostile member that alleges without end, or in another's name.
+
+use std::time::Duration;
+
+use harbourline_simulator::stage::{key, legs, member, party, trade};
+use ledger::{InstructionState, Leg, Offset, Term};
+use participant::{Listing, Notice, Shared};
+use store::Store;
+use stream::OnceTag;
+
+use crate::Scene;
+
+const HOUR: Duration = Duration::from_secs(3600);
+const PAYMENT: &str = "a pays mallory 10 EUR";
+
+fn tell(scene: &mut Scene, node: &str, notice: Notice) {
+    let (once, author) = (u128::from(scene.stage.now().0), scene.stage.keyring(member("mallory")));
+    let notices = [(member(node), notice)];
+    scene.send(
+        Notice::submission(notices, OnceTag(once.to_be_bytes()), Offset::MAX, &author).unwrap(),
+    );
+}
+
+fn allege(scene: &mut Scene, from: &str, name: &str, legs: Vec<Leg>, until: Offset) {
+    let to = [(party("a"), Shared { legs, asks: true })].into();
+    let term = Term::SettleBy(until);
+    tell(scene, "a", Notice::Allegement { from: party(from), key: key(name), term, to });
+}
+
+/// Some 20 MB, and then what little still fits.
+fn flood(scene: &mut Scene, until: Offset) {
+    let small = legs(PAYMENT).remove(0);
+    let large = Leg { memo: "x".repeat(4096).try_into().unwrap(), ..small.clone() };
+    for number in 0..400 {
+        let legs = if number < 80 { vec![large.clone(); 64] } else { vec![small.clone()] };
+        allege(scene, "mallory", &format!("mallory/junk-{number}"), legs, until);
+    }
+}
+
+fn stored_bytes(scene: &Scene) -> usize {
+    let disk = scene.stage.disk("a");
+    let db = disk.snapshot();
+    db.scan(vec![]..vec![u8::MAX]).map(Result::unwrap).map(|(key, row)| key.len() + row.len()).sum()
+}
+
+fn listed(scene: &Scene) -> usize {
+    let mut listing =
+        Listing { party: party("a"), include_finished: true, first: None, page_size: 7 };
+    let mut count = 0;
+    loop {
+        let page = scene.stage.ask(&party("a"), |desk| desk.instructions(&listing, &|_| false));
+        let (page, next) = page.unwrap();
+        (count, listing.first) = (count + page.len(), next);
+        if listing.first.is_none() {
+            return count;
+        }
+    }
+}
+
+#[test]
+fn a_flood_of_allegements_takes_bounded_space_and_gives_it_back() {
+    let mut scene = Scene::new();
+    let (before, until) = (stored_bytes(&scene), scene.stage.now().plus(HOUR));
+    flood(&mut scene, until);
+    let kept = listed(&scene);
+    assert!((15..400).contains(&kept), "{kept}");
+    scene.stage.restart("a", scene.stage.disk("a"));
+    allege(&mut scene, "mallory", "mallory/more", legs(PAYMENT), until);
+    assert_eq!(listed(&scene), kept);
+    assert!(stored_bytes(&scene) < before + (4 << 20));
+
+    scene.stage.instruct_within(Some(HOUR / 2), "b", trade("c/t1", "a pays b 1 EUR")).unwrap();
+    assert_eq!(scene.stage.instruction("a", "c/t1").unwrap().state, InstructionState::Alleged);
+
+    scene.stage.pass_to(until);
+    assert!(stored_bytes(&scene) < before + 100);
+    scene.assert_unharmed();
+}
+
+#[test]
+fn an_allegement_that_found_no_room_comes_again_when_it_is_wanted() {
+    let mut scene = Scene::new();
+    flood(&mut scene, Offset::MAX);
+    // On the fork, the flooder's node is honest again.
+    let mut stage = scene.stage.fork();
+    stage.instruct_within(Some(HOUR), "mallory", trade("c/t1", PAYMENT)).unwrap();
+    stage.coordinate_within(Some(HOUR), "c/t1", &["a", "mallory"]).unwrap();
+    assert!(stage.instruction("a", "c/t1").is_err());
+    stage.instruct_within(Some(HOUR), "a", trade("c/t1", PAYMENT)).unwrap();
+    assert_eq!(stage.instruction("a", "c/t1").unwrap().state, InstructionState::Settled);
+}
+
+#[test]
+fn nobody_alleges_in_anothers_name_or_plants_anothers_leg() {
+    let mut scene = Scene::new();
+    allege(&mut scene, "b", "c/t1", legs("a pays b 1 EUR"), Offset::MAX);
+    allege(&mut scene, "mallory", "c/t2", legs("b pays mallory 1 EUR"), Offset::MAX);
+    allege(&mut scene, "mallory", "c/t3", Vec::new(), Offset::MAX);
+    assert_eq!(listed(&scene), 0);
+}
+
+#[test]
+fn nobody_cancels_anothers_instruction() {
+    let mut scene = Scene::new();
+    for side in ["a", "b"] {
+        scene.stage.instruct_within(Some(HOUR), side, trade("c/t1", "a pays b 1 EUR")).unwrap();
+    }
+    for node in ["a", "b", "c", "mint"] {
+        for from in ["a", "c", "mallory"].map(party) {
+            let (term, to) = (Term::SettleBy(Offset::MAX), [party(node)].into());
+            tell(&mut scene, node, Notice::Cancellation { from, key: key("c/t1"), term, to });
+        }
+    }
+    scene.stage.coordinate_within(Some(HOUR), "c/t1", &["a", "b"]).unwrap();
+    assert_eq!(scene.stage.instruction("a", "c/t1").unwrap().state, InstructionState::Settled);
+}
