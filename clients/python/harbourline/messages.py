@@ -134,7 +134,14 @@ class UpdateBatch:
 @dataclass(frozen=True)
 class Obstacle:
     kind: Literal[
-        "not_instructed", "instructed_otherwise", "cancelled", "funds", "node", "side", "others"
+        "not_instructed",
+        "instructed_otherwise",
+        "cancelled",
+        "funds",
+        "node",
+        "side",
+        "others",
+        "next_attempt",
     ]
     party: str
     instrument: str
