@@ -21,7 +21,7 @@ use crate::{Context, Desk, DeskError, Topic};
 
 /// Without a settle-by time, an instruction is alleged only if no trade has come of it for this long.
 /// Most are matched within milliseconds, and those cost no message.
-pub const ALLEGE_AFTER: Duration = Duration::ZERO;
+pub const ALLEGE_AFTER: Duration = Duration::from_secs(2);
 /// Of sequencer time. Looks are taken on the thread that votes.
 const PERIOD: Duration = Duration::from_millis(100);
 const LOOKS_PER_PERIOD: u32 = 64;
