@@ -7,9 +7,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use ledger::Offset;
-use store::{Overlay, Read, StagedStore, Store, StoreError};
+use store::{FilterLimits, Overlay, Read, StagedStore, Store, StoreError};
 
-use crate::schema::POSITION;
+use crate::schema::{CONTRIBUTORS, INSTRUCTIONS, POSITION, TRADES};
+
+/// From 40 KiB to 40 MiB.
+pub(crate) const FILTER: FilterLimits = FilterLimits {
+    tables: &[TRADES.tag(), INSTRUCTIONS.tag(), CONTRIBUTORS.tag()],
+    first_keys: 32 << 10,
+    most_keys: 32 << 20,
+    scanned_per_write: 10_000,
+};
 
 pub struct State {
     store: StagedStore,
@@ -18,7 +26,7 @@ pub struct State {
 
 impl State {
     pub(crate) fn new(disk: Arc<dyn Store>, reaches: Offset) -> Self {
-        Self { store: StagedStore::new(disk), flushed_through: reaches.0.into() }
+        Self { store: StagedStore::new(disk, FILTER), flushed_through: reaches.0.into() }
     }
 
     pub(crate) fn stage(&self, changes: Overlay) {

@@ -20,6 +20,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         Self { tag, rows: PhantomData }
     }
 
+    /// The first byte of its keys.
+    pub const fn tag(&self) -> u8 {
+        self.tag
+    }
+
     pub fn get(&self, db: &dyn Read, key: &K) -> Result<Option<V>, StoreError> {
         let value = db.get(&self.encode(key))?;
         value.map(|value| decode(&value).map_err(|_| self.damaged())).transpose()

@@ -4,6 +4,7 @@
 //! needs of its disk is that after a crash it holds some prefix of the writes. For the same
 //! reason a [`Transaction`] may wait in a [`StagedStore`], and be written with many others.
 
+mod filter;
 mod memory;
 mod overlay;
 mod rocks;
@@ -14,6 +15,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+pub use filter::FilterLimits;
 pub use memory::MemoryStore;
 pub use overlay::Overlay;
 pub use rocks::RocksStore;

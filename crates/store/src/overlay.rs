@@ -19,6 +19,10 @@ use crate::{Changes, Read, Rows, StoreError};
 /// Seeded at random, because members choose some of the keys. No result depends on the seed.
 static HASHER: LazyLock<DefaultHashBuilder> = LazyLock::new(DefaultHashBuilder::default);
 
+pub(crate) fn hash(key: &[u8]) -> u64 {
+    HASHER.hash_one(key)
+}
+
 #[derive(Default)]
 pub struct Overlay {
     /// Each change's key, and then its value.
@@ -60,7 +64,7 @@ impl Overlay {
     }
 
     pub(crate) fn set(&mut self, key: &[u8], value: Option<&[u8]>, is_new: bool) {
-        self.set_hashed(HASHER.hash_one(key), key, value, is_new);
+        self.set_hashed(hash(key), key, value, is_new);
     }
 
     fn set_hashed(&mut self, hash: u64, key: &[u8], value: Option<&[u8]>, is_new: bool) {
@@ -106,7 +110,7 @@ impl Overlay {
         beneath: &'a dyn Read,
         key: &[u8],
     ) -> Result<Option<Cow<'a, [u8]>>, StoreError> {
-        let hash = HASHER.hash_one(key);
+        let hash = hash(key);
         let changed = overlays.find_map(|Self { bytes, changes }| {
             let change = changes.find(hash, |it| it.hash == hash && it.key(bytes) == key)?;
             Some(change.value(bytes))

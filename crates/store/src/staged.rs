@@ -8,12 +8,14 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::{Changes, Overlay, Read, Rows, Store, StoreError};
+use crate::filter::{Filter, Filters};
+use crate::{Changes, FilterLimits, Overlay, Read, Rows, Store, StoreError};
 
 pub struct StagedStore {
     disk: Arc<dyn Store>,
     current: Mutex<Snapshot>,
-    flushing: Mutex<()>,
+    /// Locked for the whole of a flush.
+    filters: Mutex<Filters>,
 }
 
 #[derive(Clone)]
@@ -23,7 +25,21 @@ struct Snapshot {
     flushed: Arc<Flushed>,
 }
 
-type DiskSnapshot<'a> = Box<dyn Read + Send + Sync + 'a>;
+struct DiskSnapshot<'a> {
+    rows: Box<dyn Read + Send + Sync + 'a>,
+    filter: Option<Arc<Filter>>,
+}
+
+impl Read for DiskSnapshot<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        let is_absent = self.filter.as_ref().is_some_and(|filter| filter.rules_out(key));
+        if is_absent { Ok(None) } else { self.rows.get(key) }
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
+        self.rows.scan(keys)
+    }
+}
 
 self_cell::self_cell! {
     /// The disk as the last flush left it.
@@ -35,16 +51,16 @@ self_cell::self_cell! {
 }
 
 impl Flushed {
-    fn of(disk: &Arc<dyn Store>) -> Arc<Self> {
-        Arc::new(Self::new(disk.clone(), |disk| disk.snapshot()))
+    fn of(disk: &Arc<dyn Store>, filter: Option<Arc<Filter>>) -> Arc<Self> {
+        Arc::new(Self::new(disk.clone(), |disk| DiskSnapshot { rows: disk.snapshot(), filter }))
     }
 }
 
 impl StagedStore {
     /// Others may go on writing to `disk`, but only under keys that are neither staged nor read here.
-    pub fn new(disk: Arc<dyn Store>) -> Self {
-        let current = Snapshot { overlays: Vec::new(), flushed: Flushed::of(&disk) };
-        Self { disk, current: current.into(), flushing: Mutex::default() }
+    pub fn new(disk: Arc<dyn Store>, filter: FilterLimits) -> Self {
+        let current = Snapshot { overlays: Vec::new(), flushed: Flushed::of(&disk, None) };
+        Self { disk, current: current.into(), filters: Filters::new(filter).into() }
     }
 
     /// A point read is cheap. A scan also costs a look at all that is staged.
@@ -76,7 +92,7 @@ impl StagedStore {
     /// Writes all that is staged, if anything is, together with whatever `amend` adds. Staging and
     /// reading go on meanwhile.
     pub fn flush(&self, amend: impl FnOnce(&mut Changes)) -> Result<(), StoreError> {
-        let _one_at_a_time = lock(&self.flushing);
+        let mut filters = lock(&self.filters);
         let due = lock(&self.current).overlays.clone();
         let mut changes = match &due[..] {
             [] => return Ok(()),
@@ -89,7 +105,8 @@ impl StagedStore {
         };
         amend(&mut changes);
         self.disk.write(&changes)?;
-        let mut flushed = Flushed::of(&self.disk);
+        let filter = filters.after_write(&changes, &*self.disk.snapshot())?;
+        let mut flushed = Flushed::of(&self.disk, filter);
         let mut current = lock(&self.current);
         current.overlays.drain(..due.len());
         // So that the old one is released outside the lock.
@@ -106,7 +123,7 @@ impl Read for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
         Overlay::get(
             self.overlays.iter().rev().map(Arc::as_ref),
-            &**self.flushed.borrow_dependent(),
+            self.flushed.borrow_dependent(),
             key,
         )
     }

@@ -5,9 +5,13 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use harbourline_store::{
-    Changes, MemoryStore, Read, RocksStore, Row, StagedStore, Store, Transaction,
+    Changes, FilterLimits, MemoryStore, Read, RocksStore, Row, StagedStore, Store, Transaction,
 };
 use proptest::prelude::*;
+
+/// So small that a few steps see filters built, outgrown and given up.
+const FILTER: FilterLimits =
+    FilterLimits { tables: &[2, 0, 3], first_keys: 2, most_keys: 8, scanned_per_write: 3 };
 
 fn key() -> impl Strategy<Value = Vec<u8>> {
     prop::collection::vec(0..4u8, 1..3)
@@ -49,7 +53,7 @@ proptest! {
     ) {
         let directory = tempfile::tempdir().unwrap();
         let disk = Arc::new(RocksStore::open(directory.path()).unwrap());
-        let (staged, model) = (StagedStore::new(disk.clone()), MemoryStore::default());
+        let (staged, model) = (StagedStore::new(disk.clone(), FILTER), MemoryStore::default());
         let see = |reader: &dyn Read| (look(reader, &from, &until), look(reader, &[], &[9]));
         let stage = |changes: &Changes| {
             let mut transaction = Transaction::new(staged.snapshot());
@@ -89,7 +93,7 @@ proptest! {
 
 #[test]
 fn a_row_that_comes_and_goes_between_two_flushes_never_reaches_the_disk() {
-    let staged = StagedStore::new(Arc::new(MemoryStore::default()));
+    let staged = StagedStore::new(Arc::new(MemoryStore::default()), FILTER);
     let mut first = Transaction::new(staged.snapshot());
     first.insert(b"flight", b"waiting");
     first.insert(b"trade", b"pending");

@@ -41,7 +41,8 @@ impl Step<'_> {
                 let undo = Undo { front: before.front, lots: before.lots, consumed_lots };
                 UNDO.put(&mut self.db, &(account.clone(), at), &undo);
             }
-            self.changed.extend([Resource::Funds(account.clone()), Resource::Room(account)]);
+            let resources = [Resource::Funds(account.clone()), Resource::Room(account)];
+            self.changed.extend(resources.into_iter().filter(|it| self.queues.has_waiters(it)));
         }
         for label in labels(trade, self.context) {
             LOT_LABELS.put(&mut self.db, &label, &());

@@ -54,7 +54,7 @@ pub fn labels(trade: &Part, context: &Context) -> Vec<(Instrument, LotLabel)> {
 }
 
 /// Something of which committed state has only so much.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Resource {
     /// An account's balance. A credit counts only once it has committed, so one leg cannot spend
     /// what another brings.

@@ -9,12 +9,14 @@
 
 use std::collections::BTreeMap;
 
+use hashbrown::HashMap;
 use ledger::Offset;
 
 use super::needs::Resource;
 
+/// Never iterated.
 #[derive(Default)]
-pub struct Queues(BTreeMap<Resource, Queue>);
+pub struct Queues(HashMap<Resource, Queue>);
 
 #[derive(Default)]
 struct Queue {
@@ -40,8 +42,8 @@ impl Queues {
         queue.supply = supply;
     }
 
-    /// Those behind move up at the next [`Queues::review`].
-    pub fn leave(&mut self, resource: &Resource, flight: Offset) {
+    /// Returns whether any flight is waiting. Those move up at the next [`Queues::review`].
+    pub fn leave(&mut self, resource: &Resource, flight: Offset) -> bool {
         let queue = self.0.get_mut(resource).expect("a flight leaves only what it has joined");
         let need = queue.needs.remove(&flight).expect("a flight leaves only once");
         if queue.blocked_from.is_none_or(|blocked| flight < blocked) {
@@ -49,7 +51,9 @@ impl Queues {
         }
         if queue.needs.is_empty() {
             self.0.remove(resource);
+            return false;
         }
+        queue.blocked_from.is_some()
     }
 
     pub fn is_granted(&self, resource: &Resource, flight: Offset) -> bool {

@@ -34,8 +34,9 @@ impl Step<'_> {
     /// Takes a flight out of its queues, which are then due a [`Step::review`].
     pub(super) fn release(&mut self, flight: &mut Flight) {
         for resource in std::mem::take(&mut flight.needs).into_keys() {
-            self.queues.leave(&resource, flight.requested_at);
-            self.changed.insert(resource);
+            if self.queues.leave(&resource, flight.requested_at) {
+                self.changed.insert(resource);
+            }
         }
     }
 
