@@ -11,6 +11,7 @@ mod history;
 mod holdings;
 mod instructions;
 mod mandates;
+pub mod outline;
 mod receipts;
 
 use std::time::Duration;

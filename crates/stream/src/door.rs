@@ -41,6 +41,14 @@ pub enum Work {
     Prepared,
 }
 
+/// Work that has yet to be made into a submission.
+pub struct Outline {
+    pub recipients: Vec<MemberId>,
+    /// The same each time that this work is offered.
+    pub mark: OnceTag,
+    pub work: Work,
+}
+
 /// Why the door is shut, and the longest that the caller should be told to wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shut {
@@ -73,6 +81,10 @@ impl Gate {
     fn set(&mut self, now: Duration, per_s: Option<u32>) {
         self.leak(now);
         self.per_s = per_s.map(|per_s| per_s.max(1).into());
+    }
+
+    fn may_stop(&self, work: Work) -> bool {
+        work != Work::Preparing || self.is_swamped
     }
 
     fn has_room(&self, lead: Duration) -> bool {
@@ -150,20 +162,41 @@ impl Door {
     ) -> Result<(), Shut> {
         let recipients = submission.parts.iter().map(|(member, _)| *member);
         let answer =
-            (self.hears(now, recipients.filter(|_| work != Work::Preparing))).and_then(|()| {
-                self.pass_gates(now, submission, work, is_full).map_err(Shut::Overloaded)
+            self.hears(now, recipients.filter(|_| work != Work::Preparing)).and_then(|()| {
+                let is_recipient = |member| submission.parts.iter().any(|(it, _)| *it == member);
+                let gates = self.find_room(now, is_recipient, submission.once, work, is_full)?;
+                // What a gate may not stop takes room from new work, but not from its own trade's request.
+                let is_charged =
+                    |it: &&mut Gate| it.may_stop(work) || it.has_room(LEAD_OF_NEW_WORK);
+                gates.into_iter().filter(is_charged).for_each(|gate| gate.ahead += 1.0);
+                Ok(())
             });
         match (submission.once, answer) {
             (None, _) => {}
             (Some(tag), Ok(())) => self.refused.iter_mut().for_each(|tags| _ = tags.remove(&tag)),
-            (Some(tag), Err(_)) => {
-                if self.refused[0].len() == REFUSALS_PER_GENERATION {
-                    self.refused[1] = std::mem::take(&mut self.refused[0]);
-                }
-                self.refused[0].insert(tag);
-            }
+            (Some(tag), Err(_)) => self.remember_refusal(tag),
         }
         answer
+    }
+
+    /// Whether a [glance](Self::glance) could stop anything.
+    pub fn is_pacing(&self) -> bool {
+        self.gates.values().chain([&self.own_gate]).any(|gate| gate.per_s.is_some())
+    }
+
+    /// Stops what a pace would stop at [`Self::admit`], before it has been paid for. What passes is
+    /// charged nothing, and must still be admitted.
+    pub fn glance(&mut self, now: Duration, outline: &Outline) -> Result<(), Shut> {
+        let is_recipient = |member| outline.recipients.contains(&member);
+        let room = self.find_room(now, is_recipient, Some(outline.mark), outline.work, false);
+        room.map(drop).inspect_err(|_| self.remember_refusal(outline.mark))
+    }
+
+    fn remember_refusal(&mut self, tag: OnceTag) {
+        if self.refused[0].len() == REFUSALS_PER_GENERATION {
+            self.refused[1] = std::mem::take(&mut self.refused[0]);
+        }
+        self.refused[0].insert(tag);
     }
 
     /// Fails if one of `members` is silent.
@@ -180,37 +213,33 @@ impl Door {
         })
     }
 
-    fn pass_gates(
+    /// Returns the gates that the work must pass, if none of them stops it.
+    fn find_room(
         &mut self,
         now: Duration,
-        submission: &Submission,
+        is_recipient: impl Fn(MemberId) -> bool,
+        tag: Option<OnceTag>,
         work: Work,
         is_full: bool,
-    ) -> Result<(), Duration> {
+    ) -> Result<Vec<&mut Gate>, Shut> {
         let is_repeat = |tag| self.refused.iter().any(|tags| tags.contains(&tag));
         let lead = match work {
-            _ if submission.once.is_some_and(is_repeat) => LEAD_OF_REPEATS,
+            _ if tag.is_some_and(is_repeat) => LEAD_OF_REPEATS,
             Work::New => LEAD_OF_NEW_WORK,
             Work::Preparing | Work::Prepared => LEAD_OF_PREPARED_WORK,
         };
         if is_full {
-            return Err(self.own_gate.stop(now));
+            return Err(Shut::Overloaded(self.own_gate.stop(now)));
         }
-        let gates = self.gates.iter_mut().filter(|(reader, _)| {
-            submission.parts.binary_search_by_key(*reader, |(member, _)| *member).is_ok()
-        });
+        let gates = self.gates.iter_mut().filter(|(reader, _)| is_recipient(**reader));
         let mut gates: Vec<_> = gates.map(|(_, gate)| gate).collect();
         gates.extend(self.own_gate.per_s.is_some().then_some(&mut self.own_gate));
         gates.iter_mut().for_each(|gate| gate.leak(now));
-        let may_stop = |gate: &Gate| work != Work::Preparing || gate.is_swamped;
-        let shut = gates.iter_mut().filter(|gate| may_stop(gate) && !gate.has_room(lead));
-        if let Some(longest) = shut.map(|gate| gate.stop(now)).max() {
-            return Err(longest);
+        let shut = gates.iter_mut().filter(|gate| gate.may_stop(work) && !gate.has_room(lead));
+        match shut.map(|gate| gate.stop(now)).max() {
+            Some(longest) => Err(Shut::Overloaded(longest)),
+            None => Ok(gates),
         }
-        // What a gate may not stop takes room from new work, but not from its own trade's request.
-        gates.retain(|gate| may_stop(gate) || gate.has_room(LEAD_OF_NEW_WORK));
-        gates.into_iter().for_each(|gate| gate.ahead += 1.0);
-        Ok(())
     }
 }
 

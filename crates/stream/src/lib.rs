@@ -21,7 +21,7 @@ pub mod wire;
 
 pub use addresses::Addresses;
 pub use attendance::Attendance;
-pub use door::{Shut, Work};
+pub use door::{Outline, Shut, Work};
 pub use link::{Receiver, Sender, connect, connect_near};
 pub use log::*;
 pub use outbox::{Busy, Outbox};

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
-    Addresses, Attendance, Batch, Busy, Event, MemberId, Outbox, Pass, Route, Shut, Start,
+    Addresses, Attendance, Batch, Busy, Event, MemberId, Outbox, Outline, Pass, Route, Shut, Start,
     Submission, Subscription, TICK, Timestamp, Work,
 };
 
@@ -163,6 +163,11 @@ impl Sender {
     /// See [`Outbox::hears`].
     pub fn hears(&self, members: &[MemberId]) -> Result<(), Shut> {
         self.link.outbox().hears(self.link.now(), members)
+    }
+
+    /// See [`Outbox::glance`].
+    pub fn glance(&self, outline: impl FnOnce() -> Option<Outline>) -> Result<(), Shut> {
+        self.link.outbox().glance(self.link.now(), outline)
     }
 
     /// See [`Outbox::admit`].

@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::door::Door;
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
-use crate::{Batch, MemberId, Route, Shut, Submission, Timestamp, Work};
+use crate::{Batch, MemberId, Outline, Route, Shut, Submission, Timestamp, Work};
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
 const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
@@ -143,6 +143,16 @@ impl Outbox {
     ) -> Result<(), Shut> {
         let is_full = self.reaches_leader() && self.is_full(Lane::Starts);
         self.door.admit(now, submission, work, is_full)
+    }
+
+    /// Turns work away early, if [`Self::admit`] would. `outline` is asked only while there is a pace.
+    pub fn glance(
+        &mut self,
+        now: Duration,
+        outline: impl FnOnce() -> Option<Outline>,
+    ) -> Result<(), Shut> {
+        let outline = self.door.is_pacing().then(outline).flatten();
+        outline.map_or(Ok(()), |outline| self.door.glance(now, &outline))
     }
 
     /// Whether these members are all keeping up, for work that waits for them before it can be sent.

@@ -13,6 +13,9 @@ const PACE_FROM: Duration = Duration::from_millis(250);
 const AIM: Duration = Duration::from_millis(100);
 /// Fewer than this are no overload, however slowly they go.
 const PACE_FROM_WAITING: usize = 128;
+/// So many are taken to be on their way. Otherwise a log that is slow to sync would seem to have a line
+/// however little it was sent, and the pace would fall for ever.
+const UNDER_WAY: usize = 32;
 const CORRECT_WITHIN: Duration = Duration::from_millis(500);
 /// A reader makes room a batch at a time.
 const SMOOTH_OVER: Duration = Duration::from_millis(300);
@@ -31,7 +34,7 @@ impl OwnPace {
         let elapsed = status.time.since(std::mem::replace(&mut self.judged_at, status.time));
         self.taken_per_s = (self.taken_per_s * SMOOTH_OVER.as_secs_f64() + taken as f64)
             / (SMOOTH_OVER + elapsed).as_secs_f64();
-        let wait_s = waiting as f64 / self.taken_per_s.max(1.0);
+        let wait_s = waiting.saturating_sub(UNDER_WAY) as f64 / self.taken_per_s.max(1.0);
         let is_overloaded = waiting >= PACE_FROM_WAITING && wait_s >= PACE_FROM.as_secs_f64();
         if status.is_holding && (is_overloaded || status.time < self.paced_until) {
             self.paced_until = status.time.plus(RELEASE_AFTER);

@@ -14,7 +14,7 @@ use rand::CryptoRng;
 use seal::{Authority, Contribution, Draft, Opened, Sealed, Terms};
 use stream::{Class, MemberId, Shut, Submission, Work};
 
-use super::{Answer, Desk, check_size, missing_key};
+use super::{Answer, Desk, check_size, missing_key, outline};
 use crate::Notice;
 use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, INSTRUCTIONS, Instructed, SIDES, Side, TRADES};
 
@@ -85,17 +85,7 @@ impl Errand {
         };
         let Err(shut) = door(work) else { return Ok(()) };
         self.was_not_sent();
-        // Which node is not said: a coordinator's user does not know whom the trade needs.
-        let (code, what) = match shut {
-            Shut::Silent(_) => (
-                Code::NodeSilent,
-                "A node that the trade needs is not keeping up, so this send did not go out",
-            ),
-            Shut::Overloaded(_) => {
-                (Code::Overloaded, "The ledger cannot take more now, so this send did not go out")
-            }
-        };
-        Err(Problem::new(code, what).retry_after(shut.retry_after(rng)))
+        Err(outline::refusal(shut, rng))
     }
 
     fn new(key: &TradeKey, expires_at: Offset, task: Task) -> Self {

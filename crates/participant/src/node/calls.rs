@@ -13,6 +13,8 @@ use crate::{Desk, DeskError, Errand, MandateChange, Progress, Topic};
 
 /// An expiry passes without touching any topic, so a waiting call also looks this often.
 pub const LOOK_AGAIN: Duration = Duration::from_millis(250);
+/// Under overload, thousands of coordinations wait for sides that have been turned away.
+const LOOK_AGAIN_WHEN_OLD: Duration = Duration::from_secs(1);
 /// A call that has waited this long on an offset that stands still is sent to try elsewhere.
 pub const MAX_STANDSTILL: Duration = Duration::from_secs(3);
 /// How often a party without updates is told how far its node has read.
@@ -39,6 +41,7 @@ impl Shared {
     pub async fn run_errand(&self, errand: &mut Errand, until: Until) -> Result<Progress, Problem> {
         let mut listener = self.signals.listen(Topic::Trade(errand.key().clone()));
         let (mut offset, mut moved_at) = (Offset::ZERO, Instant::now());
+        let began = moved_at;
         loop {
             let was_sent = errand.was_sent();
             let progress = self.ask(|desk| desk.advance(errand, &mut rand::rng()));
@@ -65,7 +68,7 @@ impl Shared {
                     "The node is not hearing from the log",
                 ));
             }
-            listener.wait(LOOK_AGAIN).await;
+            listener.wait((began.elapsed() / 4).clamp(LOOK_AGAIN, LOOK_AGAIN_WHEN_OLD)).await;
         }
     }
 

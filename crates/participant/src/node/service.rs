@@ -20,6 +20,7 @@ use super::calls::Until;
 use super::exchange;
 use super::metrics::refused;
 use super::shared::Shared;
+use crate::desk::outline;
 use crate::{Cursor, Desk, Errand, Holdings};
 
 /// Calls in progress, streams and unattended coordinations together.
@@ -108,6 +109,7 @@ impl Service {
     async fn take_submit_sealed(&self, caller: Caller, body: v1::SubmitSealedRequest) -> Taken {
         let submitter = caller.acting_for(&body.submitter)?;
         let sealed = Sealed::decode(&body.sealed)?;
+        self.shared.glance(|_| outline::of_sealed(&sealed))?;
         let errand = self.shared.ask(|desk| desk.submit_sealed(&submitter, sealed))?;
         self.run(errand, until(body.wait, Until::Taken)).await
     }
@@ -117,6 +119,7 @@ impl Service {
         let (until, given) =
             (until(body.wait, Until::Sequenced), (body.expires_at, body.settle_by));
         let instruction = Instruction::try_from(body)?;
+        self.shared.glance(|context| outline::of_instruction(&instruction, context))?;
         let errand = self.shared.ask(|desk| desk.instruct(instruction, term(given, desk)?))?;
         self.run(errand, until).await
     }

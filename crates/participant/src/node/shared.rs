@@ -17,6 +17,7 @@ use super::flusher::Flusher;
 use super::reconciliation::Reconciliation;
 use super::signals::Signals;
 use super::sweeper::Sweeper;
+use crate::desk::outline;
 use crate::{Context, Desk, DeskError, State};
 
 const NOT_READY_DELAY: Duration = Duration::from_millis(200);
@@ -147,6 +148,17 @@ impl Shared {
     /// A node that is not serving says so when it is asked to [send](Self::send).
     pub fn admit(&self, submission: &Submission, work: stream::Work) -> Result<(), stream::Shut> {
         self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.admit(submission, work))
+    }
+
+    /// Turns a call away before any work is done on it, if the door would do so afterwards.
+    pub fn glance(
+        &self,
+        outline: impl FnOnce(&Context) -> Option<stream::Outline>,
+    ) -> Result<(), Problem> {
+        let serving = self.serving()?;
+        let context = serving.context.read().clone();
+        let passed = serving.link.glance(|| outline(&context));
+        passed.map_err(|shut| outline::refusal(shut, &mut rand::rng()))
     }
 
     pub fn hears(&self, members: &[stream::MemberId]) -> Result<(), stream::Shut> {

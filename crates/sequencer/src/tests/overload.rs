@@ -237,6 +237,22 @@ fn work_that_others_have_prepared_goes_before_new_work_and_that_before_retries()
 }
 
 #[test]
+fn a_glance_uses_up_no_room_and_stops_only_what_the_door_would() {
+    let mut market = Market::new();
+    market.offer(2 * CAPACITY_PER_S * 3, 0..3000, SENDERS, true);
+    market.run_until(3000);
+    let now = market.world.now + Duration::from_secs(1);
+    let outbox = &mut market.world.members[WITNESS + 1].outbox;
+    let passes = |outbox: &mut stream::Outbox, reader, number: u128| {
+        let (recipients, mark) = (vec![stream::MemberId(reader)], OnceTag((!number).to_le_bytes()));
+        outbox.glance(now, || Some(stream::Outline { recipients, mark, work: Work::New })).is_ok()
+    };
+    assert!((0..10_000).all(|number| passes(outbox, 2, number)));
+    while outbox.admit(now, &submission(Class::Starts, "", &[2]), Work::New).is_ok() {}
+    assert!(!passes(outbox, 2, 0) && passes(outbox, 3, 1));
+}
+
+#[test]
 fn a_reader_whose_stream_stops_for_a_moment_is_not_taken_for_an_overloaded_one() {
     let mut market = Market::new();
     market.offer(CAPACITY_PER_S, 0..4000, SENDERS, true);
