@@ -44,10 +44,9 @@ pub(crate) fn deal_out(cluster: &Cluster, nodes: &[&Node]) -> Result<(), Cluster
         if data_dir.exists() {
             fs::remove_dir_all(&data_dir).map_err(ClusterError::io("delete", &data_dir))?;
         }
-        rename(
-            &cluster.node_dir(&node.name),
-            &cluster.node_file_anywhere(node).with_file_name(""),
-        )?;
+        let folder = cluster.node_dir_anywhere(node);
+        files::create_folder(&folder.with_file_name(""))?;
+        rename(&cluster.node_dir(&node.name), &folder)?;
     }
     let emptied = cluster.dir.join("nodes");
     fs::remove_dir(&emptied).map_err(ClusterError::io("delete", &emptied))

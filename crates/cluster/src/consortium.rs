@@ -127,6 +127,12 @@ impl LocalParticipant {
     }
 }
 
+impl ParticipantPlan {
+    pub(crate) fn parsed_parties(&self) -> Result<Vec<Party>, Problem> {
+        self.parties.iter().map(|party| party.parse()).collect()
+    }
+}
+
 impl ReplicaPlan {
     pub(crate) fn local(loopback: &mut Loopback) -> Result<Self, ClusterError> {
         Ok(Self { machine: None, api: loopback.take()?, health: loopback.take()? })
@@ -155,20 +161,8 @@ impl Consortium {
         instruments: impl IntoIterator<Item = InstrumentPlan>,
     ) -> Result<Self, ClusterError> {
         let mut loopback = Loopback::draw();
-        let mut consortium = Self {
-            decision_timeout_ms: DEFAULT_DECISION_TIMEOUT_MS,
-            objects: None,
-            backup_interval_ms: default_backup_interval_ms(),
-            history_seconds: participant::Config::default_history_seconds(),
-            reconcile_interval_ms: participant::Config::default_reconcile_interval_ms(),
-            retention: Retention::default(),
-            machines: Vec::new(),
-            object_servers: Vec::new(),
-            sequencers: Vec::new(),
-            mediators: Vec::new(),
-            participants: Vec::new(),
-            instruments: instruments.into_iter().collect(),
-        };
+        let mut consortium =
+            Self { instruments: instruments.into_iter().collect(), ..Self::empty() };
         for _ in 0..sequencers {
             let (address, health) = (loopback.take()?, loopback.take()?);
             consortium.sequencers.push(ServerPlan { machine: None, address, health });
@@ -183,6 +177,23 @@ impl Consortium {
             consortium.participants.push(ParticipantPlan { name, parties, replicas });
         }
         consortium.checked()
+    }
+
+    pub(crate) fn empty() -> Self {
+        Self {
+            decision_timeout_ms: DEFAULT_DECISION_TIMEOUT_MS,
+            objects: None,
+            backup_interval_ms: default_backup_interval_ms(),
+            history_seconds: participant::Config::default_history_seconds(),
+            reconcile_interval_ms: participant::Config::default_reconcile_interval_ms(),
+            retention: Retention::default(),
+            machines: Vec::new(),
+            object_servers: Vec::new(),
+            sequencers: Vec::new(),
+            mediators: Vec::new(),
+            participants: Vec::new(),
+            instruments: Vec::new(),
+        }
     }
 
     /// Sequencers, then mediators, then participants, then object servers.
@@ -241,6 +252,14 @@ impl Consortium {
     pub(crate) fn checked(self) -> Result<Self, ClusterError> {
         let placed = self.placed().map_err(ClusterError::config)?;
         placed.check().map(|()| placed)
+    }
+
+    /// As [`Self::checked`], for some participants and their machines, without the rest of a consortium.
+    pub(crate) fn checked_apart(self) -> Result<Self, ClusterError> {
+        let placed = self.placed().map_err(ClusterError::config)?;
+        let checked = placed.check_names().and_then(|()| placed.check_all_are_placed());
+        checked.and_then(|()| placed.check_addresses()).map_err(ClusterError::config)?;
+        Ok(placed)
     }
 
     fn check(&self) -> Result<(), ClusterError> {

@@ -63,8 +63,13 @@ pub(crate) fn create_folder(path: &Path) -> Result<(), ClusterError> {
     fs::create_dir_all(path).map_err(ClusterError::io("create", path))
 }
 
+/// Those above it that are missing are private too.
 pub(crate) fn create_private_folder(path: &Path) -> Result<(), ClusterError> {
-    DirBuilder::new().mode(0o700).create(path).map_err(ClusterError::io("create", path))
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .map_err(ClusterError::io("create", path))
 }
 
 /// Makes a tree survive a loss of power. Syncing once all is written, and from several threads,

@@ -9,23 +9,18 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use api::token::{Claims, Parties, TokenKey};
-use client::Profile;
 use commit::{Member, Roster};
 use envelope::{PublicKeys, SecretKeys, Seed};
-use ledger::{Party, Problem};
-use seal::{Directory, Listing, Registry, SealingKey};
-use shell::{Authority, Credentials, Identity, ObjectStoreConfig, TlsFiles};
+use seal::{Directory, Listing, Registry};
+use shell::{Authority, Credentials, Identity, ObjectStoreConfig, TlsFiles, TlsKey, TlsPublicKey};
 use stream::{MemberId, Timestamp};
 
 use crate::bundle::OWNER_FILE;
 use crate::files::{self, Readers};
 use crate::governance::CONSORTIUM_FILE;
 use crate::node_file::{NodeFile, RoleConfig};
+use crate::secrets::{self, PublicHalf};
 use crate::{Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, Role};
-
-/// For the tokens in the profiles that `init` writes. `harbourline token` issues others.
-pub(crate) const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Every member's traffic passes through a server, while a thousand members may share a machine.
 const SERVER_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
@@ -45,8 +40,10 @@ pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), Cl
     let mut directory = Directory::default();
     let ids = (MemberId::FIRST_PARTICIPANT.0..=u16::MAX).map(MemberId);
     for (id, plan) in ids.zip(&consortium.participants) {
-        members.insert(id, founding.write_participant(id, plan, &Seed::random(&mut rand::rng()))?);
-        directory.parties.extend(parties_of(plan)?.into_iter().map(|party| (party, id)));
+        let public = secrets::write(cluster, plan, &Seed::random(&mut rand::rng()))?;
+        founding.write_participant(id, plan, &public)?;
+        members.insert(id, Member { name: plan.name.clone(), keys: public.keys });
+        directory.parties.extend(plan.parsed_parties()?.into_iter().map(|party| (party, id)));
     }
     for plan in &consortium.instruments {
         let listing = Listing { kind: plan.kind, issuer: plan.issuer.parse()? };
@@ -105,7 +102,6 @@ impl<'a> Founding<'a> {
 
         let clients = Keys::create(self.cluster.dir(), "clients")?;
         clients.public("authority.pem", &self.authority.certificate())?;
-        files::create_private_folder(&self.cluster.dir().join("clients/participants"))?;
         files::create_private_folder(&self.cluster.objects_dir())
     }
 
@@ -168,36 +164,33 @@ impl<'a> Founding<'a> {
         Ok(Member { name: "mediator".to_owned(), keys: SecretKeys::derive(&seed).public() })
     }
 
+    /// All of a participant's folders but its [secrets].
     pub(crate) fn write_participant(
         &self,
         id: MemberId,
         plan: &ParticipantPlan,
-        seed: &Seed,
-    ) -> Result<Member, ClusterError> {
-        let token_key = TokenKey::random(&mut rand::rng());
-        for (node, replica) in self.cluster.replicas_of(&plan.name).zip(&plan.replicas) {
-            let (keys, tls) = self.write_identity(node, member(id))?;
-            let advertised = &replica.api.advertised;
-            let credentials = match advertised.ip() {
-                Some(ip) => self.authority.issue_for_api(&[], &[ip])?,
-                None => self.authority.issue_for_api(&[advertised.host().to_owned()], &[])?,
-            };
-            let (certificate, key) = keys.credentials("api", &credentials)?;
+        public: &PublicHalf,
+    ) -> Result<(), ClusterError> {
+        let nodes = self.cluster.replicas_of(&plan.name).zip(&plan.replicas);
+        for ((node, replica), public) in nodes.zip(&public.replicas) {
+            let (keys, tls) = self.write_certificate(node, member(id), &public.node)?;
+            let certificate =
+                self.authority.certify_for_api(replica.api.advertised.host(), &public.api)?;
             let config = participant::Config {
                 member: id,
                 nearest_sequencer: self.consortium.sequencer_near(node, id.0.into()),
                 sequencers: self.sequencers.clone(),
                 tls,
-                seed: keys.secret("seed", &seed.to_hex())?,
+                seed: secrets::SEED.into(),
                 governance: self.governance,
                 data_dir: "data".into(),
                 history_seconds: self.consortium.history_seconds,
                 reconcile_interval_ms: self.consortium.reconcile_interval_ms,
                 api: participant::ApiConfig {
                     listen: replica.api.listen.to_string(),
-                    certificate,
-                    key,
-                    token_key: keys.secret("token.key", &token_key.to_hex())?,
+                    certificate: keys.public("api.pem", &certificate)?,
+                    key: secrets::API_KEY.into(),
+                    token_key: secrets::TOKEN_KEY.into(),
                     identity_provider: None,
                 },
                 backup: participant::BackupConfig {
@@ -209,28 +202,7 @@ impl<'a> Founding<'a> {
             self.write_node_file(node, &replica.health, RoleConfig::Participant(config))?;
             files::create_private_folder(&self.cluster.data_dir(&node.name))?;
         }
-        self.write_profiles(plan, &token_key)?;
-        Ok(Member { name: plan.name.clone(), keys: SecretKeys::derive(seed).public() })
-    }
-
-    /// They share one sealing key, so that a retry from another profile is known for a retry.
-    fn write_profiles(&self, plan: &ParticipantPlan, key: &TokenKey) -> Result<(), ClusterError> {
-        let sealing_key = SealingKey::random(&mut rand::rng());
-        let write = |path: PathBuf, authority: &str, party: Option<Party>| {
-            let parties = party.clone().map_or(Parties::All, |party| Parties::from_iter([party]));
-            let profile = Profile {
-                endpoints: plan.replicas.iter().map(|it| it.api.advertised.to_string()).collect(),
-                authority: authority.into(),
-                token: key.issue(&Claims::new(parties.clone(), parties, TOKEN_LIFETIME)),
-                sealing_key: sealing_key.clone(),
-                party,
-            };
-            files::create(&path, &profile.to_toml()?, Readers::Owner)
-        };
-        for party in parties_of(plan)? {
-            write(self.cluster.party_profile(party.as_str()), "authority.pem", Some(party))?;
-        }
-        write(self.cluster.participant_profile(&plan.name), "../authority.pem", None)
+        Ok(())
     }
 
     /// Where a participant's backups go, or without a `member`, the archive.
@@ -288,12 +260,24 @@ impl<'a> Founding<'a> {
         node: &Node,
         identity: Identity,
     ) -> Result<(Keys, TlsFiles), ClusterError> {
+        let key = TlsKey::generate()?;
+        let (keys, tls) = self.write_certificate(node, identity, &key.public())?;
+        keys.secret("node.key", &key.pem())?;
+        Ok((keys, tls))
+    }
+
+    fn write_certificate(
+        &self,
+        node: &Node,
+        identity: Identity,
+        key: &TlsPublicKey,
+    ) -> Result<(Keys, TlsFiles), ClusterError> {
         let node_dir = self.cluster.node_dir(&node.name);
         files::create_folder(&node_dir)?;
         let keys = Keys::create(&node_dir, "keys")?;
         let authority = keys.public("authority.pem", &self.authority.certificate())?;
-        let (certificate, key) = keys.credentials("node", &self.authority.issue(identity)?)?;
-        Ok((keys, TlsFiles { authority, certificate, key }))
+        let certificate = keys.public("node.pem", &self.authority.certify(identity, key)?)?;
+        Ok((keys, TlsFiles { authority, certificate, key: secrets::NODE_KEY.into() }))
     }
 
     fn write_node_file(
@@ -320,11 +304,7 @@ fn member(id: MemberId) -> Identity {
     Identity::Member(id.0)
 }
 
-fn parties_of(plan: &ParticipantPlan) -> Result<Vec<Party>, Problem> {
-    plan.parties.iter().map(|party| party.parse()).collect()
-}
-
-/// A folder that only its owner can enter. Each method returns a path relative to its parent.
+/// A folder that only its owner can enter. A path that it returns is relative to its parent.
 struct Keys {
     parent: PathBuf,
     name: &'static Path,
@@ -344,14 +324,13 @@ impl Keys {
         self.write(file, content, Readers::Anyone)
     }
 
-    /// The certificate's path, and the key's.
     fn credentials(
         &self,
         stem: &str,
         Credentials { certificate, key }: &Credentials,
-    ) -> Result<(PathBuf, PathBuf), ClusterError> {
-        let certificate = self.public(&format!("{stem}.pem"), certificate)?;
-        Ok((certificate, self.secret(&format!("{stem}.key"), key)?))
+    ) -> Result<(), ClusterError> {
+        self.public(&format!("{stem}.pem"), certificate)?;
+        self.secret(&format!("{stem}.key"), key).map(drop)
     }
 
     fn write(&self, file: &str, content: &str, readers: Readers) -> Result<PathBuf, ClusterError> {

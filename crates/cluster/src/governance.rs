@@ -16,11 +16,11 @@ use seal::{Change, Governor, Listing, Standing};
 use shell::{DataDir, TlsFiles};
 use stream::Event;
 
-pub use self::admission::Placement;
+pub use self::admission::Application;
 pub use self::rotation::{NewKeys, new_keys};
 use crate::bundle::OWNER_FILE;
 use crate::files::{self, Readers};
-use crate::layout::CLUSTER_FILE;
+use crate::layout::{CLUSTER_FILE, NODE_FILE};
 use crate::supervisor::POLL_INTERVAL;
 use crate::{Cluster, ClusterError, Consortium, InstrumentPlan, Role};
 
@@ -198,7 +198,7 @@ impl Governance {
 
     /// For a change that cannot do without a node's file. It holds no secret.
     fn node_file(&self, node: &str) -> Result<PathBuf, ClusterError> {
-        let file = self.cluster.node_file_anywhere(self.cluster.node(node)?);
+        let file = self.cluster.node_dir_anywhere(self.cluster.node(node)?).join(NODE_FILE);
         if !file.exists() {
             let path = file.display();
             return Err(ClusterError::config(format!(

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ClusterError, Consortium, InstrumentPlan, Machine, files, init};
 
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
+pub(crate) const NODE_FILE: &str = "node.toml";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -159,13 +160,13 @@ impl Cluster {
     }
 
     pub fn node_file(&self, node: &str) -> PathBuf {
-        self.node_dir(node).join("node.toml")
+        self.node_dir(node).join(NODE_FILE)
     }
 
     /// In its machine's bundle, if it has one. Only where `init` ran are all bundles at hand.
-    pub(crate) fn node_file_anywhere(&self, node: &Node) -> PathBuf {
+    pub(crate) fn node_dir_anywhere(&self, node: &Node) -> PathBuf {
         let home = node.machine.as_ref().map_or(self.dir.clone(), |it| self.bundle_dir(it));
-        home.join("nodes").join(&node.name).join("node.toml")
+        home.join("nodes").join(&node.name)
     }
 
     /// The node's data disk. Its keys, configuration and log are outside it.

@@ -22,6 +22,7 @@ mod node;
 mod node_file;
 mod pid_file;
 mod process;
+mod secrets;
 mod service;
 mod spread;
 mod supervisor;
@@ -36,7 +37,7 @@ pub use consortium::{
 pub use detached::{NodeStatus, down, restart, status, up};
 pub use endpoint::{Address, Endpoint};
 pub use error::ClusterError;
-pub use governance::{Governance, Made, NewKeys, Placement, new_keys};
+pub use governance::{Application, Governance, Made, NewKeys, new_keys};
 pub use init::{init, init_disposable};
 pub use layout::{Cluster, Node, Participant, Role};
 pub use ledger::InstrumentKind;

@@ -72,9 +72,7 @@ impl Consortium {
         if self.machines.is_empty() {
             return Ok(());
         }
-        if let Some(Node { name, .. }) = self.nodes().iter().find(|it| it.machine.is_none()) {
-            return Err(format!("{name} has no `machine`. Say where every node runs."));
-        }
+        self.check_all_are_placed()?;
         match &self.objects {
             Some(ObjectStoreConfig::S3 { .. }) => Ok(()),
             Some(ObjectStoreConfig::Directory { path }) if path.is_absolute() => Ok(()),
@@ -83,6 +81,13 @@ impl Consortium {
                       absolute path, or add an [[object_server]]."
                 .to_owned()),
         }
+    }
+
+    pub(crate) fn check_all_are_placed(&self) -> Result<(), String> {
+        if let Some(Node { name, .. }) = self.nodes().iter().find(|it| it.machine.is_none()) {
+            return Err(format!("{name} has no `machine`. Say where every node runs."));
+        }
+        Ok(())
     }
 
     /// A sequencer replica in the node's own site. If there are several, `turn` chooses.

@@ -53,6 +53,8 @@ enum Command {
     Token(commands::token::Arguments),
     /// Admit a participant, add a party or an instrument, rotate keys, move a sequencer, or set the timeout
     Govern(commands::govern::Arguments),
+    /// Make a new participant's secrets on its own machine, for governance to admit it
+    Apply(commands::apply::Arguments),
     /// Make a member's next keys on its own machine, for governance to announce
     NewKeys(commands::new_keys::Arguments),
 
@@ -126,6 +128,7 @@ impl Command {
             Self::Targets(arguments) => commands::targets::run(arguments, output),
             Self::Token(arguments) => commands::token::run(arguments, output),
             Self::Govern(arguments) => commands::govern::run(arguments, output),
+            Self::Apply(arguments) => commands::apply::run(arguments, output),
             Self::NewKeys(arguments) => commands::new_keys::run(arguments, output),
 
             // Using the ledger.

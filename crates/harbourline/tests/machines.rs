@@ -99,6 +99,15 @@ impl Estate {
         self.services.insert(machine.to_owned(), service.expect("the binary runs"));
     }
 
+    /// Does what `govern` has left to the machines' operators.
+    async fn carry_out(&mut self, made: &serde_json::Value) {
+        for step in made["to_copy"].as_array().expect("a list") {
+            self.update(step["machine"].as_str().expect("a name"));
+        }
+        self.cluster = Cluster::load(self.cluster.dir()).expect("it has been rewritten");
+        self.all_ready().await;
+    }
+
     /// Copies what governance has made for a machine over its bundle, and runs it afresh.
     fn update(&mut self, machine: &str) {
         if let Some(mut service) = self.services.remove(machine) {
@@ -295,7 +304,7 @@ async fn a_replaced_machine_comes_back_by_itself_with_every_commit() {
 }
 
 #[tokio::test]
-async fn governance_changes_an_estate_without_seeing_a_members_new_keys() {
+async fn governance_changes_an_estate_without_seeing_any_new_secret() {
     let mut estate = Estate::start().await;
     estate.replay("first");
     let govern = |estate: &Estate, words: &[&str]| {
@@ -322,19 +331,8 @@ async fn governance_changes_an_estate_without_seeing_a_members_new_keys() {
         fs::copy(estate.node_file(node).0.join("node.toml"), lent.join("node.toml")).unwrap();
     }
     let host = estate.cluster.machines[0].address.rsplit_once('.').unwrap().0.to_owned();
-    let placement = format!(
-        "replicas = [{{ machine = 'south-1', api = 9100, health = 9101 }}]\n\
-         [[machine]]\nname = 'south-1'\naddress = '{host}.77'\nsite = 'south'\n"
-    );
-    fs::write(estate.path("operator/newcomer.toml"), placement).unwrap();
-    let admit = ["admit", "newcomer", "--parties", "newcomer", "--placement", "newcomer.toml"];
-    for change in [&admit[..], &["move-sequencer", "sequencer-0", &format!("{host}.78:9100")]] {
-        for it in govern(&estate, change)["to_copy"].as_array().unwrap() {
-            estate.update(it["machine"].as_str().unwrap());
-        }
-        estate.cluster = Cluster::load(&estate.path("operator")).unwrap();
-        estate.all_ready().await;
-    }
+    let made = govern(&estate, &["move-sequencer", "sequencer-0", &format!("{host}.78:9100")]);
+    estate.carry_out(&made).await;
 
     // This machine's bundle knows nothing of the move, and now nor does its disk.
     let stale = estate.machine_of("sequencer-1");
@@ -342,12 +340,29 @@ async fn governance_changes_an_estate_without_seeing_a_members_new_keys() {
     estate.boot(&stale);
     estate.all_ready().await;
     estate.replay("second");
-    let cash = &estate.cluster.instruments[0].name;
-    let issued = support::trading::fund(&estate.cluster, "newcomer", cash, 5).await;
-    assert_eq!(
-        support::trading::balance(&estate.cluster, "newcomer", cash, issued.offset).await,
-        5
+
+    let applicant = format!(
+        "[[machine]]\nname = 'south-1'\naddress = '{host}.77'\nsite = 'south'\n\
+         [[participant]]\nname = 'newcomer'\nparties = ['newcomer']\n\
+         replicas = [{{ machine = 'south-1', api = 9100, health = 9101 }}]\n"
     );
+    fs::create_dir(estate.path("south-1")).unwrap();
+    fs::write(estate.path("south-1/newcomer.toml"), applicant).unwrap();
+    let applied = estate.on("south-1", &["apply", "newcomer.toml", "--dir", "own"]).output();
+    fs::write(estate.path("operator/application"), applied.unwrap().stdout).unwrap();
+    fs::rename(estate.path("south-1/own/machines/south-1"), estate.path("south-1/bundle")).unwrap();
+    let secrets = files_under(&estate.path("south-1/bundle"));
+    let made = govern(&estate, &["admit", "newcomer", "--application", "application"]);
+    estate.carry_out(&made).await;
+    let known = files_under(&estate.path("operator"));
+    assert_eq!(secrets.len(), 4);
+    assert!(secrets.values().all(|secret| known.values().all(|it| !it.contains(secret.trim()))));
+    govern(&estate, &["add-instrument", "NEW", "--kind", "fund", "--issuer", "newcomer"]);
+    let authority = "clients/authority.pem";
+    fs::copy(estate.path("operator").join(authority), estate.path("south-1/own").join(authority))
+        .unwrap();
+    let mut issue = estate.on("south-1", &["issue", "5", "NEW", "--to", "newcomer"]);
+    success(issue.args(["--profile", "own/clients/newcomer.toml"]));
 }
 
 #[tokio::test]

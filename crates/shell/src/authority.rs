@@ -3,14 +3,13 @@
 use std::fmt;
 use std::fs::OpenOptions;
 use std::io::{self, Write};
-use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PublicKeyData, SignatureAlgorithm,
 };
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +64,39 @@ impl Credentials {
     }
 }
 
+static ALGORITHM: &SignatureAlgorithm = &rcgen::PKCS_ECDSA_P384_SHA384;
+
+/// The secret key of a certificate. The authority need not see it.
+pub struct TlsKey(KeyPair);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct TlsPublicKey(#[serde(with = "hex")] Vec<u8>);
+
+impl TlsKey {
+    pub fn generate() -> Result<Self, NodeError> {
+        KeyPair::generate_for(ALGORITHM).map(Self).map_err(cannot_issue)
+    }
+
+    pub fn pem(&self) -> String {
+        self.0.serialize_pem()
+    }
+
+    pub fn public(&self) -> TlsPublicKey {
+        TlsPublicKey(self.0.der_bytes().to_vec())
+    }
+}
+
+impl PublicKeyData for TlsPublicKey {
+    fn der_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        ALGORITHM
+    }
+}
+
 /// The consortium's certificate authority.
 pub struct Authority {
     certificate: String,
@@ -107,24 +139,25 @@ impl Authority {
     }
 
     pub fn issue(&self, identity: Identity) -> Result<Credentials, NodeError> {
+        let key = TlsKey::generate()?;
+        Ok(Credentials { certificate: self.certify(identity, &key.public())?, key: key.pem() })
+    }
+
+    /// Returns the certificate, as PEM.
+    pub fn certify(&self, identity: Identity, key: &TlsPublicKey) -> Result<String, NodeError> {
         let purposes = match identity {
             Identity::Member(_) => vec![ClientAuth],
             Identity::Sequencer(_) => vec![ClientAuth, ServerAuth],
         };
-        self.sign(identity.to_string(), vec![identity.dns_name()], purposes)
+        self.sign(identity.to_string(), identity.dns_name(), purposes, key)
     }
 
     /// For a participant's public API. It is no use as an [`Identity`].
-    pub fn issue_for_api(
-        &self,
-        names: &[String],
-        ips: &[IpAddr],
-    ) -> Result<Credentials, NodeError> {
-        if let Some(name) = names.iter().find(|name| name.to_lowercase().contains(DOMAIN)) {
-            return Err(cannot_issue(format_args!("{name} is reserved for a node's identity")));
+    pub fn certify_for_api(&self, host: &str, key: &TlsPublicKey) -> Result<String, NodeError> {
+        if host.to_lowercase().contains(DOMAIN) {
+            return Err(cannot_issue(format_args!("{host} is reserved for a node's identity")));
         }
-        let names = names.iter().cloned().chain(ips.iter().map(IpAddr::to_string)).collect();
-        self.sign("Harbourline API".to_owned(), names, vec![ServerAuth])
+        self.sign("Harbourline API".to_owned(), host.to_owned(), vec![ServerAuth], key)
     }
 
     /// Writes `authority.pem`, `node.pem` and `node.key` into `directory`, creating it if need be.
@@ -145,17 +178,16 @@ impl Authority {
     fn sign(
         &self,
         subject: String,
-        names: Vec<String>,
+        name: String,
         purposes: Vec<ExtendedKeyUsagePurpose>,
-    ) -> Result<Credentials, NodeError> {
-        let mut params = CertificateParams::new(names).map_err(cannot_issue)?;
+        key: &TlsPublicKey,
+    ) -> Result<String, NodeError> {
+        let mut params = CertificateParams::new([name]).map_err(cannot_issue)?;
         params.distinguished_name.push(DnType::CommonName, subject);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = purposes;
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate().map_err(cannot_issue)?;
-        let certificate = params.signed_by(&key, &self.issuer).map_err(cannot_issue)?;
-        Ok(Credentials { certificate: certificate.pem(), key: key.serialize_pem() })
+        Ok(params.signed_by(key, &self.issuer).map_err(cannot_issue)?.pem())
     }
 }
 

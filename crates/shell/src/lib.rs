@@ -15,7 +15,7 @@ mod usage;
 
 pub use alarm::Alarm;
 pub use api_tls::ApiTls;
-pub use authority::{Authority, Credentials, Identity};
+pub use authority::{Authority, Credentials, Identity, TlsKey, TlsPublicKey};
 pub use data_dir::DataDir;
 pub use error::NodeError;
 pub use health::Health;

@@ -137,7 +137,7 @@ mod tests {
 
     #[test]
     fn an_api_certificate_cannot_name_a_node() {
-        let names = [Identity::Sequencer(0).dns_name()];
-        assert!(Authority::generate().unwrap().issue_for_api(&names, &[]).is_err());
+        let (name, key) = (Identity::Sequencer(0).dns_name(), crate::TlsKey::generate().unwrap());
+        assert!(Authority::generate().unwrap().certify_for_api(&name, &key.public()).is_err());
     }
 }

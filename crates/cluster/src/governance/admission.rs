@@ -1,114 +1,204 @@
-//! Admitting a participant, which gets all that `init` would have made for it.
+//! Admitting a participant. On machines of its own it first applies, and keeps its secrets there.
 
 use std::fs;
 use std::path::Path;
 
-use envelope::{SecretKeys, Seed};
+use envelope::{PublicKeys, SecretKeys, Seed};
 use ledger::Party;
 use seal::Change;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use shell::Authority;
+use stream::MemberId;
 
 use super::{Governance, Made};
 use crate::files::{self, Readers};
 use crate::founding::Founding;
 use crate::loopback::Loopback;
-use crate::{ClusterError, Machine, NodeFile, ParticipantPlan, ReplicaPlan, RoleConfig, bundle};
+use crate::secrets::{self, PublicHalf};
+use crate::{
+    ClusterError, Consortium, Machine, NodeFile, ParticipantPlan, ReplicaPlan, RoleConfig, bundle,
+    init,
+};
 
-/// Where a new participant runs, written as in the consortium's file.
-#[derive(Deserialize)]
+/// Who would join, and on which machines, written as in the consortium's file.
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Placement {
-    replicas: Vec<ReplicaPlan>,
-    /// Those that the consortium does not have yet.
-    #[serde(rename = "machine", default)]
+struct Applicant {
+    #[serde(rename = "machine")]
     machines: Vec<Machine>,
+    participant: [ParticipantPlan; 1],
 }
 
-impl Placement {
+/// What an applicant sends to governance. It is no secret, but must not be changed on its way.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Application {
+    applicant: Applicant,
+    public: PublicHalf,
+}
+
+impl Application {
+    /// Makes the secrets of the applicant that `file` describes, in a new folder laid out as `init`'s.
+    pub fn make(file: &Path, dir: &Path) -> Result<Self, ClusterError> {
+        let applicant: Applicant = files::read_toml(file)?;
+        let (machines, participants) = (applicant.machines.clone(), applicant.participant.to_vec());
+        let alone = Consortium { machines, participants, ..Consortium::empty() }.checked_apart()?;
+        fs::create_dir(dir).map_err(ClusterError::io("create", dir))?;
+        let cluster = init::describe(&alone, dir, false);
+        let public =
+            secrets::write(&cluster, &alone.participants[0], &Seed::random(&mut rand::rng()))?;
+        bundle::deal_out(&cluster, &Vec::from_iter(&cluster.nodes))?;
+        files::sync_trees(&[dir.to_owned()])?;
+        Ok(Self { applicant, public })
+    }
+
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
         files::read_toml(path)
     }
 
-    /// On this machine, at a loopback address of its own.
-    pub fn local(replicas: usize) -> Result<Self, ClusterError> {
-        let mut loopback = Loopback::draw();
-        let replicas = (0..replicas).map(|_| ReplicaPlan::local(&mut loopback));
-        Ok(Self { replicas: replicas.collect::<Result<_, _>>()?, machines: Vec::new() })
+    pub fn to_toml(&self) -> Result<String, ClusterError> {
+        files::to_toml(self)
     }
 }
 
 impl Governance {
+    /// Leaves certificates and settings in the bundles of the applicant's machines, for it to lay
+    /// over its secrets.
     pub async fn admit(
         &mut self,
         name: &str,
-        parties: Vec<Party>,
-        Placement { replicas, machines }: Placement,
+        application: Application,
     ) -> Result<Made, ClusterError> {
-        let mut next = self.consortium.clone();
-        if next.participants.iter().any(|plan| plan.name == name) {
+        let Application { applicant: Applicant { machines, participant: [plan] }, public } =
+            application;
+        if plan.name != name || plan.replicas.len() != public.replicas.len() {
             return Err(ClusterError::config(format!(
-                "{name} is a member already. Choose another name."
+                "that is not an application by {name}. Check the file."
             )));
         }
-        let hosted = parties.iter().map(Party::to_string).collect();
-        next.participants.push(ParticipantPlan {
+        let next = self.with_participant(plan, machines)?;
+        let (member, made) = self.announce(&next, public.keys).await?;
+        self.equip(next, member, &public).map(|()| made)
+    }
+
+    /// For a cluster on one machine. It makes all that `init` would have.
+    pub async fn admit_here(
+        &mut self,
+        name: &str,
+        parties: &[Party],
+        replicas: usize,
+    ) -> Result<Made, ClusterError> {
+        if !self.cluster.machines.is_empty() {
+            let message = format!(
+                "{name} makes its own keys, with `harbourline apply`. Give what that prints."
+            );
+            return Err(ClusterError::config(message));
+        }
+        let mut loopback = Loopback::draw();
+        let plan = ParticipantPlan {
             name: name.to_owned(),
-            parties: hosted,
-            replicas,
-        });
-        next.machines.extend(machines);
-        let next = next.checked()?;
-        let cluster = self.cluster.as_in(&next);
-        let authority = Authority::load(
-            &self.folder.join("authority.pem"),
-            &self.folder.join("authority.key"),
-        )?;
+            parties: parties.iter().map(Party::to_string).collect(),
+            replicas: (0..replicas)
+                .map(|_| ReplicaPlan::local(&mut loopback))
+                .collect::<Result<_, _>>()?,
+        };
+        let next = self.with_participant(plan.clone(), Vec::new())?;
 
         // The seed is kept from before the log has its keys until the node has it.
         let seed_file = self.folder.join(format!("admitting-{name}.seed"));
         let kept = fs::read_to_string(&seed_file).ok().and_then(|text| text.parse().ok());
         let seed = kept.unwrap_or_else(|| Seed::random(&mut rand::rng()));
-        let (name, keys) = (name.to_owned(), SecretKeys::derive(&seed).public());
-        let change = Change::Admit { name: name.clone(), keys, parties };
-        let member = self.governor.wanted(&change)?.roster.named(&name).expect("it was admitted");
-        let server = next.object_server_of(Some(member)).map(|index| format!("objects-{index}"));
-        let server_file = server.as_ref().map(|server| self.node_file(server)).transpose()?;
         files::replace(&seed_file, &seed.to_hex(), Readers::Owner)?;
+        let (member, made) = self.announce(&next, SecretKeys::derive(&seed).public()).await?;
+
+        let cluster = self.cluster.as_in(&next);
+        let mut profiles = Vec::from_iter(plan.parties.iter().map(|it| cluster.party_profile(it)));
+        profiles.push(cluster.participant_profile(name));
+        profiles.iter().for_each(|profile| drop(fs::remove_file(profile)));
+        let public = secrets::write(&cluster, &plan, &seed)?;
+        files::sync_trees(&profiles)?;
+        self.equip(next, member, &public)?;
+        fs::remove_file(&seed_file).map_err(ClusterError::io("delete", &seed_file))?;
+        Ok(Made { profiles, ..made })
+    }
+
+    /// The consortium with the newcomer as its last participant.
+    fn with_participant(
+        &self,
+        plan: ParticipantPlan,
+        mut machines: Vec<Machine>,
+    ) -> Result<Consortium, ClusterError> {
+        let mut next = self.consortium.clone();
+        if next.participants.iter().any(|other| other.name == plan.name) {
+            return Err(ClusterError::config(format!(
+                "{} is a member already. Choose another name.",
+                plan.name
+            )));
+        }
+        machines.retain(|machine| !next.machines.contains(machine));
+        next.machines.extend(machines);
+        next.participants.push(plan);
+        next.checked()
+    }
+
+    /// Puts the newcomer in the registry, and clears the way for its nodes' folders.
+    async fn announce(
+        &mut self,
+        next: &Consortium,
+        keys: PublicKeys,
+    ) -> Result<(MemberId, Made), ClusterError> {
+        let plan = next.participants.last().expect("the newcomer is the last");
+        let change =
+            Change::Admit { name: plan.name.clone(), keys, parties: plan.parsed_parties()? };
+        let member_in =
+            |registry: &seal::Registry| registry.roster.named(&plan.name).expect("it is admitted");
+        // Before the log has anything, so that a missing file costs nothing.
+        object_server(next, member_in(&self.governor.wanted(&change)?))
+            .map(|it| self.node_file(&it))
+            .transpose()?;
         let offset = self.make(&change).await?;
 
-        let member = self.governor.registry().roster.named(&name).expect("it was admitted");
-        let plan = next.participants.last().expect("it was added");
-        let mut profiles = Vec::from_iter(plan.parties.iter().map(|it| cluster.party_profile(it)));
-        profiles.push(cluster.participant_profile(&name));
-        let nodes = Vec::from_iter(cluster.replicas_of(&name));
-        let folders = Vec::from_iter(
-            nodes.iter().map(|it| cluster.node_file_anywhere(it).with_file_name("")),
-        );
-        // Whatever an earlier attempt left. No node has run on it, as none was ever listed.
-        profiles.iter().for_each(|profile| drop(fs::remove_file(profile)));
-        let drafts = nodes.iter().map(|node| cluster.node_dir(&node.name));
-        drafts.chain(folders.clone()).for_each(|folder| drop(fs::remove_dir_all(folder)));
-
-        files::create_folder(&cluster.dir().join("clients/participants"))?;
-        let founding = Founding::new(&next, &cluster, authority, self.keys.public());
-        founding.write_participant(member, plan, &seed)?;
-        if let Some(file) = &server_file {
-            add_tenants(file, &name, founding.into_tenants())?;
+        let (member, cluster) = (member_in(self.governor.registry()), self.cluster.as_in(next));
+        let mut to_start = Vec::from_iter(object_server(next, member));
+        for node in cluster.replicas_of(&plan.name) {
+            // Whatever an earlier attempt left. No node has run on it, as none was ever listed.
+            let _ = fs::remove_dir_all(cluster.node_dir(&node.name));
+            let _ = fs::remove_dir_all(cluster.node_dir_anywhere(node));
+            to_start.push(node.name.clone());
         }
+        Ok((member, Made { offset, to_start, ..Made::default() }))
+    }
+
+    fn equip(
+        &mut self,
+        next: Consortium,
+        member: MemberId,
+        public: &PublicHalf,
+    ) -> Result<(), ClusterError> {
+        let (cluster, folder) = (self.cluster.as_in(&next), &self.folder);
+        let plan = next.participants.last().expect("the newcomer is the last");
+        let authority =
+            Authority::load(&folder.join("authority.pem"), &folder.join("authority.key"))?;
+        let founding = Founding::new(&next, &cluster, authority, self.keys.public());
+        founding.write_participant(member, plan, public)?;
+        if let Some(server) = object_server(&next, member) {
+            add_tenants(&self.node_file(&server)?, &plan.name, founding.into_tenants())?;
+        }
+        let nodes = Vec::from_iter(cluster.replicas_of(&plan.name));
         if !cluster.machines.is_empty() {
+            bundle::deal_out(&cluster, &nodes)?;
             nodes
                 .iter()
                 .flat_map(|it| &it.machine)
                 .try_for_each(|it| bundle::describe(&cluster, it))?;
-            bundle::deal_out(&cluster, &nodes)?;
         }
-        files::sync_trees(&[folders, profiles.clone()].concat())?;
-        let to_start = server.into_iter().chain(nodes.iter().map(|it| it.name.clone())).collect();
-        self.record(next)?;
-        fs::remove_file(&seed_file).map_err(ClusterError::io("delete", &seed_file))?;
-        Ok(Made { offset, profiles, to_start })
+        files::sync_trees(&Vec::from_iter(nodes.iter().map(|it| cluster.node_dir_anywhere(it))))?;
+        self.record(next)
     }
+}
+
+fn object_server(consortium: &Consortium, member: MemberId) -> Option<String> {
+    consortium.object_server_of(Some(member)).map(|index| format!("objects-{index}"))
 }
 
 /// Lets a participant's replicas into their folder on an object server.

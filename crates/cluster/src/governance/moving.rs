@@ -3,6 +3,7 @@
 use seal::Change;
 
 use super::{Governance, Made};
+use crate::layout::NODE_FILE;
 use crate::{ClusterError, Endpoint, NodeFile, Role, RoleConfig, bundle};
 
 impl Governance {
@@ -32,7 +33,11 @@ impl Governance {
             self.make(&Change::MoveSequencer { replica, address: address.clone() }).await?;
 
         // A node that starts has to find one replica by its file, before it can read of the others.
-        let files = self.cluster.nodes.iter().map(|node| self.cluster.node_file_anywhere(node));
+        let files = self
+            .cluster
+            .nodes
+            .iter()
+            .map(|node| self.cluster.node_dir_anywhere(node).join(NODE_FILE));
         for path in files.filter(|path| path.exists()) {
             let mut file = NodeFile::load(&path)?;
             if let Some(listed) = file.role.sequencers().and_then(|it| it.get_mut(node.replica)) {

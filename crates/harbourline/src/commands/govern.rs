@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use cluster::{Address, ClusterError, Endpoint, Governance, Made, NewKeys, Placement};
+use cluster::{Address, Application, ClusterError, Endpoint, Governance, Made, NewKeys};
 use ledger::{Instrument, InstrumentKind, Party};
 use serde_json::json;
 
@@ -30,18 +30,18 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Admit a participant, and make its keys, its configuration and its clients' profiles
+    /// Admit a participant, with its parties
     Admit {
         name: String,
         /// The parties that it hosts
         #[arg(long, value_name = "PARTY", value_delimiter = ',')]
         parties: Vec<Party>,
-        /// How many replicas it has, in a cluster on one machine
+        /// How many replicas it has
         #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
         replicas: u8,
-        /// Where it runs: its `replicas` and any new `[[machine]]`, as in the consortium's file
-        #[arg(long, value_name = "FILE", conflicts_with = "replicas")]
-        placement: Option<PathBuf>,
+        /// What `harbourline apply` printed on the participant's machine [default: make it all here]
+        #[arg(long, value_name = "FILE", conflicts_with_all = ["replicas", "parties"])]
+        application: Option<PathBuf>,
         #[command(flatten)]
         governed: Governed,
     },
@@ -120,13 +120,12 @@ struct Governed {
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     match arguments.action {
-        Action::Admit { name, parties, replicas, placement, governed } => {
-            let placement = match placement {
-                Some(file) => Placement::load(&file)?,
-                None => Placement::local(replicas.into())?,
-            };
-            let done = format!("{name} is a member");
-            governed.make(&done, output, async |it| it.admit(&name, parties, placement).await)
+        Action::Admit { name, parties, replicas, application, governed } => {
+            let application = application.as_deref().map(Application::load).transpose()?;
+            governed.make(&format!("{name} is a member"), output, async |it| match application {
+                Some(application) => it.admit(&name, application).await,
+                None => it.admit_here(&name, &parties, replicas.into()).await,
+            })
         }
         Action::AddParty { party, host, governed } => {
             let done = format!("{host} hosts {party}");
@@ -188,7 +187,7 @@ impl Governed {
                 };
                 let bundle = cluster.bundle_dir(machine);
                 text += &format!(
-                    "\nFor {name}: copy {} to {machine}, and `run` it afresh.",
+                    "\nFor {name}: copy {} over the bundle on {machine}, and `run` it afresh.",
                     bundle.display()
                 );
                 to_copy.push(json!({ "node": name, "machine": machine, "bundle": bundle }));

@@ -1,6 +1,7 @@
 //! One module for each subcommand, with its `Arguments` and
 //! `fn run(Arguments, Output) -> Result<ExitCode, Failure>`.
 
+pub mod apply;
 pub mod audit;
 pub mod balances;
 pub mod bench;

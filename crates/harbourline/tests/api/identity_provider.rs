@@ -100,8 +100,10 @@ impl Server {
         let authority = shell::Authority::generate().unwrap();
         std::fs::write(folder.join("provider.pem"), authority.certificate()).unwrap();
         let (certificate, key) = (folder.join("server.pem"), folder.join("server.key"));
-        let credentials = authority.issue_for_api(&[], &["127.0.0.1".parse().unwrap()]).unwrap();
-        credentials.write(&certificate, &key).unwrap();
+        let secret = shell::TlsKey::generate().unwrap();
+        let issued = authority.certify_for_api("127.0.0.1", &secret.public()).unwrap();
+        std::fs::write(&certificate, issued).unwrap();
+        std::fs::write(&key, secret.pem()).unwrap();
         let listener = shell::listen("127.0.0.1:0").unwrap();
         let url = format!("https://{}/keys", listener.local_addr().unwrap());
 
