@@ -10,7 +10,6 @@ use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, BufMut, Bytes};
 use futures::stream::{self, Stream, StreamExt};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
 use ledger::{Code, Problem};
 use prost::Message;
 use prost_reflect::{DynamicMessage, MessageDescriptor};
@@ -19,10 +18,8 @@ use tonic::{Status, Streaming};
 use tower::{Service, ServiceExt};
 
 use crate::route::Route;
+use crate::upload::Upload;
 use crate::{JSON, JSON_LINES, json, problem};
-
-/// How long a caller has to send its body.
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A stream that fails this soon, and before its first line, fails with an HTTP status.
 const FIRST_LINE_WAIT: Duration = Duration::from_secs(1);
@@ -33,7 +30,7 @@ const SMALL_BYTES: usize = 16 << 10;
 pub async fn forward<S>(
     ledger: S,
     route: &'static Route,
-    request: Request,
+    request: Request<Upload>,
 ) -> Result<Response, Problem>
 where
     S: Service<Request, Error = Infallible, Response: IntoResponse>,
@@ -69,7 +66,7 @@ where
 }
 
 /// The request as gRPC frames it: a byte that says it is not compressed, its length, and itself.
-async fn frame(route: &Route, request: Request) -> Result<Vec<u8>, Problem> {
+async fn frame(route: &Route, request: Request<Upload>) -> Result<Vec<u8>, Problem> {
     let (descriptor, (head, body)) = (route.call.input(), request.into_parts());
     let message = match head.uri.query() {
         query if head.method == Method::GET => {
@@ -81,22 +78,13 @@ async fn frame(route: &Route, request: Request) -> Result<Vec<u8>, Problem> {
         }
         None => {
             let encode = |body: &[u8]| Ok(json::read(descriptor, body)?.encode_to_vec());
-            convert(receive(body).await?, encode).await?
+            convert(body.receive().await?, encode).await?
         }
     };
     let mut frame = vec![0];
     frame.put_u32(message.len().try_into().map_err(|_| api::request_too_large())?);
     frame.extend(message);
     Ok(frame)
-}
-
-async fn receive(body: Body) -> Result<Bytes, Problem> {
-    let whole = Limited::new(body, api::MAX_REQUEST_BYTES).collect();
-    match tokio::time::timeout(BODY_TIMEOUT, whole).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(api::request_too_large()),
-        _ => Err(Problem::new(Code::Unavailable, "The request's body did not arrive in time")),
-    }
 }
 
 /// Nothing is fetched until the line before has been taken, so a slow reader costs no memory.

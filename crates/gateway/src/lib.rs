@@ -12,6 +12,7 @@ mod json;
 mod openapi;
 mod problem;
 mod route;
+mod upload;
 
 use std::convert::Infallible;
 
@@ -26,6 +27,7 @@ use tower::Service;
 
 pub use crate::json::{from_json, to_json};
 use crate::route::Route;
+use crate::upload::Upload;
 
 const JSON: &str = "application/json";
 
@@ -43,7 +45,14 @@ where
 {
     let describe = async || ([(CONTENT_TYPE, JSON)], openapi::document().to_string());
     Router::new().route("/openapi.json", get(describe)).fallback(async |request: Request| {
+        let content_type = request.headers().get(CONTENT_TYPE);
+        if content_type.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc")) {
+            return tonic::Status::unimplemented("").into_http();
+        }
+        let request = request.map(Upload::new);
+        let upload = request.body().clone();
         let mut response = answer(ledger, request).await;
+        upload.discard_rest().await;
         let headers = response.headers_mut();
         headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
         headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
@@ -51,14 +60,10 @@ where
     })
 }
 
-async fn answer<S>(ledger: S, request: Request) -> Response
+async fn answer<S>(ledger: S, request: Request<Upload>) -> Response
 where
     S: Service<Request, Error = Infallible, Response: IntoResponse>,
 {
-    let content_type = request.headers().get(CONTENT_TYPE);
-    if content_type.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc")) {
-        return tonic::Status::unimplemented("").into_http();
-    }
     let Some(route) = Route::at(request.uri().path()) else {
         let unknown = "No call has this path. /openapi.json lists them all";
         return problem::respond_as(

@@ -78,7 +78,7 @@ async fn a_failure_has_a_status_a_code_and_whether_to_retry() {
 
     let file = test.dir().join("large.json");
     std::fs::write(&file, " ".repeat(api::MAX_REQUEST_BYTES + 1)).unwrap();
-    let large = ["--http1.1", "--data-binary", &format!("@{}", file.display())];
+    let large = ["--data-binary", &format!("@{}", file.display())];
     for (answer, expected) in [
         (curl.post("/v1/submit", &submission("t1", 1)).await, (409, "ID_CONFLICT")),
         (curl.post("/v1/submit", &submission("t2", 0)).await, (400, "INVALID_AMOUNT")),
@@ -105,6 +105,18 @@ async fn a_failure_has_a_status_a_code_and_whether_to_retry() {
     });
     let refused = refused.await;
     assert_eq!((refused.status, &refused.body["error"]["retryable"]), (503, &json!(true)));
+}
+
+#[tokio::test]
+async fn a_caller_that_is_refused_while_it_is_still_sending_is_told_why() {
+    let test = TestCluster::start().await;
+    let stranger = Curl::of(&test, "bank-a").with_token("nonsense");
+    let file = test.dir().join("body.json");
+    std::fs::write(&file, " ".repeat(200_000)).unwrap();
+    for version in ["--http1.1", "--http2"].repeat(25) {
+        let options = [version, "--data-binary", &format!("@{}", file.display())];
+        assert_eq!(stranger.call("/v1/submit", &options).await.error(), (401, "UNAUTHENTICATED"));
+    }
 }
 
 #[tokio::test]
@@ -136,6 +148,16 @@ async fn a_token_reaches_only_its_own_party_and_only_until_it_expires() {
         neighbour.get("/v1/balances?party=bank-b").await,
         neighbour.get("/v1/updates/stream?party=bank-b").await,
         neighbour.post("/v1/instruct", &side).await,
+        neighbour
+            .post(
+                "/v1/cancel-instruction",
+                &json!({ "party": "bank-b", "coordinator": "bank-a", "trade_id": "t" }),
+            )
+            .await,
+        neighbour.get("/v1/instructions?party=bank-b").await,
+        neighbour.get("/v1/instruction?party=bank-b&coordinator=bank-a&trade_id=t").await,
+        neighbour.get("/v1/receipt?party=bank-b&trade_id=t").await,
+        neighbour.get("/v1/reconciliation?party=bank-b").await,
     ] {
         assert_eq!(answer.error(), (403, "PERMISSION_DENIED"));
     }
