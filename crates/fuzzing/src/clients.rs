@@ -90,6 +90,29 @@ pub mod api_messages {
     }
 }
 
+/// Whatever is read can be written, and is then read as the same.
+pub mod json_messages {
+    use api::v1;
+    use gateway::{from_json, to_json};
+
+    fn survives<M: prost::Name + Default + PartialEq>(input: &[u8]) -> bool {
+        let Some(message) = from_json::<M>(input) else { return false };
+        assert!(from_json(&to_json(&message)) == Some(message));
+        true
+    }
+
+    pub fn run(input: &[u8]) -> bool {
+        survives::<v1::SubmitRequest>(input) | survives::<v1::ListContractsRequest>(input)
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        vec![
+            br#"{"legs":[{"kind":"KIND_ISSUE","amount":"70","memo":"\u00e9"}],"wait":true}"#.into(),
+            br#"{"party":"a","at":{"exactly":7},"page_size":2,"page_token":"AQI="}"#.into(),
+        ]
+    }
+}
+
 /// A header and claims, a line each: signed with the node's key, signed with another, and raw.
 pub mod tokens {
     use api::token::TokenKey;
