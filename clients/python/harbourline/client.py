@@ -13,6 +13,7 @@ from typing import Any, Self
 
 from .messages import (
     Balance,
+    Comparison,
     Contract,
     InstructionStatus,
     Json,
@@ -158,6 +159,11 @@ class Client:
         request = {"instrument": instrument, "at": self._moment(at_least)}
         for page in self._pages("/v1/contracts", request):
             yield from parse(list[Contract], page["contracts"])
+
+    def reconciliation(self) -> list[Comparison]:
+        """The node's latest comparisons of what this party owns or issues."""
+        answer = self.call("/v1/reconciliation", party=self.party)
+        return parse(list[Comparison], answer["comparisons"])
 
     def grant(self, grantee: str, instruments: Sequence[str], *, limit: int, until: int) -> int:
         """Lets `grantee` move up to `limit` in each trade. Returns the offset from which it may."""

@@ -183,6 +183,18 @@ class InstructionStatus:
     attempts: list[Attempt]
 
 
+@dataclass(frozen=True)
+class Comparison:
+    """Whether the owner's node and the issuer's held the same contracts, as of `offset`."""
+
+    owner: str
+    instrument: str
+    peer: int
+    peer_replica: int
+    offset: int
+    agrees: bool
+
+
 def parse(kind: type[T], value: Any) -> T:
     """Reads JSON as `kind`. Fields that a newer node has added are ignored."""
     return cast(T, _parse(kind, value))

@@ -155,10 +155,13 @@ class ClientTest(unittest.TestCase):
             next(batches)
         batches.close()
 
-    def test_contracts_come_from_every_page(self) -> None:
+    def test_contracts_come_from_every_page_and_agree_with_the_issuers(self) -> None:
         offset = issue("dust", "registrar", "bank-c", "XS0001", 2_500, parts=2_500)
         contracts = list(client("bank-c").contracts("XS0001", at_least=offset))
         self.assertEqual(len({contract.id for contract in contracts}), 2_500)
+        while not (comparisons := client("bank-c").reconciliation()):
+            time.sleep(0.02)
+        self.assertEqual({(it.owner, it.agrees) for it in comparisons}, {("bank-c", True)})
 
     def test_an_instruction_is_alleged_waits_for_funds_settles_and_has_a_receipt(self) -> None:
         sender, receiver = client("pension-fund"), client("bank-a")

@@ -1,5 +1,6 @@
 //! The Python client's own tests, which are in `clients/python/tests`.
 
+use std::num::NonZero;
 use std::path::Path;
 
 use cluster::Consortium;
@@ -12,9 +13,10 @@ use crate::support::{binary, instruments, participants};
 async fn the_python_client_keeps_its_promises() {
     let mut participants = participants();
     participants[0].replicas = 2;
-    let consortium = Consortium::local(3, participants, instruments()).unwrap();
-    let test =
-        TestCluster::start_with(&Consortium { decision_timeout_ms: 20_000, ..consortium }).await;
+    let local = Consortium::local(3, participants, instruments()).unwrap();
+    let reconcile_interval_ms = NonZero::new(300).unwrap();
+    let consortium = Consortium { decision_timeout_ms: 20_000, reconcile_interval_ms, ..local };
+    let test = TestCluster::start_with(&consortium).await;
     let other_authority = test.dir().join("other.pem");
     std::fs::write(&other_authority, shell::Authority::generate().unwrap().certificate()).unwrap();
 
