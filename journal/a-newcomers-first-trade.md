@@ -31,6 +31,9 @@ for a back office, and whoever needs thousands a second has the Rust library. It
 When its patience ends it raises `UNAVAILABLE`, whatever the last answer was. `OVERLOADED` would say that the trade did not go out, and an earlier send
 may have.
 
+Once, by hand, twelve threads paid through it for 45 s while we killed the payer's node twice, paused it for 12 s, and killed the payee's node, a replica
+of the issuer's and a sequencer replica. All 4,080 payments committed, three followers each saw every one exactly once, and the balance agreed.
+
 It passed `mypy --strict` and `ruff`, run by hand. `scripts/test` runs its tests against a real cluster, but not those two, which would need installing.
 
 ## The Rust example

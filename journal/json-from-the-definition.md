@@ -50,7 +50,7 @@ meets none of the gateway's code. Parsing the definition at start-up would have 
 **We answered before the caller had finished sending**, whenever a call was refused without its body being read. That is allowed, but it resets the
 stream, and `curl` then often reports the reset and not the answer. A test that had passed several times showed it once. Of 400 POSTs without a
 token over HTTP/2, 7 lost their 401 with a tiny body, and 167 with one of 200 KB. Over HTTP/1.1 it was 0 and 12. The gateway now discards the rest of
-a body first, for up to 8 MiB and five seconds, and none of the 1,600 is lost.
+a body first, for up to 8 MiB and five seconds, and none of the 1,600 is lost (`db44b1e`).
 
 The parser's own errors quote the value at fault, which can be a memo, so we report only the field's path. We assumed that an unknown
 field has one. It does not, and a misspelt `expires_at` was answered with "not a JSON object" until a test said so.
