@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, keys, member, party, trade};
-use ledger::{Amount, Code, InstrumentKind, Offset, Outcome};
+use ledger::{Amount, Code, InstrumentKind, Offset, Outcome, Revocation};
 use seal::{Change, Listing, Registry, Sealed, SealingKey, Standing};
 use stream::{MemberId, Submission};
 
@@ -112,4 +112,19 @@ fn a_trade_sealed_for_retired_keys_is_not_sent_but_still_gets_its_outcome() {
     stage.rotate_keys("b");
     assert_eq!(hand_in(&stage, "a/t2").err().map(|it| it.code), Some(Code::StaleRegistry));
     assert!(hand_in(&stage, "a/t1").unwrap().status.state.is_final());
+}
+
+#[test]
+fn a_change_of_mandates_that_is_sent_again_after_a_rotation_is_known_for_the_same() {
+    let mut stage = Stage::default();
+    let change = |stage: &Stage| {
+        let all = [Revocation { grantee: party("b"), instruments: Vec::new() }];
+        stage.ask(&party("a"), |desk| {
+            desk.change_mandates(&party("a"), &all, &[], "m1", Offset::MAX)
+        })
+    };
+    let sequenced_at = stage.send(member("a"), change(&stage).unwrap().submission).unwrap();
+    stage.rotate_keys("a");
+    let receipt = change(&stage).unwrap().receipt;
+    assert_eq!(stage.ask(&party("a"), |desk| desk.receipt(receipt)), Ok(Some(sequenced_at)));
 }

@@ -1,0 +1,36 @@
+# Shutting out the old keys
+
+**After a rotation, a member's certificate opens nothing without a *pass*: a secret from the new seed, whose hash governance
+has put in the log** (`aa982fc`).
+
+## The problem
+
+New keys for envelopes are not enough. Whoever has the old TLS key still *is* the member to the sequencer. It can read the stream,
+send as the member, and promise backups that do not exist, which lets the log be pruned. And a member must be able to rotate
+without a restart, without its secrets leaving its machine, and still come back from an empty disk.
+
+## Options
+
+Only the last was built.
+
+| | why, or why not |
+| --- | --- |
+| A new certificate, and the old one revoked in the log | The certificate has to get back to every replica of the member before the change. That is a third step, and an outage if it is missed |
+| The new certificate travels in the log | A node with an empty disk needs it in order to read the log |
+| A self-signed certificate, pinned in the log | Strangers would get through the handshake, and a node would have to guess which certificate is wanted |
+| Signing the TLS session with the new key | The strongest, as the sequencer would learn no secret. But it must link nothing that opens an envelope, and the check would be in the shell, where the simulator does not see it |
+| **A pass, shown inside TLS** | One more request, checked in the core. A node shows all that it has, so it need not know which is current. A member that never rotated sends nothing |
+
+The price is that a replica sees the pass. Somebody who has both a replica's memory and the member's TLS key gets back in, though
+without the keys to read or forge an envelope.
+
+## What the simulator found
+
+The witness requires that nothing past a rotation is sent on a connection without the pass. **One of the first 200 seeds broke that.** A
+replica that is behind serves old history from the archive, and reads several segments ahead. So it could serve a stretch
+past a rotation that it had not yet applied. It now serves nothing from the archive beyond its own head.
+
+We had foreseen a race: a node dials, is given its new keys, and the rotation commits before its request arrives. It would be told that
+its keys are retired, and stop. So it stops only when it is told twice. With that taken out, 3 seeds in 200 halt an honest node.
+
+A replica hangs up when it *applies* the rotation. What the leader had stamped by then, a few milliseconds' worth, stays in the log.
