@@ -33,4 +33,7 @@ past a rotation that it had not yet applied. It now serves nothing from the arch
 We had foreseen a race: a node dials, is given its new keys, and the rotation commits before its request arrives. It would be told that
 its keys are retired, and stop. So it stops only when it is told twice. With that taken out, 3 seeds in 200 halt an honest node.
 
+Rereading the code turned up one more: a member may have 16 connections, and the next closed the oldest. A thief needed no pass to
+crowd the member out. Those without the pass now go first. It can still cost the replica handshakes, as any stranger can.
+
 A replica hangs up when it *applies* the rotation. What the leader had stamped by then, a few milliseconds' worth, stays in the log.

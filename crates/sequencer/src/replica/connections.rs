@@ -35,10 +35,12 @@ pub struct Connections {
 }
 
 impl Connections {
-    pub fn open(&mut self, connection: ConnectionId, member: MemberId) {
+    pub fn open(&mut self, connection: ConnectionId, member: MemberId, wanted: &PassHashes) {
         let existing: Vec<_> = self.of(member).collect();
         if existing.len() >= MAX_PER_MEMBER {
-            self.close(existing[0]);
+            // Or whoever has a retired certificate could crowd the member out.
+            let stranger = existing.iter().find(|it| self.lacks_pass(**it, wanted));
+            self.close(*stranger.unwrap_or(&existing[0]));
         }
         self.open.insert(connection, Connection { member, shown: Vec::new(), unflushed_weight: 0 });
         self.by_member.insert((member, connection));
@@ -106,5 +108,21 @@ impl Connections {
             self.closed.push(connection);
             self.outputs.push(Output::Close(connection));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_without_the_pass_do_not_crowd_out_one_that_has_it() {
+        let (member, pass) = (MemberId::FIRST_PARTICIPANT, Pass([7; 32]));
+        let (wanted, mut connections) = ([(member, pass.hash())].into(), Connections::default());
+        connections.open(ConnectionId(0), member, &wanted);
+        connections.show(ConnectionId(0), &[pass]);
+        (1..100).for_each(|number| connections.open(ConnectionId(number), member, &wanted));
+        assert_eq!(connections.of(member).next(), Some(ConnectionId(0)));
+        assert_eq!(connections.of(member).count(), MAX_PER_MEMBER);
     }
 }

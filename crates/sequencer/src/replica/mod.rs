@@ -158,7 +158,9 @@ impl Replica {
 
     pub fn handle(&mut self, now: Now, input: Input) {
         match input {
-            Input::Connected { connection, member } => self.connections.open(connection, member),
+            Input::Connected { connection, member } => {
+                self.connections.open(connection, member, &self.passes)
+            }
             Input::Request { connection, request } => {
                 if let Err(refusal) = self.request(now, connection, request) {
                     self.connections.close_with(connection, Reply::Refused(refusal));
