@@ -7,6 +7,7 @@ mod exchange;
 mod flusher;
 mod instructions;
 mod metrics;
+mod overview;
 mod reader;
 mod reconciliation;
 mod recovery;

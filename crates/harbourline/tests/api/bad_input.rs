@@ -64,7 +64,9 @@ async fn a_node_turns_away_a_bad_request_and_keeps_nothing_of_it() {
     untyped.ready().await.unwrap();
     let path = "/harbourline.v1.Ledger/Submit".parse().unwrap();
     let codec = tonic_prost::ProstCodec::<_, v1::TradeStatus>::default();
-    let answer = untyped.unary(raw.request(v1::GetOffsetResponse { offset: 1 }), path, codec).await;
+    let answer = untyped
+        .unary(raw.request(v1::GetOffsetResponse { offset: 1, lag_ms: 0 }), path, codec)
+        .await;
     assert_eq!(trailer(answer).code, Code::InvalidRequest);
     let list = v1::ListContractsRequest { party: "bank-a".into(), ..Default::default() };
     for (request, code) in [

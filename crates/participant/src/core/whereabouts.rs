@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{Confirmer, InFlight, Party};
+use ledger::{Confirmer, InFlight, Leg, Party, TradeKey};
 use store::{Read, StoreError};
 use stream::MemberId;
 
@@ -18,6 +18,14 @@ use crate::Context;
 use crate::schema::FLIGHTS;
 
 impl Flight {
+    /// Its trade and the party's legs of it, if the party may know of it.
+    pub(crate) fn part_of(&self, party: &Party, context: &Context) -> Option<(TradeKey, Vec<Leg>)> {
+        let trade = self.trade.as_ref()?;
+        let own = trade.legs().filter(|leg| context.stakeholders(leg).any(|it| it == party));
+        let legs = Vec::from_iter(own.cloned());
+        (!legs.is_empty() || trade.key.submitter == *party).then(|| (trade.key.clone(), legs))
+    }
+
     /// Who is silent is not in the log, so here nobody is.
     pub(crate) fn as_seen_by(
         &self,
@@ -26,10 +34,9 @@ impl Flight {
         context: &Context,
     ) -> Result<InFlight, StoreError> {
         let mut members = BTreeSet::from([MemberId::MEDIATOR, context.me()]);
-        if let Some(trade) = &self.trade {
-            let own = trade.legs().filter(|leg| context.stakeholders(leg).any(|it| it == party));
-            let parties = own.flat_map(|leg| context.stakeholders(leg));
-            let parties = parties.chain([&trade.key.submitter]);
+        if let Some((key, legs)) = self.part_of(party, context) {
+            let parties = legs.iter().flat_map(|leg| context.stakeholders(leg));
+            let parties = parties.chain([&key.submitter]);
             members.extend(parties.filter_map(|it| context.directory.host(it).ok()));
         }
         let roster = &context.keyring.roster().members;

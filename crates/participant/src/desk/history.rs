@@ -1,6 +1,6 @@
 //! What became of a party's trades.
 
-use ledger::{Offset, Party, Problem, TradeKey, TradeState, TradeStatus, Update};
+use ledger::{InFlight, Leg, Offset, Party, Problem, TradeKey, TradeState, TradeStatus, Update};
 use store::StoreError;
 
 use super::{Answer, Desk};
@@ -8,6 +8,11 @@ use crate::schema::{FLIGHTS, LATEST_UPDATES, PRUNED_THROUGH, TRADES, TradeRecord
 
 /// A batch of updates ends once it has about this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
+
+const MAX_LISTED_FLIGHTS: usize = 50;
+
+/// The offset of an update, and that of its request.
+type UpdatePlace = (Offset, Offset);
 
 impl Desk<'_> {
     /// Only the submitter's node can call a trade refused: it alone has met every request that
@@ -34,6 +39,25 @@ impl Desk<'_> {
             in_flight = Some(flight.as_seen_by(party, self.db, self.context)?.into());
         }
         Ok(TradeStatus { offset: self.offset, state, in_flight })
+    }
+
+    /// A party's undecided trades, oldest first. Just after the decision timeout has been shortened,
+    /// it leaves out those that are older than the new one.
+    pub fn trades_in_flight(&self, party: &Party) -> Answer<Vec<(TradeKey, Vec<Leg>, InFlight)>> {
+        self.check_hosts(party)?;
+        // Or the scan would walk over the tombstones of all the flights that have landed.
+        let oldest = self.offset.minus(self.context.keyring.roster().decision_timeout);
+        let mut trades = Vec::new();
+        for row in FLIGHTS.between(self.db, &oldest, &self.offset) {
+            let (_, flight) = row?;
+            if let Some((key, legs)) = flight.part_of(party, self.context) {
+                trades.push((key, legs, flight.as_seen_by(party, self.db, self.context)?));
+            }
+            if trades.len() == MAX_LISTED_FLIGHTS {
+                break;
+            }
+        }
+        Ok(trades)
     }
 
     pub(super) fn state(
@@ -91,6 +115,31 @@ impl Desk<'_> {
             updates.push(update);
         }
         Ok((updates, self.offset))
+    }
+
+    /// A party's updates from `from` backwards, or from its newest, and where the next page starts.
+    pub fn updates_backwards(
+        &self,
+        party: &Party,
+        from: Option<UpdatePlace>,
+        page_size: usize,
+    ) -> Answer<(Vec<Update>, Option<UpdatePlace>)> {
+        self.check_hosts(party)?;
+        let (mut updates, mut bytes) = (Vec::new(), 0);
+        let mut next = if from.is_some() { from } else { LATEST_UPDATES.get(self.db, party)? };
+        while let Some((at, requested_at)) = next
+            && updates.len() < page_size
+            && bytes < 2 * BATCH_BYTES
+        {
+            let key = (party.clone(), at, requested_at);
+            // It has been pruned, and so have all before it.
+            let Some(entry) = UPDATES.get(self.db, &key)? else { return Ok((updates, None)) };
+            next = entry.previous;
+            let update = entry.into_update(key);
+            bytes += rough_bytes(&update);
+            updates.push(update);
+        }
+        Ok((updates, next))
     }
 
     /// Walks back from the newest. `None` if there are more than make one batch, or one has

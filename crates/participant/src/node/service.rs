@@ -159,6 +159,13 @@ fn term(expiry_and_settle_by: (u64, u64), desk: &Desk) -> Result<Term, Problem> 
     }
 }
 
+fn page_start<T: serde::de::DeserializeOwned>(token: &[u8]) -> Result<Option<T>, Problem> {
+    let start = (!token.is_empty()).then(|| decode(token)).transpose();
+    start.map_err(|_| {
+        Problem::new(Code::InvalidRequest, "The page token is not from an earlier page")
+    })
+}
+
 fn until(wait: bool, otherwise: Until) -> Until {
     if wait { Until::Final } else { otherwise }
 }
@@ -332,6 +339,27 @@ impl Ledger for Service {
         .await
     }
 
+    async fn list_trades_in_flight(
+        &self,
+        request: Request<v1::ListTradesInFlightRequest>,
+    ) -> Reply<v1::ListTradesInFlightResponse> {
+        self.answer(request, async |caller, body| {
+            self.shared.list_trades_in_flight(caller.reading(&body.party)?).await
+        })
+        .await
+    }
+
+    async fn list_updates(
+        &self,
+        request: Request<v1::ListUpdatesRequest>,
+    ) -> Reply<v1::ListUpdatesResponse> {
+        self.answer(request, async |caller, body| {
+            let (party, from) = (caller.reading(&body.party)?, page_start(&body.page_token)?);
+            self.shared.list_updates(party, from, body.page_size).await
+        })
+        .await
+    }
+
     async fn get_balances(
         &self,
         request: Request<v1::GetBalancesRequest>,
@@ -357,10 +385,7 @@ impl Ledger for Service {
                 0 => DEFAULT_PAGE_SIZE,
                 size => size.min(MAX_PAGE_SIZE),
             };
-            let token = (!body.page_token.is_empty()).then(|| decode::<Cursor>(&body.page_token));
-            let cursor = token.transpose().map_err(|_| {
-                Problem::new(Code::InvalidRequest, "The page token is not from an earlier page")
-            })?;
+            let cursor = page_start::<Cursor>(&body.page_token)?;
             let at = cursor.as_ref().map_or(body.at.into(), |it| ReadAt::Exactly(it.offset));
             let read = move |desk: &Desk, at| {
                 desk.contracts(&holdings, at, cursor.as_ref(), page_size as usize)
@@ -397,11 +422,17 @@ impl Ledger for Service {
         self.answer(request, async |_, _| self.shared.ask(registry)).await
     }
 
+    async fn get_access(
+        &self,
+        request: Request<v1::GetAccessRequest>,
+    ) -> Reply<v1::GetAccessResponse> {
+        self.answer(request, async |caller, _| self.shared.access(&caller.claims)).await
+    }
+
     async fn get_offset(
         &self,
         request: Request<v1::GetOffsetRequest>,
     ) -> Reply<v1::GetOffsetResponse> {
-        let offset = |desk: &Desk| Ok(v1::GetOffsetResponse { offset: desk.offset().0 });
-        self.answer(request, async |_, _| self.shared.ask(offset)).await
+        self.answer(request, async |_, _| self.shared.offset_and_lag()).await
     }
 }

@@ -165,6 +165,11 @@ impl Shared {
         self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.hears(members))
     }
 
+    /// The latest time of the log that the node has heard of.
+    pub fn log_time(&self) -> Result<Offset, Problem> {
+        Ok(self.serving()?.link.log_time())
+    }
+
     /// Returns once the node has read this far, however long that takes.
     pub async fn reach(&self, offset: Offset) -> Result<(), Problem> {
         self.serving()?;
