@@ -54,20 +54,22 @@ impl Failure {
             .exit_code(2)
     }
 
+    pub fn json(&self) -> serde_json::Value {
+        let Self { code, message, retryable, .. } = self;
+        json!({ "error": { "code": code, "message": message, "retryable": retryable } })
+    }
+
     /// Prints to standard error, so that standard output holds only results.
     pub fn report(self, output: Output) -> ExitCode {
-        let Self { code, message, retryable, exit_code } = self;
+        let Self { code, message, retryable, exit_code } = &self;
         match output {
-            Output::Json => {
-                let error = json!({ "code": code, "message": message, "retryable": retryable });
-                eprintln!("{}", json!({ "error": error }));
-            }
+            Output::Json => eprintln!("{}", self.json()),
             Output::Text => {
-                let advice = if retryable { "can help" } else { "will not help" };
+                let advice = if *retryable { "can help" } else { "will not help" };
                 eprintln!("error[{code}]: {message}\nTrying the same again {advice}.");
             }
         }
-        ExitCode::from(exit_code)
+        ExitCode::from(*exit_code)
     }
 }
 

@@ -31,7 +31,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     // Running a consortium.
-    /// Start a small consortium, settle a trade, and show who holds what of it
+    /// Start a small consortium with some traffic and a web console, and show who holds what
     Demo(commands::demo::Arguments),
     /// Make every node's keys and configuration from one file
     Init(commands::init::Arguments),

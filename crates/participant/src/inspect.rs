@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::path::Path;
 
-use ledger::{Contract, Party, Update};
+use ledger::{Contract, Offset, Party, Update};
 use store::{RocksStore, Row, Store, StoreError};
 
-use crate::schema::{CONTRACTS, HOLDINGS, LOTS, PRUNED_THROUGH, UPDATES};
+use crate::schema::{CONTRACTS, HOLDINGS, LOTS, POSITION, PRUNED_THROUGH, UPDATES};
 
 /// The store as it was when [`inspect`] opened it. Its node may be running.
 pub struct Inspection(RocksStore);
@@ -16,6 +16,12 @@ pub fn inspect(data_dir: &Path) -> Result<Inspection, StoreError> {
 }
 
 impl Inspection {
+    /// How far into the log the store reaches.
+    pub fn offset(&self) -> Result<Offset, StoreError> {
+        let position = POSITION.get(&*self.0.snapshot(), &())?;
+        Ok(position.map_or(Offset::ZERO, |(_, position)| position.offset))
+    }
+
     /// The history of every party on the node.
     pub fn updates(&self) -> Result<Vec<(Party, Update)>, StoreError> {
         let db = self.0.snapshot();

@@ -1,4 +1,4 @@
-//! The API's one port: gRPC, and the same calls as JSON, over TLS.
+//! The API's one port: gRPC, and the same calls as JSON, and the console, over TLS.
 
 use std::fmt::Display;
 use std::fs;
@@ -57,7 +57,7 @@ pub async fn serve(
     let ledger = Guard::new(ledger, tokens, provider, refused);
 
     // A gRPC call is routed by its service's name, and never meets the gateway.
-    let web = gateway::router(ledger.clone());
+    let web = gateway::router(ledger.clone()).merge(console::routes(&[]));
 
     Server::builder()
         .accept_http1(true)

@@ -1,4 +1,4 @@
-//! What each node really holds of the demo's trade.
+//! What each node really holds of one trade.
 //!
 //! An API could hide what its node knows, so nothing here asks one. It reads the nodes' disks, and
 //! uses the mediator's key as a curious mediator would.
@@ -11,67 +11,121 @@ use std::{fs, io};
 
 use cluster::{Cluster, Node, NodeFile, Role, RoleConfig};
 use commit::BlindTree;
-use ledger::{Leg, Offset};
+use ledger::{Leg, Offset, TradeKey, Update};
+use memchr::memmem;
 use sequencer::Sequenced;
+use serde_json::{Value, json};
 use stream::MemberId;
 
-use super::story::{CAST, Settled};
+use super::story::CAST;
 use crate::failure::Failure;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// What one part in the story holds.
+/// A shorter memo would be found by chance.
+const SHORTEST_SOUGHT_MEMO_BYTES: usize = 8;
+const CIPHERTEXT_SAMPLE_BYTES: usize = 8;
+
 pub struct Evidence {
-    pub part: &'static str,
+    /// The whole trade, put together from all the disks.
+    pub legs: Vec<Leg>,
+    pub parts: Vec<Part>,
+}
+
+/// What one part in the story holds.
+pub struct Part {
+    pub name: &'static str,
     pub party: Option<&'static str>,
     pub nodes: Vec<String>,
     pub holds: Holds,
-    /// For each leg, whether its memo is anywhere on those nodes' disks.
-    pub memos: Vec<bool>,
+    /// For each leg, whether its memo is anywhere on those nodes' disks, if it is long enough to tell.
+    pub memos: Vec<Option<bool>>,
 }
 
 pub enum Holds {
-    Legs(Vec<Leg>),
+    Legs {
+        legs: Vec<Leg>,
+        /// A disk that has not reached the trade's outcome proves nothing by lacking its legs.
+        is_behind: bool,
+    },
     /// Each leaf's hash, and the participants that must confirm it.
     BlindTree(Vec<(String, Vec<String>)>),
     Ciphertext {
         sender: String,
-        recipients: Vec<String>,
+        /// Each with a few bytes from the middle of its envelope.
+        recipients: Vec<(String, String)>,
         bytes: usize,
     },
 }
 
-pub async fn gather(cluster: &Cluster, settled: &Settled) -> Result<Vec<Evidence>, Failure> {
-    wait_until_all_have_read(cluster, settled.update.offset).await?;
-    let request = request_in_log(cluster, settled.update.requested_at)?;
-    let describe = |part, party, nodes: Vec<&Node>, holds| -> Result<_, Failure> {
-        let memos = settled.trade.legs.iter().map(|leg| leg.memo.as_str().as_bytes());
-        let memos = memos.map(|memo| any_holds(cluster, &nodes, memo)).collect::<Result<_, _>>()?;
-        let nodes = nodes.iter().map(|node| node.name.clone()).collect();
-        Ok(Evidence { part, party, nodes, holds, memos })
-    };
+impl Part {
+    pub fn json(&self, leg_json: impl Fn(&Leg) -> Value) -> Value {
+        let Self { party, nodes, holds, memos, .. } = self;
+        let holds = match holds {
+            Holds::Legs { legs, is_behind } => {
+                json!({ "legs": Value::from_iter(legs.iter().map(leg_json)), "is_behind": is_behind })
+            }
+            Holds::BlindTree(leaves) => {
+                let leaf =
+                    |(hash, confirmers): &(_, _)| json!({ "hash": hash, "confirmers": confirmers });
+                json!({ "leaves": Value::from_iter(leaves.iter().map(leaf)) })
+            }
+            Holds::Ciphertext { sender, recipients, bytes } => {
+                let (recipients, samples): (Vec<_>, Vec<_>) = recipients.iter().cloned().unzip();
+                json!({ "sender": sender, "recipients": recipients, "samples": samples, "bytes": bytes })
+            }
+        };
+        json!({ "party": party, "nodes": nodes, "holds": holds, "memos_on_disk": memos })
+    }
+}
 
-    let mut evidence = Vec::new();
-    for (part, party, node) in CAST {
-        let legs = legs_in_store(&cluster.data_dir(node), settled)?;
-        evidence.push(describe(part, Some(party), vec![cluster.node(node)?], Holds::Legs(legs))?);
+/// Asks no process, so it works as well on nodes that are paused or dead.
+pub fn gather(cluster: &Cluster, key: &TradeKey) -> Result<Evidence, Failure> {
+    let stores = CAST.iter().map(|(.., node)| updates_in_store(&cluster.data_dir(node), key));
+    let stores = stores.collect::<Result<Vec<_>, _>>()?;
+    let Some(decided) = stores.iter().find_map(|(updates, _)| updates.first()) else {
+        let message = "No participant's disk holds an outcome of that trade yet. Give it a second.";
+        return Err(Failure::new("INSPECTION_FAILED", message).retryable(true));
+    };
+    let request = request_in_log(cluster, decided.requested_at)?;
+
+    let (mut holders, mut whole) = (Vec::new(), BTreeSet::new());
+    for ((name, party, node), (updates, reach)) in CAST.into_iter().zip(&stores) {
+        let legs = Vec::from_iter(updates.iter().flat_map(|update| &update.legs).cloned());
+        whole.extend(legs.iter().cloned());
+        let holds = Holds::Legs { legs, is_behind: *reach < decided.offset };
+        holders.push((name, Some(party), vec![cluster.node(node)?], holds));
     }
     let mediators: Vec<_> = cluster.nodes_with(Role::Mediator).collect();
     let tree = open_as_mediator(cluster, mediators[0], &request)?;
-    evidence.push(describe("mediator", None, mediators, tree)?);
+    holders.push(("mediator", None, mediators, tree));
 
+    let envelopes = request.submission.parts.iter().map(|(to, envelope)| {
+        let sample = envelope[envelope.len() / 2..]
+            .chunks(CIPHERTEXT_SAMPLE_BYTES)
+            .next()
+            .unwrap_or_default();
+        (name_of(cluster, *to), hex::encode(sample))
+    });
     let ciphertext = Holds::Ciphertext {
         sender: name_of(cluster, request.sender),
-        recipients: request.submission.parts.iter().map(|(to, _)| name_of(cluster, *to)).collect(),
+        recipients: envelopes.collect(),
         bytes: request.submission.payload_bytes(),
     };
-    let sequencers = cluster.nodes_with(Role::Sequencer).collect();
-    evidence.push(describe("sequencer", None, sequencers, ciphertext)?);
-    Ok(evidence)
+    holders.push(("sequencer", None, cluster.nodes_with(Role::Sequencer).collect(), ciphertext));
+
+    let legs = Vec::from_iter(whole);
+    let parts = holders.into_iter().map(|(name, party, nodes, holds)| {
+        let memos = find_memos(cluster, &nodes, &legs)?;
+        let nodes = nodes.iter().map(|node| node.name.clone()).collect();
+        Ok(Part { name, party, nodes, holds, memos })
+    });
+    let parts = parts.collect::<Result<_, Failure>>()?;
+    Ok(Evidence { legs, parts })
 }
 
 /// Or a node could seem to hold nothing only because it is behind.
-async fn wait_until_all_have_read(cluster: &Cluster, offset: Offset) -> Result<(), Failure> {
+pub async fn wait_until_all_have_read(cluster: &Cluster, offset: Offset) -> Result<(), Failure> {
     let reach = |it: &cluster::NodeStatus| {
         let health = it.health.as_ref()?;
         Some(if it.node.role == Role::Participant { health.flushed } else { health.offset })
@@ -89,11 +143,12 @@ async fn wait_until_all_have_read(cluster: &Cluster, offset: Offset) -> Result<(
     }
 }
 
-fn legs_in_store(data_dir: &Path, settled: &Settled) -> Result<Vec<Leg>, Failure> {
-    let history = participant::inspect(data_dir).and_then(|store| store.updates());
-    let history = history.map_err(unreadable)?.into_iter().map(|(_, update)| update);
-    let of_trade = history.filter(|update| update.requested_at == settled.update.requested_at);
-    Ok(Vec::from_iter(of_trade.flat_map(|update| update.legs).collect::<BTreeSet<_>>()))
+/// With how far the store reaches.
+fn updates_in_store(data_dir: &Path, key: &TradeKey) -> Result<(Vec<Update>, Offset), Failure> {
+    let store = participant::inspect(data_dir).map_err(unreadable)?;
+    let history = store.updates().map_err(unreadable)?.into_iter().map(|(_, update)| update);
+    let of_trade = history.filter(|it| it.submitter == key.submitter && it.trade_id == key.id);
+    Ok((of_trade.collect(), store.offset().map_err(unreadable)?))
 }
 
 /// A majority has synced it, but any one replica may not have yet.
@@ -104,7 +159,9 @@ fn request_in_log(cluster: &Cluster, requested_at: Offset) -> Result<Sequenced, 
             return Ok(request);
         }
     }
-    Err(unreadable("no sequencer's log holds the request"))
+    let message = "No sequencer's disk holds that request. It may have moved to the archive, so \
+                   choose a newer trade.";
+    Err(Failure::new("INSPECTION_FAILED", message))
 }
 
 /// A mediator keeps no disk. All that it ever had of the trade is its envelope, and the votes.
@@ -120,7 +177,7 @@ fn open_as_mediator(cluster: &Cluster, node: &Node, request: &Sequenced) -> Resu
     let tree = BlindTree::open(&delivery.part, keys.first()).map_err(unreadable)?;
     let leaves = tree.leaves.iter().map(|leaf| {
         let confirmers = leaf.confirmers.iter().map(|member| name_of(cluster, *member));
-        (hex::encode(leaf.content.0), confirmers.collect())
+        (leaf.hash().to_string(), confirmers.collect())
     });
     Ok(Holds::BlindTree(leaves.collect()))
 }
@@ -133,9 +190,19 @@ fn name_of(cluster: &Cluster, member: MemberId) -> String {
 }
 
 /// Searches every file of these nodes, and each store row by row, as its files may be compressed.
-fn any_holds(cluster: &Cluster, nodes: &[&Node], memo: &[u8]) -> Result<bool, Failure> {
-    let mut found = false;
-    let mut search = |bytes: &[u8]| found |= bytes.windows(memo.len()).any(|window| window == memo);
+fn find_memos(
+    cluster: &Cluster,
+    nodes: &[&Node],
+    legs: &[Leg],
+) -> Result<Vec<Option<bool>>, Failure> {
+    let memos = Vec::from_iter(legs.iter().map(|leg| leg.memo.as_str().as_bytes()));
+    let is_sought = |memo: &&[u8]| memo.len() >= SHORTEST_SOUGHT_MEMO_BYTES;
+    let mut found = Vec::from_iter(memos.iter().map(|memo| is_sought(memo).then_some(false)));
+    let mut search = |bytes: &[u8]| {
+        for (memo, found) in memos.iter().zip(&mut found) {
+            *found = found.map(|before| before || memmem::find(bytes, memo).is_some());
+        }
+    };
     for node in nodes {
         for_each_file(&cluster.node_dir(&node.name), &mut search).map_err(unreadable)?;
         if node.role == Role::Participant {

@@ -1,14 +1,21 @@
-//! `harbourline demo`: settles one trade on a small consortium, and shows who holds what of it.
+//! `harbourline demo`: a small consortium with some traffic, and a console that shows who holds what.
 
 mod evidence;
+mod forward;
+mod powers;
 mod report;
+mod server;
 mod story;
+mod traffic;
 
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use cluster::{Cluster, Supervisor};
 use tokio::signal::unix::{SignalKind, signal};
 
+use self::powers::Powers;
+use self::server::Server;
 use super::{ClusterDir, block_on, this_binary};
 use crate::failure::Failure;
 use crate::output::Output;
@@ -20,6 +27,9 @@ use crate::output::Output;
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterDir,
+    /// The console's port on 127.0.0.1 [default: any that is free]
+    #[arg(long)]
+    port: Option<u16>,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
@@ -29,15 +39,22 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let mut terminate = signal(SignalKind::terminate()).map_err(Failure::no_runtime)?;
         let (binary, dir) = (this_binary()?, &arguments.cluster.dir);
         let cluster = cluster::init_disposable(&story::consortium()?, dir)?;
-        let nodes = Supervisor::new(&binary, cluster.clone());
+        let powers = Arc::new(Powers::new(Supervisor::new(&binary, cluster.clone())));
+        let console = Server::start(arguments.port.unwrap_or(0), powers.clone())?;
+        if output == Output::Text {
+            output.print(report::welcome(&console.address), serde_json::Value::Null)?;
+        }
 
         let show_and_stay = async {
-            nodes.start_all().await?;
+            powers.nodes.start_all().await?;
             let settled = story::settle(&cluster).await?;
-            let evidence = evidence::gather(&cluster, &settled).await?;
-            let text = report::text(&cluster, &settled, &evidence, &binary, dir);
-            output.print(text, report::json(&settled, &evidence))?;
-            std::future::pending().await
+            evidence::wait_until_all_have_read(&cluster, settled.update.offset).await?;
+            let evidence = evidence::gather(&cluster, &settled.trade.key)?;
+            let text = report::text(&cluster, &settled, &evidence, &binary, dir, &console.address);
+            powers.first_trade.get_or_init(|| settled.trade.key.clone());
+            console.open();
+            output.print(text, report::json(&console.address, &settled, &evidence))?;
+            Ok(powers.traffic.run(&cluster).await?)
         };
         let ended: Result<(), Failure> = tokio::select! {
             failed = show_and_stay => failed,
@@ -45,7 +62,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             _ = terminate.recv() => Ok(()),
         };
 
-        nodes.stop_all().await;
+        console.close();
+        powers.nodes.stop_all().await;
         // The user may have killed a node, and brought it back with `up`.
         if Cluster::load(dir).is_ok_and(|current| current == cluster) {
             cluster::down(&cluster).await?;

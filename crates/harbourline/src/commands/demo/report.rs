@@ -7,17 +7,25 @@ use comfy_table::{Cell, Color, Table, presets};
 use ledger::Leg;
 use serde_json::{Value, json};
 
-use super::evidence::{Evidence, Holds};
+use super::evidence::{Evidence, Holds, Part};
 use super::story::{BOND, BUYER, CASH, CASH_ISSUER, OUTSIDER, REGISTRAR, SELLER, Settled};
 use crate::calls::render::leg_json;
 use crate::commands::DEFAULT_DIR;
 
+pub fn welcome(address: &str) -> String {
+    format!(
+        "Console: {address}\n\
+         Open it in a browser. It is already signed in, so keep the address to yourself."
+    )
+}
+
 pub fn text(
     cluster: &Cluster,
     settled: &Settled,
-    evidence: &[Evidence],
+    evidence: &Evidence,
     binary: &Path,
     dir: &Path,
+    console: &str,
 ) -> String {
     let count = |role| cluster.nodes_with(role).count();
     let (sequencers, mediators) = (count(Role::Sequencer), count(Role::Mediator));
@@ -32,25 +40,28 @@ pub fn text(
          {took_ms:.0} ms:\n\n{legs}\n\
          What each really holds of that trade, read from the nodes' own disks and keys:\n\n{}\n\
          The mediator also read the votes. The sequencer saw only who sent them, and when.\n\n\
+         A few trades a second now run by themselves. In the console you can see any of them in this\n\
+         way, and pause or kill a node.\n\n\
          Your turn, in another terminal:\n\n{}\n\
-         Ctrl-C stops the consortium.",
+         Ctrl-C stops the consortium. Until then its console is at {console}",
         holdings(evidence),
         suggestions(cluster, settled, binary, dir),
     )
 }
 
-fn holdings(evidence: &[Evidence]) -> Table {
+fn holdings(evidence: &Evidence) -> Table {
     let mut table = Table::new();
     table.load_style(presets::UTF8_FULL);
     table.set_header(["who", "holds", "cash memo", "bond memo"]);
-    for Evidence { part, party, nodes, holds, memos } in evidence {
+    for Part { name: part, party, nodes, holds, memos } in &evidence.parts {
         let who = match party {
             Some(party) => format!("{part}\n{party} on {}", nodes.join(", ")),
             None => format!("{part}\n{} replicas", nodes.len()),
         };
         let memos = memos.iter().map(|found| match found {
-            true => Cell::new("on disk").fg(Color::Green),
-            false => Cell::new("absent").fg(Color::DarkGrey),
+            Some(true) => Cell::new("on disk").fg(Color::Green),
+            Some(false) => Cell::new("absent").fg(Color::DarkGrey),
+            None => Cell::new("not sought"),
         });
         table.add_row([Cell::new(who), Cell::new(holds_text(holds))].into_iter().chain(memos));
     }
@@ -59,13 +70,14 @@ fn holdings(evidence: &[Evidence]) -> Table {
 
 fn holds_text(holds: &Holds) -> String {
     let lines: Vec<_> = match holds {
-        Holds::Legs(legs) if legs.is_empty() => vec!["nothing".to_owned()],
-        Holds::Legs(legs) => legs.iter().map(leg_text).collect(),
+        Holds::Legs { legs, .. } if legs.is_empty() => vec!["nothing".to_owned()],
+        Holds::Legs { legs, .. } => legs.iter().map(leg_text).collect(),
         Holds::BlindTree(leaves) => leaves
             .iter()
             .map(|(hash, confirmers)| format!("hash {hash:.8}…, needs {}", confirmers.join(" ")))
             .collect(),
         Holds::Ciphertext { sender, recipients, bytes } => {
+            let recipients = Vec::from_iter(recipients.iter().map(|(name, _)| name.as_str()));
             vec![format!("{bytes} encrypted bytes, from {sender} to"), recipients.join(" ")]
         }
     };
@@ -107,22 +119,10 @@ fn quoted(text: &str) -> String {
     format!("'{}'", text.replace('\'', r"'\''"))
 }
 
-pub fn json(settled: &Settled, evidence: &[Evidence]) -> Value {
-    let parts = evidence.iter().map(|Evidence { part, party, nodes, holds, memos }| {
-        let holds = match holds {
-            Holds::Legs(legs) => json!({ "legs": Value::from_iter(legs.iter().map(leg_json)) }),
-            Holds::BlindTree(leaves) => {
-                let leaf =
-                    |(hash, confirmers): &(_, _)| json!({ "hash": hash, "confirmers": confirmers });
-                json!({ "leaves": Value::from_iter(leaves.iter().map(leaf)) })
-            }
-            Holds::Ciphertext { sender, recipients, bytes } => {
-                json!({ "sender": sender, "recipients": recipients, "bytes": bytes })
-            }
-        };
-        (*part, json!({ "party": party, "nodes": nodes, "holds": holds, "memos_on_disk": memos }))
-    });
+pub fn json(console: &str, settled: &Settled, evidence: &Evidence) -> Value {
+    let parts = evidence.parts.iter().map(|part| (part.name, part.json(leg_json)));
     json!({
+        "console": console,
         "trade_id": settled.trade.key.id,
         "offset": settled.update.offset,
         "legs": Value::from_iter(settled.trade.legs.iter().map(leg_json)),

@@ -2,11 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use client::{Client, Profile};
+use client::{Client, Profile, Wait};
 use cluster::{Cluster, ClusterError, Consortium, InstrumentPlan, LocalParticipant};
+use futures::future::try_join_all;
 use ledger::{
-    Amount, Code, InstrumentKind, Leg, LegKind, Mandate, MandateTerms, Outcome, Problem, Trade,
-    TradeKey, TradeState, Update,
+    Amount, Code, Coordination, Instruction, InstrumentKind, Leg, LegKind, Mandate, MandateTerms,
+    Outcome, Problem, Term, Trade, TradeKey, TradeState, Update,
 };
 
 pub const BUYER: &str = "bank-a";
@@ -14,6 +15,7 @@ pub const SELLER: &str = "bank-b";
 pub const CASH_ISSUER: &str = "central-bank";
 pub const REGISTRAR: &str = "registrar";
 pub const OUTSIDER: &str = "bank-c";
+pub const BANKS: [&str; 3] = [BUYER, SELLER, OUTSIDER];
 
 pub const CASH: &str = "EUR";
 pub const BOND: &str = "XS0001";
@@ -27,8 +29,10 @@ pub const CAST: [(&str, &str, &str); 5] = [
     ("outsider", OUTSIDER, "p005"),
 ];
 
-const MANDATE_LIMIT: u64 = 1_000_000;
+const MANDATE_LIMIT: u64 = 10_000_000_000;
 const MANDATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
+const OFFER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const MAX_ATTEMPTS: u32 = 5;
 /// The client library would outlast any outage, but somebody is watching.
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -50,37 +54,29 @@ pub fn consortium() -> Result<Consortium, ClusterError> {
 
 pub async fn settle(cluster: &Cluster) -> Result<Settled, Problem> {
     // Nothing moves to or from a party, not even from an issuer, unless it has agreed.
-    let mandates =
-        [(BUYER, [SELLER, CASH_ISSUER, REGISTRAR]), (SELLER, [BUYER, CASH_ISSUER, REGISTRAR])];
-    for (grantor, grantees) in mandates {
-        grant(cluster, grantor, grantees).await?;
-    }
-    issue(cluster, leg(1_000_000, CASH, CASH_ISSUER, BUYER, "")?).await?;
-    issue(cluster, leg(10_000, BOND, REGISTRAR, SELLER, "")?).await?;
+    try_join_all(BANKS.map(|bank| grant(cluster, bank))).await?;
+    issue(cluster, 10_000_000, CASH, CASH_ISSUER).await?;
+    issue(cluster, 100_000, BOND, REGISTRAR).await?;
+
+    offer(cluster).await?;
 
     let legs = vec![
         leg(9_950, CASH, BUYER, SELLER, "invoice 4711")?,
         leg(100, BOND, SELLER, BUYER, "for the green fund")?,
     ];
-    let trade = Trade { key: TradeKey { submitter: BUYER.parse()?, id: "demo".parse()? }, legs };
-    let buyer = connect(cluster, BUYER).await?;
-    // Connecting is no part of the time that a trade takes.
-    buyer.registry().await?;
-    let start = Instant::now();
-    let update = commit(&buyer, trade.clone()).await?;
-    Ok(Settled { trade, update, took: start.elapsed() })
+    commit(cluster, BUYER, "demo", legs).await
 }
 
-async fn connect(cluster: &Cluster, party: &str) -> Result<Client, Problem> {
+pub async fn connect(cluster: &Cluster, party: &str) -> Result<Client, Problem> {
     Client::connect(&Profile::load(cluster.party_profile(party))?).await
 }
 
-async fn grant(cluster: &Cluster, grantor: &str, grantees: [&str; 3]) -> Result<(), Problem> {
+async fn grant(cluster: &Cluster, grantor: &str) -> Result<(), Problem> {
     let client = connect(cluster, grantor).await?;
     let expires_at = client.now().await?.plus(MANDATE_LIFETIME);
     let terms = MandateTerms { limit: Amount::new(MANDATE_LIMIT)?, expires_at };
     let mut mandates = Vec::new();
-    for grantee in grantees {
+    for (_, grantee, _) in CAST.into_iter().filter(|(_, party, _)| *party != grantor) {
         let instruments = match grantee {
             CASH_ISSUER => vec![CASH.parse()?],
             REGISTRAR => vec![BOND.parse()?],
@@ -91,22 +87,72 @@ async fn grant(cluster: &Cluster, grantor: &str, grantees: [&str; 3]) -> Result<
     client.set_mandates(&grantor.parse()?, &mandates, &[]).await.map(drop)
 }
 
-async fn issue(cluster: &Cluster, leg: Leg) -> Result<(), Problem> {
-    let issuer = connect(cluster, leg.sender.as_str()).await?;
-    let key = TradeKey { submitter: leg.sender.clone(), id: "opening-balance".parse()? };
-    let legs = vec![Leg { kind: LegKind::Issue { contracts: 1 }, ..leg }];
-    commit(&issuer, Trade { key, legs }).await.map(drop)
+async fn issue(
+    cluster: &Cluster,
+    amount: u64,
+    instrument: &str,
+    issuer: &str,
+) -> Result<(), Problem> {
+    let legs = BANKS.iter().map(|bank| {
+        Ok(Leg {
+            kind: LegKind::Issue { contracts: 1 },
+            ..leg(amount, instrument, issuer, bank, "")?
+        })
+    });
+    let legs = legs.collect::<Result<_, Problem>>()?;
+    commit(cluster, issuer, "opening-balances", legs).await.map(drop)
 }
 
-async fn commit(client: &Client, trade: Trade) -> Result<Update, Problem> {
-    let status = tokio::time::timeout(PATIENCE, client.settle(trade)).await;
-    match status.map_err(|_| Code::Unavailable)??.state {
-        TradeState::Decided(update) if update.outcome == Outcome::Committed => Ok(update),
-        state => Err(state.problem().unwrap_or(Code::Internal.into())),
+/// Leaves an instruction for the user to match in the console.
+async fn offer(cluster: &Cluster) -> Result<(), Problem> {
+    let seller = connect(cluster, SELLER).await?;
+    let term = Term::SettleBy(seller.now().await?.plus(OFFER_LIFETIME));
+    let key = TradeKey { submitter: SELLER.parse()?, id: "offer".parse()? };
+    let legs = vec![
+        leg(49_750, CASH, BUYER, SELLER, "agreed by telephone")?,
+        leg(500, BOND, SELLER, BUYER, "from the trading book")?,
+    ];
+    let side = Instruction { party: SELLER.parse()?, key: key.clone(), legs };
+    seller.instruct(&side, term, Wait::No).await?;
+    let sides = [BUYER.parse()?, SELLER.parse()?].into();
+    seller.coordinate(&Coordination { key, sides }, term, Wait::No).await.map(drop)
+}
+
+/// A machine that stalls for two seconds times a trade out. That is final, so the next try takes a
+/// new id, as any client's would.
+async fn commit(
+    cluster: &Cluster,
+    submitter: &str,
+    id: &str,
+    legs: Vec<Leg>,
+) -> Result<Settled, Problem> {
+    let client = connect(cluster, submitter).await?;
+    // Connecting is no part of the time that a trade takes.
+    client.registry().await?;
+    for attempt in 1..=MAX_ATTEMPTS {
+        let id = if attempt == 1 { id.parse()? } else { format!("{id}-{attempt}").parse()? };
+        let trade =
+            Trade { key: TradeKey { submitter: submitter.parse()?, id }, legs: legs.clone() };
+        let start = Instant::now();
+        let status = tokio::time::timeout(PATIENCE, client.settle(trade.clone())).await;
+        match status.map_err(|_| Code::Unavailable)??.state {
+            TradeState::Decided(update) if update.outcome == Outcome::Committed => {
+                return Ok(Settled { trade, update, took: start.elapsed() });
+            }
+            TradeState::Decided(update) if update.outcome == Outcome::Aborted(Code::TimedOut) => {}
+            state => return Err(state.problem().unwrap_or(Code::Internal.into())),
+        }
     }
+    Err(Code::TimedOut.into())
 }
 
-fn leg(amount: u64, instrument: &str, from: &str, to: &str, memo: &str) -> Result<Leg, Problem> {
+pub fn leg(
+    amount: u64,
+    instrument: &str,
+    from: &str,
+    to: &str,
+    memo: &str,
+) -> Result<Leg, Problem> {
     let leg = Leg::transfer(from.parse()?, to.parse()?, instrument.parse()?, Amount::new(amount)?);
     Ok(Leg { memo: memo.to_owned().try_into()?, ..leg })
 }

@@ -1,0 +1,81 @@
+// The JSON API, as one token may use it. Amounts and offsets stay strings, so nothing rounds them.
+
+const PATIENCE_MS = 8000;
+
+/** Why a call failed: a stable code, a sentence on what to do, and whether a retry can help. */
+export class Problem extends Error {
+  constructor({ code, message, retryable }) {
+    super(message);
+    Object.assign(this, { code, retryable });
+  }
+}
+
+const unreachable = () =>
+  new Problem({ code: "UNAVAILABLE", message: "The node does not answer.", retryable: true });
+
+/** Yields each line of an answer. It gives up if the server is silent for too long. */
+async function* lines(url, token, body, signal) {
+  const watchdog = new AbortController();
+  const rewind = () => setTimeout(() => watchdog.abort(), PATIENCE_MS);
+  let timer = rewind();
+  try {
+    const response = await fetch(url, {
+      method: body ? "POST" : "GET",
+      headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
+      body: JSON.stringify(body),
+      signal: AbortSignal.any([watchdog.signal, signal ?? watchdog.signal]),
+    });
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let rest = "", done = false; !done;) {
+      const chunk = await reader.read();
+      clearTimeout(timer);
+      timer = rewind();
+      done = chunk.done;
+      const whole = (rest + (done ? "\n" : chunk.value)).split("\n");
+      rest = whole.pop();
+      for (const line of whole.filter(Boolean)) {
+        const value = JSON.parse(line);
+        if (value.error) throw new Problem(value.error);
+        yield value;
+      }
+    }
+  } catch (error) {
+    throw error instanceof Problem ? error : unreachable();
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** One request and its one answer. Without a body it is a GET. */
+export async function request(url, token, body, signal) {
+  let answer;
+  for await (answer of lines(url, token, body, signal));
+  if (!answer) throw unreachable();
+  return answer;
+}
+
+/** Reads are POSTs too, which keeps parties and trade ids out of a proxy's log. */
+export function connect(root, token) {
+  return {
+    call: (path, body = {}, signal) => request(`${root}v1/${path}`, token, body, signal),
+    follow: (path, body, signal) => lines(`${root}v1/${path}/stream`, token, body, signal),
+  };
+}
+
+/** The token lives as long as the tab. One in the address is taken out of it, and of its history. */
+export const savedToken = {
+  get() {
+    if (location.hash.startsWith("#token=")) {
+      this.set(location.hash.slice("#token=".length));
+      history.replaceState(null, "", location.pathname);
+    }
+    return sessionStorage.getItem("token");
+  },
+  set: (token) => sessionStorage.setItem("token", token),
+  forget: () => sessionStorage.clear(),
+};
+
+// An address that differs only in its fragment loads no page, but a new token means a new session.
+addEventListener("hashchange", () => location.hash.startsWith("#token=") && location.reload());
+
+export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));

@@ -1,0 +1,308 @@
+// One trade: where it is, whom it is waiting for, and what this party can see of it.
+
+import * as format from "../format.js";
+import {
+  Card,
+  Empty,
+  Failed,
+  Heading,
+  Leg,
+  Loaded,
+  Status,
+  Table,
+  html,
+  usePolled,
+} from "../parts.js";
+import { useState } from "../vendor/hooks.js";
+import { Match, dueBy, isOpen, legsOf, obstacles, standing } from "./instructions.js";
+import { OwnLegs, Tree } from "./tree.js";
+
+export function waitingFor({ queued_behind, confirmers }) {
+  if (queued_behind) return `${format.count(queued_behind, "earlier trade")} on the same holdings`;
+  const silent = confirmers.filter((it) => it.silent).map((it) => it.name);
+  if (silent.length)
+    return `${format.list(silent)}, which ${silent.length > 1 ? "are" : "is"} not answering`;
+  return "the votes, and the verdict on them";
+}
+
+const NO_TRADE = { status: "STATUS_UNKNOWN" };
+
+/**
+ * An instruction is shown with its last attempt. That has an id of its own, such as `t1~2`, if the
+ * instruction has a settle-by time, and then a trade that is called `t1` has nothing to do with it.
+ */
+async function load({ api, party, submitter, id, isInstruction }, signal, known) {
+  const isOver =
+    known?.trade.update &&
+    (!known.instruction || /_(SETTLED|FAILED)$/.test(known.instruction.state));
+  if (isOver) return known;
+  const getTrade = (trade_id) => api.call("trade", { party, submitter, trade_id }, signal);
+  const trade = isInstruction ? NO_TRADE : await getTrade(id);
+  if (trade.status !== NO_TRADE.status) return { trade };
+  try {
+    const instruction = await api.call(
+      "instruction",
+      { party, coordinator: submitter, trade_id: id },
+      signal,
+    );
+    const last = instruction.attempts.at(-1);
+    return { instruction, trade: last ? await getTrade(last.trade_id) : NO_TRADE };
+  } catch (problem) {
+    if (problem.code === "UNKNOWN_INSTRUCTION") return { trade };
+    throw problem;
+  }
+}
+
+/** What has happened, oldest first, and then what has yet to. */
+function events({ instruction, trade: { update, in_flight, problem } }) {
+  const past = (instruction?.allegements ?? []).map(({ offset, from, withdrawn }) => ({
+    at: offset,
+    title: `${from} ${withdrawn ? "withdrew its instruction" : "instructed its side"}`,
+  }));
+  for (const { offset, trade_id, problem } of instruction?.attempts.slice(0, -1) ?? []) {
+    past.push({
+      at: offset,
+      tone: "bad",
+      title: `Attempt ${trade_id} aborted`,
+      text: format.words(problem.code),
+    });
+  }
+  const requested = (update ?? in_flight)?.requested_at;
+  if (requested) {
+    past.push({
+      at: requested,
+      title: "Sequenced",
+      text: "Each stakeholder's node gets its own legs, checks them and votes.",
+    });
+  }
+  if (update) {
+    const wait = format.duration(format.millisecondsBetween(requested, update.offset));
+    past.push(
+      update.status === "STATUS_COMMITTED"
+        ? {
+            at: update.offset,
+            tone: "good",
+            title: `Committed, ${wait} later`,
+            text: "The verdict is in the log. The trade is final at every party.",
+          }
+        : {
+            at: update.offset,
+            tone: "bad",
+            title: `Aborted, ${wait} later`,
+            text: problem.message,
+            code: problem.code,
+          },
+    );
+  }
+  past.sort((a, b) => a.at - b.at);
+
+  const until = (deadline, what) => deadline && `${what} at ${format.exactTime(deadline)}.`;
+  if (in_flight) {
+    return [
+      ...past,
+      {
+        tone: "busy",
+        title: `Waiting for ${waitingFor(in_flight)}`,
+        text: until(in_flight.deadline, "Without a verdict it aborts"),
+      },
+    ];
+  }
+  if (instruction && isOpen(instruction)) {
+    return [
+      ...past,
+      {
+        tone: "busy",
+        title: `Waiting for ${obstacles(instruction)}`,
+        text: until(dueBy(instruction), "Unless it settles first, it expires"),
+      },
+    ];
+  }
+  if (/_(CANCELLED|EXPIRED)$/.test(instruction?.state)) {
+    return [
+      ...past,
+      {
+        tone: "quiet",
+        title: format.words(instruction.state),
+        text: "Nothing moved, and nothing will under this id.",
+      },
+    ];
+  }
+  return past;
+}
+
+const Timeline = ({ events }) => html`
+  <${Card} title="Timeline">
+    <ol class="timeline">
+      ${events.map(
+        ({ at, tone, title, text, code }) => html`
+          <li class=${tone}>
+            <strong>${title}</strong>
+            ${
+              at &&
+              html`<time title="Offset ${at}">${format.exactTime(at)}</time>`
+            }
+            ${
+              text &&
+              html`<p>${text} ${code && html`<code>${code}</code>`}</p>`
+            }
+          </li>
+        `,
+      )}
+    </ol>
+  <//>
+`;
+
+function Contracts({ update: { consumed, created } }) {
+  const id = ({ offset, leg, serial }) => `${offset}-${leg}-${serial}`;
+  const rows = [
+    ...consumed.map((it) => ({ ...it, what: "Consumed" })),
+    ...created.map((it) => ({ ...it, what: "Created" })),
+  ];
+  const columns = [
+    { title: "Change", kind: "lead", cell: (row) => row.what },
+    { title: "Owner", cell: (row) => row.owner },
+    {
+      title: "Contracts",
+      cell: (row) => html`
+        <code>${id(row.first)}</code>
+        ${row.count !== "1" && ` and ${format.amount(row.count - 1)} more`}
+      `,
+    },
+    {
+      title: "Amount",
+      kind: "number",
+      cell: (row) => `${format.amount(row.amount)} ${row.instrument}`,
+    },
+  ];
+  return html`
+    <${Card} title="Contracts">
+      <${Table} columns=${columns} rows=${rows} rowKey=${(it) => it.what + id(it.first)} />
+    <//>
+  `;
+}
+
+const Allegements = ({ instruction }) => html`
+  <${Card} title="What the others instructed">
+    <${Table}
+      rows=${standing(instruction)}
+      rowKey=${(it) => it.from}
+      columns=${[
+        { title: "From", kind: "lead", cell: (row) => row.from },
+        {
+          title: "Legs",
+          cell: (row) =>
+            row.legs.map(
+              (leg) => html`<${Leg} leg=${leg} />`,
+            ),
+        },
+      ]}
+    />
+  <//>
+`;
+
+function Details({ api, party, instruction, trade }) {
+  const { update } = trade;
+  const legs = update?.legs ?? (instruction ? legsOf(instruction) : []);
+  const note = update?.pruned
+    ? "The legs are older than this node's history."
+    : update
+      ? "Nothing moved. The hashes of an aborted trade are not kept."
+      : "The tree appears once the trade has committed.";
+  const hasTree = trade.status === "STATUS_COMMITTED" && !update.pruned;
+  return html`
+    <div class="columns">
+      <${Timeline} events=${events({ instruction, trade })} />
+      ${
+        hasTree
+          ? html`<${Tree} ...${{ api, party, update }} />`
+          : html`<${OwnLegs} legs=${legs} note=${note} />`
+      }
+    </div>
+    ${
+      instruction?.state === "STATE_MISMATCHED" &&
+      html`<${Allegements} instruction=${instruction} />`
+    }
+    ${
+      update?.consumed.length + update?.created.length > 0 &&
+      html`<${Contracts} update=${update} />`
+    }
+  `;
+}
+
+/** It takes two presses, as it cannot be undone. */
+function Cancel({ api, instruction: { party, coordinator, trade_id, offset }, onProblem }) {
+  const [stage, setStage] = useState("offered");
+  const cancel = () => {
+    setStage("sent");
+    const request = { party, coordinator, trade_id, min_offset: offset };
+    api.call("cancel-instruction", request).then(
+      () => onProblem(),
+      (problem) => (onProblem(problem), setStage("offered")),
+    );
+  };
+  const isOffered = stage === "offered";
+  return html`
+    <button
+      class=${!isOffered && "danger"}
+      disabled=${stage === "sent"}
+      onClick=${isOffered ? () => setStage("asked") : cancel}
+    >
+      ${isOffered ? "Cancel instruction" : "Yes, cancel it for good"}
+    </button>
+    ${
+      stage === "asked" &&
+      html`<button onClick=${() => setStage("offered")}>Keep it</button>`
+    }
+  `;
+}
+
+export function Trade({ api, party, mayAct, extras, isInstruction, route: [submitter, id] }) {
+  const result = usePolled(
+    (signal, known) => load({ api, party, submitter, id, isInstruction }, signal, known),
+    [party],
+  );
+  const [problem, setProblem] = useState();
+  const { instruction, trade } = result.data ?? {};
+  const status = instruction?.state ?? trade?.status;
+  const mayCancel = mayAct && instruction && isOpen(instruction) && status !== "STATE_ALLEGED";
+  const show = (data) =>
+    status === NO_TRADE.status
+      ? html`
+          <div class="card">
+            <${Empty} title="${party} has no such trade">
+              It does not concern ${party}, or it has not been sequenced. This page keeps looking.
+            <//>
+          </div>
+        `
+      : html`<${Details} ...${{ api, party, ...data }} />`;
+  return html`
+    <${Heading}
+      title="${instruction || isInstruction ? "Instruction" : "Trade"} ${id}"
+      note="${instruction || isInstruction ? "Coordinated" : "Submitted"} by ${submitter}, as ${party} sees it."
+      badge=${
+        status &&
+        html`<${Status} status=${status} />`
+      }
+    >
+      ${
+        mayAct &&
+        instruction &&
+        html`<${Match} instruction=${instruction} />`
+      }
+      ${
+        mayCancel &&
+        html`<${Cancel} api=${api} instruction=${instruction} onProblem=${setProblem} />`
+      }
+      ${
+        trade?.update &&
+        extras.TradeActions &&
+        html`<${extras.TradeActions} ...${trade.update} />`
+      }
+    <//>
+    ${
+      problem &&
+      html`<${Failed} title="Not cancelled" problem=${problem} />`
+    }
+    <${Loaded} result=${result} what="the trade">${show}<//>
+  `;
+}

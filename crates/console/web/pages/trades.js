@@ -1,0 +1,180 @@
+import { KEPT_UPDATES } from "../feed.js";
+import * as format from "../format.js";
+import {
+  Badge,
+  Card,
+  Empty,
+  Failed,
+  Heading,
+  Loaded,
+  Movements,
+  Status,
+  Table,
+  TradeLink,
+  html,
+  link,
+  usePolled,
+} from "../parts.js";
+import { useState } from "../vendor/hooks.js";
+import { waitingFor } from "./trade.js";
+
+const SLOW_US = 100_000;
+
+const tradeKey = (it) => `${it.submitter} ${it.trade_id}`;
+
+const tradeColumns = (party) => [
+  {
+    title: "Trade",
+    kind: "lead",
+    cell: (row) => html`<${TradeLink} ...${row} />`,
+  },
+  {
+    title: "Your legs",
+    cell: (row) => html`<${Movements} legs=${row.legs} party=${party} />`,
+  },
+];
+
+export function InFlight({ api, party }) {
+  const result = usePolled((signal) => api.call("trades-in-flight", { party }, signal), [party]);
+  const show = ({ trades, offset }) => {
+    if (!trades.length)
+      return html`
+        <p class="none">
+          No trade has been waiting ${format.duration(SLOW_US / 1000)} or more for its verdict.
+        </p>
+      `;
+    const waited = (row) =>
+      format.duration(format.millisecondsBetween(row.in_flight.requested_at, offset));
+    const columns = [
+      ...tradeColumns(party),
+      { title: "Waiting for", cell: (row) => waitingFor(row.in_flight) },
+      { title: "So far", kind: "number", cell: waited },
+    ];
+    return html`<${Table} columns=${columns} rows=${trades} rowKey=${tradeKey} />`;
+  };
+  // Most trades are decided between two looks. Showing those would only make the page jump.
+  const slow = result.data && {
+    ...result.data,
+    trades: result.data.trades.filter(
+      (it) => result.data.offset - it.in_flight.requested_at >= SLOW_US,
+    ),
+  };
+  return html`
+    <${Card} title="In flight">
+      <${Loaded} result=${{ ...result, data: slow }} what="trades in flight">${show}<//>
+    <//>
+  `;
+}
+
+export function Outcomes({ party, updates }) {
+  // Rows stand still under the pointer and the keyboard, or a link would move before it is followed.
+  const [held, hold] = useState();
+  if (!updates.length) {
+    return html`
+      <${Empty} title="No trades yet">Each trade of ${party} appears here as it is decided.<//>
+    `;
+  }
+  const outcome = ({ status, problem }) => html`
+    <${Status} status=${status} />
+    ${
+      problem &&
+      html`<div class="quiet">${format.words(problem.code)}</div>`
+    }
+  `;
+  const columns = [
+    ...tradeColumns(party),
+    { title: "Outcome", cell: outcome },
+    {
+      title: "Wait",
+      kind: "number",
+      cell: (row) => format.duration(format.millisecondsBetween(row.requested_at, row.offset)),
+    },
+    { title: "Decided", kind: "number", cell: (row) => format.time(row.offset) },
+  ];
+  const [stop, go] = [() => hold(held ?? updates), () => hold()];
+  return html`
+    <div
+      class="outcomes"
+      onPointerMove=${stop}
+      onPointerLeave=${go}
+      onFocusIn=${stop}
+      onFocusOut=${go}
+    >
+      ${
+        held &&
+        held[0] !== updates[0] &&
+        html`<${Badge} tone="warning">Held while you point<//>`
+      }
+      <${Table} columns=${columns} rows=${held ?? updates} rowKey=${tradeKey} />
+    </div>
+  `;
+}
+
+function Find({ party, registry }) {
+  const open = (event) => {
+    event.preventDefault();
+    const { submitter, trade } = event.target.elements;
+    location.hash = link("trades", submitter.value, trade.value.trim());
+  };
+  const option = ({ name }) => html`<option key=${name} value=${name}>by ${name}</option>`;
+  const others = (registry.data?.parties ?? []).filter((it) => it.name !== party);
+  return html`
+    <form class="actions" role="search" onSubmit=${open}>
+      <input name="trade" aria-label="Trade id" placeholder="Trade id" required />
+      <select name="submitter" aria-label="Submitted by">
+        ${[{ name: party }, ...others].map(option)}
+      </select>
+      <button>Find</button>
+    </form>
+  `;
+}
+
+/** The live outcomes, until the user asks for older ones. From then on, pages from the node. */
+function Decided({ api, party, history }) {
+  const [{ page, problem }, setPast] = useState({});
+  const older = async () => {
+    try {
+      const list = (page_token) =>
+        api.call("updates", { party, page_token, page_size: KEPT_UPDATES });
+      const from = page ?? (await list());
+      setPast({ page: from.next_page_token ? await list(from.next_page_token) : from });
+    } catch (problem) {
+      setPast({ page, problem });
+    }
+  };
+  const hasMore = page ? page.next_page_token : history.data?.updates.length === KEPT_UPDATES;
+  return html`
+    <${Card}
+      title="Decided"
+      aside=${
+        page
+          ? html`<button onClick=${() => setPast({})}>Back to live</button>`
+          : "Live, newest first"
+      }
+    >
+      <${Loaded} result=${page ? { data: page } : history} what="trades">
+        ${({ updates }) => html`
+          <${Outcomes} key=${page?.next_page_token} party=${party} updates=${updates} />
+        `}
+      <//>
+      ${
+        problem &&
+        html`<${Failed} title="Cannot load older trades" problem=${problem} />`
+      }
+      ${
+        hasMore &&
+        html`<footer><button onClick=${older}>Older trades</button></footer>`
+      }
+    <//>
+  `;
+}
+
+export function Trades(props) {
+  return html`
+    <${Heading} title="Trades" note="Only the legs that concern ${props.party}.">
+      <${Find} ...${props} />
+    <//>
+    <${InFlight} ...${props} />
+    <${Decided} ...${props} />
+  `;
+}
