@@ -1,0 +1,131 @@
+//! Headless Chromium, driven as a person would drive it: by the words on the page.
+
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use fantoccini::{Client, ClientBuilder, Locator};
+use hyper_util::client::legacy::connect::HttpConnector;
+use nix::sys::signal::{Signal, killpg};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::demo::pid;
+use crate::support::{PATIENCE, eventually};
+
+pub struct Browser {
+    pub client: Client,
+    _driver: Driver,
+    folder: TempDir,
+}
+
+/// Dropping it ends the driver and the browser, which share a process group.
+struct Driver(Child);
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let _ = killpg(pid(self.0.id()), Signal::SIGKILL);
+        let _ = self.0.wait();
+    }
+}
+
+impl Browser {
+    pub async fn open(address: &str) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let mut command = Command::new("chromedriver");
+        command.arg("--port=0").env("TMPDIR", folder.path()).process_group(0);
+        let driver = command.stdout(Stdio::piped()).spawn();
+        let mut driver =
+            Driver(driver.expect("chromedriver is on the PATH: scripts/setup --browser"));
+        let port = BufReader::new(driver.0.stdout.as_mut().unwrap()).lines().find_map(|line| {
+            Some(line.ok()?.split_once("successfully on port ")?.1.trim_end_matches('.').to_owned())
+        });
+
+        let mut arguments = vec![
+            "--headless",
+            "--window-size=1280,900",
+            "--disable-gpu",
+            "--disable-quic",
+            "--disable-dev-shm-usage",
+            "--no-first-run",
+            "--no-proxy-server",
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--disable-sync",
+        ];
+        // Chromium's sandbox refuses to start as root.
+        arguments.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+        let preferences = json!({ "download.default_directory": folder.path().join("downloads") });
+        let capabilities = json!({
+            // A participant's certificate is from its consortium's own authority.
+            "acceptInsecureCerts": address.starts_with("https:"),
+            "goog:chromeOptions": { "args": arguments, "prefs": preferences },
+        });
+        let client = ClientBuilder::new(HttpConnector::new())
+            .capabilities(capabilities.as_object().unwrap().clone())
+            .connect(&format!("http://127.0.0.1:{}", port.expect("the driver names its port")))
+            .await
+            .expect("the browser starts");
+        client.goto(address).await.unwrap();
+        Self { client, _driver: driver, folder }
+    }
+
+    pub async fn run(&self, script: &str) -> Value {
+        self.client.execute(script, Vec::new()).await.unwrap()
+    }
+
+    pub async fn go(&self, fragment: &str) {
+        self.run(&format!("location.hash = '{fragment}'")).await;
+    }
+
+    /// Waits until the card with this title, or else the element with this selector, shows all of
+    /// `expected`, and returns its text with single spaces.
+    pub async fn sees(&self, part: &str, expected: &[&str]) -> String {
+        let script = "const [part] = arguments;
+            const card = [...document.querySelectorAll('section')].find((it) => it.ariaLabel === part);
+            return (card ?? document.querySelector(part))?.innerText.replace(/\\s+/g, ' ') ?? ''";
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let text = self.client.execute(script, vec![part.into()]).await.unwrap();
+            let text = text.as_str().unwrap();
+            if expected.iter().all(|it| text.contains(it)) {
+                return text.to_owned();
+            }
+            if Instant::now() >= deadline {
+                let page = self.run("return document.body.innerText").await;
+                panic!("{part} never showed {expected:?}. The page says: {page}");
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// Clicks the link, button or choice with these words, once there is one.
+    pub async fn press(&self, words: &str) {
+        let path = format!(
+            "//*[self::a or self::button or self::strong[ancestor::label]][not(@disabled)]\
+             [normalize-space()='{words}' or @aria-label='{words}']"
+        );
+        let click = async || self.client.find(Locator::XPath(&path)).await.ok()?.click().await.ok();
+        eventually(&format!("\"{words}\" can be pressed"), click).await;
+    }
+
+    /// Types into the field with this selector. In a list, that chooses.
+    pub async fn fill(&self, selector: &str, text: &str) {
+        let find = async || self.client.find(Locator::Css(selector)).await.ok();
+        let field = eventually(&format!("{selector} is there"), find).await;
+        if field.tag_name().await.unwrap() == "select" {
+            return field.select_by_label(text).await.unwrap();
+        }
+        field.clear().await.unwrap();
+        field.send_keys(text).await.unwrap();
+    }
+
+    pub async fn downloaded(&self, name: &str) -> PathBuf {
+        let file = self.folder.path().join("downloads").join(name);
+        let is_whole = async || std::fs::metadata(&file).ok().filter(|it| it.len() > 0);
+        eventually(&format!("{name} is saved"), is_whole).await;
+        file
+    }
+}

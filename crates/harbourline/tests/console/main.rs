@@ -1,0 +1,12 @@
+//! The web console, in a real browser, against clusters of real processes.
+
+// A helper that cannot go on fails its test, as the test itself would.
+#![allow(clippy::unwrap_used)]
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod browser;
+mod demo;
+mod doors;
+mod participant;
