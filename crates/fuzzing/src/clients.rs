@@ -10,10 +10,10 @@ pub mod api_messages {
     use api::{convert_all, v1};
     use ledger::{
         Balance, Contract, Coordination, Instruction, Mandate, Offset, Problem, Revocation, Trade,
-        TradeState, TradeStatus,
+        TradeKey, TradeState, TradeStatus,
     };
     use prost::Message;
-    use seal::{Registry, Sealed};
+    use seal::{ConsortiumKeys, Receipt, Registry, Sealed};
     use simulator::stage::{legs, member};
 
     use super::*;
@@ -47,7 +47,11 @@ pub mod api_messages {
         let _ = stage
             .ask(&host, |desk| desk.change_mandates(&host, &revoke, &grant, "c1", Offset::MAX));
         let _ = read::<v1::Problem, Problem>(input);
+        let receipt = read::<v1::Receipt, Receipt>(input);
+        let keys = stage.ask(&host, |desk| desk.public_keys()).expect("it answers");
         is_call
+            | receipt.map(|it| it.verify(&keys)).is_some()
+            | read::<v1::PublicKeys, ConsortiumKeys>(input).is_some_and(|it| !it.eras.is_empty())
             | !grant.is_empty()
             | read::<v1::TradeStatus, TradeStatus>(input).is_some()
             | read::<v1::Contract, Contract>(input).is_some()
@@ -71,7 +75,12 @@ pub mod api_messages {
             legs: convert_all(legs(text)),
             ..Default::default()
         };
-        let state = TradeState::Decided(stage.updates("a", Offset::ZERO).remove(2));
+        let update = stage.updates("a", Offset::ZERO).remove(2);
+        let key = TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
+        let proof =
+            stage.ask(&a, |desk| Ok((desk.finality_receipt(&a, &key)?, desk.public_keys()?)));
+        let (receipt, keys) = proof.expect("the trade has committed");
+        let state = TradeState::Decided(update);
         let mandate = stage.ask(&a, |desk| desk.mandates(&a, None)).expect("it answers").remove(0);
         let registry = v1::GetRegistryResponse::new(&stage.registry, stage.now(), member("a"));
         let draft = stage.hostile().draft(&simulator::stage::trade("a/t1", text), Offset::MAX);
@@ -85,6 +94,8 @@ pub mod api_messages {
                 .encode_to_vec(),
             v1::Mandate::from(mandate).encode_to_vec(),
             registry.encode_to_vec(),
+            v1::Receipt::from(receipt).encode_to_vec(),
+            v1::PublicKeys::from(keys).encode_to_vec(),
             sealed.encode(),
         ]
     }

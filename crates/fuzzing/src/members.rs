@@ -232,17 +232,22 @@ pub mod votes {
 
 /// Sent to every node, while `c` waits for `mallory`'s side to assemble a trade.
 pub mod notices {
-    use participant::Notice;
+    use participant::{Digest, Notice, Reconciler, Statement};
+    use store::Store;
 
     use super::*;
 
     const LEGS: &str = "a pays mallory 70 EUR, mallory issues a 1 JUNK";
 
     pub fn run(input: &[u8]) -> bool {
-        if decode::<Vec<Notice>>(input).is_err() {
-            return false;
-        }
+        let Ok(notices) = decode::<Vec<Notice>>(input) else { return false };
         let mut stage = stage();
+        if let Some(Notice::Statement(statement)) = notices.into_iter().next() {
+            let (disk, keyring) = (stage.disk("a"), stage.keyring(member("a")));
+            let mut reconciler = Reconciler::new(0);
+            reconciler.on_statement(member("mint"), statement);
+            while reconciler.step(&*disk.snapshot(), &keyring, 1).expect("it is sound").is_some() {}
+        }
         stage.instruct("a", trade("c/t1", LEGS)).expect("it is taken");
         stage.coordinate("c/t1", &["a", "mallory"]).expect("it is taken");
         let parts = NODES.map(|to| (member(to), encrypt_for(&stage, member(to), NOTICE, input)));
@@ -266,6 +271,10 @@ pub mod notices {
                 Notice::open(&delivery, &stage.keyring(to)).ok()
             })
         });
-        opened.flatten().map(|notices| encode(&notices)).collect()
+        let account = ("a".parse().expect("a name"), "EUR".parse().expect("a name"));
+        let statement =
+            Statement::new(0, Offset(1_000_010), &[(account, Digest::default())].into());
+        let notices = opened.flatten().chain([vec![Notice::Statement(statement)]]);
+        notices.map(|notices| encode(&notices)).collect()
     }
 }
