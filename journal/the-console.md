@@ -3,7 +3,7 @@
 Operations staff must see where a trade is and whom it is waiting for. The console shows counterparties' memos and can
 move money, and it runs against nodes that have no CPU to spare.
 
-**No door of its own.** The pages are static files, and call the JSON API with the user's token. So there is no second
+**No door of its own** (`8c72ebd`). The pages are static files, and call the JSON API with the user's token. So there is no second
 check of tokens to get wrong, and a node on which nobody has a console open does nothing for it. The price was three
 small reads that the API lacked, which any client can now use: `GetAccess`, `ListUpdates` and `ListTradesInFlight`.
 None writes or indexes anything. `ListUpdates` walks the links that each stored update already has to the one before.
@@ -19,7 +19,8 @@ profile, on a machine that others were loading heavily):
 | replaying history as JSON, 52,813 updates | 46 µs an update |
 
 By that last figure, a console on a party with 1,200 trades a second would take about 6% of a core from the node's API thread for as
-long as it is open. We have not measured that on a loaded cluster.
+long as it is open. We have not measured that at full size. We did open it on the main cash issuer for the last 25 s of `bench --scale 0.1`
+with 100,000 contracts: it kept up with 260 to 400 trades a second in 5 MiB of script memory, and every guarantee held.
 
 **Lag has a blind spot.** A node knows how far it is behind the last time that a leader named. One that is cut off has
 heard of no later time, and so says 0. The page therefore also counts how long the offset has stood still, by the browser's

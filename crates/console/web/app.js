@@ -99,9 +99,7 @@ export function Console({ accounts, onSignOut, extras = { pages: [] } }) {
         <label class="party">
           Party
           <select name="party" value=${party} onChange=${(event) => choose(event.target.value)}>
-            ${accounts.map(
-              (it) => html`<option key=${it.party}>${it.party}</option>`,
-            )}
+            ${accounts.map((it) => html`<option key=${it.party}>${it.party}</option>`)}
           </select>
         </label>
         <nav aria-label="Pages">

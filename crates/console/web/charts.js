@@ -36,9 +36,7 @@ export function Chart({ title, figure, caption, kind, series, label, least }) {
       </p>
       <div class="plot" aria-hidden="true">
         <div class="scale">
-          ${[top, top / 2].map(
-            (it) => html`<span>${label(it)}</span>`,
-          )}
+          ${[top, top / 2].map((it) => html`<span>${label(it)}</span>`)}
           <span>0</span>
         </div>
         <svg viewBox="0 0 ${slots.length} 100" preserveAspectRatio="none">
@@ -58,9 +56,7 @@ export function Chart({ title, figure, caption, kind, series, label, least }) {
         </div>
       </div>
       <p class="legend">
-        ${series.map(
-          (it) => html`<span class=${it.tone}>${it.name}</span>`,
-        )}
+        ${series.map((it) => html`<span class=${it.tone}>${it.name}</span>`)}
       </p>
     </section>
   `;

@@ -113,9 +113,7 @@ export const Table = ({ columns, rows, rowKey }) => html`
   <table>
     <thead>
       <tr>
-        ${columns.map(
-          (it) => html`<th scope="col" class=${it.kind}>${it.title}</th>`,
-        )}
+        ${columns.map((it) => html`<th scope="col" class=${it.kind}>${it.title}</th>`)}
       </tr>
     </thead>
     <tbody>

@@ -79,9 +79,7 @@ function Rate({ outcomes }) {
 function Kinds({ nodes, traffic: { kinds, outcomes } }) {
   const isDown = (party) => nodes.some((it) => it.party === party && it.state !== "running");
   const needs = (row) =>
-    row.needs.map(
-      (it) => html`<span class="chip ${isDown(it) ? "down" : ""}">${it}</span> `,
-    );
+    row.needs.map((it) => html`<span class="chip ${isDown(it) ? "down" : ""}">${it}</span> `);
   const latest = ({ index }) => {
     const last = outcomes.findLast((it) => it.kind === index);
     return (

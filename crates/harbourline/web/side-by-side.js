@@ -91,11 +91,7 @@ export function SideBySide({ demo, firstTrade, history, route }) {
   };
   const show = ({ legs, parts }) => html`
     <div class="parties">
-      ${parts
-        .filter((it) => it.party)
-        .map(
-          (it) => html`<${Party} part=${it} legs=${legs} />`,
-        )}
+      ${parts.filter((it) => it.party).map((it) => html`<${Party} part=${it} legs=${legs} />`)}
     </div>
     <div class="columns blind">
       <${Mediator} part=${parts.find((it) => it.holds.leaves)} />

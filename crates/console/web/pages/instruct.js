@@ -104,9 +104,7 @@ async function send(api, party, draft, term) {
 
 const Options = ({ names }) => html`
   <option value="">Choose…</option>
-  ${names.map(
-    (name) => html`<option key=${name}>${name}</option>`,
-  )}
+  ${names.map((name) => html`<option key=${name}>${name}</option>`)}
 `;
 
 function LegFields({ number, leg, party, registry, onChange, onRemove }) {

@@ -191,9 +191,7 @@ const Allegements = ({ instruction }) => html`
         {
           title: "Legs",
           cell: (row) =>
-            row.legs.map(
-              (leg) => html`<${Leg} leg=${leg} />`,
-            ),
+            row.legs.map((leg) => html`<${Leg} leg=${leg} />`),
         },
       ]}
     />

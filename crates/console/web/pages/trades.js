@@ -138,6 +138,7 @@ function Decided({ api, party, history }) {
         api.call("updates", { party, page_token, page_size: KEPT_UPDATES });
       const from = page ?? (await list());
       setPast({ page: from.next_page_token ? await list(from.next_page_token) : from });
+      scrollTo(0, 0);
     } catch (problem) {
       setPast({ page, problem });
     }

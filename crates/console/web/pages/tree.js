@@ -79,9 +79,7 @@ export const OwnLegs = ({ legs, note }) => html`
   <${Card} title="Your legs">
     <div class="tree">
       <ul class="plain">
-        ${legs.map(
-          (leg) => html`<${Leaf} name="Leg"><${Leg} leg=${leg} /><//>`,
-        )}
+        ${legs.map((leg) => html`<${Leaf} name="Leg"><${Leg} leg=${leg} /><//>`)}
       </ul>
       <p class="quiet">${note}</p>
     </div>

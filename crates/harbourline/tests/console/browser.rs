@@ -88,8 +88,9 @@ impl Browser {
             return (card ?? document.querySelector(part))?.innerText.replace(/\\s+/g, ' ') ?? ''";
         let deadline = Instant::now() + PATIENCE;
         loop {
-            let text = self.client.execute(script, vec![part.into()]).await.unwrap();
-            let text = text.as_str().unwrap();
+            // It fails if the page is reloading just then.
+            let text = self.client.execute(script, vec![part.into()]).await.unwrap_or_default();
+            let text = text.as_str().unwrap_or_default();
             if expected.iter().all(|it| text.contains(it)) {
                 return text.to_owned();
             }

@@ -1,5 +1,7 @@
 //! A participant's own console.
 
+use std::time::Duration;
+
 use client::{Profile, Wait};
 use cluster::{Claims, Consortium, Parties};
 use fantoccini::Locator;
@@ -68,6 +70,12 @@ async fn a_wrong_token_is_refused_and_a_right_one_shows_its_own_party_alone() {
     browser.sees("Timeline", &["Committed"]).await;
     browser.press("New trade").await;
     browser.sees("main", &["Your token is read-only"]).await;
+
+    // Nothing stays on the screen once a token has run out.
+    let brief = Claims::new(Parties::All, Parties::NONE, Duration::from_secs(5));
+    let brief = cluster::issue_token(&test.cluster().node_file("custodian"), &brief).unwrap();
+    browser.go(&format!("#token={brief}")).await;
+    browser.sees(".welcome [role=alert]", &["The token has expired"]).await;
 }
 
 #[tokio::test]
@@ -137,6 +145,15 @@ async fn a_trade_is_instructed_at_one_console_and_matched_at_another() {
     }
     seller.press("Holdings").await;
     seller.sees("Held by bank-b", &["9,007,199,254,740,993"]).await;
+
+    // Neither that amount nor that memo makes a telephone scroll sideways.
+    buyer.client.set_window_size(360, 800).await.unwrap();
+    for (page, shows) in [("instructions/bank-a/t1", MARKUP), ("trades", "t1~1"), ("", "t1~1")] {
+        buyer.go(&format!("#/{page}")).await;
+        buyer.sees("main", &[shows]).await;
+        let fits = "return innerWidth < 600 && document.body.scrollWidth <= innerWidth";
+        assert_eq!(buyer.run(fits).await, true, "{page}");
+    }
     drop((buyer, seller));
 
     let registrar = signed_in(&test, "registrar").await;
