@@ -265,6 +265,10 @@ pub mod notices {
         stage.trust("mallory", "a", Amount::MAX);
         stage.revoke("mallory", "a");
         stage.instruct("mallory", trade("c/t1", LEGS)).expect("it is taken");
+        let within = Some(std::time::Duration::from_secs(60));
+        stage.instruct_within(within, "mallory", trade("mallory/t2", LEGS)).expect("it is taken");
+        stage.coordinate_within(within, "mallory/t2", &["a", "mallory"]).expect("it is taken");
+        stage.cancel("mallory", "mallory/t2").expect("it is taken");
         let opened = stage.log[before..].iter().flat_map(|it| {
             NODES.map(member).map(|to| {
                 let delivery = it.submission.delivery_to(to, it.sender, it.timestamp)?;

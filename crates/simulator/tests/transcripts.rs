@@ -58,6 +58,7 @@ transcripts! {
     settles_across_wipes,
     settles_after_a_rotation,
     settle_by_passes,
+    a_lot_named_twice_is_never_tried,
     funds_leave_after_the_release,
     halt_on_unapproved_commit,
     halt_on_missing_key,

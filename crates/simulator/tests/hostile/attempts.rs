@@ -98,3 +98,22 @@ fn attempts_that_keep_aborting_slow_down_and_end() {
     scene.stage.pass_to(scene.stage.now().plus(DAY / 2));
     assert_eq!(sent(&scene), before);
 }
+
+#[test]
+fn funds_that_free_many_instructions_at_once_bring_no_flood() {
+    let (mut scene, period) = (Scene::new(), Duration::from_millis(100));
+    for number in 0..300 {
+        let payment = trade(&format!("mallory/t{number}"), "a pays a 101 EUR");
+        scene.stage.instruct_within(Some(DAY), "a", payment).unwrap();
+        scene.stage.pass_to(scene.stage.now().plus(period));
+    }
+    scene.stage.fund("a", "1 EUR");
+    let mut sent = Vec::new();
+    for _ in 0..20 {
+        let before = scene.stage.log.len();
+        scene.stage.pass_to(scene.stage.now().plus(period));
+        sent.push(scene.stage.log.len() - before);
+    }
+    assert!(sent.iter().all(|count| *count <= 64), "{sent:?}");
+    assert_eq!(contributions(&scene, "mallory/t299~1").len(), 1);
+}
