@@ -160,7 +160,7 @@ impl Trio {
                         self.replies.push((connection, reply));
                         (from, Input::Flushed { connection, weight })
                     }
-                    Output::Close(_) => continue,
+                    Output::Close(_) | Output::Relay { .. } | Output::Recall => continue,
                 };
                 self.replicas[to].0.handle(self.now, input);
             }

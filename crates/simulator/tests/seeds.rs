@@ -23,6 +23,8 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         (Group::Runs, "with a pruned log"),
         (Group::Faults, "torn write"),
         (Group::Recovery, "sequencer disks repaired"),
+        (Group::Recovery, "outboxes relayed"),
+        (Group::Recovery, "outboxes recalled"),
         (Group::Recovery, "segments read from the archive"),
         (Group::Recovery, "steps that pruned history"),
         (Group::Calls, "answered from pruned history"),

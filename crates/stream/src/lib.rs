@@ -3,7 +3,7 @@
 //! A member hands in [`Submission`]s and reads its own slice of the log back as [`Batch`]es.
 //! Nothing here can name a party or a contract: payloads are bytes.
 //!
-//! A member keeps two connections: one to the leader, driven by an [`Outbox`], and one to any
+//! A member keeps two connections: one to the leader, or relayed to it, driven by an [`Outbox`], and one to any
 //! replica, driven by a [`Subscription`]. Both are cores without I/O, which [`connect`] puts on
 //! sockets.
 

@@ -58,8 +58,8 @@ pub fn connect(
     connect_near(sequencers, None, tls, Vec::new, start)
 }
 
-/// As [`connect`], but it tries the replica `nearest` first, and reads from it whenever that works.
-/// It asks for the member's `passes` each time that it dials.
+/// As [`connect`], but it tries the replica `nearest` first, and reads and sends through it whenever
+/// that works. It asks for the member's `passes` each time that it dials.
 pub fn connect_near(
     sequencers: Vec<String>,
     nearest: Option<u8>,
@@ -77,13 +77,14 @@ pub fn connect_near(
         return Err(NodeError::permanent("BAD_CONFIG", message));
     };
     let route = Route::new(replica_count, nearest.unwrap_or(rand::random_range(..replica_count)));
+    let (member, home) = (MemberId(member), nearest.map(|replica| replica % replica_count));
     let link = Arc::new(Link {
-        member: MemberId(member),
+        member,
         sequencers: Addresses::new(sequencers),
         tls,
         passes: Box::new(passes),
         started: Instant::now(),
-        outbox: Mutex::new(Outbox::new(route.clone(), rand::random())),
+        outbox: Mutex::new(Outbox::new(route.clone(), rand::random()).at_home(member, home)),
         has_requests: Notify::new(),
         tick: Notify::new(),
         broken: AtomicBool::new(false),
@@ -95,7 +96,6 @@ pub fn connect_near(
         senders.strong_count() == 0 && (outbox.is_empty() || reader.strong_count() == 0)
     };
     tokio::spawn(link.clone().keep_sending(abandoned));
-    let home = nearest.map(|replica| replica % replica_count);
     tokio::spawn(link.clone().keep_reading(Subscription::new(route, start).at_home(home), events));
     Ok((Sender { link, _alive: alive }, receiver))
 }
@@ -204,10 +204,18 @@ impl Link {
                 continue;
             };
             let watch = async {
-                let mut patience = TICK;
+                let (mut patience, mut scouts) = (TICK, JoinSet::new());
                 while !stopped() && self.outbox().route().is_open() {
                     patience = next_patience(timeout(patience, self.tick.notified()).await.is_ok());
-                    self.outbox().tick(self.now());
+                    let (mut outbox, now) = (self.outbox(), self.now());
+                    outbox.tick(now);
+                    if let Some(Ok(Ok(reply))) = scouts.try_join_next() {
+                        outbox.scouted(now, &reply);
+                    }
+                    if let Some((home, request)) = outbox.scout(now) {
+                        scouts.abort_all();
+                        scouts.spawn(self.clone().first_reply(home, request));
+                    }
                     self.has_requests.notify_one();
                 }
                 Ok(())
@@ -277,11 +285,7 @@ impl Link {
         }
     }
 
-    async fn subscribe(
-        &self,
-        replica: u8,
-        request: Request,
-    ) -> io::Result<frame::Reader<Connection>> {
+    async fn ask(&self, replica: u8, request: Request) -> io::Result<frame::Reader<Connection>> {
         let (mut connection, mut buffer) = (self.dial(replica).await?, Vec::new());
         frame::put(&mut buffer, &request);
         frame::flush(&mut connection, &mut buffer).await?;
@@ -289,7 +293,7 @@ impl Link {
     }
 
     async fn first_reply(self: Arc<Self>, replica: u8, request: Request) -> io::Result<Reply> {
-        self.subscribe(replica, request).await?.next().await
+        self.ask(replica, request).await?.next().await
     }
 
     async fn read_from(
@@ -299,7 +303,7 @@ impl Link {
         core: &mut Subscription,
         events: &mpsc::Sender<Event>,
     ) -> io::Result<()> {
-        let mut subscribe = std::pin::pin!(self.subscribe(replica, request));
+        let mut subscribe = std::pin::pin!(self.ask(replica, request));
         let mut replies = loop {
             tokio::select! {
                 biased;

@@ -17,6 +17,8 @@ const MAX_TICK: Duration = Duration::from_millis(100);
 const FORGIVE_AFTER: Duration = Duration::from_secs(2);
 const PAUSE_PER_ROUND: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(200);
+/// How long a member stays with another site's replica before it looks at its own again.
+pub(crate) const SCOUT_EVERY: Duration = Duration::from_secs(5);
 
 /// Its driver tries to dial while it is closed, and hangs up as soon as [`Self::is_open`] is false.
 /// All times are on one monotonic clock.
@@ -32,6 +34,9 @@ pub struct Route {
     /// Connections that ended, and those of them that fell silent, since one last served well.
     failures: u32,
     silences: u32,
+    /// The replica in the member's own site.
+    pub(crate) home: Option<u8>,
+    scout_at: Duration,
 }
 
 impl Route {
@@ -48,6 +53,8 @@ impl Route {
             silent_for: Duration::ZERO,
             failures: 0,
             silences: 0,
+            home: None,
+            scout_at: Duration::ZERO,
         }
     }
 
@@ -55,8 +62,22 @@ impl Route {
         self.open
     }
 
-    pub(crate) fn replica(&self) -> u8 {
-        self.replica
+    pub(crate) fn is_at_home(&self) -> bool {
+        self.home == Some(self.replica)
+    }
+
+    /// Where to open a connection on the side, if it is time to. It replaces the last. Simply moving
+    /// back would cost a silence each time that the replica was still away.
+    pub(crate) fn scout(&mut self, now: Duration) -> Option<u8> {
+        let home = self.home.filter(|_| self.open && !self.is_at_home() && now >= self.scout_at)?;
+        self.scout_at = now + SCOUT_EVERY;
+        Some(home)
+    }
+
+    pub(crate) fn go_home(&mut self, now: Duration) {
+        if let Some(home) = self.home.filter(|_| self.open && !self.is_at_home()) {
+            self.redirect(now, home);
+        }
     }
 
     /// Bytes arrived, even if not yet a whole message.
@@ -79,7 +100,7 @@ impl Route {
         if self.open || now < self.dial_at {
             return None;
         }
-        self.open = true;
+        (self.open, self.scout_at) = (true, now + SCOUT_EVERY);
         (self.open_for, self.silent_for, self.ticked_at) = (Duration::ZERO, Duration::ZERO, now);
         Some(self.replica)
     }

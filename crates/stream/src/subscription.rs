@@ -22,9 +22,6 @@ pub enum Event {
     Broken(StreamError),
 }
 
-/// How long a member reads from another site before it looks at its own site's replica again.
-const SCOUT_EVERY: Duration = Duration::from_secs(5);
-
 /// The core of a member's reading connection.
 pub struct Subscription {
     route: Route,
@@ -37,9 +34,6 @@ pub struct Subscription {
     /// A member that is told once that its keys are retired may have dialled just before it was
     /// given the new ones. The second time, it has looked for them.
     was_refused: bool,
-    /// The replica in the member's own site.
-    home: Option<u8>,
-    scout_at: Duration,
 }
 
 impl Subscription {
@@ -48,43 +42,27 @@ impl Subscription {
             Start::After(position) => (position, None),
             Start::Recent(span) => (Position::default(), Some(span)),
         };
-        Self {
-            route,
-            position,
-            recent,
-            head: None,
-            broken: false,
-            was_refused: false,
-            home: None,
-            scout_at: Duration::ZERO,
-        }
+        Self { route, position, recent, head: None, broken: false, was_refused: false }
     }
 
     /// Goes back to this replica whenever a [scout](Self::scout) finds it well.
-    pub fn at_home(self, home: Option<u8>) -> Self {
-        Self { home, ..self }
+    pub fn at_home(mut self, home: Option<u8>) -> Self {
+        self.route.home = home;
+        self
     }
 
-    /// Where to open a connection on the side and what to ask there, if it is time to. It replaces
-    /// the last. Simply moving back would stop the stream each time that the replica was still away.
+    /// Where to open a connection on the side and what to ask there, if it is time to.
     pub fn scout(&mut self, now: Duration) -> Option<(u8, Request)> {
-        let home = self.home.filter(|home| self.is_away_from(*home) && now >= self.scout_at)?;
-        self.scout_at = now + SCOUT_EVERY;
+        let home = self.head.and_then(|_| self.route.scout(now))?;
         Some((home, Request::Subscribe { after: self.position, recent: self.recent }))
     }
 
     /// The first reply to a scout, whose connection should then be closed. A replica gives a head
     /// only once it has caught up with a quorum.
     pub fn scouted(&mut self, now: Duration, reply: &Reply) {
-        if let (Reply::Head(_), Some(home)) = (reply, self.home)
-            && self.is_away_from(home)
-        {
-            self.route.redirect(now, home);
+        if let (Reply::Head(_), Some(_)) = (reply, self.head) {
+            self.route.go_home(now);
         }
-    }
-
-    fn is_away_from(&self, home: u8) -> bool {
-        self.head.is_some() && self.route.is_open() && self.route.replica() != home
     }
 
     pub fn route(&mut self) -> &mut Route {
@@ -128,8 +106,7 @@ impl Subscription {
             (Reply::Broken(error), _) => Some(self.stop(now, error)),
             (Reply::Head(head), None) if head < self.position.offset => Some(self.stop(now, fork)),
             (Reply::Head(head), None) => {
-                (self.head, self.scout_at) = (Some(head), now + SCOUT_EVERY);
-                self.was_refused = false;
+                (self.head, self.was_refused) = (Some(head), false);
                 Some(Event::Head(head))
             }
             (Reply::Batch { after, batch }, Some(head)) if self.is_next(after, &batch) => {
@@ -163,6 +140,7 @@ impl Subscription {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::route::SCOUT_EVERY;
 
     const NOW: Duration = Duration::ZERO;
 

@@ -54,6 +54,8 @@ pub enum Request {
     HasRead(Timestamp),
     /// Before all else, from a member that has rotated its keys, or is about to.
     Show(Vec<Pass>),
+    /// As `OpenOutbox`, but a follower that is keeping up relays the connection to the leader.
+    OpenRelay { outbox: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +70,7 @@ pub enum Reply {
     /// Nothing yet, but this replica is still worth waiting for.
     Alive,
     Status(Status),
-    /// The last word: this other replica leads.
+    /// The last word: ask this replica, which leads or is about to know who does.
     Redirect(u8),
     /// The last word: the member broke the protocol.
     Refused(Refusal),

@@ -7,9 +7,11 @@ use shell::frame;
 use shell::tls::Connection;
 use stream::MemberId;
 use stream::wire::{MAX_REQUEST_BYTES, Reply, Request};
+use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{ConnectionId, Input};
+use super::trunk::Strand;
+use crate::ConnectionId;
 
 /// Well inside the core's window, and rare enough to cost it nothing.
 const REPORT_FLUSHED_WEIGHT: usize = 128 << 10;
@@ -18,23 +20,52 @@ const REQUESTS_PER_INPUT: usize = 32;
 /// How long a closed connection has to write its last word.
 const LAST_WORD: Duration = Duration::from_millis(200);
 
+/// For the core, or for the trunk to the leader's.
 pub enum FromMember {
     Connected { connection: ConnectionId, member: MemberId, replies: ToMember },
-    Requests(ConnectionId, Vec<Request>),
-    Input(Input),
+    Requests(Vec<(ConnectionId, Request)>),
+    Flushed { connection: ConnectionId, weight: usize },
+    Disconnected(ConnectionId),
+}
+
+pub async fn tell(inputs: &mpsc::Sender<FromMember>, input: FromMember) -> io::Result<()> {
+    inputs.send(input).await.map_err(|_| io::Error::other("stopping"))
 }
 
 /// Dropping it closes the connection.
-pub struct ToMember {
-    /// Bounded by the core, which sends no more until it hears that these were flushed.
-    replies: mpsc::UnboundedSender<(Reply, usize)>,
-    _open: oneshot::Sender<()>,
+pub enum ToMember {
+    Direct {
+        /// Bounded by the core, which sends no more until it hears that these were flushed.
+        words: mpsc::UnboundedSender<Word>,
+        _open: oneshot::Sender<()>,
+    },
+    Relayed(Strand),
+}
+
+pub enum Word {
+    Reply(Reply, usize),
+    Relay(Relay),
+}
+
+pub struct Relay {
+    pub trunk: mpsc::Sender<FromMember>,
+    pub opening: Vec<Request>,
 }
 
 impl ToMember {
+    /// If the connection has ended, the core is about to be told.
     pub fn send(&self, reply: Reply, weight: usize) {
-        // If the task has ended, the core is about to be told.
-        let _ = self.replies.send((reply, weight));
+        match self {
+            Self::Direct { words, .. } => _ = words.send(Word::Reply(reply, weight)),
+            Self::Relayed(strand) => strand.send(reply, weight),
+        }
+    }
+
+    /// One that came by a relay is closed instead.
+    pub fn relay(self, relay: Relay) {
+        if let Self::Direct { words, .. } = self {
+            let _ = words.send(Word::Relay(relay));
+        }
     }
 }
 
@@ -44,50 +75,80 @@ pub async fn serve(
     socket: Connection,
     inputs: mpsc::Sender<FromMember>,
 ) -> io::Result<()> {
-    let tell = async |input| inputs.send(input).await.map_err(|_| io::Error::other("stopping"));
-    let ((replies, mut to_write), (_open, closed)) =
-        (mpsc::unbounded_channel(), oneshot::channel());
-    tell(FromMember::Connected { connection, member, replies: ToMember { replies, _open } })
-        .await?;
+    let (reader, writer) = tokio::io::split(socket);
+    let requests = frame::Reader::new(reader, MAX_REQUEST_BYTES);
+    let mut caller = Caller { connection, member, requests, writer };
+    if let Some(Relay { trunk, opening }) = caller.talk_to(&inputs, Vec::new()).await? {
+        caller.talk_to(&trunk, opening).await?;
+    }
+    Ok(())
+}
 
-    let (reader, mut writer) = tokio::io::split(socket);
-    let read = async {
-        let mut requests = frame::Reader::new(reader, MAX_REQUEST_BYTES);
-        loop {
-            let mut arrived = vec![requests.next().await?];
-            while arrived.len() < REQUESTS_PER_INPUT
-                && let Some(request) = requests.buffered()?
-            {
-                arrived.push(request);
-            }
-            tell(FromMember::Requests(connection, arrived)).await?;
+struct Caller {
+    connection: ConnectionId,
+    member: MemberId,
+    requests: frame::Reader<ReadHalf<Connection>>,
+    writer: WriteHalf<Connection>,
+}
+
+impl Caller {
+    /// Until the connection ends, or is to be relayed.
+    async fn talk_to(
+        &mut self,
+        inputs: &mpsc::Sender<FromMember>,
+        opening: Vec<Request>,
+    ) -> io::Result<Option<Relay>> {
+        let Self { connection, member, ref mut requests, ref mut writer } = *self;
+        let ((words, mut to_write), (_open, closed)) =
+            (mpsc::unbounded_channel(), oneshot::channel());
+        let replies = ToMember::Direct { words, _open };
+        tell(inputs, FromMember::Connected { connection, member, replies }).await?;
+        for request in opening {
+            tell(inputs, FromMember::Requests(vec![(connection, request)])).await?;
         }
-    };
-    let write = async {
-        let (mut waiting, mut buffer, mut unreported) = (Vec::new(), Vec::new(), 0);
-        while to_write.recv_many(&mut waiting, 64).await > 0 {
-            for (reply, weight) in waiting.drain(..) {
-                frame::put(&mut buffer, &reply);
-                unreported += weight;
+
+        let read = async {
+            loop {
+                let mut arrived = vec![(connection, requests.next().await?)];
+                while arrived.len() < REQUESTS_PER_INPUT
+                    && let Some(request) = requests.buffered()?
+                {
+                    arrived.push((connection, request));
+                }
+                tell(inputs, FromMember::Requests(arrived)).await?;
             }
-            frame::flush(&mut writer, &mut buffer).await?;
-            if unreported >= REPORT_FLUSHED_WEIGHT {
-                let weight = std::mem::take(&mut unreported);
-                tell(FromMember::Input(Input::Flushed { connection, weight })).await?;
+        };
+        let write = async {
+            let (mut waiting, mut buffer, mut unreported) = (Vec::new(), Vec::new(), 0);
+            while to_write.recv_many(&mut waiting, 64).await > 0 {
+                for word in waiting.drain(..) {
+                    match word {
+                        Word::Reply(reply, weight) => {
+                            frame::put(&mut buffer, &reply);
+                            unreported += weight;
+                        }
+                        Word::Relay(relay) => return Ok(Some(relay)),
+                    }
+                }
+                frame::flush(writer, &mut buffer).await?;
+                if unreported >= REPORT_FLUSHED_WEIGHT {
+                    let weight = std::mem::take(&mut unreported);
+                    tell(inputs, FromMember::Flushed { connection, weight }).await?;
+                }
             }
-        }
-        Ok(())
-    };
-    let give_up = async {
-        let _ = closed.await;
-        tokio::time::sleep(LAST_WORD).await;
-    };
-    let ended = tokio::select! {
-        biased;
-        ended = write => ended,
-        ended = read => ended,
-        () = give_up => Ok(()),
-    };
-    tell(FromMember::Input(Input::Disconnected(connection))).await?;
-    ended
+            Ok(None)
+        };
+        let give_up = async {
+            let _ = closed.await;
+            tokio::time::sleep(LAST_WORD).await;
+        };
+        let ended = tokio::select! {
+            biased;
+            ended = write => ended,
+            ended = read => ended,
+            () = give_up => Ok(None),
+        };
+        tell(inputs, FromMember::Disconnected(connection)).await?;
+        ended
+    }
 }

@@ -5,14 +5,16 @@ mod members;
 mod metrics;
 mod peers;
 mod storage;
+mod trunk;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
-use members::{FromMember, ToMember};
+use members::{FromMember, Relay, ToMember};
 use metrics::METRICS;
-use peers::{Dialler, Peers};
+use peers::{Dialler, Peers, Purpose};
 use shell::tls::Tls;
 use shell::{DataDir, Health, Identity, NodeError};
 use storage::{Archiver, DiskThread};
@@ -22,6 +24,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
+use trunk::Trunk;
 
 use crate::{Config, ConnectionId, Directory, Input, Log, Now, Output, Replica, Seat, TICK};
 
@@ -66,6 +69,9 @@ pub async fn run(
         peers: Peers::dial(seat, &dialler, &mut tasks),
         archiver: Archiver::new(config.archive, inputs.clone()),
         disk: DiskThread::start(log, data_dir, inputs)?,
+        trunk: None,
+        seat,
+        dialler,
     };
     // As a task the core shares threads with its connections, which saves a wake-up each way.
     let mut core = JoinSet::new();
@@ -87,6 +93,9 @@ struct Node {
     peers: Peers,
     archiver: Archiver,
     disk: DiskThread,
+    trunk: Option<Trunk>,
+    seat: Seat,
+    dialler: Dialler,
 }
 
 impl Node {
@@ -131,12 +140,17 @@ impl Node {
                 self.members.insert(connection, replies);
                 self.replica.handle(now, Input::Connected { connection, member });
             }
-            FromMember::Requests(connection, requests) => {
-                for request in requests {
+            FromMember::Requests(requests) => {
+                for (connection, request) in requests {
                     self.replica.handle(now, Input::Request { connection, request });
                 }
             }
-            FromMember::Input(input) => self.replica.handle(now, input),
+            FromMember::Flushed { connection, weight } => {
+                self.replica.handle(now, Input::Flushed { connection, weight });
+            }
+            FromMember::Disconnected(connection) => {
+                self.replica.handle(now, Input::Disconnected(connection));
+            }
         }
     }
 
@@ -151,6 +165,16 @@ impl Node {
                 self.members.remove(&connection);
                 self.archiver.abandon_read(connection);
             }
+            Output::Relay { connection, opening, leader } => {
+                self.trunk.take_if(|trunk| trunk.inputs.is_closed());
+                let trunk = self.trunk.get_or_insert_with(|| {
+                    Trunk::dial(self.seat.replica, leader, self.dialler.clone())
+                });
+                if let Some(member) = self.members.remove(&connection) {
+                    member.relay(Relay { trunk: trunk.inputs.clone(), opening });
+                }
+            }
+            Output::Recall => self.trunk = None,
             Output::Peer { to, message } => self.peers.send(to, message),
             Output::Write(write) => self.disk.send(write),
             Output::Archive(job) => self.archiver.start(job),
@@ -181,7 +205,9 @@ async fn accept(
 ) {
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     let mut tasks = JoinSet::new();
-    for connection in (0..).map(ConnectionId) {
+    let count = Arc::new(AtomicU64::new(0));
+    let new_connection = move || ConnectionId(count.fetch_add(1, Ordering::Relaxed));
+    loop {
         while tasks.try_join_next().is_some() {}
         let Ok(permit) = handshakes.clone().acquire_owned().await else { return };
         let socket = match listener.accept().await {
@@ -194,11 +220,15 @@ async fn accept(
         };
         let Dialler { tls, addresses, .. } = dialler.clone();
         let (inputs, member_inputs) = (inputs.clone(), member_inputs.clone());
+        let (connection, new_connection) = (new_connection(), new_connection.clone());
         tasks.spawn(async move {
-            let (identity, socket) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
+            let (identity, mut socket) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
             drop(permit);
             let ended = match identity {
-                Identity::Sequencer(from) => peers::listen(from, socket, addresses, inputs).await,
+                Identity::Sequencer(from) => match peers::purpose(&mut socket).await? {
+                    Purpose::Consensus => peers::listen(from, socket, addresses, inputs).await,
+                    Purpose::Trunk => trunk::listen(socket, new_connection, member_inputs).await,
+                },
                 Identity::Member(member) => {
                     members::serve(connection, MemberId(member), socket, member_inputs).await
                 }

@@ -4,8 +4,9 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use stream::wire::Reply;
-use stream::{Delivery, MAX_PASSES, MemberId, Pass, PassHash, PassHashes};
+use serde::{Deserialize, Serialize};
+use stream::wire::{Reply, Request};
+use stream::{Delivery, MAX_PASSES, MemberId, Pass, PassHashes};
 
 use crate::Output;
 
@@ -15,12 +16,12 @@ const MAX_UNFLUSHED_WEIGHT: usize = 1 << 20;
 const REPLY_WEIGHT: usize = 128;
 
 /// Chosen by the shell. A later connection has a greater one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnectionId(pub u64);
 
 struct Connection {
     member: MemberId,
-    shown: Vec<PassHash>,
+    shown: Vec<Pass>,
     unflushed_weight: usize,
 }
 
@@ -57,12 +58,15 @@ impl Connections {
 
     pub fn show(&mut self, connection: ConnectionId, passes: &[Pass]) {
         if let Some(open) = self.open.get_mut(&connection) {
-            open.shown = passes.iter().take(MAX_PASSES).map(Pass::hash).collect();
+            open.shown = passes.iter().take(MAX_PASSES).cloned().collect();
         }
     }
 
     pub fn lacks_pass(&self, connection: ConnectionId, wanted: &PassHashes) -> bool {
-        let lacks = |it: &Connection| wanted.get(&it.member).is_some_and(|h| !it.shown.contains(h));
+        let lacks = |open: &Connection| {
+            let wanted = wanted.get(&open.member);
+            wanted.is_some_and(|hash| open.shown.iter().all(|pass| pass.hash() != *hash))
+        };
         self.open.get(&connection).is_some_and(lacks)
     }
 
@@ -103,10 +107,21 @@ impl Connections {
     }
 
     pub fn close(&mut self, connection: ConnectionId) {
+        self.let_go(connection, Output::Close(connection));
+    }
+
+    /// The leader's bounds and checks hold for it from now on.
+    pub fn relay(&mut self, connection: ConnectionId, outbox: u64, leader: u8) {
+        let Some(open) = self.open.get(&connection) else { return };
+        let opening = vec![Request::Show(open.shown.clone()), Request::OpenOutbox { outbox }];
+        self.let_go(connection, Output::Relay { connection, opening, leader });
+    }
+
+    fn let_go(&mut self, connection: ConnectionId, output: Output) {
         if let Some(open) = self.open.remove(&connection) {
             self.by_member.remove(&(open.member, connection));
             self.closed.push(connection);
-            self.outputs.push(Output::Close(connection));
+            self.outputs.push(output);
         }
     }
 }

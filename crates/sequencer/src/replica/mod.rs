@@ -18,6 +18,7 @@ mod fair;
 mod heads;
 mod history;
 mod leader;
+mod lobby;
 mod once;
 mod pacing;
 mod readers;
@@ -25,7 +26,6 @@ mod resends;
 mod roll;
 mod unread;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use archiving::{Archiving, Backlog};
@@ -36,6 +36,7 @@ use connections::Connections;
 use heads::Heads;
 use history::History;
 use leader::Leader;
+use lobby::Lobby;
 use readers::Readers;
 use shell::{Alarm, Health, NodeError};
 use stream::wire::{Refusal, Reply, Request};
@@ -52,6 +53,9 @@ const HEARTBEAT: Duration = Duration::from_millis(75);
 /// After this long without a commit, a replica falls silent, so that its members look elsewhere.
 /// Added to their own patience, it is enough for them to sit out an election.
 const SILENT_AFTER: Duration = Duration::from_millis(250);
+/// After this long without a commit, a follower takes back the connections that it relays. That is
+/// before their members would give up on it, and perhaps try the very leader that has stopped.
+const RECALL_AFTER: Duration = Duration::from_millis(200);
 const UNHEALTHY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
@@ -97,6 +101,15 @@ pub enum Output {
     },
     /// After the replies before it.
     Close(ConnectionId),
+    /// Join the connection to a new one at `leader`, as the same member's, and say `opening` on it.
+    /// This replica hears no more of it. When either ends, so does the other.
+    Relay {
+        connection: ConnectionId,
+        opening: Vec<Request>,
+        leader: u8,
+    },
+    /// End every relayed connection, with a [`Reply::Redirect`] to this replica.
+    Recall,
     Peer {
         to: u8,
         message: PeerMessage,
@@ -123,8 +136,7 @@ pub struct Replica {
     readers: Readers,
     /// Present from when this replica, as leader, has applied its whole log.
     leader: Option<Leader>,
-    /// Outboxes that wait to be welcomed or sent on.
-    lobby: BTreeMap<ConnectionId, u64>,
+    lobby: Lobby,
     committed_at: Option<Duration>,
     heartbeat_at: Duration,
 }
@@ -150,7 +162,7 @@ impl Replica {
             connections: Connections::default(),
             readers: Readers::default(),
             leader: None,
-            lobby: BTreeMap::new(),
+            lobby: Lobby::default(),
             committed_at: None,
             heartbeat_at: Duration::ZERO,
         }
@@ -213,7 +225,7 @@ impl Replica {
             (Request::BackedUp(through), Some(_)) => {
                 self.archiving.backed_up(member, through.min(self.history.offset()));
             }
-            _ if self.lobby.contains_key(&connection) || self.readers.has(connection) => {
+            _ if self.lobby.has(connection) || self.readers.has(connection) => {
                 return Err(Refusal::OutOfTurn);
             }
             (Request::Show(passes), None) => self.connections.show(connection, &passes),
@@ -223,7 +235,8 @@ impl Replica {
             (Request::Subscribe { after, recent }, None) => {
                 self.readers.subscribe(connection, self.heads.want(), after, recent);
             }
-            (Request::OpenOutbox { outbox }, None) => _ = self.lobby.insert(connection, outbox),
+            (Request::OpenOutbox { outbox }, None) => self.lobby.enter(connection, outbox, false),
+            (Request::OpenRelay { outbox }, None) => self.lobby.enter(connection, outbox, true),
             _ => return Err(Refusal::OutOfTurn),
         }
         Ok(())
@@ -231,7 +244,7 @@ impl Replica {
 
     fn forget_closed(&mut self) {
         for connection in self.connections.closed.drain(..) {
-            self.lobby.remove(&connection);
+            self.lobby.forget(connection);
             self.readers.forget(connection);
             self.leader.iter_mut().for_each(|leader| leader.forget(connection));
         }
@@ -327,15 +340,20 @@ impl Replica {
 
     fn serve(&mut self, now: Duration) {
         let (time, is_moving) = (self.history.offset(), self.has_committed(now, SILENT_AFTER));
+        let can_relay = self.leader.is_none()
+            && self.has_committed(now, RECALL_AFTER)
+            && self.heads.reached() > 0
+            && !self.consensus.stands_aside();
         let connections = &mut self.connections;
+        if !can_relay {
+            self.lobby.recall(connections);
+        }
         if let Some(leader) = self.leader.as_mut().filter(|_| is_moving) {
-            while let Some((connection, outbox)) = self.lobby.pop_first() {
+            while let Some((connection, outbox)) = self.lobby.next() {
                 leader.welcome(now, connection, outbox, time, connections);
             }
         } else if let Some(leader) = self.consensus.fresh_leader() {
-            while let Some((connection, _)) = self.lobby.pop_first() {
-                connections.close_with(connection, Reply::Redirect(leader));
-            }
+            self.lobby.send_on(leader, can_relay, connections);
         }
         if self.consensus.stands_aside() {
             self.readers.dismiss(connections);

@@ -151,8 +151,20 @@ impl Consortium {
     }
 
     pub fn member(&self, member: u16, start: Start) -> Member {
-        let addresses = self.configs[0].replicas.clone();
-        let (sender, events) = stream::connect(addresses, &self.tls(member), start).unwrap();
+        self.join(member, self.configs[0].replicas.clone(), None, start)
+    }
+
+    /// In the site of the replica `home`. If it `is_walled_in`, it can reach no other.
+    pub fn member_near(&self, member: u16, home: usize, is_walled_in: bool) -> Member {
+        let addresses = self.configs.iter().enumerate().map(|(replica, config)| {
+            if is_walled_in && replica != home { unused_address() } else { config.listen.clone() }
+        });
+        self.join(member, addresses.collect(), Some(home as u8), Start::After(Position::default()))
+    }
+
+    fn join(&self, member: u16, addresses: Vec<String>, home: Option<u8>, start: Start) -> Member {
+        let (sender, events) =
+            stream::connect_near(addresses, home, &self.tls(member), Vec::new, start).unwrap();
         Member { sender, events, position: Position::default(), read: Vec::new() }
     }
 

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod consortium;
+mod relay;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -24,8 +24,8 @@ pub struct Link {
     subscription: Subscription,
     sending: Option<ConnectionId>,
     reading: Option<ConnectionId>,
-    scouting: Option<ConnectionId>,
     /// For the sending connection, then for the reading one.
+    scouting: [Option<ConnectionId>; 2],
     unacknowledged_weight: [usize; 2],
     inbox: VecDeque<Event>,
     /// As of the last event that was taken from the inbox.
@@ -39,15 +39,17 @@ impl Link {
         let replicas = env.scenario.sequencers;
         let home = env.dice.below(replicas) as u8;
         let route = Route::new(replicas as u8, home);
+        // Some have no site, and send straight to the leader.
+        let relay = env.dice.chance(75).then_some(home);
         env.schedule.step_after(Duration::ZERO, process, Step::Tick);
         Self {
             process,
             member,
-            outbox: Outbox::new(route.clone(), env.dice.0.random()),
+            outbox: Outbox::new(route.clone(), env.dice.0.random()).at_home(member, relay),
             subscription: Subscription::new(route, start).at_home(Some(home)),
             sending: None,
             reading: None,
-            scouting: None,
+            scouting: [None; 2],
             unacknowledged_weight: [0; 2],
             inbox: VecDeque::new(),
             is_connected: false,
@@ -96,10 +98,13 @@ impl Link {
 
     pub fn receive(&mut self, env: &mut Environment, connection: ConnectionId, packet: Packet) {
         let now = env.schedule.uptime(self.process);
-        if self.scouting.take_if(|scouting| *scouting == connection).is_some() {
+        if let Some(side) = self.scouting.iter().position(|it| *it == Some(connection)) {
+            self.scouting[side] = None;
             env.send(connection, End::Member, Packet::Close);
-            if let Packet::Reply(reply, _) = packet {
-                self.subscription.scouted(now, &reply);
+            match packet {
+                Packet::Reply(reply, _) if side == 0 => self.outbox.scouted(now, &reply),
+                Packet::Reply(reply, _) => self.subscription.scouted(now, &reply),
+                _ => {}
             }
             return self.pump(env);
         }
@@ -197,10 +202,12 @@ impl Link {
             env.send(connection, End::Member, Packet::Request(request));
             (self.reading, self.unacknowledged_weight[1]) = (Some(connection), 0);
         }
-        if let Some((replica, request)) = self.subscription.scout(now) {
+        let scouts = [self.outbox.scout(now), self.subscription.scout(now)];
+        for (side, scout) in scouts.into_iter().enumerate() {
+            let Some((replica, request)) = scout else { continue };
             let connection = self.dial(env, replica);
             env.send(connection, End::Member, Packet::Request(request));
-            if let Some(earlier) = self.scouting.replace(connection) {
+            if let Some(earlier) = self.scouting[side].replace(connection) {
                 env.send(earlier, End::Member, Packet::Close);
             }
         }

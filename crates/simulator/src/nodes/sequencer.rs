@@ -8,7 +8,7 @@ use rand::RngExt;
 use sequencer::archive::{self, Outcome, Stretch};
 use sequencer::{ConnectionId, Input, Log, Now, Output, Replica, Seat, TICK, Write};
 use stream::Timestamp;
-use stream::wire::Request;
+use stream::wire::{Reply, Request};
 
 use super::{Loss, Process};
 use crate::dice::millis;
@@ -49,6 +49,8 @@ struct Running {
     errands: Errands<Outcome>,
     directories: Arc<archive::Directories>,
     readers: BTreeMap<ConnectionId, Reader>,
+    /// Both halves of each relayed connection, each with the other and this replica's end of that.
+    relayed: BTreeMap<ConnectionId, (ConnectionId, End)>,
     is_work_due: bool,
     is_leader: bool,
 }
@@ -125,6 +127,26 @@ impl SequencerNode {
                 Output::Close(connection) => {
                     running.readers.remove(&connection);
                     env.send(connection, End::Replica, Packet::Close);
+                }
+                Output::Relay { connection, opening, leader } => {
+                    let Some(reader) = running.readers.remove(&connection) else { continue };
+                    let onward = env.dial(process, reader.member, leader);
+                    for request in opening {
+                        env.send(onward, End::Member, Packet::Request(request));
+                    }
+                    running.relayed.insert(connection, (onward, End::Member));
+                    running.relayed.insert(onward, (connection, End::Replica));
+                    env.tally.count(Group::Recovery, "outboxes relayed");
+                }
+                Output::Recall => {
+                    for (connection, end) in std::mem::take(&mut running.relayed).into_values() {
+                        if end == End::Replica {
+                            let come_back = Packet::Reply(Reply::Redirect(process as u8), 0);
+                            env.send(connection, end, come_back);
+                            env.tally.count(Group::Recovery, "outboxes recalled");
+                        }
+                        env.send(connection, end, Packet::Close);
+                    }
                 }
                 Output::Peer { to, message } => env.send_datagram(process, to.into(), message),
                 Output::Write(write) => merge(&mut running.waiting, write),
@@ -247,6 +269,7 @@ impl Process for SequencerNode {
             errands: Errands::new(self.process),
             directories: Arc::default(),
             readers: BTreeMap::new(),
+            relayed: BTreeMap::new(),
             is_work_due: false,
             is_leader: false,
         });
@@ -270,7 +293,16 @@ impl Process for SequencerNode {
                 running.is_work_due = false;
                 return self.poll(env);
             }
-            Step::Packet(connection, packet) => Some(running.hear(env, connection, packet)),
+            Step::Packet(connection, packet) => match running.relayed.get(&connection) {
+                Some(&(other, end)) => {
+                    if matches!(packet, Packet::Close) {
+                        running.relayed.retain(|half, _| ![connection, other].contains(half));
+                    }
+                    env.send(other, end, packet);
+                    None
+                }
+                None => Some(running.hear(env, connection, packet)),
+            },
             Step::Peer { from, message } => Some(Input::Peer { from, message }),
             Step::DiskDone => running.finish_write(env, process),
             Step::Objects(errand) => running.errands.advance(env, errand).map(|outcome| {

@@ -10,7 +10,7 @@ use crate::environment::{Checked, require};
 use crate::objects::Bucket;
 
 pub struct Reader {
-    member: MemberId,
+    pub member: MemberId,
     pub shown: Vec<Pass>,
     /// What had been committed when it subscribed.
     least_head: Timestamp,
