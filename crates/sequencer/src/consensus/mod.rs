@@ -137,6 +137,12 @@ impl Consensus {
         self.seat.others().find(|other| is_fresh && raft_id(*other) == raft.leader_id)
     }
 
+    /// Whether the replica before this one leads.
+    pub fn follows_next(&self) -> bool {
+        self.fresh_leader()
+            .is_some_and(|it| (it + 1) % self.seat.replica_count == self.seat.replica)
+    }
+
     /// Whether its disk is such that the others should lead and serve readers instead.
     pub fn stands_aside(&self) -> bool {
         self.disk_problem.is_some() || self.straggling.stands_aside()

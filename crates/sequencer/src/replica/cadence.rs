@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use shell::knobs;
+
 /// About 6,000 trades a second. Below it there is no gap, and above it the gaps grow with the square
 /// of the flow, up to about 18,000.
 const BUSY_BYTES_PER_S: f64 = 20e6;
@@ -29,12 +31,13 @@ impl Cadence {
     }
 
     pub fn is_entry_due(&self, now: Duration) -> bool {
-        now >= self.last_entry_at + ENTRY_GAP.mul_f64(self.stretch())
+        now >= self.last_entry_at
+            + ENTRY_GAP.mul_f64(self.stretch()).max(knobs::span(knobs::ENTRY_GAP_US))
     }
 
     /// For a reader that has little to read.
     pub fn batch_gap(&self) -> Duration {
-        BATCH_GAP.mul_f64(self.stretch())
+        BATCH_GAP.mul_f64(self.stretch()).max(knobs::span(knobs::BATCH_GAP_US))
     }
 
     fn stretch(&self) -> f64 {

@@ -250,7 +250,10 @@ impl Leader {
         self.in_flight.push_back(Proposal { index, at: now, weight: taken_weight, settles });
         self.idle_entry_at = now + IDLE_ENTRY_EVERY;
         self.open_segment_weight += draft.weight;
-        let closes_segment = self.open_segment_weight >= self.segment_bytes;
+        let closes_segment = match shell::knobs::get(shell::knobs::SEGMENT_KIB) {
+            0 => self.open_segment_weight >= self.segment_bytes,
+            kib => self.open_segment_weight >= (kib as usize) << 10,
+        };
         if closes_segment {
             self.open_segment_weight = 0;
             self.resends.forget_idle(time);
