@@ -20,7 +20,9 @@ pub const FOLLOWER_ARCHIVES: usize = 4;
 pub const ENTRY_GAP_US: usize = 5;
 pub const BATCH_GAP_US: usize = 6;
 pub const SEGMENT_KIB: usize = 7;
-static KNOBS: [AtomicU64; 8] = [const { AtomicU64::new(0) }; 8];
+pub const SHORTCUT: usize = 8;
+pub const ENTRIES_PER_ROUND: usize = 9;
+static KNOBS: [AtomicU64; 10] = [const { AtomicU64::new(0) }; 10];
 
 pub fn get(knob: usize) -> u64 {
     static STARTED: Once = Once::new();

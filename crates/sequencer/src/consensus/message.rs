@@ -43,6 +43,8 @@ pub(super) enum Body {
         term: u64,
         call: Call,
     },
+    /// From the leader of that entry's term: see [`super::shortcut`].
+    Synced(LogId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,12 +2,14 @@
 //!
 //! **Invariant.** An entry comes out as committed only when a majority has synced it, this replica
 //! among them. It holds because an acknowledgement or a vote is held back until the write before it
-//! is reported done, and Raft counts the leader's own copy only from then on.
+//! is reported done, and Raft counts the leader's own copy only from then on. A follower may
+//! know it before the leader does: see [`shortcut`].
 
 mod entries;
 mod message;
 mod pace;
 mod restart;
+mod shortcut;
 mod straggling;
 #[cfg(test)]
 mod tests;
@@ -22,6 +24,7 @@ use pace::Pace;
 use raft::eraftpb::ConfState;
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 use restart::Restart;
+use shortcut::Shortcut;
 use straggling::Straggling;
 
 use crate::entry::{Base, Entry, LogId};
@@ -68,6 +71,7 @@ pub struct Consensus {
     seat: Seat,
     node: RawNode<Entries>,
     restart: Restart,
+    shortcut: Shortcut,
     pace: Pace,
     straggling: Straggling,
     /// Tells this run's questions about the head from any other's.
@@ -87,6 +91,7 @@ impl Consensus {
     pub fn new(seat: Seat, term: u64, base: LogId, entries: Vec<Entry>, seed: u64) -> Self {
         let election_ticks =
             ELECTION_TICKS + ELECTION_TICKS_PER_REPLICA * usize::from(seat.replica);
+        let shortcut = Shortcut::new(seat);
         let config = raft::Config {
             id: raft_id(seat.replica),
             applied: base.index,
@@ -97,6 +102,7 @@ impl Consensus {
             max_election_tick: election_ticks + 1,
             // We send heartbeats ourselves, at a pace that does not stretch.
             heartbeat_tick: LEASE_TICKS - 1,
+            skip_bcast_commit: shortcut.is_open,
             max_size_per_msg: 1 << 20,
             max_inflight_msgs: 64,
             max_committed_size_per_ready: 2 << 20,
@@ -112,6 +118,7 @@ impl Consensus {
             node: RawNode::new(&config, entries, &silent).expect("the settings above are valid"),
             run: restart.fresh(),
             restart,
+            shortcut,
             pace: Pace::default(),
             straggling: Straggling::default(),
             heartbeat_at: Duration::ZERO,
@@ -202,6 +209,7 @@ impl Consensus {
             Body::Question { nonce } => {
                 if self.restart.asked(from, nonce) {
                     self.forget_progress(from);
+                    self.shortcut.forget(from);
                 }
                 let (term, synced) = (self.node.raft.term, self.synced);
                 self.send(now, from, Body::Answer { nonce, term, synced });
@@ -213,8 +221,9 @@ impl Consensus {
                     self.seat.others().for_each(|peer| self.send(now, peer, Body::Greeting));
                 }
             }
-            Body::Raft { .. } if self.restart.waiting_for().is_some() => {}
-            Body::Raft { .. } if !is_current => self.send(now, from, Body::Greeting),
+            _ if self.restart.waiting_for().is_some() => {}
+            _ if !is_current => self.send(now, from, Body::Greeting),
+            Body::Synced(synced) => self.shortcut.hear(from, synced),
             Body::Raft { term, call } => self.step(from, term, call, has_room),
         }
     }
@@ -267,16 +276,19 @@ impl Consensus {
             && unsynced().map(|write| 1 + write.held.len()).sum::<usize>() < MAX_UNSYNCED_ITEMS
     }
 
-    pub fn written(&mut self, number: u64) {
+    pub fn written(&mut self, now: Now, number: u64) {
         self.disk_problem = None;
-        while let Some(write) = self.unsynced.pop_front() {
-            if write.write > number {
-                return self.unsynced.push_front(write);
-            }
+        let done = self.unsynced.iter().take_while(|write| write.write <= number).count();
+        for write in self.unsynced.drain(..done) {
             self.synced = write.last;
             self.restart.synced(write.last);
             self.node.on_persist_ready(write.ready);
             self.outputs.extend(write.held);
+        }
+        let is_on = shell::knobs::get(shell::knobs::SHORTCUT) > 0;
+        self.node.skip_bcast_commit(is_on);
+        if is_on && self.shortcut.is_open && self.leading() == Some(self.synced.term) {
+            self.seat.others().for_each(|peer| self.send(now, peer, Body::Synced(self.synced)));
         }
     }
 
@@ -333,6 +345,7 @@ impl Consensus {
 
     /// One turn of Raft. The caller must apply what it returns before the next call of any method.
     pub fn turn(&mut self, now: Now, base: impl Fn() -> Base) -> Progress {
+        self.shortcut.commit(&mut self.node.raft);
         if !self.node.has_ready() {
             return Progress::default();
         }
@@ -364,7 +377,10 @@ impl Consensus {
 
         for message in messages {
             let (to, term) = ((message.to - 1) as u8, message.term);
-            let call = Call::from_raft(message, &base);
+            let mut call = Call::from_raft(message, &base);
+            if let Call::Head { index, .. } = &mut call {
+                *index = self.shortcut.head(*index, self.synced);
+            }
             if matches!(call, Call::Snapshot(_)) {
                 // If it is lost, the next append is rejected, and another is sent.
                 self.node.report_snapshot(raft_id(to), SnapshotStatus::Finish);
@@ -403,7 +419,8 @@ impl Consensus {
 
     fn head_in(&self, state: &raft::ReadState) -> Option<(u64, u64)> {
         let question = state.request_ctx.strip_prefix(&self.run.to_le_bytes())?;
-        Some((u64::from_le_bytes(question.try_into().ok()?), state.index))
+        let index = self.shortcut.head(state.index, self.synced);
+        Some((u64::from_le_bytes(question.try_into().ok()?), index))
     }
 
     fn addressed(&self, now: Now, to: u8, body: Body) -> Output {

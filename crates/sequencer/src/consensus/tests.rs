@@ -32,7 +32,7 @@ impl Subject {
     fn settle(&mut self) -> Vec<Call> {
         self.consensus.tick(NOW);
         self.consensus.turn(NOW, Base::default);
-        self.consensus.written(u64::MAX);
+        self.consensus.written(NOW, u64::MAX);
         let mut calls = Vec::new();
         for output in self.consensus.take_outputs() {
             let Output::Peer { to, message } = output else { continue };

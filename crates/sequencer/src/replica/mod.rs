@@ -190,7 +190,7 @@ impl Replica {
                 let has_room = self.archiving.backlog(&self.history) < Backlog::Overflowing;
                 self.consensus.receive(now, from, message, has_room);
             }
-            Input::Written(number) => self.consensus.written(number),
+            Input::Written(number) => self.consensus.written(now, number),
             Input::WriteFailed(problem) => self.consensus.write_failed(problem),
             Input::Archive(Outcome::Stored(through)) => {
                 self.archiving.stored(now.monotonic, through)
