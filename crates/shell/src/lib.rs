@@ -7,7 +7,6 @@ mod data_dir;
 mod error;
 pub mod frame;
 pub mod health;
-pub mod knobs;
 pub mod metrics;
 mod net;
 mod objects;

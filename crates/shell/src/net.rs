@@ -1,7 +1,8 @@
 use std::io;
 use std::net::ToSocketAddrs;
 
-use tokio::net::{TcpListener, TcpSocket};
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::NodeError;
 
@@ -26,13 +27,43 @@ fn bind(address: &str) -> io::Result<TcpListener> {
     let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    // What it accepts inherits this.
+    send_unpaced(SockRef::from(&socket));
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
 
+pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    send_unpaced(SockRef::from(&socket));
+    Ok(socket)
+}
+
+/// Where BBR is the machine's default, it spreads each burst out in time, and every trade in the
+/// burst waits. Any process may choose Reno, and CUBIC where the machine allows it.
+#[cfg(target_os = "linux")]
+fn send_unpaced(socket: SockRef<'_>) {
+    let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+}
+
+#[cfg(not(target_os = "linux"))]
+fn send_unpaced(_: SockRef<'_>) {}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn neither_end_of_a_connection_is_paced() {
+        let listener = listen("127.0.0.1:0").unwrap();
+        let dialled = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        for end in [dialled, listener.accept().await.unwrap().0] {
+            let name = SockRef::from(&end).tcp_congestion().unwrap();
+            assert!(name.starts_with(b"cubic") || name.starts_with(b"reno"));
+        }
+    }
 
     #[tokio::test]
     async fn a_taken_port_is_told_from_a_bad_address() {

@@ -14,10 +14,9 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::knobs::Socket;
 use crate::{Identity, NodeError};
 
-pub type Connection = tokio_rustls::TlsStream<Socket>;
+pub type Connection = tokio_rustls::TlsStream<TcpStream>;
 
 /// PEM files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,16 +74,15 @@ impl Tls {
 
     /// Fails unless whoever answers at `address` proves to be `peer`.
     pub async fn connect(&self, address: &str, peer: Identity) -> io::Result<Connection> {
-        let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
+        let socket = crate::net::connect(address).await?;
         let name = ServerName::try_from(peer.dns_name()).map_err(io::Error::other)?;
-        Ok(self.connector.connect(name, Socket::new(socket)).await?.into())
+        Ok(self.connector.connect(name, socket).await?.into())
     }
 
     /// Fails unless the caller proves an identity that the authority issued.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Identity, Connection)> {
         socket.set_nodelay(true)?;
-        let connection = self.acceptor.accept(Socket::new(socket)).await?;
+        let connection = self.acceptor.accept(socket).await?;
         let certificate = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let identity = certificate.and_then(identity_in).ok_or(io::ErrorKind::PermissionDenied)?;
         Ok((identity, connection.into()))

@@ -38,7 +38,6 @@ pub struct Sender {
 struct Link {
     member: MemberId,
     sequencers: Addresses,
-    home: Option<u8>,
     tls: Tls,
     passes: Box<dyn Fn() -> Vec<Pass> + Send + Sync>,
     started: Instant,
@@ -81,7 +80,6 @@ pub fn connect_near(
     let (member, home) = (MemberId(member), nearest.map(|replica| replica % replica_count));
     let link = Arc::new(Link {
         member,
-        home,
         sequencers: Addresses::new(sequencers),
         tls,
         passes: Box::new(passes),
@@ -211,8 +209,6 @@ impl Link {
                     patience = next_patience(timeout(patience, self.tick.notified()).await.is_ok());
                     let (mut outbox, now) = (self.outbox(), self.now());
                     outbox.tick(now);
-                    let home = self.home.filter(|_| shell::knobs::get(shell::knobs::RELAY) > 0);
-                    outbox.move_home(now, self.member, home);
                     if let Some(Ok(Ok(reply))) = scouts.try_join_next() {
                         outbox.scouted(now, &reply);
                     }

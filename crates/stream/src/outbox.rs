@@ -98,14 +98,6 @@ impl Outbox {
         self
     }
 
-    pub(crate) fn move_home(&mut self, now: Duration, member: MemberId, home: Option<u8>) {
-        let home = home.filter(|_| member != MemberId::MEDIATOR);
-        if self.route.home != home {
-            let old = std::mem::replace(&mut self.route.home, home);
-            self.route.redirect(now, home.or(old).unwrap_or(0));
-        }
-    }
-
     /// Where to open a connection on the side and what to ask there, if it is time to.
     pub fn scout(&mut self, now: Duration) -> Option<(u8, Request)> {
         let home = (self.stage == Stage::Welcomed).then(|| self.route.scout(now))??;

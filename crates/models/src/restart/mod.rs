@@ -15,6 +15,7 @@
 //! One disk at a time is *damaged*: from when it loses anything that it had synced, until its
 //! replica has been answered and has synced a log that reaches the floor. Crashes and damage are
 //! otherwise unlimited. Pre-voting is left out, as it only holds back elections that are tried here.
+//! Of three replicas, a follower also commits what it and its leader have both synced.
 
 mod liveness;
 mod state;

@@ -115,6 +115,11 @@ pub enum Body {
         term: Term,
         committed: Log,
     },
+    /// A leader of three has synced this many entries. To remember that is the same as to hear it late.
+    Synced {
+        term: Term,
+        through: u8,
+    },
     /// Tells the sender that its term is over.
     Refuse {
         term: Term,
@@ -138,7 +143,7 @@ pub struct State {
     pub(super) replicas: [Replica; MAX_REPLICAS],
     /// Each may arrive at any later time, any number of times, or never.
     pub(super) delayed: [Option<Message>; MAX_DELAYED],
-    /// The longest log that any leader has committed.
+    /// The longest log that any replica has committed.
     pub(super) committed: Log,
     /// A bit for each term that has had a leader.
     pub(super) led_terms: u8,
@@ -172,6 +177,13 @@ impl Hash for Names {
 impl State {
     pub(super) fn replica(&mut self, id: u8) -> &mut Replica {
         &mut self.replicas[usize::from(id)]
+    }
+
+    pub(super) fn commit(&mut self, log: Log) {
+        if log.starts_with(self.committed) {
+            self.committed = log;
+        }
+        self.false_commit |= !self.committed.starts_with(log);
     }
 
     pub(super) fn recovering(&self) -> u8 {

@@ -71,6 +71,10 @@ impl Restart {
                         send(Body::Append { term, after: heard, log: me.log.prefix(length) });
                     }
                     send(Body::Heartbeat { term, committed: me.log.prefix(me.commit.min(heard)) });
+                    let synced = me.log.prefix(me.log.len() - me.unsynced);
+                    if self.majority() == 2 && synced.last_term() == term {
+                        send(Body::Synced { term, through: synced.len() });
+                    }
                 }
                 _ if heard > 0 => {}
                 _ if me.round.is_some() => send(Body::Ask),
@@ -250,12 +254,20 @@ impl Restart {
         | Body::Append { term, .. }
         | Body::Acknowledge { term, .. }
         | Body::Heartbeat { term, .. }
+        | Body::Synced { term, .. }
         | Body::Refuse { term }
         | Body::Answer { term, .. }) = body
         else {
             return None;
         };
         let me = state.replica(to);
+        if let Body::Synced { through, .. } = body {
+            let on_both = me.log.prefix(through);
+            if me.term == term && on_both.last_term() == term {
+                state.commit(on_both);
+            }
+            return None;
+        }
         if term < me.term {
             return Some(Body::Refuse { term: me.term });
         }
@@ -312,10 +324,7 @@ impl Restart {
             return;
         }
         me.commit = log.len();
-        if log.starts_with(state.committed) {
-            state.committed = log;
-        }
-        state.false_commit |= !state.committed.starts_with(log);
+        state.commit(log);
     }
 }
 

@@ -144,12 +144,6 @@ impl Consensus {
         self.seat.others().find(|other| is_fresh && raft_id(*other) == raft.leader_id)
     }
 
-    /// Whether the replica before this one leads.
-    pub fn follows_next(&self) -> bool {
-        self.fresh_leader()
-            .is_some_and(|it| (it + 1) % self.seat.replica_count == self.seat.replica)
-    }
-
     /// Whether its disk is such that the others should lead and serve readers instead.
     pub fn stands_aside(&self) -> bool {
         self.disk_problem.is_some() || self.straggling.stands_aside()
@@ -285,9 +279,7 @@ impl Consensus {
             self.node.on_persist_ready(write.ready);
             self.outputs.extend(write.held);
         }
-        let is_on = shell::knobs::get(shell::knobs::SHORTCUT) > 0;
-        self.node.skip_bcast_commit(is_on);
-        if is_on && self.shortcut.is_open && self.leading() == Some(self.synced.term) {
+        if self.shortcut.is_open && self.leading() == Some(self.synced.term) {
             self.seat.others().for_each(|peer| self.send(now, peer, Body::Synced(self.synced)));
         }
     }

@@ -14,12 +14,16 @@ struct Subject {
     consensus: Consensus,
     passes: [u64; 3],
     nonce: u64,
+    /// The last entry that it has handed over as committed.
+    committed: LogId,
+    is_disk_stuck: bool,
 }
 
 impl Subject {
     fn started() -> Self {
-        let seat = Seat { replica: 0, replica_count: 3 };
-        Self { consensus: Consensus::new(seat, 1, LAST, Vec::new(), 0), passes: [0; 3], nonce: 0 }
+        let consensus =
+            Consensus::new(Seat { replica: 0, replica_count: 3 }, 1, LAST, Vec::new(), 0);
+        Self { consensus, passes: [0; 3], nonce: 0, committed: LAST, is_disk_stuck: false }
     }
 
     fn rejoined(term: u64) -> Self {
@@ -31,8 +35,11 @@ impl Subject {
     /// The Raft messages that it sends, once its disk has caught up.
     fn settle(&mut self) -> Vec<Call> {
         self.consensus.tick(NOW);
-        self.consensus.turn(NOW, Base::default);
-        self.consensus.written(NOW, u64::MAX);
+        let progress = self.consensus.turn(NOW, Base::default);
+        self.committed = progress.committed.last().map_or(self.committed, |entry| entry.id);
+        if !self.is_disk_stuck {
+            self.consensus.written(NOW, u64::MAX);
+        }
         let mut calls = Vec::new();
         for output in self.consensus.take_outputs() {
             let Output::Peer { to, message } = output else { continue };
@@ -56,6 +63,19 @@ impl Subject {
         self.settle();
         let nonce = self.nonce;
         (1..3).for_each(|peer| _ = self.hear(peer, 0, Body::Answer { nonce, term, synced }));
+    }
+
+    /// From replica 1, as the leader of `term`.
+    fn is_sent(&mut self, term: u64, id: LogId) {
+        let entries = vec![Entry { id, data: Default::default() }];
+        let call = Call::Append { after: LAST, commit: LAST.index, entries };
+        self.hear(1, self.passes[1], Body::Raft { term, call });
+    }
+
+    fn committed_once_synced(&mut self) -> LogId {
+        self.is_disk_stuck = false;
+        (0..2).for_each(|_| _ = self.settle());
+        self.committed
     }
 
     fn votes_for(&mut self, shown: u64, term: u64, last: LogId) -> bool {
@@ -105,4 +125,43 @@ fn nothing_counts_from_a_peers_earlier_run_even_after_a_late_question_of_that_ru
         assert!(!subject.votes_for(earlier_pass, 2, LAST));
     }
     assert!(subject.votes_for(subject.passes[1], 2, LAST));
+}
+
+const NEXT: LogId = LogId { term: 2, index: 2 };
+
+#[test]
+fn a_follower_commits_an_entry_once_it_and_its_leader_have_both_synced_it() {
+    let mut subject = Subject::rejoined(1);
+    subject.is_sent(2, NEXT);
+    assert_eq!(subject.committed_once_synced(), LAST);
+    subject.hear(1, subject.passes[1], Body::Synced(NEXT));
+    assert_eq!(subject.committed, NEXT);
+}
+
+#[test]
+fn a_leaders_word_is_void_once_it_has_asked_for_a_floor() {
+    for (has_restarted, committed) in [(false, NEXT), (true, LAST)] {
+        let mut subject = Subject::rejoined(1);
+        subject.is_disk_stuck = true;
+        subject.is_sent(2, NEXT);
+        let pass = subject.passes[1];
+        subject.hear(1, pass, Body::Synced(NEXT));
+        assert_eq!(subject.committed, LAST);
+        if has_restarted {
+            subject.hear(1, 0, Body::Question { nonce: 7 });
+            subject.hear(1, pass, Body::Synced(NEXT));
+        }
+        assert_eq!(subject.committed_once_synced(), committed);
+    }
+}
+
+#[test]
+fn a_leaders_word_commits_nothing_of_another_term() {
+    // The entry is an earlier leader's, or has come from a later one.
+    for (term, synced) in [(3, LogId { term: 3, index: 3 }), (4, NEXT)] {
+        let mut subject = Subject::rejoined(1);
+        subject.hear(1, subject.passes[1], Body::Synced(synced));
+        subject.is_sent(term, NEXT);
+        assert_eq!(subject.committed_once_synced(), LAST);
+    }
 }

@@ -112,9 +112,8 @@ async fn carry(
             }
             let is_full = buffer.len() >= WRITE_BYTES;
             frame::flush(&mut writer, &mut buffer).await?;
-            let gather = shell::knobs::span(shell::knobs::GATHER_US);
-            if !is_full && !gather.is_zero() {
-                sleep(gather).await;
+            if !is_full {
+                sleep(GATHER).await;
             }
         }
         Ok(())

@@ -91,7 +91,6 @@ impl Archiving {
         &mut self,
         now: Duration,
         is_leader: bool,
-        is_next: bool,
         history: &mut History,
         outputs: &mut Vec<Output>,
     ) -> Option<Checkpoint> {
@@ -112,16 +111,11 @@ impl Archiving {
             }));
         }
 
-        let is_first = if shell::knobs::get(shell::knobs::FOLLOWER_ARCHIVES) > 0 {
-            is_next
-        } else {
-            is_leader
-        };
         // A follower waits until it needs the room, by when it finds the leader's upload in place.
         let stored =
             history.closed.partition_point(|it| it.through().offset <= self.archived_through);
         if let Some(segment) = history.closed.get(stored)
-            && (is_first || has_excess(history))
+            && (is_leader || has_excess(history))
             && self.store_at.take_if(|at| now >= *at).is_some()
         {
             outputs.push(Output::Archive(Job::Store(segment.clone())));

@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use shell::knobs;
-
 /// About 6,000 trades a second. Below it there is no gap, and above it the gaps grow with the square
 /// of the flow, up to about 18,000.
 const BUSY_BYTES_PER_S: f64 = 20e6;
@@ -31,13 +29,12 @@ impl Cadence {
     }
 
     pub fn is_entry_due(&self, now: Duration) -> bool {
-        now >= self.last_entry_at
-            + ENTRY_GAP.mul_f64(self.stretch()).max(knobs::span(knobs::ENTRY_GAP_US))
+        now >= self.last_entry_at + ENTRY_GAP.mul_f64(self.stretch())
     }
 
     /// For a reader that has little to read.
     pub fn batch_gap(&self) -> Duration {
-        BATCH_GAP.mul_f64(self.stretch()).max(knobs::span(knobs::BATCH_GAP_US))
+        BATCH_GAP.mul_f64(self.stretch())
     }
 
     fn stretch(&self) -> f64 {

@@ -78,8 +78,6 @@ pub struct Leader {
     paced_at: Duration,
     cadence: Cadence,
     in_flight: VecDeque<Proposal>,
-    /// How long an entry has lately taken to commit.
-    round: Duration,
     tags_in_flight: OnceTags,
     /// Including what is in flight.
     resends: Resends,
@@ -103,7 +101,6 @@ impl Leader {
             paced_at: Duration::ZERO,
             cadence: Cadence::default(),
             in_flight: VecDeque::new(),
-            round: Duration::ZERO,
             tags_in_flight: OnceTags::default(),
             resends: history.resends.clone(),
             tip: history.head,
@@ -194,18 +191,13 @@ impl Leader {
         let has_work = has_work && (was_full || self.cadence.is_entry_due(now));
         let is_after =
             |spacing| was_full || self.in_flight.back().is_none_or(|it| now >= it.at + spacing);
-        let per_round = shell::knobs::get(shell::knobs::ENTRIES_PER_ROUND) as u32;
-        let even =
-            self.round.checked_div(per_round).map(|it| it.clamp(EAGER_SPACING, ENTRY_SPACING));
         match self.in_flight.len() {
             0 => has_work || now >= self.idle_entry_at,
-            1..EAGER_ENTRIES => {
-                (has_work && is_after(even.unwrap_or(EAGER_SPACING))) || now >= self.idle_entry_at
-            }
+            1..EAGER_ENTRIES => (has_work && is_after(EAGER_SPACING)) || now >= self.idle_entry_at,
             EAGER_ENTRIES..MAX_ENTRIES_IN_FLIGHT => {
                 let weight: usize = self.in_flight.iter().map(|entry| entry.weight).sum();
                 has_work
-                    && is_after(even.filter(|_| per_round > 3).unwrap_or(ENTRY_SPACING))
+                    && is_after(ENTRY_SPACING)
                     && weight < (EAGER_ENTRIES - 1) * MAX_ENTRY_WEIGHT
             }
             _ => false,
@@ -258,10 +250,7 @@ impl Leader {
         self.in_flight.push_back(Proposal { index, at: now, weight: taken_weight, settles });
         self.idle_entry_at = now + IDLE_ENTRY_EVERY;
         self.open_segment_weight += draft.weight;
-        let closes_segment = match shell::knobs::get(shell::knobs::SEGMENT_KIB) {
-            0 => self.open_segment_weight >= self.segment_bytes,
-            kib => self.open_segment_weight >= (kib as usize) << 10,
-        };
+        let closes_segment = self.open_segment_weight >= self.segment_bytes;
         if closes_segment {
             self.open_segment_weight = 0;
             self.resends.forget_idle(time);
@@ -276,9 +265,6 @@ impl Leader {
     pub fn settle(&mut self, now: Duration, history: &History, connections: &mut Connections) {
         self.tags_in_flight.forget_through(history.offset());
         let done = self.in_flight.partition_point(|entry| entry.index <= history.applied_index);
-        for entry in self.in_flight.range(..done) {
-            self.round = (15 * self.round + (now - entry.at).min(4 * ENTRY_SPACING)) / 16;
-        }
         let mut due = Vec::new();
         for (connection, lane, weight) in self.in_flight.drain(..done).flat_map(|it| it.settles) {
             let Some(inlet) = self.inlets.get_mut(&connection) else { continue };

@@ -273,10 +273,8 @@ impl Replica {
 
         let mut outputs = self.consensus.take_outputs();
         outputs.append(&mut self.connections.outputs);
-        let is_next = self.consensus.follows_next();
         let (history, is_leader) = (&mut self.history, self.leader.is_some());
-        if let Some(start) =
-            self.archiving.advance(now.monotonic, is_leader, is_next, history, &mut outputs)
+        if let Some(start) = self.archiving.advance(now.monotonic, is_leader, history, &mut outputs)
         {
             self.consensus.forget_through(start.id);
         }
