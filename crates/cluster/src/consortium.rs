@@ -36,6 +36,10 @@ pub struct Consortium {
     /// How often each participant has its peers compare the contracts that they share.
     #[serde(default = "participant::Config::default_reconcile_interval_ms")]
     pub reconcile_interval_ms: NonZero<u32>,
+    /// Whether participants send through the sequencer replica in their own site. It costs a hop,
+    /// and spares the leader most of their packets.
+    #[serde(default)]
+    pub relay: bool,
     #[serde(default)]
     pub retention: Retention,
     /// With any, `init` makes a bundle for each, and every node must name one.
@@ -186,6 +190,7 @@ impl Consortium {
             backup_interval_ms: default_backup_interval_ms(),
             history_seconds: participant::Config::default_history_seconds(),
             reconcile_interval_ms: participant::Config::default_reconcile_interval_ms(),
+            relay: false,
             retention: Retention::default(),
             machines: Vec::new(),
             object_servers: Vec::new(),

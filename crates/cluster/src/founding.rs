@@ -179,6 +179,7 @@ impl<'a> Founding<'a> {
             let config = participant::Config {
                 member: id,
                 nearest_sequencer: self.consortium.sequencer_near(node, id.0.into()),
+                relay: self.consortium.relay,
                 sequencers: self.sequencers.clone(),
                 tls,
                 seed: secrets::SEED.into(),

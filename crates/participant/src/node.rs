@@ -40,6 +40,9 @@ pub struct Config {
     pub sequencers: Vec<String>,
     /// The replica to read from at first. Without one, it is drawn at random.
     pub nearest_sequencer: Option<u8>,
+    /// Whether to send through that replica too, rather than straight to the leader.
+    #[serde(default)]
+    pub relay: bool,
     pub seed: PathBuf,
     pub data_dir: PathBuf,
     pub tls: TlsFiles,

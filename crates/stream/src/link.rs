@@ -27,6 +27,14 @@ const OVERDUE_AFTER: Duration = Duration::from_millis(100);
 /// Dropping it ends the reading connection. Not reading it holds up nobody else.
 pub type Receiver = mpsc::Receiver<Event>;
 
+/// The replica in a member's own site, which it reads from whenever that works.
+#[derive(Clone, Copy, Debug)]
+pub struct Home {
+    pub replica: u8,
+    /// Whether it sends through it too. That spares the leader, and costs a hop.
+    pub relays: bool,
+}
+
 /// Hands submissions to the sequencer, from any thread.
 #[derive(Clone)]
 pub struct Sender {
@@ -58,11 +66,10 @@ pub fn connect(
     connect_near(sequencers, None, tls, Vec::new, start)
 }
 
-/// As [`connect`], but it tries the replica `nearest` first, and reads and sends through it whenever
-/// that works. It asks for the member's `passes` each time that it dials.
+/// As [`connect`], but it tries its `home` first. It asks for the member's `passes` each time that it dials.
 pub fn connect_near(
     sequencers: Vec<String>,
-    nearest: Option<u8>,
+    home: Option<Home>,
     tls: &TlsFiles,
     passes: impl Fn() -> Vec<Pass> + Send + Sync + 'static,
     start: Start,
@@ -76,15 +83,17 @@ pub fn connect_near(
         let message = "list the address of every sequencer replica, in replica order";
         return Err(NodeError::permanent("BAD_CONFIG", message));
     };
-    let route = Route::new(replica_count, nearest.unwrap_or(rand::random_range(..replica_count)));
-    let (member, home) = (MemberId(member), nearest.map(|replica| replica % replica_count));
+    let relays = home.is_some_and(|home| home.relays);
+    let home = home.map(|home| home.replica % replica_count);
+    let route = Route::new(replica_count, home.unwrap_or(rand::random_range(..replica_count)));
+    let outbox = Outbox::new(route.clone(), rand::random()).at_home(home.filter(|_| relays));
     let link = Arc::new(Link {
-        member,
+        member: MemberId(member),
         sequencers: Addresses::new(sequencers),
         tls,
         passes: Box::new(passes),
         started: Instant::now(),
-        outbox: Mutex::new(Outbox::new(route.clone(), rand::random()).at_home(member, home)),
+        outbox: Mutex::new(outbox),
         has_requests: Notify::new(),
         tick: Notify::new(),
         broken: AtomicBool::new(false),

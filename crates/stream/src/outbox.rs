@@ -92,9 +92,9 @@ impl Outbox {
     }
 
     /// Sends through this replica whenever that works, so that the leader gets a whole site's
-    /// submissions in a few packets. The mediator has no home: it is one connection, and all wait for it.
-    pub fn at_home(mut self, member: MemberId, home: Option<u8>) -> Self {
-        self.route.home = home.filter(|_| member != MemberId::MEDIATOR);
+    /// submissions in a few packets.
+    pub fn at_home(mut self, home: Option<u8>) -> Self {
+        self.route.home = home;
         self
     }
 
@@ -351,8 +351,7 @@ mod tests {
 
     #[test]
     fn an_outbox_goes_home_only_once_the_leader_answers_through_it() {
-        let participant = MemberId::FIRST_PARTICIPANT;
-        let mut outbox = Outbox::new(Route::new(3, 0), 7).at_home(participant, Some(2));
+        let mut outbox = Outbox::new(Route::new(3, 0), 7).at_home(Some(2));
         outbox.send(submission(Class::Finishes, 50, 1)).unwrap();
         assert_eq!(reconnect(&mut outbox, 0), [50]);
         let relay = Request::OpenRelay { outbox: 7 };

@@ -11,7 +11,7 @@ use ledger::Offset;
 use parking_lot::RwLock;
 use shell::NodeError;
 use store::{Store, StoreError};
-use stream::{Batch, Event, Start, StreamError};
+use stream::{Batch, Event, Home, Start, StreamError};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -123,7 +123,7 @@ fn read_and_back_up(
     let (link, events) = this_thread.block_on(async {
         stream::connect_near(
             config.sequencers.clone(),
-            config.nearest_sequencer,
+            config.nearest_sequencer.map(|replica| Home { replica, relays: config.relay }),
             &config.tls,
             commit::passes_in(&config.seed),
             start,

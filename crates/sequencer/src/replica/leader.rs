@@ -179,7 +179,9 @@ impl Leader {
         let Some(inlet) = self.inlets.get_mut(&connection) else { return };
         inlet.heard_at = Some(now);
         self.roll.hear(now, inlet.member, head.since(through));
-        self.unread.has_read(now, head, inlet.member, through.min(head));
+        // A follower's reader may have read what this leader does not yet know to be committed.
+        let through = through.min(self.tip.position.offset);
+        self.unread.has_read(now, head.max(through), inlet.member, through);
         self.queue.release(Some(inlet.member));
     }
 

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use harbourline_sequencer::{Config, Retention, found, run};
 use shell::{Authority, Health, Identity, NodeError, ObjectStoreConfig, TlsFiles};
 use stream::{
-    Class, Delivery, Event, MemberId, Position, Receiver, Sender, Start, StreamError, Submission,
-    Timestamp,
+    Class, Delivery, Event, Home, MemberId, Position, Receiver, Sender, Start, StreamError,
+    Submission, Timestamp,
 };
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -159,10 +159,17 @@ impl Consortium {
         let addresses = self.configs.iter().enumerate().map(|(replica, config)| {
             if is_walled_in && replica != home { unused_address() } else { config.listen.clone() }
         });
-        self.join(member, addresses.collect(), Some(home as u8), Start::After(Position::default()))
+        let (addresses, home) = (addresses.collect(), Home { replica: home as u8, relays: true });
+        self.join(member, addresses, Some(home), Start::After(Position::default()))
     }
 
-    fn join(&self, member: u16, addresses: Vec<String>, home: Option<u8>, start: Start) -> Member {
+    fn join(
+        &self,
+        member: u16,
+        addresses: Vec<String>,
+        home: Option<Home>,
+        start: Start,
+    ) -> Member {
         let (sender, events) =
             stream::connect_near(addresses, home, &self.tls(member), Vec::new, start).unwrap();
         Member { sender, events, position: Position::default(), read: Vec::new() }

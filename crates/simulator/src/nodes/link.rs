@@ -39,13 +39,13 @@ impl Link {
         let replicas = env.scenario.sequencers;
         let home = env.dice.below(replicas) as u8;
         let route = Route::new(replicas as u8, home);
-        // Some have no site, and send straight to the leader.
+        // Some send straight to the leader.
         let relay = env.dice.chance(75).then_some(home);
         env.schedule.step_after(Duration::ZERO, process, Step::Tick);
         Self {
             process,
             member,
-            outbox: Outbox::new(route.clone(), env.dice.0.random()).at_home(member, relay),
+            outbox: Outbox::new(route.clone(), env.dice.0.random()).at_home(relay),
             subscription: Subscription::new(route, start).at_home(Some(home)),
             sending: None,
             reading: None,
