@@ -102,8 +102,11 @@ impl Gauge {
         let factor = wanted_per_s / sent_per_s;
         let mut per_s = self.per_sender_per_s.map_or(wanted_per_s, |it| it * factor.min(2.0));
         if factor < 1.0 && unread > 0 {
-            let level = level(by_sender, unread as f64 * factor);
-            per_s = per_s.min(level * sent_per_s / unread as f64);
+            let per_unread = sent_per_s / unread as f64;
+            let pace_for = |per_s| level(by_sender.clone(), per_s / per_unread) * per_unread;
+            // A pace that would have cut the flow to a quarter is being ignored. A lower one would
+            // stop only those who keep to it.
+            per_s = per_s.max(pace_for(self.read_per_s / 4.0)).min(pace_for(wanted_per_s));
         }
         // A reader that is still busy with its first large batch has not shown what it can do, so
         // it is trusted to get through its line in a second.
