@@ -5,6 +5,7 @@ import hashlib
 import hmac
 import importlib
 import json
+import random
 import subprocess
 import sys
 import threading
@@ -12,11 +13,14 @@ import time
 from pathlib import Path
 
 import grpc
+from google.protobuf import json_format
 from grpc_tools import protoc
 
+import http_api
 from world import KINDS, PARTICIPANTS
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+HTTP_SHARE = 0.35
 OPTIONS = [
     ("grpc.max_receive_message_length", 256 << 20),
     ("grpc.initial_reconnect_backoff_ms", 100),
@@ -54,10 +58,10 @@ class Api:
         self.pb = importlib.import_module("ledger_pb2")
         stub = importlib.import_module("ledger_pb2_grpc").LedgerStub
         trust = grpc.ssl_channel_credentials((cluster.dir / "clients/authority.pem").read_bytes())
-        self.stubs = {
-            n: stub(grpc.secure_channel(f"127.0.0.1:{cluster.port[n]}", trust, OPTIONS)) for n in PARTICIPANTS
-        }
-        self.keys = {n: bytes.fromhex((cluster.home(n) / "keys/token.key").read_text()) for n in PARTICIPANTS}
+        self.stubs = {n: stub(grpc.secure_channel(cluster.address[n], trust, OPTIONS)) for n in PARTICIPANTS}
+        self.methods = self.pb.DESCRIPTOR.services_by_name["Ledger"].methods_by_name
+        self.https = http_api.trusting(cluster.dir / "clients/authority.pem")
+        self.wide = False  # whether a share of the calls goes as JSON over HTTP, and streams have allegements
         self.highest = 0
         self.earliest = {}  # (node, party, method): the offset that came with the last HISTORY_PRUNED
         self.exchange = None  # in an extended run
@@ -71,13 +75,19 @@ class Api:
         claims = {"iss": "harbourline", "aud": "harbourline.v1.Ledger", "exp": int(time.time()) + 3600}
         claims |= {"read": read, "act": act, **changes}
         body = b".".join(encode(json.dumps(part).encode()) for part in ({"typ": "JWT", "alg": algorithm}, claims))
-        signature = hmac.digest(self.keys[node], body, hashlib.sha256) if algorithm == "HS256" else b""
+        signature = hmac.digest(self.cluster.token_key(node), body, hashlib.sha256) if algorithm == "HS256" else b""
         return (body + b"." + encode(signature)).decode()
 
     def open(self, node, caller, method, timeout, token=None, **fields):
-        token = self.token(node, [caller], [caller]) if token is None else token
+        if token is None:
+            token = self.cluster.tokens.get(node) or self.token(node, [caller], [caller])
         metadata = [("authorization", f"Bearer {token}")] if token else []
         request = getattr(self.pb, f"{method}Request")(**fields)
+        if self.wide and random.random() < HTTP_SHARE:
+            answer_type = getattr(self.pb, self.methods[method].output_type.name)
+            address, in_query = self.cluster.address[node], random.random() < 0.7
+            call = http_api.Call(address, self.https, method, request, token, timeout, answer_type, in_query)
+            return call if self.methods[method].server_streaming else call.whole()
         return getattr(self.stubs[node], method)(request, timeout=timeout, metadata=metadata)
 
     def call(self, node, caller, method, timeout=4, token=None, **fields):
@@ -88,20 +98,26 @@ class Api:
                 stream, reply = reply, next(reply)
                 stream.cancel()
         except grpc.RpcError as error:
-            asked = None if fields.get("page_token") else fields.get("at", self.pb.ReadAt()).exactly or 2**63
+            asked = fields.get("at", self.pb.ReadAt()).exactly or 2**63
+            asked = None if fields.get("page_token") or method == "GetReceipt" else asked
             return None, self.failed(node, method, error, caller, asked)
-        self.highest = max(self.highest, reply.offset)
+        self.highest = max(self.highest, getattr(reply, "offset", 0))
         return reply, None
 
     def failed(self, node, method, error, party=None, asked=None):
         """Records a node's error. One that came from the transport is named `grpc:STATUS`."""
-        trailer = dict(error.trailing_metadata() or ()).get("harbourline-problem-bin")
-        if trailer is None:
+        if isinstance(error, http_api.HttpError):
+            if not error.problem:
+                return f"grpc:{error.name}"
+            problem = json_format.ParseDict(error.problem, self.pb.Problem())
+            event, fields = "problem", {"http": error.status, "message": problem.message}
+        elif trailer := dict(error.trailing_metadata() or ()).get("harbourline-problem-bin"):
+            problem = self.pb.Problem.FromString(trailer)
+            event, fields = "error", {"status": error.code().name, "message": error.details()}
+        else:
             return f"grpc:{error.code().name}"
-        problem = self.pb.Problem.FromString(trailer)
-        fields = {"code": problem.code, "retryable": problem.retryable, "message": error.details()}
-        fields["retry_after_ms"] = problem.retry_after_ms
-        self.record.add("error", node=node, method=method, status=error.code().name, **fields)
+        fields |= {"code": problem.code, "retryable": problem.retryable, "retry_after_ms": problem.retry_after_ms}
+        self.record.add(event, node=node, method=method, **fields)
         if problem.code == "HISTORY_PRUNED":
             self.earliest[node, party, method] = earliest = problem.earliest_offset
             self.record.add("pruned", node=node, party=party, method=method, asked=asked, earliest=earliest)
@@ -112,6 +128,18 @@ class Api:
 
     def status_name(self, status):
         return self.pb.Status.Name(status).removeprefix("STATUS_")
+
+    def legs(self, legs):
+        return [(KINDS[l.kind], l.sender, l.receiver, l.instrument, l.amount, l.lot, l.memo) for l in legs]
+
+    def note_allegement(self, party, allegement):
+        fields = {"key": f"{allegement.coordinator}/{allegement.trade_id}", "by": getattr(allegement, "from")}
+        self.record.add("allegement", party=party, legs=self.legs(allegement.legs), **fields)
+
+    def note_in_flight(self, key, party, flight, legs=None):
+        names = [confirmer.name for confirmer in flight.confirmers if confirmer.member != 1]
+        times = {"requested_at": flight.requested_at, "deadline": flight.deadline}
+        self.record.add("in_flight", key=key, party=party, confirmers=names, legs=self.legs(legs or ()), **times)
 
     def update(self, update):
         def name(contract):
@@ -126,7 +154,7 @@ class Api:
             "code": update.problem.code,
             "offset": update.offset,
             "requested_at": update.requested_at,
-            "legs": [(KINDS[l.kind], l.sender, l.receiver, l.instrument, l.amount, l.lot, l.memo) for l in update.legs],
+            "legs": self.legs(update.legs),
             "consumed": runs(update.consumed),
             "created": runs(update.created),
             "pruned": update.pruned,
@@ -148,6 +176,8 @@ class Api:
         if reply:
             answer |= {"status": self.status_name(reply.status), "offset": reply.offset}
             answer["update"] = self.update(reply.update) if reply.HasField("update") else None
+            if reply.HasField("in_flight"):
+                self.note_in_flight(context["key"], context["party"], reply.in_flight)
         return self.record.add("answer", **context, **answer)
 
     def submit_sealed(self, key, terms, legs, expires_at):

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from functools import cached_property
 from itertools import accumulate
 
-from world import HOST, ISSUER, PARTIES, Leg, Run, parties_of, view_of
+from world import DECISION_TIMEOUT_US, HOST, ISSUER, PARTIES, Leg, Run, parties_of, view_of
 
 
 def load(path):
@@ -16,6 +16,8 @@ def load(path):
         for entry in map(json.loads, lines):
             if entry["event"] == "trade":
                 entry["terms"] = [[Leg(*leg) for leg in legs] for legs in entry["terms"]]
+            if "legs" in entry:
+                entry["legs"] = sorted(Leg(*leg) for leg in entry["legs"])
             for update in updates_in(entry):
                 update["legs"] = sorted(Leg(*leg) for leg in update["legs"])
                 for side in ("consumed", "created"):
@@ -26,6 +28,11 @@ def load(path):
 
 def updates_in(entry):
     return entry.get("updates") or filter(None, [entry.get("update")])
+
+
+def deal_of(key):
+    """The key of an attempt, without its number."""
+    return key.split("~")[0]
 
 
 def is_bare(answer):
@@ -65,7 +72,29 @@ class Books:
         self.events = events
         self.trades = {trade["key"]: trade for trade in events["trade"]}
         self.end = events["closing"][0]["offset"]
-        self.extended = bool(events["extended"])
+        self.extended, self.wide, self.attached = (bool(events[mode]) for mode in ("extended", "wide", "attached"))
+        self.deals = {key: trade for key, trade in self.trades.items() if trade["way"] == "deal"}
+        for key in self.shown if self.deals else ():
+            if key not in self.trades and deal_of(key) in self.deals:
+                self.trades[key] = self.deals[deal_of(key)] | {"key": key, "way": "attempt"}
+
+    def timeout_at(self, offset):
+        """The decision timeout of a request. Rule G1 holds these eras to what governance did."""
+        eras = self.events["eras"][0]["eras"] if self.events["eras"] else []
+        return next((ms * 1000 for begins, ms in reversed(eras) if begins <= offset), DECISION_TIMEOUT_US)
+
+    @cached_property
+    def trades_of(self):
+        """For each deal, one update of each of its trades, in the log's order."""
+        found = defaultdict(list)
+        for key, shown in self.shown.items():
+            found[deal_of(key)].append(next(iter(shown.values())))
+        for updates in found.values():
+            updates.sort(key=lambda update: update["requested_at"])
+        return found
+
+    def settled(self, key):
+        return next((update for update in self.trades_of.get(key, ()) if update["status"] == "COMMITTED"), None)
 
     @cached_property
     def streams(self):
@@ -148,6 +177,8 @@ class Books:
         asked = defaultdict(set)
         for answer in self.events["answer"]:
             asked[answer["key"].split("/")[1]].add(HOST[answer["party"]])
+        for call in self.events["asked"]:
+            asked[deal_of(call["key"]).split("/")[1]].add(HOST[call["party"]])
         return asked
 
     def sent_during(self, halt):

@@ -1,6 +1,7 @@
 """Makes a cluster with `harbourline init`, and owns its processes and disks."""
 
 import ctypes
+import http.client
 import json
 import os
 import random
@@ -13,8 +14,6 @@ import subprocess
 import threading
 import time
 import tomllib
-import urllib.error
-import urllib.request
 
 from relays import Relays
 from world import HISTORY_S, HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
@@ -43,6 +42,24 @@ def free_ports():
         yield port
 
 
+def fetch(address, path):
+    """Returns the status and the text of a page on a health port, or None if there is no answer."""
+    connection = http.client.HTTPConnection(address, timeout=1)
+    try:
+        connection.request("GET", path)
+        reply = connection.getresponse()
+        return reply.status, reply.read().decode()
+    except (OSError, http.client.HTTPException):
+        return None
+    finally:
+        connection.close()
+
+
+def health(address):
+    page = fetch(address, "/healthz")
+    return page and json.loads(page[1]) | {"http": page[0]}
+
+
 class Cluster:
     def __init__(self, binary, folder, record):
         self.binary, self.dir, self.record = binary, folder / "cluster", record
@@ -50,6 +67,9 @@ class Cluster:
         ports = free_ports()
         self.port = {node: next(ports) for node in SEQUENCERS + PARTICIPANTS}
         self.health_port = {node: next(ports) for node in NODES}
+        self.address = {node: f"127.0.0.1:{port}" for node, port in self.port.items()}
+        self.health_address = {node: f"127.0.0.1:{port}" for node, port in self.health_port.items()}
+        self.names, self.tokens, self.governed = {member: member for member in HOSTED}, {}, self.dir
         (folder / "consortium.toml").write_text(self._consortium())
         init = [binary, "init", folder / "consortium.toml", "--dir", self.dir]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
@@ -57,12 +77,18 @@ class Cluster:
         (self.dir / "objects").mkdir(exist_ok=True)
         (self.dir / "objects-away").write_text("A file, where a folder is expected.\n")
 
+    def set(self, node, name, value):
+        file = self.home(node) / "node.toml"
+        text, count = re.subn(rf"(?m)^{name} = .*", f"{name} = {value}", file.read_text())
+        assert count == 1, f"{file} does not set {name} as expected"
+        file.write_text(text)
+
     def shorten_history(self):
         for node, seconds in HISTORY_S.items():
-            file = self.home(node) / "node.toml"
-            text, count = re.subn(r"(?m)^history_seconds = .*", f"history_seconds = {seconds}", file.read_text())
-            assert count == 1, f"{file} does not set the history as expected"
-            file.write_text(text)
+            self.set(node, "history_seconds", seconds)
+
+    def token_key(self, node):
+        return bytes.fromhex((self.home(node) / "keys/token.key").read_text())
 
     def _consortium(self):
         def health(node):
@@ -132,15 +158,7 @@ class Cluster:
 
     def health(self, node):
         """What the node's health check says, with the HTTP status, or None if it does not answer."""
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        try:
-            try:
-                reply = direct.open(f"http://127.0.0.1:{self.health_port[node]}/healthz", timeout=1)
-            except urllib.error.HTTPError as error:
-                reply = error
-            return json.load(reply) | {"http": reply.status}
-        except (OSError, ValueError):
-            return None
+        return health(self.health_address[node])
 
     def unready(self):
         states = {node: self.health(node) for node in NODES}

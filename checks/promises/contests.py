@@ -34,23 +34,23 @@ def _issue(trading, rng, owner, instrument, amount, lot=""):
 def spend_to_the_last_unit(trading, rng, meanwhile):
     """Issues one contract, and spends all of it in payments that are sent at once."""
     amounts, keys = [rng.randint(1, 50) for _ in range(PAYMENTS)], []
-    _issue(trading, rng, SPENDER, "EUR", sum(amounts))
+    _issue(trading, rng, SPENDER, "CASH", sum(amounts))
 
     def pay(amount):
-        legs = [trading.leg(rng, SPENDER, rng.choice(TRADERS), "EUR", amount)]
+        legs = [trading.leg(rng, SPENDER, rng.choice(TRADERS), "CASH", amount)]
         keys.extend(_outcome(trading, rng, SPENDER, legs, rng.choice(["plain"] * 7 + ["sealed"]))[0])
 
     together(meanwhile, *[lambda amount=amount: pay(amount) for amount in amounts])
-    trading.record.add("spent", holding=[SPENDER, "EUR", False], keys=keys, payments=PAYMENTS)
+    trading.record.add("spent", holding=[SPENDER, "CASH", False], keys=keys, payments=PAYMENTS)
 
 
 def bid_behind_a_pauper(trading, rng, meanwhile):
     """The first bid for a new lot cannot pay. Three that can are sent just after it."""
-    _issue(trading, rng, BUYER, "EUR", 10)
+    _issue(trading, rng, BUYER, "CASH", 10)
     lot = _issue(trading, rng, SELLER, "FUND", 5, f"C{rng.randrange(10**9)}")[-1]
 
     def bid(buyer, price):
-        legs = [trading.leg(rng, SELLER, buyer, "FUND", 5, lot=lot), trading.leg(rng, buyer, SELLER, "EUR", price)]
+        legs = [trading.leg(rng, SELLER, buyer, "FUND", 5, lot=lot), trading.leg(rng, buyer, SELLER, "CASH", price)]
         return trading.declare(rng, SELLER, "plain", [legs])
 
     poor, good = bid(PAUPER, 10**8), [bid(BUYER, price) for price in (1, 2, 3)]

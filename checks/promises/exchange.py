@@ -96,7 +96,7 @@ class Exchange:
 
 
 def _payment(api, trading, rng, may_commit=True, lifetime=6):
-    legs = [trading.leg(rng, OWN, NEIGHBOUR, "EUR", 1)]
+    legs = [trading.leg(rng, OWN, NEIGHBOUR, "CASH", 1)]
     trade = trading.declare(rng, OWN, "plain", [legs], lifetime, may_commit)
     fields = {"submitter": OWN, "trade_id": trade["key"].split("/")[1], "expires_at": trade["expires_at"]}
     return trade["key"], fields | {"legs": api.wire_legs(legs), "wait": True}
@@ -111,7 +111,7 @@ def one_stream(api, trading, rng):
     stream = Stream(api, NODE, api.token(NODE, [OWN], [OWN]))
     key, good = _payment(api, trading, rng)
     theirs = {"trade_id": "theirs", "legs": good["legs"]}
-    nothing = api.wire_legs([Leg("transfer", OWN, NEIGHBOUR, "EUR", 0, "", "")])
+    nothing = api.wire_legs([Leg("transfer", OWN, NEIGHBOUR, "CASH", 0, "", "")])
     calls = [
         ("Submit", good | {"legs": nothing}, "INVALID_AMOUNT"),
         ("Submit", theirs | {"submitter": NEIGHBOUR}, "PERMISSION_DENIED"),

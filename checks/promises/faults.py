@@ -128,12 +128,12 @@ class Faults:
 
     def turns_away(self, member):
         """`member`, or the mediator, has been silent for a while. Each probe is sent once, and outlives the fault."""
-        trading, rng, cash, key = self.trading, self.probe_rng, ISSUER["EUR"], None
+        trading, rng, cash, key = self.trading, self.probe_rng, ISSUER["CASH"], None
         owner = HOSTED[member][0]
 
         def refused():
             nonlocal key
-            trade = trading.declare(rng, cash, "plain", [[trading.leg(rng, cash, owner, "EUR", 1, "issue")]], 20)
+            trade = trading.declare(rng, cash, "plain", [[trading.leg(rng, cash, owner, "CASH", 1, "issue")]], 20)
             if trading.send(rng, trade, wait=False)["error"] == "NODE_SILENT":
                 key = trade["key"]
             return key
@@ -154,7 +154,7 @@ class Faults:
         def refused():
             nonlocal key
             legs = [trading.leg(rng, "party-anna", "party-gina", "FUND", 1)]
-            trade = trading.declare(rng, ISSUER["EUR"], "instructed", [legs], 20)
+            trade = trading.declare(rng, ISSUER["CASH"], "instructed", [legs], 20)
             for side in (legs[0].sender, legs[0].receiver):
                 trading.instruct(rng, trade, side, legs)
             if trading.send(rng, trade)["error"] == "NODE_SILENT":

@@ -1,6 +1,6 @@
 """One small forgery of the record for each promise. A rule that misses its forgery has no teeth."""
 
-from world import BROKER, DECISION_TIMEOUT_US, Leg
+from world import BROKER, Leg
 
 ANNA, GINA, CASH = "party-anna", "party-gina", "party-cash"
 
@@ -80,7 +80,7 @@ class Forger:
                         self.abort(bid["key"], "UNKNOWN_LOT")
 
     def newer_contract(self):
-        update = next(u for u in self.books.history[CASH] if u["consumed"] and u["consumed"][0].instrument == "EUR")
+        update = next(u for u in self.books.history[CASH] if u["consumed"] and u["consumed"][0].instrument == "CASH")
         self.set(update, consumed=[run._replace(serial=run.serial + 1) for run in update["consumed"]])
 
     def lost_update(self):
@@ -91,6 +91,12 @@ class Forger:
     def impatient_overload(self):
         errors = self.books.events["error"] + self.books.events["problem"]
         self.set(next(error for error in errors if error["code"] == "OVERLOADED"), retry_after_ms=0)
+
+    def sent_though_turned_away(self):
+        key = self.first("trade")["key"]
+        for answer in self.books.events["answer"]:
+            if answer["key"] == key:
+                self.set(answer, error="NOT_READY")
 
     def probe(self, group, got):
         return self.first("probe", lambda p: (p["group"], p["got"]) == (group, got))
@@ -106,7 +112,9 @@ FORGERIES = {
     "C3": Forger.other_terms_commit,
     "C4": lambda f: f.set(f.payment(1), consumed=f.payment(0)["consumed"]),
     "C5": lambda f: f.set(f.payment(), created=[run._replace(amount=run.amount + 1) for run in f.payment()["created"]]),
-    "C6": lambda f: f.set(f.payment(), requested_at=f.payment()["offset"] - DECISION_TIMEOUT_US - 1),
+    "C6": lambda f: f.set(
+        f.payment(), requested_at=f.payment()["offset"] - f.books.timeout_at(f.payment()["offset"]) - 1
+    ),
     "C7": lambda f: f.set(f.books.trades[f.payment()["key"]], expires_at=f.payment()["requested_at"] - 1),
     "C8": lambda f: f.set(f.first("answer", lambda a: a["at_least"] == f.books.end), status="PENDING"),
     "C9": Forger.needless_abort,
@@ -131,12 +139,15 @@ FORGERIES = {
     "A2": lambda f: f.set(f.books.trades[f.payment()["key"]], may_commit=False),
     "A3": lambda f: f.set(f.probe("token", "PERMISSION_DENIED"), got="OK"),
     "A4": lambda f: f.set(p := f.first("late_mandate", lambda p: p["later"] == p["settled"]), later=not p["settled"]),
-    "P1": lambda f: f.set(u := f.payment(), legs=sorted([*u["legs"], Leg("transfer", GINA, BROKER, "EUR", 1, "", "")])),
+    "P1": lambda f: f.set(
+        u := f.payment(), legs=sorted([*u["legs"], Leg("transfer", GINA, BROKER, "CASH", 1, "", "")])
+    ),
     "P2": Forger.stray_memo,
     "P3": lambda f: f.set(f.first("search", lambda s: s["node"] == "mediator-0"), names=[ANNA]),
     "P4": lambda f: f.set(f.first("error"), message=f.first("trade")["terms"][0][0].memo),
     "E1": lambda f: f.set(e := f.first("error"), retryable=not e["retryable"]),
     "E2": lambda f: f.set(f.first("probe", lambda p: p["got"] == "TOO_LARGE"), got="OK"),
+    "E2 again": Forger.sent_though_turned_away,
     "F1": lambda f: f.set(f.first("went_on", lambda e: e["took"] is not None), took=None),
     "F2": Forger.commit_in_a_halt,
     "F3": Forger.all_is_well,

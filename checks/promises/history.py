@@ -81,7 +81,7 @@ class History:
         self.record.add("probe", group="old", name=name, expected=[expected], got=got)
 
     def _granted_after(self, node, **change):
-        grantor = ISSUER["EUR"]
+        grantor = ISSUER["CASH"]
         _, error = self.api.call(node, grantor, "SetMandates", 15, grantor=grantor, **change)
         time.sleep(0.3)
         return error or bool(self.api.call(node, grantor, "ListMandates", grantor=grantor, grantee=BROKER)[0].mandates)
@@ -95,7 +95,7 @@ class History:
 
     def close(self, rng):
         """That change's receipt, and the label of a lot that has long since moved, must have outlived the pruning."""
-        for node in nodes_of(ISSUER["EUR"]):
+        for node in nodes_of(ISSUER["CASH"]):
             later = self._granted_after(node, **self.grant)
             self.record.add("late_mandate", what="a copy after pruning", settled=self.settled, later=later)
         legs = [Leg("issue", ISSUER["BOND"], TRADERS[0], "BOND", 50, "L0", "")]

@@ -1,18 +1,23 @@
 """Holds a record against every promise: `judge.py RECORD`. It needs nothing but Python."""
 
 import gc
+import re
 import sys
 from collections import Counter
 
 import rules_contention  # noqa: F401 (registers its promises)
 import rules_extended  # noqa: F401
+import rules_instructions  # noqa: F401
 import rules_ledger  # noqa: F401
 import rules_operation  # noqa: F401
-from books import Books, load
+import rules_services  # noqa: F401
+from books import Books, deal_of, load
 from forgeries import FORGERIES, Forger
-from promises import EXTENDED_ONLY, PROMISES
+from forgeries_wide import WIDE_FORGERIES
+from promises import EXTENDED_ONLY, LOCAL_ONLY, PROMISES, WIDE_ONLY
 
 SHOWN = 3
+KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
 
 
 def examine(rule, books):
@@ -24,10 +29,10 @@ def examine(rule, books):
     return cases, breaches
 
 
-def catches_forgery(number, rule, books, breaches):
+def catches_forgery(forge, rule, books, breaches):
     forger = Forger(books)
     try:
-        FORGERIES[number](forger)
+        forge(forger)
         return len(examine(rule, Books(books.events))[1]) > len(breaches)
     except (StopIteration, IndexError):
         return False  # The record has nothing of the kind to forge.
@@ -45,6 +50,13 @@ def summarise(books):
 
     events = books.events
     print(f"\n{len(books.trades):,} trades: {tally(Counter(map(outcome, books.trades)))}")
+    if books.wide:
+        print(
+            "Deals settled:",
+            tally(Counter(books.deals[deal_of(k)]["plot"] for k in books.commits if deal_of(k) in books.deals)),
+        )
+        print("Cancellations:", tally(Counter(cancel["error"] or "succeeded" for cancel in events["cancel"])))
+        print("Governed:", tally(Counter(entry["words"][0] for entry in events["governed"] if entry["offset"])))
     print("Committed:", tally(Counter(books.trades[key]["way"] for key in books.commits)))
     print("Failed calls:", tally(Counter(answer["error"] for answer in events["answer"] if answer["error"])))
     print(f"{len(events['recovered'])} episodes:", tally(Counter(fault["what"] for fault in events["fault"])), "\n")
@@ -55,15 +67,22 @@ def main(path):
     books = Books(load(path))
     summarise(books)
     broken = unsure = 0
-    for number, (words, rule) in sorted(PROMISES.items(), key=lambda item: ("CHROXAPEF".index(item[0][0]), item[0])):
-        if number in EXTENDED_ONLY and not books.extended:
+    for number, (words, rule) in sorted(
+        PROMISES.items(), key=lambda item: ("CHRIVGOXJAPEFM".index(item[0][0]), item[0])
+    ):
+        left_out = [(EXTENDED_ONLY, not books.extended), (WIDE_ONLY, not books.wide), (LOCAL_ONLY, books.attached)]
+        if any(number in numbers and so for numbers, so in left_out):
             continue
         cases, breaches = examine(rule, books)
-        sound = cases and catches_forgery(number, rule, books, breaches)
+        forgeries = [forge for name, forge in (FORGERIES | WIDE_FORGERIES).items() if name.split()[0] == number]
+        sound = cases and forgeries and all(catches_forgery(forge, rule, books, breaches) for forge in forgeries)
         verdict = "BREACH" if breaches else "held" if sound else "UNTESTED"
         broken, unsure = broken + bool(breaches), unsure + (verdict == "UNTESTED")
         count = f"{len(breaches):,} of {cases:,}" if breaches else f"{cases:,}"
         print(f"{verdict:8} {number}  {words} ({count} cases; forgery {'caught' if sound else 'MISSED'})")
+        plots = Counter(books.deals.get(m[0], {}).get("plot") for b in breaches if (m := KEY.search(str(b))))
+        if set(plots) - {None}:
+            print("            By plot:", dict(plots))
         for breach in breaches[:SHOWN]:
             print("           ", " ".join(map(str, breach))[:900])
     for entry in books.events["client_died"]:

@@ -15,7 +15,7 @@ HELD_S = 18
 
 def wrong_token(api, trading, rng):
     """One call at the node of two parties, with a token that must not open it."""
-    legs = [trading.leg(rng, OWN, NEIGHBOUR, "EUR", 1)]
+    legs = [trading.leg(rng, OWN, NEIGHBOUR, "CASH", 1)]
     trade_id, wire = canary(rng), api.wire_legs(legs)
     reads = {
         "GetBalances": {"party": OWN},
@@ -67,7 +67,7 @@ def limits(api, trading, rng):
         answer = trading.insist(lambda: trading.send(rng, trade))
         note(name, answer["error"] or (answer["update"] or {}).get("code") or answer["status"], expected)
 
-    good = Leg("transfer", OWN, NEIGHBOUR, "EUR", 1, "", "")
+    good = Leg("transfer", OWN, NEIGHBOUR, "CASH", 1, "", "")
     at_the_limits = [good] * 63 + [good._replace(memo="m" * 4096)]
     trade = trading.declare(rng, OWN, "plain", [at_the_limits], 30)
     common = {"submitter": OWN, "trade_id": trade["key"].split("/")[1], "expires_at": trade["expires_at"], "wait": True}
@@ -84,7 +84,7 @@ def limits(api, trading, rng):
         ("an issue by another than the issuer", [good._replace(kind="issue")], "INVALID_REQUEST"),
     ]:
         note(name, api.call(NODE, OWN, "Submit", legs=api.wire_legs(legs), **common)[1], *expected)
-    issue = good._replace(kind="issue", sender=ISSUER["EUR"], amount=10**6)
+    issue = good._replace(kind="issue", sender=ISSUER["CASH"], amount=10**6)
     note(
         "100,001 contracts",
         api.call(NODE, OWN, "Submit", legs=api.wire_legs([issue], 100_001), **common)[1],
@@ -98,18 +98,18 @@ def limits(api, trading, rng):
     note("another node's party", api.call(NODE, FOREIGN, "GetBalances", party=FOREIGN)[1], "WRONG_NODE")
     outcome("64 legs and a memo of 4 KiB, under the id that was turned away", OWN, None, "COMMITTED", trade)
 
-    bonds, cash = ISSUER["BOND"], ISSUER["EUR"]
+    bonds, cash = ISSUER["BOND"], ISSUER["CASH"]
     outcome("a label that is taken", bonds, [Leg("issue", bonds, OWN, "BOND", 50, "L0", "")], "LOT_LABEL_TAKEN")
     outcome("a lot that nobody has", OWN, [Leg("transfer", OWN, FOREIGN, "BOND", 50, "L99", "")], "UNKNOWN_LOT")
     outcome("more than is held", OWN, [good._replace(amount=10**8)], "INSUFFICIENT_FUNDS")
-    outcome("the largest balance", cash, [Leg("issue", cash, cash, "EUR", 2**63 - 1, "", "")], "COMMITTED")
-    outcome("one more", cash, [Leg("issue", cash, cash, "EUR", 1, "", "")], "BALANCE_OVERFLOW")
-    outcome("redeeming it", cash, [Leg("redeem", cash, cash, "EUR", 2**63 - 1, "", "")], "COMMITTED")
+    outcome("the largest balance", cash, [Leg("issue", cash, cash, "CASH", 2**63 - 1, "", "")], "COMMITTED")
+    outcome("one more", cash, [Leg("issue", cash, cash, "CASH", 1, "", "")], "BALANCE_OVERFLOW")
+    outcome("redeeming it", cash, [Leg("redeem", cash, cash, "CASH", 2**63 - 1, "", "")], "COMMITTED")
 
 
 def repeated_mandate(api, trading, rng):
     """Neither a copy of an old grant, at the other replica, nor an expired grant may undo a revocation."""
-    grantor, now = ISSUER["EUR"], int(time.time() * 1e6)
+    grantor, now = ISSUER["CASH"], int(time.time() * 1e6)
     grant = {"grant": [trading.mandate(BROKER, 7, now + 10**9)], "change_id": canary(rng), "expires_at": now + 10**7}
 
     def granted_after(node, **change):

@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import deque
 
 import grpc
 
@@ -15,6 +16,7 @@ class Reading:
         self.hanging_up = threading.Event() if api.exchange else self.stopping  # Pruned history cannot be read again.
         self.offsets = []  # of commits, for reads exactly at one and just before it
         self.began = int(time.time() * 1e6)
+        self.recent = {party: deque(maxlen=2000) for party in PARTIES}  # keys that its live stream has shown
         self.reached = {}  # by each party's live stream
 
     def follow(self, rng, party, stream, node=None, until=None):
@@ -22,13 +24,15 @@ class Reading:
         after, deadline = 0, time.time() + 60
         while (after < until and time.time() < deadline) if until else not self.hanging_up.is_set():
             source = node or rng.choice(nodes_of(party))
-            call = self.api.open(source, party, "FollowUpdates", rng.uniform(1, 8), party=party, after=after)
+            fields = {"party": party, "after": after, "allegements": self.api.wide}
+            call = self.api.open(source, party, "FollowUpdates", rng.uniform(1, 8), **fields)
             try:
                 for batch in call:
                     updates = self.note(batch, after, stream=stream, party=party, node=source)
                     after = batch.offset
                     if until is None:
                         self.reached[party] = after
+                        self.recent[party].extend(update["key"] for update in updates)
                     if until is None and party == ISSUER["BOND"]:
                         self._learn(updates)
                     if until and after >= until:
@@ -42,6 +46,8 @@ class Reading:
     def note(self, batch, after, **context):
         updates = [self.api.update(update) for update in batch.updates]
         self.record.add("batch", after=after, offset=batch.offset, updates=updates, **context)
+        for allegement in batch.allegements:
+            self.api.note_allegement(context["party"], allegement)
         return updates
 
     def _learn(self, updates):

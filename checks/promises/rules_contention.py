@@ -65,7 +65,10 @@ def contended(books):
                     ahead = sum(n for first, last, n in claims[owner, instrument, lot] if first < asked <= last)
                     has = due if lot else min(books.balances_between((owner, instrument, False), asked - 1, ended))
                     short |= ahead > 0 and ahead + due > has
-            yield short and ended - asked >= LONGEST_WAIT_US, (key, "waited", ended - asked, "us. Short:", short)
+            yield (
+                short and ended - asked >= books.timeout_at(asked) // 2,
+                (key, "waited", ended - asked, "us. Short:", short),
+            )
 
 
 @promise("H4", "A payment consumes the oldest contracts, whole, and no more of them than cover it")

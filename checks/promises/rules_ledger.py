@@ -8,7 +8,6 @@ from promises import promise
 from world import (
     BROKER,
     BROKER_CLIENTS,
-    DECISION_TIMEOUT_US,
     FINAL,
     HOST,
     ISSUER,
@@ -24,7 +23,7 @@ from world import (
 @promise("C1", "A trade is final at all of its parties or at none")
 def all_or_none(books):
     for key, (update, legs) in books.commits.items():
-        for party in parties_of(legs):
+        for party in books.involved(key, legs):
             own = books.shown[key].get(party, {})
             held = (own.get("status"), own.get("offset")) == ("COMMITTED", update["offset"])
             yield held, (key, "committed at", update["offset"], "but", party, "shows", own)
@@ -102,7 +101,10 @@ def books_balance(books):
 def timeouts(books):
     for party, updates in books.history.items():
         for update in updates:
-            yield 0 <= update["offset"] - update["requested_at"] <= DECISION_TIMEOUT_US, (party, update)
+            yield (
+                0 <= update["offset"] - update["requested_at"] <= books.timeout_at(update["requested_at"]),
+                (party, update),
+            )
     for halt in books.events["halt"]:
         for key in books.sent_during(halt) if halt["member"] else ():
             if key in books.commits and halt["member"] in {HOST[party] for party in parties_of(books.commits[key][1])}:
@@ -122,7 +124,7 @@ def expiry(books):
 @promise("C8", "Every trade ends as committed, aborted or refused")
 def every_trade_ends(books):
     last = {a["key"]: a["status"] for a in books.events["answer"] if a["at_least"] == books.end}
-    for key in books.trades:
+    for key in (key for key, trade in books.trades.items() if trade["way"] not in ("deal", "attempt")):
         yield last.get(key) in FINAL, (key, "is", last.get(key), "after its expiry")
 
 

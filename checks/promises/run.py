@@ -16,13 +16,14 @@ from faults import EPISODES, LATE_EPISODES, Faults, storm
 from history import History
 from reading import Reading
 from trading import Trading, together
+from wide import Wide
 from world import BROKER_CLIENTS, ISSUER, NODES, PARTICIPANTS, PARTIES, SEQUENCERS, nodes_of
 
 TRADING_CLIENTS, READING_CLIENTS, LEAST_STORMS = 20, 4, 3
 
 
 class Check:
-    def __init__(self, cluster, folder, seed, extended):
+    def __init__(self, cluster, folder, seed, extended, wide):
         self.cluster, self.record, self.seed = cluster, cluster.record, seed
         self.api = Api(cluster, folder)
         self.extended = extended
@@ -33,7 +34,8 @@ class Check:
         self.trading = Trading(self.api)
         self.reading = Reading(self.api, self.trading)
         self.history = History(self.api, self.trading, self.reading)
-        self.canaries = Canaries(cluster, self.trading.sent)
+        self.canaries = Canaries(cluster, self.trading.everything)
+        self.wide = Wide(self) if wide else None
         self.faults = Faults(cluster, self.trading, self.canaries, self.rng("faults"), self.rng("probes"))
 
     def rng(self, name):
@@ -45,6 +47,8 @@ class Check:
         return thread
 
     def open(self):
+        if self.wide:
+            self.wide.configure()
         self.faults.start(*NODES)
         deadline = time.time() + 60
         while unready := self.cluster.unready():
@@ -62,18 +66,35 @@ class Check:
         while not self.trading.stopping.wait(0.1):
             probes.wrong_token(self.api, self.trading, rng)
 
-    def load_and_faults(self, seconds):
+    def start_clients(self):
         followers = [self.client(party, self.reading.follow, party, "live") for party in PARTIES]
         readers = [] if self.extended else followers
         readers += [self.client(f"reader {n}", self.reading.read_on) for n in range(READING_CLIENTS)]
         readers += [self.client(f"watcher {p}", self.reading.watch_mandate, p) for p in BROKER_CLIENTS]
         writers = [self.client(f"trader {n}", self.trading.trade_on) for n in range(TRADING_CLIENTS)]
         writers += [self.client(f"mandates {p}", self.trading.change_mandates, p) for p in BROKER_CLIENTS]
-        writers += [self.client("intruder", self.intrude)]
+        if not self.cluster.tokens:
+            writers += [self.client("intruder", self.intrude)]
+        if self.wide:
+            writers += self.wide.start_clients()
         if self.extended:
             jobs = [self.history.read_on, self.history.follow_on, self.history.retry_on]
             writers += [self.client(f"history {job.__name__}", job) for job in jobs]
             writers += [self.client("exchange probes", exchange.probe_on, self.api, self.trading)]
+        return writers, readers
+
+    def stop_clients(self, writers, readers):
+        for stopping, threads in [(self.trading.stopping, writers), (self.reading.stopping, readers)]:
+            stopping.set()
+            for thread in threads:
+                thread.join(130)
+        if self.wide:
+            self.wide.close()
+        if self.extended:
+            self.history.close(self.rng("history"))
+
+    def load_and_faults(self, seconds):
+        clients = self.start_clients()
         began = time.time()
         for number, episode in enumerate(self.schedule(began + seconds)):
             if number % 8 == 0:
@@ -86,12 +107,7 @@ class Check:
             if took is None:
                 break
         time.sleep(4)  # Lets the restarted nodes' memory fill with trades again, for the search.
-        for stopping, threads in [(self.trading.stopping, writers), (self.reading.stopping, readers)]:
-            stopping.set()
-            for thread in threads:
-                thread.join(130)
-        if self.extended:
-            self.history.close(self.rng("history"))
+        self.stop_clients(*clients)
 
     def schedule(self, end):
         yield from self.rng("order").sample(EPISODES, len(EPISODES)) + LATE_EPISODES
@@ -102,8 +118,9 @@ class Check:
 
     def close_books(self):
         """Once every trade has expired, reads everything again from every replica."""
-        self.canaries.search_everywhere()
         end = max(trade["expires_at"] for trade in self.trading.sent) + 2_500_000
+        if self.wide:
+            end = max(end, int(time.time() * 1e6) + 8_000_000) + 1_000_000  # Deals too, under a longer timeout.
         time.sleep(max(0, end / 1e6 - time.time()))
         self.record.add("closing", offset=end)
         rng = self.rng("closing")
@@ -126,11 +143,9 @@ class Check:
         while self.extended and min(self.reading.reached.values()) < end and time.time() < deadline:
             time.sleep(0.1)
         self.reading.hanging_up.set()
-        self.cluster.note_exits()
 
 
-def main(folder, binary, seed, seconds, extended=None):
-    folder = Path(folder)
+def open_record(folder):
     record = Record(folder / "record.jsonl")
 
     def client_died(failure):
@@ -138,13 +153,20 @@ def main(folder, binary, seed, seconds, extended=None):
         record.add("client_died", reason=repr(failure.exc_value))
 
     threading.excepthook = client_died
+    return record
+
+
+def main(folder, binary, seed, seconds, *modes):
+    folder = Path(folder)
+    record = open_record(folder)
     cluster = Cluster(str(Path(binary).resolve()), folder, record)
     try:
-        check = Check(cluster, folder, seed, bool(extended))
+        check = Check(cluster, folder, seed, "extended" in modes, "wide" in modes)
         check.open()
         check.load_and_faults(float(seconds))
         late = [lambda n=n, name=name: probes.late_mandate(check.api, name, n) for n, name in enumerate(ISSUER, 1)]
-        together(check.close_books, *late)
+        together(check.canaries.search_everywhere, check.close_books, *late)
+        cluster.note_exits()
     finally:
         cluster.close()
         record.flush()

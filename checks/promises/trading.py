@@ -4,8 +4,9 @@ import base64
 import threading
 import time
 
+from marks import mark
 from world import (
-    BROKER, BROKER_CLIENTS, FINAL, HOST, ISSUER, PARTIES, STANDING_LIMIT, TRADERS, Leg, nodes_of, stakeholders,
+    BROKER, BROKER_CLIENTS, FINAL, HOST, HOSTED, ISSUER, PARTIES, STANDING_LIMIT, TRADERS, Leg, nodes_of, stakeholders,
 )  # fmt: skip
 
 LOT_SIZE = 50
@@ -32,9 +33,11 @@ class Trading:
         self.lots = {}  # label: (owner, name), as the issuer's stream last showed it
         self.opened = {}  # the opening issues, and how many contracts each made
         self.sent = []
+        self.everything = []  # deals too
 
     def leg(self, rng, sender, receiver, instrument, amount, kind="transfer", lot=""):
-        return Leg(kind, sender, receiver, instrument, amount, lot, canary(rng))
+        hosts = [list(HOSTED).index(HOST[party]) for party in (sender, receiver, ISSUER[instrument])]
+        return Leg(kind, sender, receiver, instrument, amount, lot, mark(canary(rng), hosts))
 
     def declare(self, rng, submitter, way, terms, lifetime=6.0, may_commit=True):
         """Fixes the id, the legs and the expiry, and records them before the first send."""
@@ -42,6 +45,7 @@ class Trading:
         expires_at = int((time.time() + lifetime) * 1e6)
         trade = self.record.add("trade", key=key, way=way, terms=terms, expires_at=expires_at, may_commit=may_commit)
         self.sent.append(trade)
+        self.everything.append(trade)
         return trade
 
     def send(self, rng, trade, terms=0, wait=True, contracts=0):
@@ -96,7 +100,7 @@ class Trading:
         for instrument, issuer in ISSUER.items():
             for owner in TRADERS:
                 # One holding is a single contract, so that trades fight over it.
-                contracts = 1 if (owner, instrument) == (TRADERS[0], "EUR") else 40
+                contracts = 1 if (owner, instrument) == (TRADERS[0], "CASH") else 40
                 legs = [self.leg(rng, issuer, owner, instrument, 40_000, "issue")]
                 trade = self.declare(rng, issuer, "plain", [legs], 30)
                 self.opened[trade["key"]] = contracts
@@ -115,7 +119,7 @@ class Trading:
     def commit_without(self, rng, member):
         """Tries one trade that needs every trader's participant but `member`, and the cash issuer."""
         owners = [party for party in TRADERS if HOST[party] != member]
-        legs = [self.leg(rng, ISSUER["EUR"], owner, "EUR", 1, "issue") for owner in owners]
+        legs = [self.leg(rng, ISSUER["CASH"], owner, "CASH", 1, "issue") for owner in owners]
         return self.send(rng, self.declare(rng, owners[0], "sealed", [legs], 3))["status"] == "COMMITTED"
 
     def random_legs(self, rng):
@@ -123,14 +127,14 @@ class Trading:
         for _ in range(rng.choice([1, 1, 1, 2, 3])):
             buyer, seller = rng.sample(TRADERS, 2)
             price = rng.choice([rng.randint(1, 900)] * 12 + [rng.randint(10_000, 60_000)])
-            legs.append(self.leg(rng, buyer, seller, "EUR", price))
+            legs.append(self.leg(rng, buyer, seller, "CASH", price))
             if rng.random() < 0.7:
                 legs.append(self.leg(rng, seller, buyer, rng.choice(["BOND", "FUND"]), rng.randint(1, 900)))
         return legs
 
     def whole(self, rng, legs, rival=None, lifetime=6.0):
         """Declares a trade for a random submitter: plain if its node may see every leg, or else sealed."""
-        submitter = rng.choice(TRADERS + [ISSUER["EUR"], ISSUER["EUR"], legs[0].sender, legs[0].receiver])
+        submitter = rng.choice(TRADERS + [ISSUER["CASH"], ISSUER["CASH"], legs[0].sender, legs[0].receiver])
         plain = all(HOST[submitter] in {HOST[party] for party in stakeholders(leg)} for leg in legs + (rival or []))
         way = "plain" if plain and rng.random() < 0.9 else "sealed"
         return self.declare(rng, submitter, way, [legs, rival] if rival else [legs], lifetime)
@@ -162,7 +166,7 @@ class Trading:
         owner, name = self.lots[rng.choice(sorted(self.lots))]
         bids = [
             self.whole(
-                rng, [self.leg(rng, owner, buyer, "BOND", LOT_SIZE, lot=name), self.leg(rng, buyer, owner, "EUR", 70)]
+                rng, [self.leg(rng, owner, buyer, "BOND", LOT_SIZE, lot=name), self.leg(rng, buyer, owner, "CASH", 70)]
             )
             for buyer in rng.sample([party for party in TRADERS if party != owner], 2)
         ]
@@ -195,7 +199,7 @@ class Trading:
         end = time.time() + seconds
         while time.time() < end:
             sender, receiver = rng.sample(TRADERS, 2)
-            legs = [self.leg(rng, sender, receiver, rng.choice(["EUR", "FUND"]), rng.randint(1, 9))]
+            legs = [self.leg(rng, sender, receiver, rng.choice(["CASH", "FUND"]), rng.randint(1, 9))]
             answer = self.send(rng, self.declare(rng, sender, "plain", [legs]), wait=False)
             if until and answer["error"] == until:
                 return
@@ -212,6 +216,8 @@ class Trading:
         while not self.stopping.wait(rng.uniform(0.1, 0.8)):
             began, limit = time.time(), rng.choice([0, 100, 200, 200, 200])
             expires_at = int((began + rng.choice([0.3, 600, 600])) * 1e6)
+            if self.api.cluster.tokens:  # On other machines, the sequencer's clock is not this one.
+                began = min(began, self.api.highest / 1e6)
             if limit:
                 reply, error = self.set_mandates(rng, grantor, grant=[self.mandate(BROKER, limit, expires_at)])
             else:

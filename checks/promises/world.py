@@ -15,7 +15,7 @@ HOSTED = {
 }
 HOST = {party: member for member, parties in HOSTED.items() for party in parties}
 PARTIES = list(HOST)
-ISSUER = {"EUR": "party-cash", "BOND": "party-bonds", "FUND": "party-funds"}
+ISSUER = {"CASH": "party-cash", "BOND": "party-bonds", "FUND": "party-funds"}
 TRADERS = ["party-anna", "party-axel", "party-bert", "party-gina"]
 
 # Everybody has a standing mandate from everybody, except the broker. Its two come and go.
@@ -34,7 +34,9 @@ HISTORY_S = dict.fromkeys(PARTICIPANTS, 40) | {"central-1": 12}
 
 KINDS = ["transfer", "issue", "redeem"]
 FINAL = ("COMMITTED", "ABORTED", "REFUSED")
-NEVER_SENT = ("NOT_READY", "OVERLOADED", "NODE_SILENT")
+FINAL_STATES = ("SETTLED", "FAILED", "CANCELLED", "EXPIRED")
+NEVER_SENT = ("NOT_READY", "OVERLOADED", "NODE_SILENT", "STALE_REGISTRY")
+NEVER = 2**63
 
 Leg = namedtuple("Leg", "kind sender receiver instrument amount lot memo")
 Run = namedtuple("Run", "owner instrument offset leg serial count amount last lot")

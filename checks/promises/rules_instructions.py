@@ -1,0 +1,157 @@
+"""The promises of docs/instructions.md. A deal is one id of one coordinator, with all of its attempts."""
+
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+from promises import promise
+from world import FINAL_STATES
+
+MOST_ATTEMPTS = 100
+LAST_WORDS = ("", "INSTRUCTION_MISMATCH", "LOT_LABEL_TAKEN")  # No attempt follows a commit, or one of these.
+
+
+def _sides(deal):
+    return {party for leg in deal["terms"][0] for party in (leg.sender, leg.receiver)}
+
+
+def _taken(books):
+    """For each deal, the calls of its first round that a node answered without an error."""
+    taken = defaultdict(list)
+    for call in books.events["deal_call"]:
+        if not call["error"] and not call["again"]:
+            taken[call["key"]].append(call)
+    return taken
+
+
+def _given(books):
+    """For each (deal, party), the calls that it made, whatever came of them."""
+    given = defaultdict(list)
+    for call in books.events["deal_call"]:
+        given[call["key"], call["party"]].append(call)
+    return given
+
+
+@promise(
+    "I1", "An instruction settles at most once, and an attempt begins only when all before it have aborted", wide=True
+)
+def at_most_once(books):
+    for key in books.deals:
+        trades = books.trades_of.get(key, [])
+        commits = [update["key"] for update in trades if update["status"] == "COMMITTED"]
+        yield len(commits) <= 1, (key, "settled as", commits)
+        attempts = [update for update in trades if "~" in update["key"]]
+        for before, after in pairwise(attempts):
+            held = before["status"] == "ABORTED" and before["offset"] <= after["requested_at"]
+            yield (
+                held and len(attempts) <= MOST_ATTEMPTS,
+                (after["key"], "began at", after["requested_at"], "after", before),
+            )
+
+
+@promise("I2", "A cancellation that succeeds is never followed by a settlement, and TOO_LATE is true", wide=True)
+def cancelling(books):
+    for cancel in books.events["cancel"]:
+        trades = books.trades_of.get(cancel["key"], [])
+        if not cancel["error"]:
+            yield (
+                not books.settled(cancel["key"]),
+                ("settled, and yet cancelled:", cancel, books.settled(cancel["key"])),
+            )
+        elif cancel["error"] == "TOO_LATE":
+            ended = any("~" not in update["key"] or update["code"] in LAST_WORDS for update in trades)
+            yield ended or len(trades) == MOST_ATTEMPTS, ("no trade got there first:", cancel, trades)
+
+
+@promise(
+    "I3", "Settled, failed, cancelled and expired are final, and so is the outcome that a caller was given", wide=True
+)
+def final_states(books):
+    first = {}
+    for seen in sorted(books.events["instruction"], key=lambda seen: seen["offset"]):
+        own = seen["key"], seen["party"]
+        if own in first and seen["offset"] > first[own]["offset"]:
+            yield seen["state"] == first[own]["state"], (seen, "after", first[own])
+        if seen["state"] in FINAL_STATES:
+            first.setdefault(own, seen)
+            held = bool(books.settled(seen["key"])) == (seen["state"] == "SETTLED")
+            yield held, (seen, "but the trades are", books.trades_of.get(seen["key"]))
+    for call in books.events["deal_call"]:
+        if call["status"] in ("COMMITTED", "ABORTED"):
+            held = bool(books.settled(call["key"])) == (call["status"] == "COMMITTED")
+            yield held, (call, "but the trades are", books.trades_of.get(call["key"]))
+
+
+@promise(
+    "I4", "Nothing settles after the earliest settle-by time, or without every side and the coordinator", wide=True
+)
+def in_time(books):
+    given = _given(books)
+    for key, deal in books.deals.items():
+        for update in books.trades_of.get(key, ()):
+            if deal["plot"] == "mandates too" and "~" not in update["key"]:
+                continue  # It needs no instruction.
+            form = "settle_by" if "~" in update["key"] else "expires_at"
+            needed = [(key.split("/")[0], "Coordinate")]
+            needed += [(side, "Instruct") for side in _sides(deal) if update["status"] == "COMMITTED"]
+            for party, method in needed:
+                calls = [
+                    c
+                    for c in given[key, party]
+                    if c["method"] == method and c["error"] not in ("ID_CONFLICT", "CANCELLED")
+                ]
+                latest = max((call["when"].get(form, 0) for call in calls), default=0)
+                yield (
+                    update["requested_at"] <= latest,
+                    (update["key"], update["requested_at"], party, "allowed", latest),
+                )
+
+
+@promise("I5", "With a settle-by time, the nodes see a matched and funded instruction through by themselves", wide=True)
+def seen_through(books):
+    taken, end = _taken(books), books.events["deals_closed"][0]["offset"]
+    for key, deal in books.deals.items():
+        handed_in = {(call["party"], call["method"]) for call in taken[key]}
+        if deal["plot"] == "left alone" and len(handed_in) == len(_sides(deal)) + 1:
+            debits = Counter()
+            for leg in deal["terms"][0]:
+                debits[leg.sender, leg.instrument, False] += leg.amount * (leg.kind != "issue")
+            short = any(books.balance(holding, end) < due for holding, due in debits.items())
+            trades = books.trades_of.get(key, [])
+            held = books.settled(key) or short or len(trades) == MOST_ATTEMPTS
+            yield held, (key, deal["terms"][0], "is funded and unsettled after", [update["code"] for update in trades])
+
+
+@promise("I6", "An instruction's state and attempts reflect the offset that comes with them", wide=True)
+def state_reflects_offset(books):
+    for seen in books.events["instruction"]:
+        key, offset = seen["key"], seen["offset"]
+        settled = books.settled(key)
+        if seen["state"] == "SETTLED" or (seen["legs"] and settled):
+            yield (seen["state"] == "SETTLED") == bool(settled and settled["offset"] <= offset), (seen, "but", settled)
+        for trade_id, status, requested_at, decided_at in seen["attempts"]:
+            update = next(iter(books.shown.get(f"{key.split('/')[0]}/{trade_id}", {}).values()), None)
+            if not update or status == "PENDING":
+                held = update and requested_at == update["requested_at"] <= offset
+                held = held and (update["offset"] > offset or update["status"] == "ABORTED")
+            else:
+                held = status == update["status"] and decided_at <= offset
+                held &= status != "COMMITTED" or decided_at == update["offset"]
+            yield held, (seen, "but the history has", update)
+
+
+@promise("I7", "An allegement has only the legs between the two, and nobody is told that another is short", wide=True)
+def alleged_in_private(books):
+    for seen in books.events["allegement"]:
+        trade, two = books.trades[seen["key"]], {seen["party"], seen["by"]}
+        between = sorted(leg.memo for leg in trade["terms"][0] if {leg.sender, leg.receiver} == two)
+        memos = sorted(leg.memo for leg in seen["legs"])
+        concerned = between or seen["key"].split("/")[0] == seen["party"]
+        yield concerned and memos in ([], between) and seen["by"] in _sides(trade), (seen, "of", trade["terms"][0])
+    for seen in books.events["instruction"]:
+        party, legs = seen["party"], books.trades[seen["key"]]["terms"][0]
+        held = seen["of"] == party and all(party in (leg.sender, leg.receiver) for leg in seen["legs"])
+        held &= party in books.involved(seen["key"], legs)
+        sends = {leg.instrument for leg in legs if leg.sender == party}
+        for kind, who, instrument in seen["waiting_for"]:
+            held &= (who in ("", party) and instrument in sends) if kind == "FUNDS" else not instrument
+        yield held, (seen, "of", legs)

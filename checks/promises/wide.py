@@ -1,0 +1,40 @@
+"""What a wide run adds: deals, receipts, governance, monitoring, foreign tokens, and JSON over HTTP."""
+
+import tokens
+from deals import Deals
+from governing import Governing
+from receipts import Receipts
+from watching import Watching
+from world import PARTICIPANTS
+
+DEALING_CLIENTS = 6
+
+
+class Wide:
+    def __init__(self, check):
+        self.check, self.api, self.cluster = check, check.api, check.cluster
+        self.api.wide = True
+        self.api.record.add("wide", names=self.cluster.names)
+        self.deals = Deals(self.api, check.trading)
+        self.receipts = Receipts(self.api, check.trading, check.reading)
+        self.governing = Governing(self.api, check.trading)
+        self.watching = Watching(self.api, check.trading)
+        self.provider = None
+
+    def configure(self):
+        """Before the nodes start, and only if they are this check's own."""
+        for node in PARTICIPANTS:
+            self.cluster.set(node, "reconcile_interval_ms", 3000)
+        self.provider = tokens.Provider(self.api, self.check.trading)
+
+    def start_clients(self):
+        jobs = [self.deals.deal_on] * DEALING_CLIENTS + [self.deals.watch_on, self.receipts.export_on]
+        jobs += [self.governing.govern_on, self.governing.read_on, self.watching.scrape_on, self.watching.list_on]
+        jobs += [self.provider.intrude_on] if self.provider else []
+        return [self.check.client(f"wide {number}", job) for number, job in enumerate(jobs)]
+
+    def close(self):
+        rng = self.check.rng("wide closing")
+        self.governing.close()
+        self.deals.close(rng)
+        self.receipts.close(rng)
