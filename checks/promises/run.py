@@ -161,6 +161,8 @@ def main(folder, binary, seed, seconds, *modes):
     record = open_record(folder)
     cluster = Cluster(str(Path(binary).resolve()), folder, record)
     try:
+        if "relayed" in modes:
+            cluster.send_through_own_site()
         check = Check(cluster, folder, seed, "extended" in modes, "wide" in modes)
         check.open()
         check.load_and_faults(float(seconds))
