@@ -85,15 +85,15 @@ impl Client {
     ///
     /// It outlasts any outage, so wrap it in a timeout if you must give up. It fails only with a
     /// problem that no retry can cure. To carry on after a restart of your own, store an
-    /// [`expiry`](Self::expiry) with the order, and use [`settle_by`](Self::settle_by).
+    /// [`expiry`](Self::expiry) with the order, and use [`settle_with_expiry`](Self::settle_with_expiry).
     pub async fn settle(&self, order: impl Into<Order>) -> Result<TradeStatus, Problem> {
         let expires_at = persist(|| self.expiry()).await?;
-        self.settle_by(&order.into(), expires_at).await
+        self.settle_with_expiry(&order.into(), expires_at).await
     }
 
     /// [`settle`](Self::settle), with an expiry that the caller has fixed. The nodes do not try again
     /// after an abort: for that, [`instruct`](Self::instruct) with [`Term::SettleBy`].
-    pub async fn settle_by(
+    pub async fn settle_with_expiry(
         &self,
         order: &Order,
         expires_at: Offset,

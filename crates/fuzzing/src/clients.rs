@@ -77,8 +77,7 @@ pub mod api_messages {
         };
         let update = stage.updates("a", Offset::ZERO).remove(2);
         let key = TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
-        let proof =
-            stage.ask(&a, |desk| Ok((desk.finality_receipt(&a, &key)?, desk.public_keys()?)));
+        let proof = stage.ask(&a, |desk| Ok((desk.receipt(&a, &key)?, desk.public_keys()?)));
         let (receipt, keys) = proof.expect("the trade has committed");
         let state = TradeState::Decided(update);
         let mandate = stage.ask(&a, |desk| desk.mandates(&a, None)).expect("it answers").remove(0);

@@ -5,7 +5,7 @@
 
 mod amount;
 mod contract;
-mod life;
+mod instruction;
 mod mandate;
 mod names;
 mod outcome;
@@ -14,7 +14,7 @@ mod trade;
 
 pub use amount::Amount;
 pub use contract::{Balance, Comparison, Contract, ContractId, ContractRun, LotName};
-pub use life::{
+pub use instruction::{
     Allegement, Attempt, InstructionState, InstructionStatus, MAX_ATTEMPTS, Obstacle, Term,
 };
 pub use mandate::{MAX_MANDATE_CHANGES, Mandate, MandateTerms, Revocation};

@@ -48,7 +48,7 @@ use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission, Work};
 use self::allegements::Allegements;
 use self::cache::Cache;
 pub use self::flights::Flight;
-use self::flights::{Flights, Part, Stance};
+use self::flights::{Flights, LocalTrade, Stance};
 use self::needs::Resource;
 use self::queues::Queues;
 use crate::diary::Diary;
@@ -333,8 +333,9 @@ impl Step<'_> {
         match (decision, flight.trade.zip(flight.tree), flight.stance) {
             (Decision::Commit, Some((trade, (_, secret))), Stance::Approved) => {
                 self.commit(&trade, requested_at, at)?;
-                let (Part { authority, seams, .. }, signature) = (trade, verdict.signature);
-                PROOFS.put(&mut self.db, &at, &Proof { authority, seams, secret, signature });
+                let (LocalTrade { authority, tree_proof, .. }, signature) =
+                    (trade, verdict.signature);
+                PROOFS.put(&mut self.db, &at, &Proof { authority, tree_proof, secret, signature });
             }
             (Decision::Commit, ..) => return Err(Fault::UnapprovedCommit(requested_at)),
             (Decision::Abort(reason), Some((trade, _)), _) => {
@@ -372,7 +373,7 @@ impl Step<'_> {
     fn land(&mut self, requested_at: Offset) -> Flight {
         FLIGHTS.delete(&mut self.db, &requested_at);
         let mut flight = self.flights.remove(requested_at);
-        self.release(&mut flight);
+        self.unreserve(&mut flight);
         flight
     }
 }

@@ -26,7 +26,7 @@ pub use self::cancel::Cancelling;
 pub use self::errand::{Errand, Progress};
 pub(crate) use self::follow_up::Next;
 pub use self::holdings::{Cursor, Holdings, Page};
-pub use self::instructions::Listing;
+pub use self::instructions::InstructionQuery;
 pub use self::mandates::MandateChange;
 use crate::Context;
 use crate::schema::POSITION;

@@ -30,7 +30,7 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A party that lacks funds for one instruction may be in thousands of other trades a second.
 const RECOUNT_AFTER: Duration = Duration::from_millis(100);
 
-struct Entry {
+struct Appointment {
     due: Offset,
     retries: bool,
 }
@@ -38,7 +38,7 @@ struct Entry {
 /// It has an entry for each live row of [`INSTRUCTIONS`] or [`COORDINATIONS`] at most.
 #[derive(Default)]
 pub struct Diary {
-    entries: BTreeMap<Case, Entry>,
+    entries: BTreeMap<Case, Appointment>,
     by_due: BTreeSet<(Offset, Case)>,
     /// Those that lacked funds, each with when it may be looked at again.
     short: BTreeMap<Party, BTreeMap<Case, Offset>>,
@@ -66,11 +66,11 @@ impl Diary {
 
     pub fn enter(&mut self, case: Case, term: Term, filed_at: Offset) {
         let mut entry = match term {
-            Term::Once(_) => Entry { due: filed_at.plus(ALLEGE_AFTER), retries: false },
-            Term::SettleBy(_) => Entry { due: filed_at, retries: true },
+            Term::Once(_) => Appointment { due: filed_at.plus(ALLEGE_AFTER), retries: false },
+            Term::SettleBy(_) => Appointment { due: filed_at, retries: true },
         };
         if let Some(earlier) = self.strike(&case) {
-            entry = Entry {
+            entry = Appointment {
                 due: entry.due.min(earlier.due),
                 retries: entry.retries || earlier.retries,
             };
@@ -81,7 +81,7 @@ impl Diary {
     /// Something has happened that may let the case go on, if it is open.
     pub fn wake(&mut self, case: &Case, at: Offset) {
         if let Some(entry) = self.strike(case) {
-            self.put(case.clone(), Entry { due: entry.due.min(at), ..entry });
+            self.put(case.clone(), Appointment { due: entry.due.min(at), ..entry });
         }
     }
 
@@ -147,17 +147,17 @@ impl Diary {
                 Err(DeskError::Problem(_)) => now.plus(TRY_AGAIN_AFTER),
                 Err(DeskError::Store(error)) => return Err(error),
             };
-            self.put(case, Entry { due: due.max(Offset(now.0 + 1)), ..entry });
+            self.put(case, Appointment { due: due.max(Offset(now.0 + 1)), ..entry });
         }
         Ok(())
     }
 
-    fn put(&mut self, case: Case, entry: Entry) {
+    fn put(&mut self, case: Case, entry: Appointment) {
         self.by_due.insert((entry.due, case.clone()));
         self.entries.insert(case, entry);
     }
 
-    fn strike(&mut self, case: &Case) -> Option<Entry> {
+    fn strike(&mut self, case: &Case) -> Option<Appointment> {
         let (case, entry) = self.entries.remove_entry(case)?;
         self.by_due.remove(&(entry.due, case));
         Some(entry)

@@ -28,11 +28,12 @@ mod table;
 
 pub use context::Context;
 pub use desk::{
-    Cancelling, Cursor, Desk, DeskError, Errand, Holdings, Listing, MandateChange, Page, Progress,
+    Cancelling, Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, Page,
+    Progress,
 };
 pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};
-pub use notice::{Notice, Shared};
+pub use notice::{Notice, SharedLegs};
 pub use reconcile::{Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement};
 pub use state::State;
 pub use sweep::{Pruning, Sweep};

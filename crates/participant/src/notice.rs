@@ -18,8 +18,8 @@ const PURPOSE: Purpose = "harbourline notice";
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Notice {
     /// From the grantor's host, to itself and to the hosts of the issuers concerned. Revocations
-    /// apply first. `receipt` lets the host recognise its own change when it comes back.
-    Mandates { grantor: Party, revoke: Vec<Revocation>, grant: Vec<Mandate>, receipt: OnceTag },
+    /// apply first. `tag` lets the host recognise its own change when it comes back.
+    Mandates { grantor: Party, revoke: Vec<Revocation>, grant: Vec<Mandate>, tag: OnceTag },
     /// From a party's host to itself.
     Instruction { instruction: Instruction, expires_at: Offset },
     /// From a party's host to the coordinator's.
@@ -29,7 +29,7 @@ pub enum Notice {
     /// From the coordinator's host to itself.
     CoordinationToSettleBy { coordination: Coordination, settle_by: Offset },
     /// From a party's host to itself, and to the hosts of its counterparties and its coordinator.
-    Allegement { from: Party, key: TradeKey, term: Term, to: BTreeMap<Party, Shared> },
+    Allegement { from: Party, key: TradeKey, term: Term, to: BTreeMap<Party, SharedLegs> },
     /// The same, and to the hosts of the issuers, which must lock nothing on its word any more.
     Cancellation { from: Party, key: TradeKey, term: Term, to: BTreeSet<Party> },
     /// From an owner's host to an issuer's, or the other way round.
@@ -38,7 +38,7 @@ pub enum Notice {
 
 /// What an allegement says to one party.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Shared {
+pub struct SharedLegs {
     /// Those between the two.
     pub legs: Vec<Leg>,
     /// The sender has not heard from that party, perhaps because it had no room at the time.

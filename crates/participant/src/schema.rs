@@ -9,7 +9,7 @@ use ledger::{
     Amount, Contract, ContractId, Instruction, Instrument, Leg, LotLabel, LotName, MandateTerms,
     Offset, Outcome, Party, Term, TradeKey,
 };
-use seal::{Authority, Contribution, Directory, Era, Seams, Terms};
+use seal::{Authority, Contribution, Directory, Era, TermsHash, TreeProof};
 use serde::{Deserialize, Serialize};
 use stream::{MemberId, OnceTag, Position};
 
@@ -57,9 +57,9 @@ pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
 
 /// By grantor, grantee and instrument, at the grantor's node and the issuer's.
 pub const MANDATES: Table<(Party, Party, Instrument), MandateTerms> = Table::new(b'm');
-/// When each change of mandates took effect, by its receipt, at the grantor's node. None is ever
+/// When each change of mandates took effect, by its tag, at the grantor's node. None is ever
 /// pruned, since a change may be sent again with any expiry.
-pub const RECEIPTS: Table<OnceTag, Offset> = Table::new(b'r');
+pub const MANDATE_CHANGES: Table<OnceTag, Offset> = Table::new(b'r');
 /// At the instructing party's node, until a commit consumes them. One with a settle-by time is never
 /// consumed itself: each of its attempts gets a row of its own.
 pub const INSTRUCTIONS: Table<Case, Instructed> = Table::new(b'i');
@@ -89,13 +89,13 @@ pub struct TradeRecord {
     /// The parties on this node that may know of the trade.
     pub parties: BTreeSet<Party>,
     /// At the submitter's node.
-    pub terms: Option<Terms>,
+    pub terms: Option<TermsHash>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Proof {
     pub authority: Authority,
-    pub seams: Seams,
+    pub tree_proof: TreeProof,
     pub secret: TradeSecret,
     /// The mediator's, on the verdict.
     pub signature: Signature,

@@ -16,7 +16,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
-use crate::view::{Authority, Contents, Header, PlacedParcel, Salted, Terms};
+use crate::view::{Authority, Contents, Header, PlacedParcel, Salted, TermsHash};
 use crate::{Directory, Draft};
 
 const PURPOSE: Purpose = "harbourline parcel";
@@ -90,8 +90,8 @@ impl Contribution {
 }
 
 /// What a retry of a coordination must repeat.
-pub fn coordination_terms(coordination: &Coordination) -> Terms {
-    Terms(blake3::derive_key("harbourline coordination terms", &encode(coordination)))
+pub fn coordination_terms(coordination: &Coordination) -> TermsHash {
+    TermsHash(blake3::derive_key("harbourline coordination terms", &encode(coordination)))
 }
 
 /// A side that waits for a leg which nobody sends might be no recipient, and so could not object.

@@ -26,5 +26,5 @@ pub use receipt::{Excerpt, Finality, Receipt};
 pub use registry::{Directory, Listing, Registry};
 pub use sealed::{Draft, Sealed, SealingKey, seal};
 pub use view::{
-    Authority, Contents, Header, Opened, PlacedParcel, Salted, Seams, Terms, View, open,
+    Authority, Contents, Header, Opened, PlacedParcel, Salted, TermsHash, TreeProof, View, open,
 };

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::Blinding;
 
-use crate::view::{self, Authority, Contents, Header, Salted, Terms, View};
+use crate::view::{self, Authority, Contents, Header, Salted, TermsHash, View};
 use crate::{Directory, Registry};
 
 /// A client's own secret, which its node never has. With it, the node can tell a retry that was
@@ -59,7 +59,7 @@ impl Draft {
 
         // If the host sees every leg there is nothing to hide, and a plain retry must match too.
         let encoded = encode(&(&trade.key, &trade.legs));
-        let terms = Terms(if leaves.iter().all(|leaf| leaf.confirmers.contains(&host)) {
+        let terms = TermsHash(if leaves.iter().all(|leaf| leaf.confirmers.contains(&host)) {
             blake3::derive_key("harbourline open terms", &encoded)
         } else {
             key.key("harbourline hidden terms").fingerprint(&encoded)
@@ -77,7 +77,7 @@ impl Draft {
         header: Header,
         host: MemberId,
         mut leaves: Vec<BlindLeaf>,
-        terms: Terms,
+        terms: TermsHash,
         rng: &mut impl CryptoRng,
         contents: impl Fn(MemberId, LeafSet) -> Contents,
     ) -> Self {

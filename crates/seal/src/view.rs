@@ -32,7 +32,7 @@ pub enum Authority {
 
 /// Equal for a trade and its retry, however each was sealed, and different for any other trade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Terms(pub(crate) [u8; 32]);
+pub struct TermsHash(pub(crate) [u8; 32]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salted<T> {
@@ -58,7 +58,7 @@ pub struct View {
     pub contents: Contents,
     pub blinding: Blinding,
     /// For the submitter's host alone, which answers retries.
-    pub terms: Option<Terms>,
+    pub terms: Option<TermsHash>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -85,15 +85,15 @@ pub struct Opened {
     pub header: Header,
     /// Each with its index in the tree, ascending. Every one concerns the reader.
     pub legs: Vec<(u8, Leg)>,
-    pub terms: Option<Terms>,
+    pub terms: Option<TermsHash>,
     /// The header's expiry, or that of a sender's instruction if it is earlier.
     pub expires_at: Offset,
-    pub seams: Seams,
+    pub tree_proof: TreeProof,
 }
 
 /// What it takes, beside a reader's legs and the trade's name, to rebuild the top of the tree.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Seams {
+pub struct TreeProof {
     /// As the header has it.
     pub expires_at: Offset,
     pub header_salt: Salt,
@@ -131,7 +131,7 @@ pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Op
     Ok(Opened {
         root: Root::new(view.blinding.top(&shown).ok_or(Malformed)?, &view.secret),
         secret: view.secret,
-        seams: Seams {
+        tree_proof: TreeProof {
             expires_at: header.expires_at,
             header_salt: view.header.salt,
             leg_salts: legs.iter().map(|(_, leg)| leg.salt).collect(),

@@ -125,6 +125,9 @@ fn a_change_of_mandates_that_is_sent_again_after_a_rotation_is_known_for_the_sam
     };
     let sequenced_at = stage.send(member("a"), change(&stage).unwrap().submission).unwrap();
     stage.rotate_keys("a");
-    let receipt = change(&stage).unwrap().receipt;
-    assert_eq!(stage.ask(&party("a"), |desk| desk.receipt(receipt)), Ok(Some(sequenced_at)));
+    let tag = change(&stage).unwrap().tag;
+    assert_eq!(
+        stage.ask(&party("a"), |desk| desk.mandates_changed_at(tag)),
+        Ok(Some(sequenced_at))
+    );
 }

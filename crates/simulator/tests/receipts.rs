@@ -26,7 +26,7 @@ fn market() -> Stage {
 }
 
 fn export(stage: &Stage, asker: &str, name: &str) -> Result<Receipt, Problem> {
-    stage.ask(&party(asker), |desk| desk.finality_receipt(&party(asker), &key(name)))
+    stage.ask(&party(asker), |desk| desk.receipt(&party(asker), &key(name)))
 }
 
 fn public_keys(stage: &Stage) -> ConsortiumKeys {

@@ -116,7 +116,8 @@ impl Sending {
         let status = if self.no_wait {
             client.send(&order, expires_at, Wait::No).await
         } else {
-            let settled = tokio::time::timeout(*timeout, client.settle_by(&order, expires_at));
+            let settled =
+                tokio::time::timeout(*timeout, client.settle_with_expiry(&order, expires_at));
             let late = |_| Err(Problem::new(Code::Unavailable, "No outcome came in time"));
             settled.await.unwrap_or_else(late)
         };

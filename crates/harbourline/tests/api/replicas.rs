@@ -52,5 +52,5 @@ async fn a_node_that_is_not_hearing_from_the_log_lets_go_of_a_waiting_call() {
     assert!(problem.retryable(), "{problem}");
 
     sequencers().for_each(|node| test.nodes.resume(&node.name).unwrap());
-    committed(in_time(client.settle_by(&order, expires_at)).await);
+    committed(in_time(client.settle_with_expiry(&order, expires_at)).await);
 }

@@ -24,7 +24,7 @@ async fn a_trade_that_needs_a_silent_node_is_not_sent_until_the_node_is_back() {
         let client = test.client("bank-a").await;
         let expires_at = client.now().await.unwrap().plus(PATIENCE);
         let [earlier, later] = ["t1", "t2"].map(|id| Order::Sealed(purchase(id, 900)));
-        let outcome = committed(in_time(client.settle_by(&earlier, expires_at)).await);
+        let outcome = committed(in_time(client.settle_with_expiry(&earlier, expires_at)).await);
 
         silent.iter().for_each(|node| test.nodes.pause(node).unwrap());
         let problem = refusal(&client).await;
@@ -36,7 +36,7 @@ async fn a_trade_that_needs_a_silent_node_is_not_sent_until_the_node_is_back() {
         assert_eq!(state_at(&test, "bank-a", later.key(), offset).await, TradeState::Unknown);
 
         silent.iter().for_each(|node| test.nodes.resume(node).unwrap());
-        let offset = committed(in_time(client.settle_by(&later, expires_at)).await).offset;
+        let offset = committed(in_time(client.settle_with_expiry(&later, expires_at)).await).offset;
         assert_eq!(balance(test.cluster(), "bank-a", "XS0001", offset).await, 20);
     }
 }
@@ -69,7 +69,7 @@ async fn other_trades_and_instructions_go_on_while_a_coordinator_holds_its_reque
     test.nodes.start_node("registrar").unwrap();
     for coordinator in ["registrar", "bank-a"] {
         let client = test.client(coordinator).await;
-        committed(in_time(client.settle_by(&sides(coordinator), expires_at)).await);
+        committed(in_time(client.settle_with_expiry(&sides(coordinator), expires_at)).await);
     }
 }
 
@@ -90,8 +90,8 @@ async fn a_coordinator_does_not_wait_for_the_instruction_of_a_silent_node() {
     test.nodes.resume("custodian").unwrap();
     let late_side = Order::from(side("bank-b"));
     let (settled, _) = tokio::join!(
-        in_time(client.settle_by(&order, expires_at)),
-        in_time(seller.settle_by(&late_side, expires_at))
+        in_time(client.settle_with_expiry(&order, expires_at)),
+        in_time(seller.settle_with_expiry(&late_side, expires_at))
     );
     committed(settled);
 }

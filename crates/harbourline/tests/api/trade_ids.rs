@@ -113,7 +113,7 @@ async fn a_trade_is_refused_only_once_the_node_has_read_past_its_expiry() {
     .await;
 
     // The send that was thought lost turns up after all.
-    let late = in_time(client.settle_by(&lost.clone().into(), expires_at)).await.unwrap();
+    let late = in_time(client.settle_with_expiry(&lost.clone().into(), expires_at)).await.unwrap();
     assert_eq!(late.state, TradeState::Refused);
     assert_eq!(late.state.problem().unwrap().code, Code::Expired);
 

@@ -138,7 +138,7 @@ async fn instructions_that_disagree_or_are_missing_move_nothing() {
     // The coordinator waits for a side that never instructs.
     let soon = coordinator.now().await.unwrap().plus(std::time::Duration::from_millis(500));
     let order = sides("t3", &["bank-a", "bank-c"]).into();
-    let status = in_time(coordinator.settle_by(&order, soon)).await.unwrap();
+    let status = in_time(coordinator.settle_with_expiry(&order, soon)).await.unwrap();
     assert_eq!(status.state, TradeState::Refused);
     assert_eq!(balance(test.cluster(), "bank-a", "EUR", status.offset).await, 10_000);
 }

@@ -114,7 +114,8 @@ async fn a_pruned_instruction_is_still_told_from_other_legs_under_its_id() {
             (&payer, side("bank-a", id, amount).into()),
             (&payer, coordination.into()),
         ];
-        let calls = orders.iter().map(|(client, order)| client.settle_by(order, expires_at));
+        let calls =
+            orders.iter().map(|(client, order)| client.settle_with_expiry(order, expires_at));
         futures::future::try_join_all(calls).await.unwrap();
         let update = decide(&payee, side("bank-c", id, amount)).await;
         outcomes.push((id, amount, update.unwrap()));

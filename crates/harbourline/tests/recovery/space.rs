@@ -45,7 +45,7 @@ async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_
     giver.send_sealed(&gift.key.submitter, sealed, Wait::No).await.unwrap();
     nodes.kill("bank-c").unwrap();
     sequencers(&business).iter().for_each(|node| nodes.resume(node).unwrap());
-    giver.settle_by(&gift.into(), expires_at).await.unwrap();
+    giver.settle_with_expiry(&gift.into(), expires_at).await.unwrap();
     let missed = business.more_commits(1).await;
 
     let mut largest_disk = 0;

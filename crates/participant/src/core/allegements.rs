@@ -12,7 +12,7 @@ use stream::{Delivery, MemberId};
 
 use super::{Step, Topic};
 use crate::attempts::Attempts;
-use crate::notice::Shared;
+use crate::notice::SharedLegs;
 use crate::schema::{ALLEGED_AT, ALLEGEMENTS, Alleged, Case, LAST_ALLEGED_AT, TRADES};
 
 /// For some 4,000 allegements that no party here has answered. Withdrawals may take as much again.
@@ -98,7 +98,7 @@ impl Step<'_> {
         case @ (to, key): &Case,
         from: &Party,
         term: Term,
-        Shared { legs, asks }: &Shared,
+        SharedLegs { legs, asks }: &SharedLegs,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let is_between = |leg: &Leg| {

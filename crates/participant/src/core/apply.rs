@@ -6,7 +6,7 @@ use ledger::{Code, ContractId, Leg, LegKind, LotName, Offset, Outcome, Party};
 use seal::Authority;
 use store::StoreError;
 
-use super::flights::Part;
+use super::flights::LocalTrade;
 use super::needs::{Movement, Resource, labels, movements};
 use super::{Step, Topic};
 use crate::entry::{Entry, Move};
@@ -22,7 +22,7 @@ type Moves = Vec<(u8, Move)>;
 impl Step<'_> {
     pub(super) fn commit(
         &mut self,
-        trade: &Part,
+        trade: &LocalTrade,
         requested_at: Offset,
         at: Offset,
     ) -> Result<(), StoreError> {
@@ -62,7 +62,7 @@ impl Step<'_> {
 
     pub(super) fn abort(
         &mut self,
-        trade: &Part,
+        trade: &LocalTrade,
         code: Code,
         requested_at: Offset,
         at: Offset,
@@ -147,7 +147,7 @@ impl Step<'_> {
     /// Gives each party its own update. Sharing a node shows a party nothing of its neighbours.
     fn publish(
         &mut self,
-        trade: &Part,
+        trade: &LocalTrade,
         outcome: Outcome,
         moves: &Moves,
         requested_at: Offset,
@@ -174,7 +174,7 @@ impl Step<'_> {
     }
 
     /// A trade's parties are its legs' stakeholders and its submitter.
-    pub(super) fn hosted_parties(&self, trade: &Part) -> BTreeSet<Party> {
+    pub(super) fn hosted_parties(&self, trade: &LocalTrade) -> BTreeSet<Party> {
         let stakeholders = trade.legs().flat_map(|leg| self.context.stakeholders(leg));
         let parties = stakeholders.chain([&trade.key.submitter]);
         parties.filter(|party| self.context.hosts(party)).cloned().collect()

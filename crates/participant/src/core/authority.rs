@@ -14,12 +14,12 @@ use store::Read;
 use super::allegements::Allegements;
 use super::cache::Cache;
 use super::confirm::Objection;
-use super::flights::Part;
+use super::flights::LocalTrade;
 use crate::Context;
 use crate::schema::{INSTRUCTIONS, Instructed};
 
 pub fn check(
-    trade: &Part,
+    trade: &LocalTrade,
     at: Offset,
     context: &Context,
     db: &dyn Read,
@@ -33,7 +33,7 @@ pub fn check(
 }
 
 fn check_mandates(
-    trade: &Part,
+    trade: &LocalTrade,
     at: Offset,
     context: &Context,
     db: &dyn Read,
@@ -66,7 +66,7 @@ fn check_mandates(
 /// That each leg comes from its sender's host was proven when the view's parcels were opened. But a
 /// coordinator keeps the parcels of a side that has since cancelled.
 fn check_instructions(
-    trade: &Part,
+    trade: &LocalTrade,
     at: Offset,
     context: &Context,
     db: &dyn Read,

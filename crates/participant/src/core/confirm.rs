@@ -8,7 +8,7 @@ use seal::Opened;
 use store::StoreError;
 use stream::Delivery;
 
-use super::flights::{Part, Stance};
+use super::flights::{LocalTrade, Stance};
 use super::needs::{Needs, needs};
 use super::{Flight, Step, authority};
 use crate::schema::{TRADES, TradeRecord};
@@ -58,8 +58,9 @@ impl Step<'_> {
         flight.tree = Some((view.root, view.secret));
         self.check_is_new_trade(&view, &part, request)?;
 
-        let Opened { header, terms, legs, seams, .. } = view;
-        let trade = Part { key: header.key, authority: header.authority, terms, legs, seams };
+        let Opened { header, terms, legs, tree_proof, .. } = view;
+        let trade =
+            LocalTrade { key: header.key, authority: header.authority, terms, legs, tree_proof };
         let trade = flight.trade.insert(trade);
         self.take_id(trade, request)?;
 
@@ -92,7 +93,7 @@ impl Step<'_> {
     }
 
     /// From here on the id belongs to this request. That also locks any instruction that names it.
-    fn take_id(&mut self, trade: &Part, request: &Delivery) -> Result<(), StoreError> {
+    fn take_id(&mut self, trade: &LocalTrade, request: &Delivery) -> Result<(), StoreError> {
         let record = TradeRecord {
             requested_at: request.timestamp,
             decided: None,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use commit::{Ballot, Reason, Root, TradeSecret};
 use ledger::{Leg, Offset, TradeKey};
-use seal::{Authority, Seams, Terms};
+use seal::{Authority, TermsHash, TreeProof};
 use serde::{Deserialize, Serialize};
 
 use super::needs::Needs;
@@ -16,7 +16,7 @@ pub struct Flight {
     /// What it takes to read the verdict. `None` if the view could not be opened.
     pub(super) tree: Option<(Root, TradeSecret)>,
     /// `None` if the request is no trade at all: forged, late, or for an id that is taken.
-    pub(super) trade: Option<Part>,
+    pub(super) trade: Option<LocalTrade>,
     pub(super) stance: Stance,
     /// The queues that it stands in. A rejected flight stands in none.
     pub(super) needs: Needs,
@@ -33,16 +33,16 @@ pub enum Stance {
 
 /// This node's part of a trade.
 #[derive(Serialize, Deserialize)]
-pub struct Part {
+pub struct LocalTrade {
     pub key: TradeKey,
     pub authority: Authority,
-    pub terms: Option<Terms>,
+    pub terms: Option<TermsHash>,
     /// Each with its place in the trade.
     pub legs: Vec<(u8, Leg)>,
-    pub seams: Seams,
+    pub tree_proof: TreeProof,
 }
 
-impl Part {
+impl LocalTrade {
     pub fn legs(&self) -> impl Iterator<Item = &Leg> {
         self.legs.iter().map(|(_, leg)| leg)
     }

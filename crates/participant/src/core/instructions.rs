@@ -11,7 +11,7 @@ use stream::Delivery;
 
 use super::{Step, Topic};
 use crate::attempts::Attempts;
-use crate::notice::Shared;
+use crate::notice::SharedLegs;
 use crate::schema::{COORDINATIONS, Case, Coordinated, INSTRUCTIONS, Instructed};
 
 impl Step<'_> {
@@ -81,7 +81,7 @@ impl Step<'_> {
         from: &Party,
         key: &TradeKey,
         term: Term,
-        to: &BTreeMap<Party, Shared>,
+        to: &BTreeMap<Party, SharedLegs>,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let (case, now) = ((from.clone(), key.clone()), delivery.timestamp);

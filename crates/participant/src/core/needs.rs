@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
 use super::cache::Cache;
-use super::flights::Part;
+use super::flights::LocalTrade;
 use crate::Context;
 use crate::schema::{Account, LOT_LABELS, LOTS};
 
@@ -32,7 +32,7 @@ fn sum_by_amount(legs: &[(u8, &Leg)]) -> u128 {
     legs.iter().filter(|(_, leg)| leg.lot.is_none()).map(|(_, leg)| u128::from(leg.amount)).sum()
 }
 
-pub fn movements<'a>(trade: &'a Part, context: &Context) -> BTreeMap<Account, Movement<'a>> {
+pub fn movements<'a>(trade: &'a LocalTrade, context: &Context) -> BTreeMap<Account, Movement<'a>> {
     let mut movements = BTreeMap::<Account, Movement>::new();
     for (index, leg) in &trade.legs {
         if !leg.is_issue() && context.stores(&leg.sender, &leg.instrument) {
@@ -48,7 +48,7 @@ pub fn movements<'a>(trade: &'a Part, context: &Context) -> BTreeMap<Account, Mo
 }
 
 /// The lots that a trade issues, if this is their issuer's node.
-pub fn labels(trade: &Part, context: &Context) -> Vec<(Instrument, LotLabel)> {
+pub fn labels(trade: &LocalTrade, context: &Context) -> Vec<(Instrument, LotLabel)> {
     let issues = trade.legs().filter(|leg| leg.is_issue() && context.hosts(&leg.sender));
     issues.filter_map(|leg| Some((leg.instrument.clone(), leg.lot.clone()?.label))).collect()
 }
@@ -101,7 +101,7 @@ impl Resource {
     }
 }
 
-pub fn needs(trade: &Part, context: &Context) -> Needs {
+pub fn needs(trade: &LocalTrade, context: &Context) -> Needs {
     let mut needs = Needs::new();
     let mut need = |resource, quantity| {
         if quantity > 0 {

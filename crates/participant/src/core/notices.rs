@@ -8,7 +8,7 @@ use stream::Delivery;
 
 use super::{Step, Topic};
 use crate::Notice;
-use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, RECEIPTS, TRADES};
+use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, MANDATE_CHANGES, TRADES};
 use crate::table::Table;
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
@@ -20,11 +20,11 @@ impl Step<'_> {
         for notice in notices.into_iter().take(MAX_NOTICES) {
             let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
             match &notice {
-                Notice::Mandates { grantor, revoke, grant, receipt } if speaks_for(grantor) => {
+                Notice::Mandates { grantor, revoke, grant, tag } if speaks_for(grantor) => {
                     self.file_mandates(grantor, revoke, grant);
                     if self.context.hosts(grantor) {
-                        RECEIPTS.put(&mut self.db, receipt, &delivery.timestamp);
-                        self.touched.push(Topic::Mandates(*receipt));
+                        MANDATE_CHANGES.put(&mut self.db, tag, &delivery.timestamp);
+                        self.touched.push(Topic::Mandates(*tag));
                     }
                 }
                 Notice::Instruction { instruction, expires_at }

@@ -32,7 +32,7 @@ impl Step<'_> {
     }
 
     /// Takes a flight out of its queues, which are then due a [`Step::review`].
-    pub(super) fn release(&mut self, flight: &mut Flight) {
+    pub(super) fn unreserve(&mut self, flight: &mut Flight) {
         for resource in std::mem::take(&mut flight.needs).into_keys() {
             if self.queues.leave(&resource, flight.requested_at) {
                 self.changed.insert(resource);
@@ -64,7 +64,7 @@ impl Step<'_> {
         assert!(flight.stance == Stance::Waiting, "a vote never changes");
         flight.stance = stance;
         if stance != Stance::Approved {
-            self.release(&mut flight);
+            self.unreserve(&mut flight);
         }
         FLIGHTS.put(&mut self.db, &flight.requested_at, &flight);
         self.flights.insert(flight);

@@ -11,7 +11,7 @@ use ledger::{
     TradeState, TradeStatus, Update,
 };
 use rand::CryptoRng;
-use seal::{Authority, Contribution, Draft, Opened, Sealed, Terms};
+use seal::{Authority, Contribution, Draft, Opened, Sealed, TermsHash};
 use stream::{Class, MemberId, Shut, Submission, Work};
 
 use super::{Answer, Desk, check_size, missing_key, outline};
@@ -30,7 +30,7 @@ pub struct Errand {
 enum Task {
     Submit {
         request: Submission,
-        terms: Terms,
+        terms: TermsHash,
         edition: u64,
     },
     Instruct(Instruction),
@@ -225,7 +225,7 @@ impl Desk<'_> {
         Ok(())
     }
 
-    fn request_standing(&self, key: &TradeKey, terms: Terms) -> Answer<Standing> {
+    fn request_standing(&self, key: &TradeKey, terms: TermsHash) -> Answer<Standing> {
         match TRADES.get(self.db, key)? {
             None => Ok(Standing::Absent),
             Some(record) if record.terms != Some(terms) => Err(conflict(key).into()),

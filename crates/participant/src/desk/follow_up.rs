@@ -12,7 +12,7 @@ use stream::{MemberId, Submission, Work};
 use super::dossier::Dossier;
 use super::{Answer, Desk};
 use crate::diary::ALLEGE_AFTER;
-use crate::notice::{Notice, Shared};
+use crate::notice::{Notice, SharedLegs};
 use crate::schema::{Case, Instructed};
 
 /// A release is then renewed. Keys that are rotated go on counting for at least this long, so every
@@ -92,13 +92,13 @@ impl Desk<'_> {
         let Instruction { party, key, .. } = &side.instruction;
         let mut others = side.instruction.counterparties();
         others.extend(Some(&key.submitter).filter(|coordinator| *coordinator != party));
-        let mut by_host = BTreeMap::<MemberId, BTreeMap<Party, Shared>>::new();
+        let mut by_host = BTreeMap::<MemberId, BTreeMap<Party, SharedLegs>>::new();
         by_host.entry(self.context.me()).or_default();
         for other in others {
             let legs = side.instruction.legs_with(other);
             let asks = !legs.is_empty() && !dossier.heard.contains_key(other);
             let share = by_host.entry(self.context.directory.host(other)?).or_default();
-            share.insert(other.clone(), Shared { legs, asks });
+            share.insert(other.clone(), SharedLegs { legs, asks });
         }
         let notices = by_host.into_iter().map(|(host, to)| {
             (

@@ -26,7 +26,7 @@ const BATCH_BYTES: usize = 4 << 20;
 type IsSilent<'a> = &'a dyn Fn(MemberId) -> bool;
 
 /// One page of a party's instructions.
-pub struct Listing {
+pub struct InstructionQuery {
     pub party: Party,
     pub include_finished: bool,
     pub first: Option<TradeKey>,
@@ -37,19 +37,19 @@ impl Desk<'_> {
     /// With the first key of the next page, if there is one.
     pub fn instructions(
         &self,
-        listing: &Listing,
+        query: &InstructionQuery,
         is_silent: IsSilent,
     ) -> Answer<(Vec<InstructionStatus>, Option<TradeKey>)> {
-        self.check_hosts(&listing.party)?;
-        let (keys, next) = self.keys_on_page(listing)?;
+        self.check_hosts(&query.party)?;
+        let (keys, next) = self.keys_on_page(query)?;
         let (mut page, mut bytes) = (Vec::new(), 0);
         for key in keys.into_iter().filter(|key| !key.id.is_attempt()) {
-            if page.len() >= listing.page_size || bytes >= BATCH_BYTES {
+            if page.len() >= query.page_size || bytes >= BATCH_BYTES {
                 return Ok((page, Some(key)));
             }
-            let dossier = self.dossier(&(listing.party.clone(), key))?;
+            let dossier = self.dossier(&(query.party.clone(), key))?;
             let is_finished = dossier.fate(self.offset).is_some_and(InstructionState::is_final);
-            if (listing.include_finished || !is_finished)
+            if (query.include_finished || !is_finished)
                 && let Some(status) = self.describe(dossier, is_silent)?
             {
                 let alleged = status.allegements.iter().map(|it| rough_bytes(&it.legs));
@@ -100,7 +100,10 @@ impl Desk<'_> {
         Ok((found, through))
     }
 
-    fn keys_on_page(&self, listing: &Listing) -> Answer<(BTreeSet<TradeKey>, Option<TradeKey>)> {
+    fn keys_on_page(
+        &self,
+        query: &InstructionQuery,
+    ) -> Answer<(BTreeSet<TradeKey>, Option<TradeKey>)> {
         type Keys<'a> = Box<dyn Iterator<Item = Result<Case, StoreError>> + 'a>;
         fn keys<'a, K, V>(
             rows: impl Iterator<Item = Result<(K, V), StoreError>> + 'a,
@@ -108,8 +111,8 @@ impl Desk<'_> {
         ) -> Keys<'a> {
             Box::new(rows.map(move |row| row.map(|(key, _)| case(key))))
         }
-        let (db, party) = (self.db, &listing.party);
-        let first = listing.first.clone().map(|key| (party.clone(), key));
+        let (db, party) = (self.db, &query.party);
+        let first = query.first.clone().map(|key| (party.clone(), key));
         let mut tables = vec![
             keys(INSTRUCTIONS.resume(db, party, first.as_ref()), |case| case),
             keys(COORDINATIONS.resume(db, party, first.as_ref()), |case| case),
@@ -118,7 +121,7 @@ impl Desk<'_> {
                 None => keys(ALLEGEMENTS.with_prefix(db, party), |(case, _)| case),
             },
         ];
-        if listing.include_finished {
+        if query.include_finished {
             tables.push(keys(SIDES.resume(db, party, first.as_ref()), |case| case));
         }
         let mut all = BTreeSet::new();

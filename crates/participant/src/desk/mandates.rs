@@ -10,12 +10,12 @@ use stream::{MemberId, OnceTag, Submission};
 
 use super::{Answer, Desk, check_size, missing_key};
 use crate::notice::{Notice, count_changes};
-use crate::schema::{MANDATES, RECEIPTS};
+use crate::schema::{MANDATE_CHANGES, MANDATES};
 
 pub struct MandateChange {
     pub submission: Submission,
-    /// Send only if [`Desk::receipt`] does not have this yet, at the same desk.
-    pub receipt: OnceTag,
+    /// Send only if [`Desk::mandates_changed_at`] does not have this yet, at the same desk.
+    pub tag: OnceTag,
 }
 
 impl Desk<'_> {
@@ -30,7 +30,7 @@ impl Desk<'_> {
     ) -> Answer<MandateChange> {
         self.check_hosts(grantor)?;
         // Sequenced at most once, so that a stray copy of a change cannot undo a later one.
-        let receipt = self.once_tag(&("mandates", grantor, change_id, revoke, grant));
+        let tag = self.once_tag(&("mandates", grantor, change_id, revoke, grant));
         let (mut spelt_out, mut changes) = (Vec::new(), count_changes(&[], grant));
         for revocation in revoke {
             let revocation = self.spell_out(grantor, revocation)?;
@@ -64,11 +64,11 @@ impl Desk<'_> {
         }
 
         let notices = shares.into_iter().map(|(host, (revoke, grant))| {
-            (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, receipt })
+            (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, tag })
         });
         let expires_at = self.send_by(expires_at);
-        let submission = Notice::submission(notices, receipt, expires_at, &self.context.keyring);
-        Ok(MandateChange { submission: check_size(submission.map_err(missing_key)?)?, receipt })
+        let submission = Notice::submission(notices, tag, expires_at, &self.context.keyring);
+        Ok(MandateChange { submission: check_size(submission.map_err(missing_key)?)?, tag })
     }
 
     /// "All" means those on file now. If it also meant a grant that is still on its way, that would
@@ -82,9 +82,9 @@ impl Desk<'_> {
         Ok(revocation)
     }
 
-    /// When the change with this receipt took effect, if it has.
-    pub fn receipt(&self, receipt: OnceTag) -> Answer<Option<Offset>> {
-        Ok(RECEIPTS.get(self.db, &receipt)?)
+    /// When the change with this tag took effect, if it has.
+    pub fn mandates_changed_at(&self, tag: OnceTag) -> Answer<Option<Offset>> {
+        Ok(MANDATE_CHANGES.get(self.db, &tag)?)
     }
 
     /// Those that have not been revoked or expired.

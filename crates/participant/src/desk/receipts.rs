@@ -11,7 +11,7 @@ use super::{Answer, Desk};
 use crate::schema::{ERAS, HORIZON, PROOFS, Proof, TRADES, TradeRecord, UPDATES};
 
 impl Desk<'_> {
-    pub fn finality_receipt(&self, party: &Party, key: &TradeKey) -> Answer<Receipt> {
+    pub fn receipt(&self, party: &Party, key: &TradeKey) -> Answer<Receipt> {
         self.check_hosts(party)?;
         // A neighbour's trade gets the same answer as one that does not exist.
         let record = TRADES.get(self.db, key)?.filter(|record| record.parties.contains(party));
@@ -31,7 +31,7 @@ impl Desk<'_> {
         }
 
         let lost = || StoreError::Damaged("a commit's rows do not make a receipt".into());
-        let Proof { authority, seams, secret, signature } =
+        let Proof { authority, tree_proof, secret, signature } =
             PROOFS.get(self.db, &committed_at)?.ok_or_else(lost)?;
         // The neighbours' legs too, since their hashes are not stored.
         let mut legs = BTreeMap::new();
@@ -40,12 +40,12 @@ impl Desk<'_> {
             let entry = UPDATES.get(self.db, &row)?.ok_or_else(lost)?;
             legs.extend(entry.places().into_iter().zip(entry.into_update(row).legs));
         }
-        let legs = legs.into_iter().zip(seams.leg_salts);
-        let header = Header { key: key.clone(), expires_at: seams.expires_at, authority };
+        let legs = legs.into_iter().zip(tree_proof.leg_salts);
+        let header = Header { key: key.clone(), expires_at: tree_proof.expires_at, authority };
         let whole = Excerpt {
-            header: Salted { salt: seams.header_salt, value: header },
+            header: Salted { salt: tree_proof.header_salt, value: header },
             legs: legs.map(|((place, value), salt)| (place, Salted { salt, value })).collect(),
-            blinding: seams.blinding,
+            blinding: tree_proof.blinding,
             secret,
         };
 

@@ -88,7 +88,7 @@ impl Shared {
     ) -> Result<Offset, Problem> {
         let (change, earlier, now) = self.ask(|desk| {
             let change = prepare(desk)?;
-            let earlier = desk.receipt(change.receipt)?;
+            let earlier = desk.mandates_changed_at(change.tag)?;
             Ok((change, earlier, desk.offset()))
         })?;
         let sent_until = change.submission.expires_at;
@@ -98,11 +98,11 @@ impl Shared {
             let message = "The change was not sequenced before its expiry. Make it afresh.".into();
             return Err(Problem { message, ..Code::Expired.into() });
         }
-        let mut listener = self.signals.listen(Topic::Mandates(change.receipt));
+        let mut listener = self.signals.listen(Topic::Mandates(change.tag));
         self.send(change.submission)?;
         loop {
             match self
-                .ask(|desk| Ok((desk.receipt(change.receipt)?, desk.offset())))
+                .ask(|desk| Ok((desk.mandates_changed_at(change.tag)?, desk.offset())))
                 .map_err(after_send)?
             {
                 (Some(offset), _) => return Ok(offset),

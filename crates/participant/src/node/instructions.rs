@@ -10,7 +10,7 @@ use stream::MemberId;
 
 use super::calls::{LOOK_AGAIN, MAX_STANDSTILL, after_send};
 use super::shared::Shared;
-use crate::{Cancelling, Desk, Listing, Topic};
+use crate::{Cancelling, Desk, InstructionQuery, Topic};
 
 const DEFAULT_PAGE_SIZE: u32 = 100;
 const MAX_PAGE_SIZE: u32 = 1000;
@@ -33,10 +33,14 @@ impl Shared {
             0 => DEFAULT_PAGE_SIZE,
             size => size.min(MAX_PAGE_SIZE),
         } as usize;
-        let listing =
-            Listing { party, include_finished: request.include_finished, first, page_size };
+        let query = InstructionQuery {
+            party,
+            include_finished: request.include_finished,
+            first,
+            page_size,
+        };
         let shared = self.clone();
-        let list = move |desk: &Desk, _| desk.instructions(&listing, &|it| shared.is_silent(it));
+        let list = move |desk: &Desk, _| desk.instructions(&query, &|it| shared.is_silent(it));
         let at = ReadAt::AtLeast(Offset(request.min_offset));
         let (offset, (page, next)) = self.read(at, list).await?;
         Ok(v1::ListInstructionsResponse {

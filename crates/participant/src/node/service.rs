@@ -234,7 +234,7 @@ impl Ledger for Service {
             let submitter = optional(&body.submitter)?.unwrap_or_else(|| party.clone());
             let key = TradeKey { submitter, id: body.trade_id.parse()? };
             self.shared.reach(Offset(body.min_offset)).await?;
-            self.shared.ask(|desk| desk.finality_receipt(&party, &key))
+            self.shared.ask(|desk| desk.receipt(&party, &key))
         })
         .await
     }

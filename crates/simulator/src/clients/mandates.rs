@@ -21,7 +21,7 @@ struct Change {
 
 pub struct Mandates {
     changes: Vec<Change>,
-    receipts: BTreeMap<OnceTag, usize>,
+    by_tag: BTreeMap<OnceTag, usize>,
     /// Grantor and grantee. No other pair ever has a mandate.
     trusted: BTreeSet<(PartyId, PartyId)>,
 }
@@ -40,7 +40,7 @@ impl Mandates {
     pub fn new(env: &mut Environment) -> Self {
         let world = &env.consortium.world;
         let mut mandates =
-            Self { changes: Vec::new(), receipts: BTreeMap::new(), trusted: BTreeSet::new() };
+            Self { changes: Vec::new(), by_tag: BTreeMap::new(), trusted: BTreeSet::new() };
         for grantor in world.party_ids() {
             let mut grant = Vec::new();
             for grantee in world.party_ids().filter(|grantee| *grantee != grantor) {
@@ -108,11 +108,11 @@ impl Mandates {
                     Offset::MAX,
                 )
             })?;
-            match sent.and_then(|it| node.send(env, it.submission).map(|()| it.receipt)) {
-                Ok(receipt) => {
+            match sent.and_then(|it| node.send(env, it.submission).map(|()| it.tag)) {
+                Ok(tag) => {
                     env.tally.count(Group::Calls, "changes of mandates");
                     if known == *grant {
-                        self.receipts.insert(receipt, index);
+                        self.by_tag.insert(tag, index);
                     }
                     patience = millis(1_000);
                 }
@@ -124,8 +124,8 @@ impl Mandates {
         Ok(())
     }
 
-    pub fn came_back(&mut self, receipt: OnceTag) {
-        if let Some(index) = self.receipts.get(&receipt) {
+    pub fn came_back(&mut self, tag: OnceTag) {
+        if let Some(index) = self.by_tag.get(&tag) {
             self.changes[*index].is_in_force = true;
         }
     }

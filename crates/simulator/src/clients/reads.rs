@@ -229,7 +229,7 @@ fn check_receipt(
     key: &TradeKey,
     state: &TradeState,
 ) -> Checked {
-    let answer = node.ask(|desk| Ok((desk.finality_receipt(party, key)?, desk.public_keys()?)))?;
+    let answer = node.ask(|desk| Ok((desk.receipt(party, key)?, desk.public_keys()?)))?;
     let update = match state {
         TradeState::Decided(update) if update.outcome == Outcome::Committed => update,
         _ => {

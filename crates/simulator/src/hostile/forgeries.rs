@@ -67,7 +67,7 @@ impl Hostile {
         let grantors = grantors.filter(|party| !directory.is_hosted_by(party, self.keyring.me()));
         let notices = grantors.map(|grantor| {
             let (revoke, grant) = (revoke.clone(), vec![mandate.clone()]);
-            Notice::Mandates { grantor, revoke, grant, receipt: OnceTag([0; 16]) }
+            Notice::Mandates { grantor, revoke, grant, tag: OnceTag([0; 16]) }
         });
         self.tell_everybody(notices.collect(), aim)
     }

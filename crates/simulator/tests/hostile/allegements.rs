@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbourline_simulator::stage::{key, legs, member, party, trade};
 use ledger::{InstructionState, Leg, Offset, Term};
-use participant::{Listing, Notice, Shared};
+use participant::{InstructionQuery, Notice, SharedLegs};
 use store::Store;
 use stream::OnceTag;
 
@@ -22,7 +22,7 @@ fn tell(scene: &mut Scene, node: &str, notice: Notice) {
 }
 
 fn allege(scene: &mut Scene, from: &str, name: &str, legs: Vec<Leg>, until: Offset) {
-    let to = [(party("a"), Shared { legs, asks: true })].into();
+    let to = [(party("a"), SharedLegs { legs, asks: true })].into();
     let term = Term::SettleBy(until);
     tell(scene, "a", Notice::Allegement { from: party(from), key: key(name), term, to });
 }
@@ -45,7 +45,7 @@ fn stored_bytes(scene: &Scene) -> usize {
 
 fn listed(scene: &Scene) -> usize {
     let mut listing =
-        Listing { party: party("a"), include_finished: true, first: None, page_size: 7 };
+        InstructionQuery { party: party("a"), include_finished: true, first: None, page_size: 7 };
     let mut count = 0;
     loop {
         let page = scene.stage.ask(&party("a"), |desk| desk.instructions(&listing, &|_| false));
