@@ -5,7 +5,7 @@
 //! every earlier attempt is decided, and none has committed. An id that is decided stays taken for
 //! ever, so no earlier attempt can be approved again. None of this trusts the coordinator.
 
-use ledger::{Attempt, MAX_ATTEMPTS, Offset, Outcome, Party, TradeKey};
+use ledger::{Attempt, MAX_ATTEMPTS, Outcome, Party, TradeKey};
 use store::{Read, StoreError};
 
 use crate::schema::{SIDES, TRADES, TradeRecord};
@@ -45,7 +45,9 @@ impl Attempts {
 }
 
 pub fn attempt(key: &TradeKey, record: &TradeRecord) -> Attempt {
-    let requested_at = record.requested_at;
-    let dated = |(outcome, after_us)| (outcome, Offset(requested_at.0 + after_us));
-    Attempt { trade_id: key.id.clone(), requested_at, outcome: record.decided.map(dated) }
+    Attempt {
+        trade_id: key.id.clone(),
+        requested_at: record.requested_at,
+        outcome: record.outcome(),
+    }
 }

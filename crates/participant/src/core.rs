@@ -29,30 +29,30 @@ mod instructions;
 mod needs;
 mod notices;
 mod queues;
+mod registry;
 mod reserve;
+mod step;
 mod whereabouts;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use commit::codec::decode;
-use commit::{Decision, Keyring, Message, MissingKey, Reason, Roster, SealedVerdict, Vote};
+use commit::{Keyring, MissingKey, Vote};
 use envelope::{Keychain, PublicKeys};
-use ledger::{Code, Offset, Outcome, Party, TradeKey};
+use ledger::{Offset, Outcome, Party, TradeKey};
 use rand::CryptoRng;
-use seal::{Directory, Era};
-use store::{Overlay, Read, Store, StoreError, Transaction};
-use stream::{Batch, Delivery, MemberId, OnceTag, Position, Submission, Work};
+use store::{Store, StoreError, Transaction};
+use stream::{Batch, MemberId, OnceTag, Position, Submission, Work};
 
 use self::allegements::Allegements;
 use self::cache::Cache;
 pub use self::flights::Flight;
-use self::flights::{Flights, LocalTrade, Stance};
-use self::needs::Resource;
+use self::flights::Flights;
 use self::queues::Queues;
+use self::step::Step;
 use crate::diary::Diary;
-use crate::schema::{DIRECTORY, ERAS, FLIGHTS, LAST_DELIVERY, POSITION, PROOFS, Proof, ROSTER};
+use crate::schema::{DIRECTORY, FLIGHTS, POSITION, ROSTER};
 use crate::{Context, Pruning, State, Statement};
 
 /// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
@@ -79,6 +79,7 @@ pub enum Topic {
     Mandates(OnceTag),
 }
 
+/// What a batch leaves for the shell to do.
 #[derive(Default)]
 pub struct Effects {
     pub votes: Vec<Submission>,
@@ -104,23 +105,6 @@ pub struct Participant {
     has_caught_up: bool,
     /// Goes with the next batch.
     pruning: Option<Pruning>,
-}
-
-/// The work of one batch, which is written as a whole or not at all.
-struct Step<'a> {
-    db: Transaction<'a>,
-    flushed: Box<dyn Read>,
-    context: &'a mut Context,
-    flights: &'a mut Flights,
-    queues: &'a mut Queues,
-    cache: &'a mut Cache,
-    allegements: &'a mut Allegements,
-    diary: &'a mut Diary,
-    /// Resources whose waiters are due another look.
-    changed: BTreeSet<Resource>,
-    touched: Vec<Topic>,
-    outcomes: Vec<(Outcome, Duration)>,
-    statements: Vec<(MemberId, Statement)>,
 }
 
 impl Participant {
@@ -224,30 +208,19 @@ impl Participant {
             allegements: &mut self.allegements,
             diary: &mut self.diary,
             changed: BTreeSet::new(),
-            touched: Vec::new(),
-            outcomes: Vec::new(),
-            statements: Vec::new(),
+            effects: Effects::default(),
         };
-        for delivery in &batch.deliveries {
-            // A verdict at the very deadline is in time.
-            step.pass_time(|alarm| alarm < delivery.timestamp)?;
-            step.read(delivery, &self.governance)?;
-        }
-        step.pass_time(|alarm| alarm <= batch.through.offset)?;
+        step.read_batch(batch, &self.governance)?;
         // The backups' journal needs a later offset for each write.
         if let Some(pruning) = self.pruning.take_if(|_| batch.through.offset > self.position.offset)
         {
             pruning.carry_out(&mut step.db)?;
         }
-        let outcomes = std::mem::take(&mut step.outcomes);
-        let statements = std::mem::take(&mut step.statements);
-        let (changes, mut touched) = step.finish(batch);
-        touched.sort_unstable();
-        touched.dedup();
-        self.diary.wake_the_short(&touched);
+        let (changes, effects) = step.finish(batch);
+        self.diary.wake_the_short(&effects.touched);
         self.state.stage(changes);
         self.position = batch.through;
-        Ok(Effects { votes: self.votes_due(), touched, outcomes, statements })
+        Ok(Effects { votes: self.votes_due(), ..effects })
     }
 
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and
@@ -275,119 +248,5 @@ impl Participant {
             Some((vote, flight.deadline))
         });
         Vote::seal_all(votes, &self.context.keyring).unwrap_or_default()
-    }
-}
-
-impl Step<'_> {
-    /// Any member can address anything to this node. What makes no sense is passed over, by every
-    /// replica and every replay alike.
-    fn read(&mut self, delivery: &Delivery, governance: &PublicKeys) -> Result<(), Fault> {
-        if let Some(keyring) = self.context.keyring.lapsed_by(delivery.timestamp) {
-            self.context.keyring = keyring.into();
-        }
-        match decode(&delivery.common) {
-            Ok(Message::Request) => {
-                let flight = self.confirm(delivery)?;
-                FLIGHTS.insert(&mut self.db, &flight.requested_at, &flight);
-                self.flights.insert(flight);
-            }
-            Ok(Message::Verdict(verdict)) => self.on_verdict(delivery, &verdict)?,
-            Ok(Message::Notice) => self.on_notices(delivery)?,
-            Ok(Message::Roster { roster, signature }) => {
-                if let Ok(roster) = Roster::open(delivery.sender, &roster, &signature, governance)
-                    && roster.follows(self.context.keyring.roster())
-                {
-                    let era = Era::between(self.context.keyring.roster(), &roster);
-                    ERAS.put(&mut self.db, &delivery.timestamp, &era);
-                    ROSTER.put(&mut self.db, &(), &roster);
-                    self.context.keyring = self.context.keyring.with_roster(roster)?.into();
-                }
-            }
-            Ok(Message::Directory { ciphertext, signature }) => {
-                let keys = self.context.keyring.secret();
-                let opened = Directory::open(delivery, &ciphertext, &signature, governance, keys);
-                if let Ok(directory) = opened
-                    && directory.follows(&self.context.directory)
-                {
-                    DIRECTORY.put(&mut self.db, &(), &directory);
-                    self.context.directory = directory.into();
-                }
-            }
-            Ok(Message::Vote) | Err(_) => {}
-        }
-        Ok(())
-    }
-
-    fn on_verdict(&mut self, delivery: &Delivery, verdict: &SealedVerdict) -> Result<(), Fault> {
-        if self.flights.get(verdict.requested_at).is_none()
-            || verdict.authenticate(delivery, &self.context.keyring).is_err()
-        {
-            return Ok(());
-        }
-        let flight = self.land(verdict.requested_at);
-        let decision = match &flight.tree {
-            Some((root, secret)) => verdict.decision_on(*root, secret),
-            None => Decision::Abort(Reason::Malformed),
-        };
-        let (requested_at, at) = (flight.requested_at, delivery.timestamp);
-        match (decision, flight.trade.zip(flight.tree), flight.stance) {
-            (Decision::Commit, Some((trade, (_, secret))), Stance::Approved) => {
-                self.commit(&trade, requested_at, at)?;
-                let (LocalTrade { authority, tree_proof, .. }, signature) =
-                    (trade, verdict.signature);
-                PROOFS.put(&mut self.db, &at, &Proof { authority, tree_proof, secret, signature });
-            }
-            (Decision::Commit, ..) => return Err(Fault::UnapprovedCommit(requested_at)),
-            (Decision::Abort(reason), Some((trade, _)), _) => {
-                self.abort(&trade, code(reason), requested_at, at)?;
-            }
-            (Decision::Abort(_), None, _) => {}
-        }
-        Ok(self.review()?)
-    }
-
-    fn pass_time(&mut self, has_passed: impl Fn(Offset) -> bool) -> Result<(), StoreError> {
-        while let Some((alarm, flight)) = self.flights.next_alarm()
-            && has_passed(alarm)
-        {
-            let requested_at = flight.requested_at;
-            if flight.stance == Stance::Waiting {
-                self.end_wait(requested_at, Stance::Rejected(Reason::Contended));
-            } else if let Some(trade) = self.land(requested_at).trade {
-                self.abort(&trade, Code::TimedOut, requested_at, alarm)?;
-            }
-            self.review()?;
-        }
-        self.expire_allegements(has_passed)
-    }
-
-    fn finish(mut self, batch: &Batch) -> (Overlay, Vec<Topic>) {
-        if let Some(last) = batch.deliveries.last() {
-            LAST_DELIVERY.put(&mut self.db, &(), &last.timestamp);
-        }
-        POSITION.put(&mut self.db, &(), &(self.context.me(), batch.through));
-        (self.db.into_changes(), self.touched)
-    }
-
-    /// Ends a flight, and with it its reservations.
-    fn land(&mut self, requested_at: Offset) -> Flight {
-        FLIGHTS.delete(&mut self.db, &requested_at);
-        let mut flight = self.flights.remove(requested_at);
-        self.unreserve(&mut flight);
-        flight
-    }
-}
-
-fn code(reason: Reason) -> Code {
-    match reason {
-        Reason::Malformed | Reason::Duplicate => Code::Malformed,
-        Reason::Expired => Code::Expired,
-        Reason::NoMandate => Code::NoMandate,
-        Reason::InstructionMismatch => Code::InstructionMismatch,
-        Reason::InsufficientFunds => Code::InsufficientFunds,
-        Reason::UnknownLot => Code::UnknownLot,
-        Reason::LotLabelTaken => Code::LotLabelTaken,
-        Reason::BalanceOverflow => Code::BalanceOverflow,
-        Reason::Contended => Code::Contended,
     }
 }

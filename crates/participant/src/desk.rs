@@ -11,8 +11,11 @@ mod history;
 mod holdings;
 mod instructions;
 mod mandates;
+mod notices;
 pub mod outline;
 mod receipts;
+mod request;
+mod standing;
 
 use std::time::Duration;
 
@@ -94,8 +97,4 @@ fn check_size(submission: Submission) -> Result<Submission, Problem> {
         return Err(Problem::new(Code::TooLarge, "Encrypted, the request exceeds 4 MiB"));
     }
     Ok(submission)
-}
-
-fn missing_key(_: commit::codec::Malformed) -> Problem {
-    Problem::new(Code::Internal, "The registry names a host for which it has no key")
 }

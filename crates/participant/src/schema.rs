@@ -1,18 +1,19 @@
 //! Everything that a participant stores. All of it changes in one write, together with [`POSITION`].
 
+mod accounts;
+mod instructions;
+mod trades;
+
 use std::collections::BTreeSet;
 
-use commit::codec::encode;
-use commit::{Roster, TradeSecret};
-use envelope::Signature;
-use ledger::{
-    Amount, Contract, ContractId, Instruction, Instrument, Leg, LotLabel, LotName, MandateTerms,
-    Offset, Outcome, Party, Term, TradeKey,
-};
-use seal::{Authority, Contribution, Directory, Era, TermsHash, TreeProof};
-use serde::{Deserialize, Serialize};
+use commit::Roster;
+use ledger::{Instrument, LotLabel, LotName, MandateTerms, Offset, Party, TradeKey};
+use seal::{Contribution, Directory, Era};
 use stream::{MemberId, OnceTag, Position};
 
+pub use self::accounts::{Account, Holding, Lot, Pooled, Total, Undo};
+pub use self::instructions::{Alleged, Case, Coordinated, Instructed, Side};
+pub use self::trades::{Proof, TradeRecord};
 use crate::core::Flight;
 use crate::entry::{Entry, EntryKey};
 use crate::table::Table;
@@ -60,6 +61,7 @@ pub const MANDATES: Table<(Party, Party, Instrument), MandateTerms> = Table::new
 /// When each change of mandates took effect, by its tag, at the grantor's node. None is ever
 /// pruned, since a change may be sent again with any expiry.
 pub const MANDATE_CHANGES: Table<OnceTag, Offset> = Table::new(b'r');
+
 /// At the instructing party's node, until a commit consumes them. One with a settle-by time is never
 /// consumed itself: each of its attempts gets a row of its own.
 pub const INSTRUCTIONS: Table<Case, Instructed> = Table::new(b'i');
@@ -78,146 +80,20 @@ pub const ALLEGED_AT: Table<((Party, Offset), TradeKey, Party), ()> = Table::new
 /// The last such offset, so that a client that keeps up costs no scan.
 pub const LAST_ALLEGED_AT: Table<Party, Offset> = Table::new(b'N');
 
-/// A party on this node, and the id of a trade or of an instruction.
-pub type Case = (Party, TradeKey);
+#[cfg(test)]
+mod tests {
 
-#[derive(Serialize, Deserialize)]
-pub struct TradeRecord {
-    pub requested_at: Offset,
-    /// The outcome, and how many microseconds after the request it took effect.
-    pub decided: Option<(Outcome, u64)>,
-    /// The parties on this node that may know of the trade.
-    pub parties: BTreeSet<Party>,
-    /// At the submitter's node.
-    pub terms: Option<TermsHash>,
-}
+    use std::collections::BTreeSet;
 
-#[derive(Serialize, Deserialize)]
-pub struct Proof {
-    pub authority: Authority,
-    pub tree_proof: TreeProof,
-    pub secret: TradeSecret,
-    /// The mediator's, on the verdict.
-    pub signature: Signature,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Instructed {
-    pub instruction: Instruction,
-    pub term: Term,
-    pub filed_at: Offset,
-    /// When the counterparties were last told.
-    pub alleged_at: Option<Offset>,
-    pub cancelled_at: Option<Offset>,
-}
-
-impl Instructed {
-    pub fn new(instruction: Instruction, term: Term, filed_at: Offset) -> Self {
-        Self { instruction, term, filed_at, alleged_at: None, cancelled_at: None }
+    /// It reads the list above, so that a new table cannot be left out.
+    #[test]
+    fn no_two_tables_share_a_tag() {
+        let source = include_str!("schema.rs");
+        let tags = source.split(concat!("Table::", "new(")).skip(1).map(|rest| &rest[..4]);
+        let mut taken = BTreeSet::new();
+        for tag in tags {
+            assert!(taken.insert(tag), "two tables have the tag {tag}");
+        }
+        assert!(taken.contains("b'P'"), "the tables are no longer written as this test expects");
     }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Coordinated {
-    pub sides: BTreeSet<Party>,
-    pub settle_by: Offset,
-    pub cancelled_at: Option<Offset>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Alleged {
-    /// When it arrived, or was withdrawn.
-    pub at: Offset,
-    /// In order.
-    pub legs: Vec<Leg>,
-    pub term: Term,
-    /// Its sender had not heard from the party to which it is addressed.
-    pub asks: bool,
-    pub is_withdrawn: bool,
-    /// A withdrawal of what a party was never told is no news to it.
-    pub is_shown: bool,
-    /// Whose allowance it uses, and how many bytes of that.
-    pub charge: (MemberId, u32),
-}
-
-/// A hash of a party's legs, in whatever order. It is enough to tell a retry from a conflict.
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
-pub struct Side([u8; 16]);
-
-impl Side {
-    pub fn of<'a>(legs: impl IntoIterator<Item = &'a Leg>) -> Self {
-        let mut legs = Vec::from_iter(legs);
-        legs.sort();
-        Self(*blake3::hash(&encode(&legs)).as_bytes().first_chunk().expect("it has 32 bytes"))
-    }
-}
-
-/// An owner and an instrument.
-pub type Account = (Party, Instrument);
-
-/// Sums up an account's contracts. It stays, at zero, when the last of them is gone.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Holding {
-    pub pooled: Total,
-    pub lots: Total,
-    pub changed_at: Offset,
-    /// How many pooled contracts have been consumed, and so the place of the oldest live one.
-    pub front: u64,
-    /// The sum of those.
-    pub spent: u128,
-}
-
-impl Holding {
-    /// The place of the next pooled contract to come.
-    pub fn end(&self) -> u64 {
-        self.front + self.pooled.contracts
-    }
-}
-
-/// Wide enough that not even a hostile owner's node, by approving too much, can overflow it.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Total {
-    pub amount: u128,
-    pub contracts: u64,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Pooled {
-    pub id: ContractId,
-    pub amount: Amount,
-    /// The sum of all that the account had before this contract.
-    pub before: u128,
-    /// [`Holding::front`], as the commit that created this contract found it.
-    pub front_found: u64,
-}
-
-impl Pooled {
-    pub fn through(&self) -> u128 {
-        self.before + u128::from(self.amount)
-    }
-
-    pub fn contract(&self, account: &Account) -> Contract {
-        let (owner, instrument) = account.clone();
-        Contract { id: self.id, owner, instrument, amount: self.amount, lot: None }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Lot {
-    pub id: ContractId,
-    pub amount: Amount,
-}
-
-impl Lot {
-    pub fn contract(&self, account: &Account, name: &LotName) -> Contract {
-        let (owner, instrument) = account.clone();
-        Contract { id: self.id, owner, instrument, amount: self.amount, lot: Some(name.clone()) }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Undo {
-    pub front: u64,
-    pub lots: Total,
-    pub consumed_lots: Vec<(LotName, Lot)>,
 }

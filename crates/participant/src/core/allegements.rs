@@ -224,7 +224,7 @@ impl Step<'_> {
             let dated = ((to.clone(), alleged.at), trade.clone(), from.clone());
             ALLEGED_AT.put(&mut self.db, &dated, &());
             LAST_ALLEGED_AT.put(&mut self.db, to, &alleged.at);
-            self.touched.push(Topic::Updates(to.clone()));
+            self.effects.touched.push(Topic::Updates(to.clone()));
         }
     }
 

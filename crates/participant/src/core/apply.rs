@@ -2,25 +2,77 @@
 
 use std::collections::BTreeSet;
 
+use commit::{Decision, Reason, SealedVerdict};
 use ledger::{Code, ContractId, Leg, LegKind, LotName, Offset, Outcome, Party};
 use seal::Authority;
 use store::StoreError;
+use stream::Delivery;
 
-use super::flights::LocalTrade;
+use super::flights::{Flight, LocalTrade, Stance};
 use super::needs::{Movement, Resource, labels, movements};
-use super::{Step, Topic};
+use super::{Fault, Step, Topic};
 use crate::entry::{Entry, Move};
 use crate::pool::Taken;
 use crate::schema::{
-    Account, HOLDERS, Holding, INSTRUCTIONS, LOT_LABELS, LOTS, Lot, SIDES, Side, TRADES,
-    TradeRecord, UNDO, UPDATES, Undo,
+    Account, FLIGHTS, HOLDERS, Holding, INSTRUCTIONS, LOT_LABELS, LOTS, Lot, PROOFS, Proof, SIDES,
+    Side, TRADES, TradeRecord, UNDO, UPDATES, Undo,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
 type Moves = Vec<(u8, Move)>;
 
 impl Step<'_> {
-    pub(super) fn commit(
+    pub(super) fn on_verdict(
+        &mut self,
+        delivery: &Delivery,
+        verdict: &SealedVerdict,
+    ) -> Result<(), Fault> {
+        if self.flights.get(verdict.requested_at).is_none()
+            || verdict.authenticate(delivery, &self.context.keyring).is_err()
+        {
+            return Ok(());
+        }
+        let flight = self.land(verdict.requested_at);
+        let decision = match &flight.tree {
+            Some((root, secret)) => verdict.decision_on(*root, secret),
+            None => Decision::Abort(Reason::Malformed),
+        };
+        let (requested_at, at) = (flight.requested_at, delivery.timestamp);
+        match (decision, flight.trade.zip(flight.tree), flight.stance) {
+            (Decision::Commit, Some((trade, (_, secret))), Stance::Approved) => {
+                self.commit(&trade, requested_at, at)?;
+                let (LocalTrade { authority, tree_proof, .. }, signature) =
+                    (trade, verdict.signature);
+                PROOFS.put(&mut self.db, &at, &Proof { authority, tree_proof, secret, signature });
+            }
+            (Decision::Commit, ..) => return Err(Fault::UnapprovedCommit(requested_at)),
+            (Decision::Abort(reason), Some((trade, _)), _) => {
+                self.abort(&trade, code(reason), requested_at, at)?;
+            }
+            (Decision::Abort(_), None, _) => {}
+        }
+        Ok(self.review()?)
+    }
+
+    /// The deadline has passed without a verdict.
+    pub(super) fn time_out(
+        &mut self,
+        requested_at: Offset,
+        deadline: Offset,
+    ) -> Result<(), StoreError> {
+        let Some(trade) = self.land(requested_at).trade else { return Ok(()) };
+        self.abort(&trade, Code::TimedOut, requested_at, deadline)
+    }
+
+    /// Ends a flight, and with it its reservations.
+    fn land(&mut self, requested_at: Offset) -> Flight {
+        FLIGHTS.delete(&mut self.db, &requested_at);
+        let mut flight = self.flights.remove(requested_at);
+        self.unreserve(&mut flight);
+        flight
+    }
+
+    fn commit(
         &mut self,
         trade: &LocalTrade,
         requested_at: Offset,
@@ -60,7 +112,7 @@ impl Step<'_> {
         self.publish(trade, Outcome::Committed, &moves, requested_at, at)
     }
 
-    pub(super) fn abort(
+    fn abort(
         &mut self,
         trade: &LocalTrade,
         code: Code,
@@ -160,7 +212,7 @@ impl Step<'_> {
             entry.previous = self.cache.latest_updates.get(&self.db, party)?;
             self.cache.latest_updates.set(&mut self.db, party, Some((at, requested_at)));
             UPDATES.put(&mut self.db, &(party.clone(), at, requested_at), &entry);
-            self.touched.push(Topic::Updates(party.clone()));
+            self.effects.touched.push(Topic::Updates(party.clone()));
         }
         if trade.authority == Authority::Instructions {
             self.on_instructed_outcome(&trade.key, &parties, outcome, at)?;
@@ -168,8 +220,8 @@ impl Step<'_> {
         let decided = Some((outcome, at.0 - requested_at.0));
         let record = TradeRecord { requested_at, decided, parties, terms: trade.terms };
         TRADES.put(&mut self.db, &trade.key, &record);
-        self.touched.push(Topic::Trade(trade.key.clone()));
-        self.outcomes.push((outcome, at.since(requested_at)));
+        self.effects.touched.push(Topic::Trade(trade.key.clone()));
+        self.effects.outcomes.push((outcome, at.since(requested_at)));
         Ok(())
     }
 
@@ -178,5 +230,19 @@ impl Step<'_> {
         let stakeholders = trade.legs().flat_map(|leg| self.context.stakeholders(leg));
         let parties = stakeholders.chain([&trade.key.submitter]);
         parties.filter(|party| self.context.hosts(party)).cloned().collect()
+    }
+}
+
+fn code(reason: Reason) -> Code {
+    match reason {
+        Reason::Malformed | Reason::Duplicate => Code::Malformed,
+        Reason::Expired => Code::Expired,
+        Reason::NoMandate => Code::NoMandate,
+        Reason::InstructionMismatch => Code::InstructionMismatch,
+        Reason::InsufficientFunds => Code::InsufficientFunds,
+        Reason::UnknownLot => Code::UnknownLot,
+        Reason::LotLabelTaken => Code::LotLabelTaken,
+        Reason::BalanceOverflow => Code::BalanceOverflow,
+        Reason::Contended => Code::Contended,
     }
 }

@@ -11,7 +11,7 @@ use stream::Delivery;
 use super::flights::{LocalTrade, Stance};
 use super::needs::{Needs, needs};
 use super::{Flight, Step, authority};
-use crate::schema::{TRADES, TradeRecord};
+use crate::schema::{FLIGHTS, TRADES, TradeRecord};
 
 /// Why a check did not pass.
 pub enum Objection {
@@ -33,7 +33,8 @@ impl From<StoreError> for Objection {
 }
 
 impl Step<'_> {
-    pub(super) fn confirm(&mut self, request: &Delivery) -> Result<Flight, StoreError> {
+    /// The vote follows from the flight's stance, and goes out at the end of the batch.
+    pub(super) fn on_request(&mut self, request: &Delivery) -> Result<(), StoreError> {
         let mut flight = Flight {
             requested_at: request.timestamp,
             deadline: self.context.keyring.roster().deadline(request.timestamp),
@@ -47,7 +48,9 @@ impl Step<'_> {
             Err(Objection::Reject(reason)) => Stance::Rejected(reason),
             Err(Objection::Store(error)) => return Err(error),
         };
-        Ok(flight)
+        FLIGHTS.insert(&mut self.db, &flight.requested_at, &flight);
+        self.flights.insert(flight);
+        Ok(())
     }
 
     /// Fills in `flight` as far as the checks pass.

@@ -33,7 +33,7 @@ impl Step<'_> {
             Some(it) if it.term.end() < now => INSTRUCTIONS.put(&mut self.db, &case, &instructed),
             Some(_) => return Ok(()),
         }
-        self.touched.push(Topic::Trade(case.1.clone()));
+        self.effects.touched.push(Topic::Trade(case.1.clone()));
         match is_release {
             true => self.diary.wake(&(case.0, case.1.instruction()), now),
             false => self.diary.enter(case, term, now),
@@ -70,7 +70,7 @@ impl Step<'_> {
         if !key.id.is_attempt() && self.live_coordination(&case, now)?.is_none() {
             let coordinated = Coordinated { sides: sides.clone(), settle_by, cancelled_at: None };
             COORDINATIONS.put(&mut self.db, &case, &coordinated);
-            self.touched.push(Topic::Trade(key.clone()));
+            self.effects.touched.push(Topic::Trade(key.clone()));
             self.diary.enter(case, Term::SettleBy(settle_by), now);
         }
         Ok(())
@@ -114,7 +114,7 @@ impl Step<'_> {
                 COORDINATIONS.put(&mut self.db, &case, &coordinated);
             }
             self.diary.wake(&case, now);
-            self.touched.push(Topic::Trade(key.clone()));
+            self.effects.touched.push(Topic::Trade(key.clone()));
         }
         for party in to {
             self.file_withdrawal(&(party.clone(), key.clone()), from, term, delivery)?;
@@ -150,7 +150,7 @@ impl Step<'_> {
             }
         }
         if is_attempt {
-            self.touched.push(Topic::Trade(trade.instruction()));
+            self.effects.touched.push(Topic::Trade(trade.instruction()));
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ impl Step<'_> {
                     self.file_mandates(grantor, revoke, grant);
                     if self.context.hosts(grantor) {
                         MANDATE_CHANGES.put(&mut self.db, tag, &delivery.timestamp);
-                        self.touched.push(Topic::Mandates(*tag));
+                        self.effects.touched.push(Topic::Mandates(*tag));
                     }
                 }
                 Notice::Instruction { instruction, expires_at }
@@ -61,7 +61,7 @@ impl Step<'_> {
                 }
                 // One about the future would wait in the reconciler's queue, and hold up the rest.
                 Notice::Statement(statement) if statement.at < delivery.timestamp => {
-                    self.statements.push((delivery.sender, statement.clone()));
+                    self.effects.statements.push((delivery.sender, statement.clone()));
                 }
                 _ => {}
             }
@@ -106,7 +106,7 @@ impl Step<'_> {
         if side.key.id.is_attempt() {
             self.diary.wake(&(side.key.submitter.clone(), side.key.instruction()), now);
         }
-        self.touched.push(Topic::Trade(key.0));
+        self.effects.touched.push(Topic::Trade(key.0));
         Ok(())
     }
 

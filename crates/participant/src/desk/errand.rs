@@ -1,22 +1,23 @@
-//! The three ways in, and the rule that they share: one trade id has one outcome, for ever.
+//! The three ways in. Each makes an [`Errand`], which [`Desk::advance`] takes to its outcome.
 //!
 //! An errand is safe to repeat, on any replica and after any crash. It sends only while the node has
-//! not met the id, and under a tag that lets the sequencer drop a rival which is still on its way.
+//! not met the id (`standing.rs`), and under a tag that lets the sequencer drop a rival which is
+//! still on its way. What it sends is made in `request.rs` or `notices.rs`.
 
-use commit::Message;
-use commit::codec::encode;
 use envelope::Seed;
 use ledger::{
-    Code, Coordination, Instruction, Offset, Outcome, Party, Problem, Term, Trade, TradeKey,
-    TradeState, TradeStatus, Update,
+    Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeState,
+    TradeStatus,
 };
 use rand::CryptoRng;
-use seal::{Authority, Contribution, Draft, Opened, Sealed, TermsHash};
-use stream::{Class, MemberId, Shut, Submission, Work};
+use seal::{Authority, Draft, Opened, Sealed, TermsHash};
+use stream::{MemberId, Shut, Submission, Work};
 
-use super::{Answer, Desk, check_size, missing_key, outline};
+use super::request::{stale, unsound};
+use super::standing::Standing;
+use super::{Answer, Desk, outline};
 use crate::Notice;
-use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, INSTRUCTIONS, Instructed, SIDES, Side, TRADES};
+use crate::schema::CONTRIBUTORS;
 
 /// A client's call that is not over until something has come back from the log.
 pub struct Errand {
@@ -48,12 +49,6 @@ pub struct Progress {
     pub awaited: Vec<MemberId>,
     /// Whether the errand's own message is in the log, so that it needs nobody to see it through.
     pub is_sequenced: bool,
-}
-
-/// Where an errand stands before anything is sent.
-pub(super) enum Standing {
-    Sequenced(TradeState),
-    Absent,
 }
 
 impl Errand {
@@ -162,11 +157,15 @@ impl Desk<'_> {
     /// passes, until the status is final.
     pub fn advance(&self, errand: &mut Errand, rng: &mut impl CryptoRng) -> Answer<Progress> {
         let standing = match &errand.task {
-            Task::Submit { terms, .. } => self.request_standing(&errand.key, *terms)?,
-            Task::Coordinate(it) => self.request_standing(&it.key, seal::coordination_terms(it))?,
-            Task::Instruct(instruction) => self.instruction_standing(instruction, errand)?,
-            Task::InstructToSettleBy(it) => self.standing_of_side(it)?,
-            Task::CoordinateToSettleBy(it) => self.standing_of_coordination(it)?,
+            Task::Submit { terms, .. } => self.standing_of_request(&errand.key, *terms)?,
+            Task::Coordinate(it) => {
+                self.standing_of_request(&it.key, seal::coordination_terms(it))?
+            }
+            Task::Instruct(instruction) => {
+                self.standing_of_instruction(instruction, errand.expires_at)?
+            }
+            Task::InstructToSettleBy(it) => self.standing_of_side_to_settle_by(it)?,
+            Task::CoordinateToSettleBy(it) => self.standing_of_coordination_to_settle_by(it)?,
         };
         let progress = |state, send, is_sequenced| {
             let status = TradeStatus { offset: self.offset, state, in_flight: None };
@@ -213,184 +212,9 @@ impl Desk<'_> {
         progress(TradeState::Pending, send, false)
     }
 
-    /// Retired keys are for what was on its way. Nothing new goes out under them.
-    fn check_keys_are_current(&self, request: &Submission, edition: u64) -> Result<(), Problem> {
-        let roster = self.context.keyring.roster();
-        let is_recipient = |member| request.parts.iter().any(|(it, _)| *it == member);
-        if edition > roster.edition
-            || roster.retired_since(edition).any(|it| is_recipient(it.member))
-        {
-            return Err(stale());
-        }
-        Ok(())
-    }
-
-    fn request_standing(&self, key: &TradeKey, terms: TermsHash) -> Answer<Standing> {
-        match TRADES.get(self.db, key)? {
-            None => Ok(Standing::Absent),
-            Some(record) if record.terms != Some(terms) => Err(conflict(key).into()),
-            Some(record) => Ok(Standing::Sequenced(self.state(&key.submitter, key, &record)?)),
-        }
-    }
-
-    fn instruction_standing(&self, instruction: &Instruction, errand: &Errand) -> Answer<Standing> {
-        let Instruction { party, key, .. } = instruction;
-        let record = TRADES.get(self.db, key)?.filter(|record| record.parties.contains(party));
-        let filed = INSTRUCTIONS.get(self.db, &(party.clone(), key.clone()))?;
-        // One that lapsed unused makes way for one with a later expiry.
-        let filed = filed.filter(|filed| {
-            record.is_some()
-                || filed.term.end() > self.offset
-                || filed.term.end() >= errand.expires_at
-                || filed.term.retries()
-                || filed.cancelled_at.is_some()
-        });
-        let differs =
-            |it: &Instructed| it.term.retries() || !instruction.matches(it.instruction.legs.iter());
-        if filed.as_ref().is_some_and(differs) {
-            return Err(conflict(key).into());
-        }
-        Ok(Standing::Sequenced(match (record, filed) {
-            (Some(record), _) => match self.state(party, key, &record)? {
-                TradeState::Decided(update) if !self.could_be(instruction, &update)? => {
-                    let problem = if update.is_pruned { old_conflict(key) } else { conflict(key) };
-                    return Err(problem.into());
-                }
-                state => state,
-            },
-            (None, Some(filed)) if filed.cancelled_at.is_some() => return Err(cancelled().into()),
-            (None, Some(filed)) if filed.term.end() > self.offset => TradeState::Pending,
-            (None, Some(_)) => TradeState::Refused,
-            (None, None) => return Ok(Standing::Absent),
-        }))
-    }
-
-    /// Whether nothing that the node still knows of a trade says that the party's side was another.
-    pub(super) fn could_be(&self, instruction: &Instruction, update: &Update) -> Answer<bool> {
-        let Instruction { party, key, legs } = instruction;
-        Ok(match (SIDES.get(self.db, &(party.clone(), key.clone()))?, update.outcome) {
-            (Some(side), _) => side == Side::of(legs),
-            (None, Outcome::Aborted(_)) => true,
-            // It committed under mandates. Once its legs are pruned, no instruction matches them.
-            (None, Outcome::Committed) => {
-                instruction.matches(update.legs.iter().filter(|leg| leg.has_side(party)))
-            }
-        })
-    }
-
-    pub(super) fn instruction_notice(
-        &self,
-        instruction: &Instruction,
-        expires_at: Offset,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Submission, Problem> {
-        let (keyring, directory) = (&self.context.keyring, &self.context.directory);
-        let contribution = Contribution::new(instruction, expires_at, keyring, directory, rng)?;
-        let notices = [
-            (keyring.me(), Notice::Instruction { instruction: instruction.clone(), expires_at }),
-            (directory.host(&instruction.key.submitter)?, Notice::Contribution(contribution)),
-        ];
-        self.notices(notices, &(&instruction.key, Some(&instruction.party)), expires_at)
-    }
-
-    fn note_to_self(
-        &self,
-        notice: Notice,
-        subject: &impl serde::Serialize,
-        expires_at: Offset,
-    ) -> Result<Submission, Problem> {
-        self.notices([(self.context.me(), notice)], subject, expires_at)
-    }
-
-    /// Of all that have the same `subject`, the sequencer takes one in any of its windows.
-    pub(super) fn notices(
-        &self,
-        notices: impl IntoIterator<Item = (MemberId, Notice)>,
-        subject: &impl serde::Serialize,
-        expires_at: Offset,
-    ) -> Result<Submission, Problem> {
-        let (once, keyring) = (self.once_tag(subject), &self.context.keyring);
-        let submission = Notice::submission(notices, once, self.send_by(expires_at), keyring);
-        check_size(submission.map_err(missing_key)?)
-    }
-
     fn awaited_hosts(&self, coordination: &Coordination) -> Answer<Vec<MemberId>> {
         let contributors = CONTRIBUTORS.get(self.db, &coordination.key)?.unwrap_or_default();
         let missing = coordination.sides.iter().filter(|side| !contributors.contains(side));
         Ok(missing.map(|side| self.context.directory.host(side)).collect::<Result<_, _>>()?)
     }
-
-    /// `None` while a side has no live instruction.
-    pub(super) fn assemble(
-        &self,
-        coordination: &Coordination,
-        mut expires_at: Offset,
-        rng: &mut impl CryptoRng,
-    ) -> Answer<Option<Submission>> {
-        let mut sides = Vec::new();
-        for party in &coordination.sides {
-            let side = CONTRIBUTIONS.get(self.db, &(coordination.key.clone(), party.clone()))?;
-            let Some(side) = side.filter(|side| side.expires_at > self.offset) else {
-                return Ok(None);
-            };
-            expires_at = expires_at.min(side.expires_at);
-            sides.push(side);
-        }
-        let draft = seal::assemble(coordination, &sides, expires_at, &self.context.directory, rng)?;
-        let (request, _) = self.vouch(self.encrypt(&draft, rng)?)?;
-        Ok(Some(request))
-    }
-
-    fn encrypt(&self, draft: &Draft, rng: &mut impl CryptoRng) -> Result<Sealed, Problem> {
-        draft.encrypt(self.context.keyring.roster(), self.context.keyring.channels(), rng)
-    }
-
-    /// A node sends only what it will itself recognise when it comes back.
-    fn vouch(&self, sealed: Sealed) -> Result<(Submission, Opened), Problem> {
-        let keyring = &self.context.keyring;
-        let has_mediator = sealed.parts.contains_key(&MemberId::MEDIATOR);
-        let own_part = sealed.parts.get(&keyring.me()).filter(|_| has_mediator);
-        let view =
-            own_part.and_then(|part| seal::open(part, keyring, &self.context.directory).ok());
-        let view = view.ok_or_else(unsound)?;
-        let parts = sealed.parts.iter().map(|(recipient, part)| {
-            Ok((*recipient, view.root.vouch(part, *recipient, keyring).map_err(|_| unsound())?))
-        });
-        let request = check_size(Submission {
-            class: Class::Starts,
-            expires_at: view.expires_at,
-            once: Some(self.once_tag(&(&view.header.key, None::<&Party>))),
-            common: encode(&Message::Request).into(),
-            parts: parts.collect::<Result<_, Problem>>()?,
-        })?;
-        Ok((request, view))
-    }
-}
-
-pub(super) fn cancelled() -> Problem {
-    Problem::new(Code::Cancelled, "The instruction has been cancelled")
-}
-
-pub(super) fn conflict(key: &TradeKey) -> Problem {
-    let what = format!("The id {} of {} is taken by other terms", key.id, key.submitter);
-    Problem::new(Code::IdConflict, what)
-}
-
-fn stale() -> Problem {
-    let what =
-        "The trade was sealed with another registry than this node's, so this send did not go out";
-    Problem::new(Code::StaleRegistry, what)
-}
-
-/// The legs may well be the same, and the usual advice to take a new id would then pay twice.
-fn old_conflict(TradeKey { submitter, id }: &TradeKey) -> Problem {
-    let message = format!(
-        "The trade {id} of {submitter} was decided before this node's history begins, and nothing \
-         that is left of it matches this instruction. Ask for its outcome before you take a new id."
-    );
-    Problem { message, ..Code::IdConflict.into() }
-}
-
-fn unsound() -> Problem {
-    Problem::new(Code::InvalidRequest, "This node cannot verify its own view of the sealed trade")
 }

@@ -66,11 +66,10 @@ impl Desk<'_> {
         key: &TradeKey,
         record: &TradeRecord,
     ) -> Answer<TradeState> {
-        let Some((outcome, after_us)) = record.decided else {
+        let Some((outcome, offset)) = record.outcome() else {
             return Ok(TradeState::Pending);
         };
-        let (requested_at, offset) =
-            (record.requested_at, Offset(record.requested_at.0 + after_us));
+        let requested_at = record.requested_at;
         let row = (party.clone(), offset, requested_at);
         if let Some(entry) = UPDATES.get(self.db, &row)? {
             return Ok(TradeState::Decided(entry.into_update(row)));

@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 
 use ledger::{
-    Allegement, Code, Coordination, Instruction, InstructionState, InstructionStatus, Leg,
-    Obstacle, Offset, Party, Problem, TradeKey, TradeState,
+    Allegement, Code, Coordination, InstructionState, InstructionStatus, Leg, Obstacle, Offset,
+    Party, Problem, TradeKey, TradeState,
 };
 use store::StoreError;
 use stream::MemberId;
 
 use super::dossier::Dossier;
-use super::errand::{Standing, cancelled, conflict};
 use super::{Answer, Desk};
 use crate::schema::{
     ALLEGED_AT, ALLEGEMENTS, Alleged, COORDINATIONS, Case, INSTRUCTIONS, LAST_ALLEGED_AT, SIDES,
@@ -224,46 +223,11 @@ impl Desk<'_> {
         Ok((state, obstacles))
     }
 
-    fn state_of_last(&self, dossier: &Dossier) -> Answer<Option<TradeState>> {
+    pub(super) fn state_of_last(&self, dossier: &Dossier) -> Answer<Option<TradeState>> {
         let Some(last) = dossier.attempts.made.last() else { return Ok(None) };
         let key = TradeKey { id: last.trade_id.clone(), ..dossier.key.clone() };
         let record = TRADES.get(self.db, &key)?;
         record.map(|record| self.state(&dossier.party, &key, &record)).transpose()
-    }
-
-    /// For a call that gives an instruction with a settle-by time, perhaps not for the first time.
-    pub(super) fn standing_of_side(&self, side: &Instruction) -> Answer<Standing> {
-        let dossier = self.dossier(&(side.party.clone(), side.key.clone()))?;
-        let is_same = match (&dossier.side, self.state_of_last(&dossier)?) {
-            (Some(it), _) => it.term.retries() && side.matches(it.instruction.legs.iter()),
-            (None, Some(TradeState::Decided(update))) => {
-                let key = TradeKey { id: update.trade_id.clone(), ..side.key.clone() };
-                key.id.is_attempt()
-                    && self.could_be(&Instruction { key, ..side.clone() }, &update)?
-            }
-            (None, _) => true,
-        };
-        self.standing(&dossier, is_same, dossier.side.is_some())
-    }
-
-    pub(super) fn standing_of_coordination(&self, it: &Coordination) -> Answer<Standing> {
-        let dossier = self.dossier(&(it.key.submitter.clone(), it.key.clone()))?;
-        let is_same = dossier.coordination.as_ref().is_none_or(|filed| filed.sides == it.sides)
-            && dossier.side.as_ref().is_none_or(|side| side.term.retries());
-        self.standing(&dossier, is_same, dossier.coordination.is_some())
-    }
-
-    fn standing(&self, dossier: &Dossier, is_same: bool, is_filed: bool) -> Answer<Standing> {
-        if !is_same {
-            return Err(conflict(&dossier.key).into());
-        }
-        Ok(Standing::Sequenced(match dossier.fate(self.offset) {
-            None if !is_filed => return Ok(Standing::Absent),
-            None | Some(InstructionState::InFlight) => TradeState::Pending,
-            Some(InstructionState::Cancelled) => return Err(cancelled().into()),
-            Some(InstructionState::Expired) => TradeState::Refused,
-            Some(_) => self.state_of_last(dossier)?.unwrap_or(TradeState::Refused),
-        }))
     }
 }
 

@@ -8,7 +8,7 @@ use ledger::{
 };
 use stream::{MemberId, OnceTag, Submission};
 
-use super::{Answer, Desk, check_size, missing_key};
+use super::{Answer, Desk};
 use crate::notice::{Notice, count_changes};
 use crate::schema::{MANDATE_CHANGES, MANDATES};
 
@@ -30,7 +30,8 @@ impl Desk<'_> {
     ) -> Answer<MandateChange> {
         self.check_hosts(grantor)?;
         // Sequenced at most once, so that a stray copy of a change cannot undo a later one.
-        let tag = self.once_tag(&("mandates", grantor, change_id, revoke, grant));
+        let subject = ("mandates", grantor, change_id, revoke, grant);
+        let tag = self.once_tag(&subject);
         let (mut spelt_out, mut changes) = (Vec::new(), count_changes(&[], grant));
         for revocation in revoke {
             let revocation = self.spell_out(grantor, revocation)?;
@@ -66,9 +67,7 @@ impl Desk<'_> {
         let notices = shares.into_iter().map(|(host, (revoke, grant))| {
             (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, tag })
         });
-        let expires_at = self.send_by(expires_at);
-        let submission = Notice::submission(notices, tag, expires_at, &self.context.keyring);
-        Ok(MandateChange { submission: check_size(submission.map_err(missing_key)?)?, tag })
+        Ok(MandateChange { submission: self.notices(notices, &subject, expires_at)?, tag })
     }
 
     /// "All" means those on file now. If it also meant a grant that is still on its way, that would

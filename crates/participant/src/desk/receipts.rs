@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{Code, Offset, Outcome, Party, Problem, TradeKey};
+use ledger::{Code, Outcome, Party, Problem, TradeKey};
 use seal::{ConsortiumKeys, Excerpt, Finality, Header, Receipt, Salted};
 use store::StoreError;
 
@@ -15,17 +15,15 @@ impl Desk<'_> {
         self.check_hosts(party)?;
         // A neighbour's trade gets the same answer as one that does not exist.
         let record = TRADES.get(self.db, key)?.filter(|record| record.parties.contains(party));
-        let Some(TradeRecord {
-            requested_at,
-            decided: Some((Outcome::Committed, after_us)),
-            parties,
-            ..
-        }) = record
+        let outcome = record.as_ref().and_then(TradeRecord::outcome);
+        let (
+            Some(TradeRecord { requested_at, parties, .. }),
+            Some((Outcome::Committed, committed_at)),
+        ) = (record, outcome)
         else {
             let what = format!("{party} has no such commit up to offset {}", self.offset);
             return Err(Problem::new(Code::NotCommitted, what).into());
         };
-        let committed_at = Offset(requested_at.0 + after_us);
         if let Some(horizon) = HORIZON.get(self.db, &())?.filter(|it| committed_at <= *it) {
             return Err(Problem::history_pruned(horizon).into());
         }

@@ -1,0 +1,99 @@
+//! The work of one batch, which is written as a whole or not at all.
+//!
+//! | what the log brings | where it goes |
+//! | --- | --- |
+//! | a request | `confirm.rs`, and from there `authority.rs`, `needs.rs` and `reserve.rs` |
+//! | a verdict, or a deadline without one | `apply.rs` |
+//! | a notice | `notices.rs`, and from there `instructions.rs` and `allegements.rs` |
+//! | a roster or a directory | `registry.rs` |
+
+use std::collections::BTreeSet;
+
+use commit::codec::decode;
+use commit::{Message, Reason};
+use envelope::PublicKeys;
+use ledger::Offset;
+use store::{Overlay, Read, StoreError, Transaction};
+use stream::{Batch, Delivery};
+
+use super::allegements::Allegements;
+use super::cache::Cache;
+use super::flights::{Flights, Stance};
+use super::needs::Resource;
+use super::queues::Queues;
+use super::{Effects, Fault};
+use crate::Context;
+use crate::diary::Diary;
+use crate::schema::{LAST_DELIVERY, POSITION};
+
+pub struct Step<'a> {
+    pub db: Transaction<'a>,
+    /// The disk alone, without what is staged in front of it.
+    pub flushed: Box<dyn Read>,
+    pub context: &'a mut Context,
+    pub flights: &'a mut Flights,
+    pub queues: &'a mut Queues,
+    pub cache: &'a mut Cache,
+    pub allegements: &'a mut Allegements,
+    pub diary: &'a mut Diary,
+    /// Resources whose waiters are due another look.
+    pub changed: BTreeSet<Resource>,
+    pub effects: Effects,
+}
+
+impl Step<'_> {
+    pub fn read_batch(&mut self, batch: &Batch, governance: &PublicKeys) -> Result<(), Fault> {
+        for delivery in &batch.deliveries {
+            // A verdict at the very deadline is in time.
+            self.pass_time(|alarm| alarm < delivery.timestamp)?;
+            self.read(delivery, governance)?;
+        }
+        Ok(self.pass_time(|alarm| alarm <= batch.through.offset)?)
+    }
+
+    pub fn finish(mut self, batch: &Batch) -> (Overlay, Effects) {
+        if let Some(last) = batch.deliveries.last() {
+            LAST_DELIVERY.put(&mut self.db, &(), &last.timestamp);
+        }
+        POSITION.put(&mut self.db, &(), &(self.context.me(), batch.through));
+        self.effects.touched.sort_unstable();
+        self.effects.touched.dedup();
+        (self.db.into_changes(), self.effects)
+    }
+
+    /// Any member can address anything to this node. What makes no sense is passed over, by every
+    /// replica and every replay alike.
+    fn read(&mut self, delivery: &Delivery, governance: &PublicKeys) -> Result<(), Fault> {
+        if let Some(keyring) = self.context.keyring.lapsed_by(delivery.timestamp) {
+            self.context.keyring = keyring.into();
+        }
+        match decode(&delivery.common) {
+            Ok(Message::Request) => self.on_request(delivery)?,
+            Ok(Message::Verdict(verdict)) => self.on_verdict(delivery, &verdict)?,
+            Ok(Message::Notice) => self.on_notices(delivery)?,
+            Ok(Message::Roster { roster, signature }) => {
+                self.on_roster(delivery, &roster, &signature, governance)?;
+            }
+            Ok(Message::Directory { ciphertext, signature }) => {
+                self.on_directory(delivery, &ciphertext, &signature, governance);
+            }
+            Ok(Message::Vote) | Err(_) => {}
+        }
+        Ok(())
+    }
+
+    fn pass_time(&mut self, has_passed: impl Fn(Offset) -> bool) -> Result<(), StoreError> {
+        while let Some((alarm, flight)) = self.flights.next_alarm()
+            && has_passed(alarm)
+        {
+            let requested_at = flight.requested_at;
+            if flight.stance == Stance::Waiting {
+                self.end_wait(requested_at, Stance::Rejected(Reason::Contended));
+            } else {
+                self.time_out(requested_at, alarm)?;
+            }
+            self.review()?;
+        }
+        self.expire_allegements(has_passed)
+    }
+}

@@ -1,0 +1,89 @@
+//! From sealed views to the request that the sequencer gets.
+
+use commit::Message;
+use commit::codec::encode;
+use ledger::{Code, Coordination, Offset, Party, Problem};
+use rand::CryptoRng;
+use seal::{Draft, Opened, Sealed};
+use stream::{Class, MemberId, Submission};
+
+use super::{Answer, Desk, check_size};
+use crate::schema::CONTRIBUTIONS;
+
+impl Desk<'_> {
+    /// `None` while a side has no live instruction.
+    pub(super) fn assemble(
+        &self,
+        coordination: &Coordination,
+        mut expires_at: Offset,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Option<Submission>> {
+        let mut sides = Vec::new();
+        for party in &coordination.sides {
+            let side = CONTRIBUTIONS.get(self.db, &(coordination.key.clone(), party.clone()))?;
+            let Some(side) = side.filter(|side| side.expires_at > self.offset) else {
+                return Ok(None);
+            };
+            expires_at = expires_at.min(side.expires_at);
+            sides.push(side);
+        }
+        let draft = seal::assemble(coordination, &sides, expires_at, &self.context.directory, rng)?;
+        let (request, _) = self.vouch(self.encrypt(&draft, rng)?)?;
+        Ok(Some(request))
+    }
+
+    pub(super) fn encrypt(
+        &self,
+        draft: &Draft,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Sealed, Problem> {
+        draft.encrypt(self.context.keyring.roster(), self.context.keyring.channels(), rng)
+    }
+
+    /// A node sends only what it will itself recognise when it comes back.
+    pub(super) fn vouch(&self, sealed: Sealed) -> Result<(Submission, Opened), Problem> {
+        let keyring = &self.context.keyring;
+        let has_mediator = sealed.parts.contains_key(&MemberId::MEDIATOR);
+        let own_part = sealed.parts.get(&keyring.me()).filter(|_| has_mediator);
+        let view =
+            own_part.and_then(|part| seal::open(part, keyring, &self.context.directory).ok());
+        let view = view.ok_or_else(unsound)?;
+        let parts = sealed.parts.iter().map(|(recipient, part)| {
+            Ok((*recipient, view.root.vouch(part, *recipient, keyring).map_err(|_| unsound())?))
+        });
+        let request = check_size(Submission {
+            class: Class::Starts,
+            expires_at: view.expires_at,
+            once: Some(self.once_tag(&(&view.header.key, None::<&Party>))),
+            common: encode(&Message::Request).into(),
+            parts: parts.collect::<Result<_, Problem>>()?,
+        })?;
+        Ok((request, view))
+    }
+
+    /// Retired keys are for what was on its way. Nothing new goes out under them.
+    pub(super) fn check_keys_are_current(
+        &self,
+        request: &Submission,
+        edition: u64,
+    ) -> Result<(), Problem> {
+        let roster = self.context.keyring.roster();
+        let is_recipient = |member| request.parts.iter().any(|(it, _)| *it == member);
+        if edition > roster.edition
+            || roster.retired_since(edition).any(|it| is_recipient(it.member))
+        {
+            return Err(stale());
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn stale() -> Problem {
+    let what =
+        "The trade was sealed with another registry than this node's, so this send did not go out";
+    Problem::new(Code::StaleRegistry, what)
+}
+
+pub(super) fn unsound() -> Problem {
+    Problem::new(Code::InvalidRequest, "This node cannot verify its own view of the sealed trade")
+}

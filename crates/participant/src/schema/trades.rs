@@ -1,0 +1,36 @@
+//! The rows of a trade that the node has met. Each party's update is in `entry.rs`.
+
+use std::collections::BTreeSet;
+
+use commit::TradeSecret;
+use envelope::Signature;
+use ledger::{Offset, Outcome, Party};
+use seal::{Authority, TermsHash, TreeProof};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct TradeRecord {
+    pub requested_at: Offset,
+    /// The outcome, and how many microseconds after the request it took effect.
+    pub decided: Option<(Outcome, u64)>,
+    /// The parties on this node that may know of the trade.
+    pub parties: BTreeSet<Party>,
+    /// At the submitter's node.
+    pub terms: Option<TermsHash>,
+}
+
+impl TradeRecord {
+    /// With the offset at which it took effect.
+    pub fn outcome(&self) -> Option<(Outcome, Offset)> {
+        self.decided.map(|(outcome, after_us)| (outcome, Offset(self.requested_at.0 + after_us)))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Proof {
+    pub authority: Authority,
+    pub tree_proof: TreeProof,
+    pub secret: TradeSecret,
+    /// The mediator's, on the verdict.
+    pub signature: Signature,
+}
