@@ -4,10 +4,9 @@
 mod backups;
 mod calls;
 mod exchange;
+mod feed;
 mod flusher;
-mod instructions;
 mod metrics;
-mod overview;
 mod reader;
 mod reconciliation;
 mod recovery;

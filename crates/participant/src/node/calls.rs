@@ -5,18 +5,18 @@ use std::time::{Duration, Instant};
 
 use api::token::Claims;
 use api::{ReadAt, convert_all, v1};
-use ledger::{Code, Offset, Party, Problem};
+use ledger::{Code, InstructionStatus, Offset, Party, Problem, TradeKey};
 use tokio::sync::mpsc;
 
 use super::shared::Shared;
-use crate::{Desk, DeskError, Errand, MandateChange, Progress, Topic};
+use crate::{Cancelling, Desk, DeskError, Errand, MandateChange, Progress, Topic};
 
 /// An expiry passes without touching any topic, so a waiting call also looks this often.
-pub const LOOK_AGAIN: Duration = Duration::from_millis(250);
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
 /// Under overload, thousands of coordinations wait for sides that have been turned away.
 const LOOK_AGAIN_WHEN_OLD: Duration = Duration::from_secs(1);
 /// A call that has waited this long on an offset that stands still is sent to try elsewhere.
-pub const MAX_STANDSTILL: Duration = Duration::from_secs(3);
+const MAX_STANDSTILL: Duration = Duration::from_secs(3);
 /// How often a party without updates is told how far its node has read.
 const QUIET_STREAM_PERIOD: Duration = Duration::from_millis(500);
 
@@ -29,8 +29,29 @@ pub enum Until {
     Final,
 }
 
+/// For how long a waiting call has seen its node at one offset.
+struct Standstill {
+    offset: Offset,
+    since: Instant,
+}
+
+impl Standstill {
+    fn since(since: Instant) -> Self {
+        Self { offset: Offset::ZERO, since }
+    }
+
+    fn check(&mut self, offset: Offset) -> Result<(), Problem> {
+        if offset > self.offset {
+            *self = Self { offset, since: Instant::now() };
+        } else if self.since.elapsed() > MAX_STANDSTILL {
+            return Err(Problem::new(Code::Unavailable, "The node is not hearing from the log"));
+        }
+        Ok(())
+    }
+}
+
 /// `NOT_READY` promises that the send did not go out, but a node can stop serving after it has.
-pub fn after_send(problem: Problem) -> Problem {
+fn after_send(problem: Problem) -> Problem {
     if problem.code != Code::NotReady {
         return problem;
     }
@@ -40,8 +61,8 @@ pub fn after_send(problem: Problem) -> Problem {
 impl Shared {
     pub async fn run_errand(&self, errand: &mut Errand, until: Until) -> Result<Progress, Problem> {
         let mut listener = self.signals.listen(Topic::Trade(errand.key().clone()));
-        let (mut offset, mut moved_at) = (Offset::ZERO, Instant::now());
-        let began = moved_at;
+        let began = Instant::now();
+        let mut standstill = Standstill::since(began);
         loop {
             let was_sent = errand.was_sent();
             let progress = self.ask(|desk| desk.advance(errand, &mut rand::rng()));
@@ -60,14 +81,7 @@ impl Shared {
             if is_far_enough || progress.status.state.is_final() {
                 return Ok(progress);
             }
-            if progress.status.offset > offset {
-                (offset, moved_at) = (progress.status.offset, Instant::now());
-            } else if moved_at.elapsed() > MAX_STANDSTILL {
-                return Err(Problem::new(
-                    Code::Unavailable,
-                    "The node is not hearing from the log",
-                ));
-            }
+            standstill.check(progress.status.offset)?;
             listener.wait((began.elapsed() / 4).clamp(LOOK_AGAIN, LOOK_AGAIN_WHEN_OLD)).await;
         }
     }
@@ -112,6 +126,30 @@ impl Shared {
                     return Err(Problem::new(Code::Unavailable, what));
                 }
             }
+        }
+    }
+
+    pub async fn cancel_instruction(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+    ) -> Result<InstructionStatus, Problem> {
+        let mut listener = self.signals.listen(Topic::Trade(key.clone()));
+        let (mut sent_until, mut standstill) = (None, Standstill::since(Instant::now()));
+        loop {
+            let asked = self.ask(|desk| Ok((desk.cancel(party, key)?, desk.offset())));
+            let (step, now) =
+                asked.map_err(|it| if sent_until.is_some() { after_send(it) } else { it })?;
+            match step {
+                Cancelling::Done(status) => return Ok(*status),
+                Cancelling::Send(submission) if sent_until.is_none_or(|until| until <= now) => {
+                    sent_until = Some(submission.expires_at);
+                    self.send(submission)?;
+                }
+                Cancelling::Send(_) | Cancelling::AwaitsOutcome => {}
+            }
+            standstill.check(now)?;
+            listener.wait(LOOK_AGAIN).await;
         }
     }
 

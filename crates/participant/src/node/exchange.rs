@@ -88,7 +88,7 @@ impl Calls {
             let what = "Two unanswered calls of an exchange have the same number";
             return Err(api::to_status(Problem::new(Code::InvalidRequest, what)));
         }
-        let caller = match service.admit(claims.clone()) {
+        let caller = match service.give_place(claims.clone()) {
             Ok(caller) => caller,
             Err(problem) => return Ok(Some(answer(number, Err(problem), brief))),
         };

@@ -165,6 +165,10 @@ impl Shared {
         self.serving.read().as_ref().map_or(Ok(()), |serving| serving.link.hears(members))
     }
 
+    pub fn is_silent(&self, member: stream::MemberId) -> bool {
+        self.hears(&[member]).is_err()
+    }
+
     /// The latest time of the log that the node has heard of.
     pub fn log_time(&self) -> Result<Offset, Problem> {
         Ok(self.serving()?.link.log_time())

@@ -1,0 +1,119 @@
+//! Gives the core each batch of the stream, and carries out its effects: votes go to the link, and
+//! waiting calls are woken.
+
+use std::sync::Arc;
+
+use stream::{Batch, Event, StreamError};
+
+use super::Config;
+use super::metrics::{METRICS, Vitals};
+use super::reader::Stop;
+use super::shared::{Serving, Shared};
+use crate::{Fault, Participant};
+
+/// Batches that are waiting are applied as one, up to about this many deliveries.
+const MAX_MERGED_DELIVERIES: usize = 64;
+
+pub async fn feed(
+    config: &Config,
+    mut core: Participant,
+    mut events: stream::Receiver,
+    serving: &Arc<Serving>,
+    shared: &Shared,
+) -> Result<(), Stop> {
+    let (mut is_connected, mut next, mut vitals) = (false, None, Vitals::default());
+    loop {
+        let waiting_for = match (is_connected, core.has_caught_up()) {
+            (false, _) => Some("a sequencer"),
+            (true, false) => Some("the head of the log"),
+            (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
+            (true, true) => None,
+        };
+        shared.report(core.position().offset, waiting_for);
+        shared.report_flush(core.state().flushed_through());
+        vitals.take_if_due(&core, &serving.link, shared);
+        if next.is_some() || !events.is_empty() {
+            // Or the last batch's votes would wait for the whole backlog.
+            tokio::task::yield_now().await;
+        }
+        let event = match next.take() {
+            None => serving.stop.run_until_cancelled(events.recv()).await.flatten(),
+            event => event,
+        };
+        match event {
+            None => return serving.failure.get().map_or(Ok(()), |error| Err(error.clone().into())),
+            Some(Event::Head(head)) => {
+                is_connected = true;
+                core.on_head(head);
+            }
+            Some(Event::Batch(mut batch)) => {
+                next = merge_waiting(&mut batch, &mut events);
+                let is_governed = batch.is_governed();
+                if is_governed {
+                    core.on_keys(commit::read_keys(&config.seed)?)?;
+                }
+                apply(&mut core, &batch, serving, shared)?;
+                if is_governed {
+                    serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
+                }
+            }
+            Some(Event::Disconnected) => is_connected = false,
+            Some(Event::Broken(StreamError::Pruned { through })) => {
+                return Err(Stop::Pruned(through));
+            }
+            Some(Event::Broken(error)) => return Err(Stop::Node(error.into())),
+        }
+    }
+}
+
+/// Returns the event that ended the run of batches, if one did.
+fn merge_waiting(batch: &mut Batch, events: &mut stream::Receiver) -> Option<Event> {
+    while batch.deliveries.len() < MAX_MERGED_DELIVERIES {
+        match events.try_recv().ok()? {
+            Event::Batch(more) => {
+                batch.deliveries.extend(more.deliveries);
+                batch.through = more.through;
+            }
+            other => return Some(other),
+        }
+    }
+    None
+}
+
+fn apply(
+    core: &mut Participant,
+    batch: &Batch,
+    serving: &Arc<Serving>,
+    shared: &Shared,
+) -> Result<(), Fault> {
+    let had_caught_up = core.has_caught_up();
+    if !core.is_pruning()
+        && let Some(pruning) = serving.sweeper.take()
+    {
+        core.prune(pruning);
+    }
+    let effects = core.on_batch(batch)?;
+    for vote in effects.votes {
+        // A vote that cannot be sent costs its trade a timeout, and nothing more.
+        let _ = serving.link.send(vote);
+    }
+    core.follow_up(&mut rand::rng(), |submission, work| {
+        serving.link.admit(&submission, work).is_ok() && serving.link.send(submission).is_ok()
+    })?;
+    for (sender, statement) in effects.statements {
+        serving.reconciliation.deliver(sender, statement);
+    }
+    serving.link.has_read(batch);
+    *serving.context.write() = core.context().clone();
+    if core.has_caught_up() && !had_caught_up {
+        // So a node whose disk is full does not serve for a moment after each attempt.
+        serving.state.flush()?;
+        shared.set_serving(Some(serving.clone()));
+    }
+    shared.signals.raise(&effects.touched);
+    // What it reads again after a start has been counted before.
+    if had_caught_up {
+        METRICS.count_outcomes(&effects.outcomes);
+    }
+    Ok(serving.flusher.keep_up(&serving.state)?)
+}

@@ -1,0 +1,116 @@
+//! The calls that say what became of a party's trades, or where they are.
+
+use std::sync::Arc;
+
+use api::{ReadAt, convert_all, optional, to_status, v1};
+use ledger::{InFlight, Offset, Party, Problem, TradeKey, TradeStatus};
+use seal::Receipt;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::Status;
+
+use super::Caller;
+use super::paging::{PageSizes, page_start, page_token};
+use crate::Desk;
+use crate::node::shared::Shared;
+
+const PAGE_SIZES: PageSizes = PageSizes { default: 100, most: 1000 };
+
+pub type UpdateStream = ReceiverStream<Result<v1::UpdateBatch, Status>>;
+
+pub async fn get_trade(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::GetTradeRequest,
+) -> Result<TradeStatus, Problem> {
+    let party = caller.reading(&body.party)?;
+    let key = trade_key(&party, &body.submitter, &body.trade_id)?;
+    let expires_at = (body.expires_at > 0).then_some(Offset(body.expires_at));
+    shared.reach(Offset(body.min_offset)).await?;
+    let mut status = shared.ask(|desk| desk.status(&party, &key, expires_at))?;
+    if let Some(in_flight) = &mut status.in_flight {
+        mark_the_silent(in_flight, shared);
+    }
+    Ok(status)
+}
+
+pub async fn get_receipt(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::GetReceiptRequest,
+) -> Result<Receipt, Problem> {
+    let party = caller.reading(&body.party)?;
+    let key = trade_key(&party, &body.submitter, &body.trade_id)?;
+    shared.reach(Offset(body.min_offset)).await?;
+    shared.ask(|desk| desk.receipt(&party, &key))
+}
+
+pub async fn list_trades_in_flight(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::ListTradesInFlightRequest,
+) -> Result<v1::ListTradesInFlightResponse, Problem> {
+    let party = caller.reading(&body.party)?;
+    let read = move |desk: &Desk, _| desk.trades_in_flight(&party);
+    let (offset, trades) = shared.read(ReadAt::Latest, read).await?;
+    let trades = trades.into_iter().map(|(key, legs, mut in_flight)| {
+        mark_the_silent(&mut in_flight, shared);
+        v1::TradeInFlight {
+            submitter: key.submitter.to_string(),
+            trade_id: key.id.to_string(),
+            legs: convert_all(legs),
+            in_flight: Some(in_flight.into()),
+        }
+    });
+    Ok(v1::ListTradesInFlightResponse { offset: offset.0, trades: trades.collect() })
+}
+
+pub async fn list_updates(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::ListUpdatesRequest,
+) -> Result<v1::ListUpdatesResponse, Problem> {
+    let (party, from) = (caller.reading(&body.party)?, page_start(&body.page_token)?);
+    let page_size = PAGE_SIZES.choose(body.page_size);
+    let read = move |desk: &Desk, _| desk.updates_backwards(&party, from, page_size);
+    let (offset, (updates, next)) = shared.read(ReadAt::Latest, read).await?;
+    Ok(v1::ListUpdatesResponse {
+        offset: offset.0,
+        updates: convert_all(updates),
+        next_page_token: page_token(next).into(),
+    })
+}
+
+pub async fn follow_updates(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::FollowUpdatesRequest,
+) -> Result<UpdateStream, Problem> {
+    let (party, after) = (caller.reading(&body.party)?, Offset(body.after));
+    shared.ask(|desk| Ok(desk.check_hosts(&party)?))?;
+    let (batches, receiver) = mpsc::channel(1);
+    let shared = shared.clone();
+    tokio::spawn(async move {
+        tokio::select! {
+            Err(problem) = shared.follow(&caller.claims, &party, after, body.allegements, &batches) => {
+                let _ = batches.send(Err(to_status(problem))).await;
+            }
+            () = batches.closed() => {}
+        }
+        drop(caller);
+    });
+    Ok(ReceiverStream::new(receiver))
+}
+
+/// Without a submitter, the trade is the party's own.
+fn trade_key(party: &Party, submitter: &str, trade_id: &str) -> Result<TradeKey, Problem> {
+    let submitter = optional(submitter)?.unwrap_or_else(|| party.clone());
+    Ok(TradeKey { submitter, id: trade_id.parse()? })
+}
+
+/// Attendance is not in the log, so the desk knows nothing of it.
+fn mark_the_silent(in_flight: &mut InFlight, shared: &Shared) {
+    for confirmer in &mut in_flight.confirmers {
+        confirmer.is_silent = shared.is_silent(confirmer.member);
+    }
+}

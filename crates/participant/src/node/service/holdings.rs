@@ -1,0 +1,53 @@
+//! The calls that read what a party holds or has issued.
+
+use std::sync::Arc;
+
+use api::{ReadAt, convert_all, optional, v1};
+use ledger::Problem;
+
+use super::Caller;
+use super::paging::{PageSizes, page_start, page_token};
+use crate::node::shared::Shared;
+use crate::{Cursor, Desk, Holdings};
+
+const PAGE_SIZES: PageSizes = PageSizes { default: 1000, most: 10_000 };
+
+pub async fn get_balances(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::GetBalancesRequest,
+) -> Result<v1::GetBalancesResponse, Problem> {
+    let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
+    let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
+    let read = move |desk: &Desk, at| desk.balances(&holdings, at);
+    let (offset, balances) = shared.read(body.at.into(), read).await?;
+    Ok(v1::GetBalancesResponse { offset: offset.0, balances: convert_all(balances) })
+}
+
+pub async fn list_contracts(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::ListContractsRequest,
+) -> Result<v1::ListContractsResponse, Problem> {
+    let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
+    let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
+    let page_size = PAGE_SIZES.choose(body.page_size);
+    let cursor = page_start::<Cursor>(&body.page_token)?;
+    let at = cursor.as_ref().map_or(body.at.into(), |it| ReadAt::Exactly(it.offset));
+    let read = move |desk: &Desk, at| desk.contracts(&holdings, at, cursor.as_ref(), page_size);
+    let (offset, page) = shared.read(at, read).await?;
+    Ok(v1::ListContractsResponse {
+        offset: offset.0,
+        contracts: convert_all(page.contracts),
+        next_page_token: page_token(page.next).into(),
+    })
+}
+
+pub async fn get_reconciliation(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::GetReconciliationRequest,
+) -> Result<v1::GetReconciliationResponse, Problem> {
+    let comparisons = shared.comparisons(&caller.reading(&body.party)?)?;
+    Ok(v1::GetReconciliationResponse { comparisons: convert_all(comparisons) })
+}

@@ -1,0 +1,38 @@
+//! The calls that change and list mandates.
+
+use std::sync::Arc;
+
+use api::{ReadAt, convert_all, optional, try_convert_all, v1};
+use ledger::Problem;
+
+use super::Caller;
+use super::hand_in::expiry;
+use crate::Desk;
+use crate::node::shared::Shared;
+
+pub async fn set_mandates(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::SetMandatesRequest,
+) -> Result<v1::SetMandatesResponse, Problem> {
+    let grantor = caller.acting_for(&body.grantor)?;
+    let (revoke, grant) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
+    let id = Some(body.change_id).filter(|id| !id.is_empty());
+    let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
+    let prepare = |desk: &Desk| {
+        desk.change_mandates(&grantor, &revoke, &grant, &id, expiry(body.expires_at, desk))
+    };
+    let offset = shared.change_mandates(prepare).await?;
+    Ok(v1::SetMandatesResponse { offset: offset.0 })
+}
+
+pub async fn list_mandates(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::ListMandatesRequest,
+) -> Result<v1::ListMandatesResponse, Problem> {
+    let (grantor, grantee) = (caller.reading(&body.grantor)?, optional(&body.grantee)?);
+    let list = move |desk: &Desk, _| desk.mandates(&grantor, grantee.as_ref());
+    let (offset, mandates) = shared.read(ReadAt::Latest, list).await?;
+    Ok(v1::ListMandatesResponse { offset: offset.0, mandates: convert_all(mandates) })
+}
