@@ -12,8 +12,9 @@ use std::time::Duration;
 use client::{Client, Holdings, Profile, ReadAt};
 use ledger::{Amount, Code, Instrument, Offset, Party, Problem};
 
-use crate::commands::block_on;
+use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
+use crate::process::block_on;
 
 /// Who is calling, and which node.
 #[derive(clap::Args)]
@@ -22,9 +23,8 @@ pub struct Caller {
     /// The party to speak for. Without --profile, its profile is DIR/clients/PARTY.toml
     #[arg(long = "as", env = "HARBOURLINE_AS", value_name = "PARTY")]
     party: Option<Party>,
-    /// The cluster's folder
-    #[arg(long, env = "HARBOURLINE_DIR", default_value = crate::commands::DEFAULT_DIR)]
-    dir: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterDir,
     /// A client profile: the node's addresses, a token and a sealing key
     #[arg(long, env = "HARBOURLINE_PROFILE", value_name = "FILE")]
     profile: Option<PathBuf>,
@@ -69,9 +69,10 @@ impl Caller {
                 return Err(Problem::new(Code::InvalidRequest, missing).into());
             }
         };
-        let file = self.dir.join("clients").join(format!("{party}.toml"));
-        if !file.exists() && cluster::Cluster::load(&self.dir)?.host_of(party.as_str()).is_none() {
-            let unknown = format!("The cluster in {} has no party {party}", self.dir.display());
+        let file = self.cluster.dir.join("clients").join(format!("{party}.toml"));
+        if !file.exists() && self.cluster.load()?.host_of(party.as_str()).is_none() {
+            let unknown =
+                format!("The cluster in {} has no party {party}", self.cluster.dir.display());
             return Err(Problem::new(Code::UnknownParty, unknown).into());
         }
         Ok(Profile::load(file)?)

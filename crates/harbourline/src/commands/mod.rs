@@ -1,76 +1,67 @@
-//! One module for each subcommand, with its `Arguments` and
-//! `fn run(Arguments, Output) -> Result<ExitCode, Failure>`.
+//! The subcommands, in a folder for each heading of `--help`. Each has a module of its own, with its
+//! `Arguments` and `fn run(Arguments, Output) -> Result<ExitCode, Failure>`.
 
-pub mod apply;
-pub mod audit;
-pub mod balances;
-pub mod bench;
-pub mod consortium;
-pub mod contracts;
-pub mod coordinate;
-pub mod demo;
-pub mod down;
-pub mod env;
-pub mod found;
-pub mod govern;
-pub mod impact;
-pub mod init;
-pub mod instruct;
-pub mod instructions;
-pub mod issue;
-pub mod mandate;
-pub mod new_keys;
-pub mod node;
-pub mod plot;
-pub mod public_keys;
-pub mod receipt;
-pub mod reconciliation;
-pub mod redeem;
-pub mod registry;
-pub mod replay;
-pub mod run;
-pub mod simulate;
-pub mod status;
-pub mod submit;
-pub mod targets;
-pub mod token;
-pub mod trace;
-pub mod trade;
-pub mod up;
-pub mod updates;
-pub mod verify;
+mod governing;
+mod measuring;
+mod reading;
+mod running;
+mod trading;
 
-use std::path::PathBuf;
+use std::process::ExitCode;
 
-use cluster::{Cluster, ClusterError};
+use clap::Subcommand;
+use clap::builder::{StyledStr, Styles};
 
 use crate::failure::Failure;
+use crate::output::Output;
 
-/// Runs a command that only waits for others. One that does real work builds its own runtime.
-pub fn block_on<T>(command: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(Failure::no_runtime)?.block_on(command)
+#[derive(Subcommand)]
+pub enum Command {
+    #[command(flatten)]
+    Running(running::Command),
+    #[command(flatten)]
+    Governing(governing::Command),
+    #[command(flatten)]
+    Trading(trading::Command),
+    #[command(flatten)]
+    Reading(reading::Command),
+    #[command(flatten)]
+    Measuring(measuring::Command),
 }
 
-pub const DEFAULT_DIR: &str = "harbourline-data";
-
-/// The folder of a whole cluster, for the commands that run one.
-#[derive(clap::Args)]
-pub struct ClusterDir {
-    /// The cluster's folder
-    #[arg(long, env = "HARBOURLINE_DIR", default_value = DEFAULT_DIR)]
-    pub dir: PathBuf,
-}
-
-impl ClusterDir {
-    pub fn load(&self) -> Result<Cluster, ClusterError> {
-        Cluster::load(&self.dir)
+impl Command {
+    pub fn run(self, output: Output) -> Result<ExitCode, Failure> {
+        match self {
+            Self::Running(command) => command.run(output),
+            Self::Governing(command) => command.run(output),
+            Self::Trading(command) => command.run(output),
+            Self::Reading(command) => command.run(output),
+            Self::Measuring(command) => command.run(output),
+        }
     }
 }
 
-/// Nodes run the same build as the command that starts them.
-pub fn this_binary() -> Result<PathBuf, Failure> {
-    std::env::current_exe().map_err(|error| {
-        Failure::new("IO_FAILED", format!("Cannot find this program: {error}. Mount /proc."))
-    })
+/// The program's `--help`, with the commands under headings, which clap has only for options.
+pub fn help_template() -> StyledStr {
+    let header = *Styles::default().get_header();
+    let groups = [
+        ("Running nodes", listing::<running::Command>()),
+        ("Changing the consortium", listing::<governing::Command>()),
+        ("Trading", listing::<trading::Command>()),
+        ("Reading and proving", listing::<reading::Command>()),
+        ("Measuring and checking", listing::<measuring::Command>()),
+    ];
+    let groups =
+        groups.map(|(heading, listing)| format!("{header}{heading}:{header:#}\n{listing}\n"));
+    let (top, groups) = ("{about}\n\n{usage-heading} {usage}", groups.concat());
+    format!("{top}\n\n{groups}{header}Options:{header:#}\n{{options}}").into()
+}
+
+fn listing<Group: Subcommand>() -> String {
+    let literal = *Styles::default().get_literal();
+    let line = |command: &clap::Command| {
+        let (name, about) = (command.get_name(), command.get_about().cloned().unwrap_or_default());
+        format!("  {literal}{name:15}{literal:#} {about}\n")
+    };
+    Group::augment_subcommands(clap::Command::default()).get_subcommands().map(line).collect()
 }

@@ -16,9 +16,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::powers::Powers;
 use self::server::Server;
-use super::{ClusterDir, block_on, this_binary};
+use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::Output;
+use crate::process::{block_on, this_binary};
 
 #[derive(clap::Args)]
 #[command(

@@ -61,9 +61,11 @@ pub fn replay(
     let replay = || {
         let venue = match cluster {
             Some(file) => Venue::Running { file },
-            None => {
-                Venue::Own { binary: super::this_binary()?, sequencers, history_seconds: history }
-            }
+            None => Venue::Own {
+                binary: crate::process::this_binary()?,
+                sequencers,
+                history_seconds: history,
+            },
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();

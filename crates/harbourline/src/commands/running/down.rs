@@ -4,9 +4,10 @@ use std::process::ExitCode;
 
 use serde_json::json;
 
-use super::{ClusterDir, block_on};
+use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::Output;
+use crate::process::block_on;
 
 #[derive(clap::Args)]
 pub struct Arguments {

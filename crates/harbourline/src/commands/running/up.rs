@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use super::{ClusterDir, block_on, this_binary};
+use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::Output;
+use crate::process::{block_on, this_binary};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -1,33 +1,9 @@
-//! `harbourline node`: runs one node, in the foreground.
+//! The options that say what a node logs, and in which form.
 
 use std::io::{self, IsTerminal};
-use std::path::PathBuf;
-use std::process::ExitCode;
 
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
-
-use crate::failure::Failure;
-use crate::output::Output;
-
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// The node's configuration, such as harbourline-data/nodes/sequencer-0/node.toml
-    file: PathBuf,
-
-    #[command(flatten)]
-    logging: Logging,
-
-    /// End when this process, the node's parent, ends
-    #[arg(long, value_name = "PID")]
-    owner: Option<u32>,
-}
-
-pub fn run(arguments: Arguments, _: Output) -> Result<ExitCode, Failure> {
-    arguments.logging.start();
-    cluster::run_node(&arguments.file, arguments.owner)?;
-    Ok(ExitCode::SUCCESS)
-}
 
 #[derive(clap::Args)]
 pub struct Logging {

@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use cluster::Bundle;
 use serde_json::json;
 
-use super::block_on;
 use crate::failure::Failure;
 use crate::output::Output;
+use crate::process::block_on;
 
 #[derive(clap::Args)]
 pub struct Arguments {

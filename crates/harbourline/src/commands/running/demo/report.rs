@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::evidence::{Evidence, Holds, Part};
 use super::story::{BOND, BUYER, CASH, CASH_ISSUER, OUTSIDER, REGISTRAR, SELLER, Settled};
 use crate::calls::render::leg_json;
-use crate::commands::DEFAULT_DIR;
+use crate::cluster_dir::DEFAULT_DIR;
 
 pub fn welcome(address: &str) -> String {
     format!(

@@ -5,10 +5,10 @@ use std::process::ExitCode;
 
 use cluster::Bundle;
 
-use super::node::Logging;
-use super::{block_on, this_binary};
 use crate::failure::Failure;
+use crate::logging::Logging;
 use crate::output::Output;
+use crate::process::{block_on, this_binary};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -7,10 +7,11 @@ use cluster::{Cluster, NodeStatus, Role};
 use serde::Serialize;
 use serde_json::json;
 
-use super::{ClusterDir, block_on};
 use crate::calls::render::align_right;
+use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::{Output, table};
+use crate::process::block_on;
 
 /// From here on, the leader counts a member as silent.
 const FAR_BEHIND_MS: u64 = 1000;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use cluster::Consortium;
 use serde_json::json;
 
-use super::ClusterDir;
+use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::Output;
 

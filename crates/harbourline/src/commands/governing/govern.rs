@@ -8,9 +8,10 @@ use cluster::{Address, Application, ClusterError, Endpoint, Governance, Made, Ne
 use ledger::{Instrument, InstrumentKind, Party};
 use serde_json::json;
 
-use super::{ClusterDir, block_on, this_binary};
+use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::Output;
+use crate::process::{block_on, this_binary};
 
 #[derive(clap::Args)]
 #[command(after_help = "\

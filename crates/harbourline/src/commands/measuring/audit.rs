@@ -13,9 +13,10 @@ use workload::audit::{self, Source, Tally};
 use workload::trace::{Peak, Trace, TradeIndex};
 
 use super::replay::COULD_NOT_RUN;
-use super::{ClusterDir, block_on};
+use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::Output;
+use crate::process::block_on;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -1,0 +1,46 @@
+//! Handing orders to a party's own node.
+
+mod coordinate;
+mod instruct;
+mod instructions;
+mod issue;
+mod mandate;
+mod redeem;
+mod submit;
+
+use std::process::ExitCode;
+
+use crate::failure::Failure;
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Hand in a whole trade
+    Submit(submit::Arguments),
+    /// Create cash, bonds or fund units
+    Issue(issue::Arguments),
+    /// Hand holdings back to their issuer
+    Redeem(redeem::Arguments),
+    /// Tell your node your own side of a trade that nobody sees whole
+    Instruct(instruct::Arguments),
+    /// Submit a trade once all of its sides have instructed
+    Coordinate(coordinate::Arguments),
+    /// List, show or cancel instructions, and see what each is waiting for
+    Instructions(instructions::Arguments),
+    /// Grant, revoke or list another party's right to submit your trades
+    Mandate(mandate::Arguments),
+}
+
+impl Command {
+    pub fn run(self, output: Output) -> Result<ExitCode, Failure> {
+        match self {
+            Self::Submit(arguments) => submit::run(arguments, output),
+            Self::Issue(arguments) => issue::run(arguments, output),
+            Self::Redeem(arguments) => redeem::run(arguments, output),
+            Self::Instruct(arguments) => instruct::run(arguments, output),
+            Self::Coordinate(arguments) => coordinate::run(arguments, output),
+            Self::Instructions(arguments) => instructions::run(arguments, output),
+            Self::Mandate(arguments) => mandate::run(arguments, output),
+        }
+    }
+}
