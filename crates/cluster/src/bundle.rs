@@ -15,11 +15,8 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use crate::files::{self, Readers};
-use crate::layout::CLUSTER_FILE;
+use crate::layout::{CLUSTER_FILE, OWNER_FILE};
 use crate::{Cluster, ClusterError, Node, Role};
-
-/// In a data folder, or governance's: the id of the cluster whose it is.
-pub(crate) const OWNER_FILE: &str = "cluster.id";
 
 /// Deals the nodes of a cluster that has just been made out to its machines.
 pub(crate) fn split(cluster: &Cluster) -> Result<(), ClusterError> {
@@ -28,7 +25,7 @@ pub(crate) fn split(cluster: &Cluster) -> Result<(), ClusterError> {
         rename(&cluster.data_dir(name), &cluster.founding_dir().join(name))?;
     }
     for machine in &cluster.machines {
-        describe(cluster, &machine.name)?;
+        refresh(cluster, &machine.name)?;
     }
     deal_out(cluster, &Vec::from_iter(&cluster.nodes))?;
     let objects = cluster.objects_dir();
@@ -53,7 +50,7 @@ pub(crate) fn deal_out(cluster: &Cluster, nodes: &[&Node]) -> Result<(), Cluster
 }
 
 /// Makes a machine's bundle if there is none, and gives it the cluster's file as it is now.
-pub(crate) fn describe(cluster: &Cluster, machine: &str) -> Result<(), ClusterError> {
+pub(crate) fn refresh(cluster: &Cluster, machine: &str) -> Result<(), ClusterError> {
     let dir = cluster.bundle_dir(machine);
     files::create_folder(&dir.join("nodes"))?;
     let bundle = Cluster { dir, this_machine: Some(machine.to_owned()), ..cluster.clone() };
@@ -81,7 +78,7 @@ impl Bundle {
     /// Makes `data` the folder of this machine's nodes, if it is not yet, and returns it as a cluster.
     /// With `logs`, each node's log is kept there.
     pub fn unpack(&self, data: &Path, logs: Option<&Path>) -> Result<Cluster, ClusterError> {
-        let (bundle, dir) = (&self.0, absolute(data)?);
+        let (bundle, dir) = (&self.0, files::absolute(data)?);
         if dir == bundle.dir {
             return Err(ClusterError::config("the bundle holds no data. Name another folder."));
         }
@@ -98,7 +95,7 @@ impl Bundle {
             link(&bundle.node_dir(name).join("keys"), &home.node_dir(name).join("keys"))?;
             if let Some(logs) = logs {
                 files::create_folder(logs)?;
-                link(&absolute(logs)?.join(format!("{name}.log")), &home.log_file(name))?;
+                link(&files::absolute(logs)?.join(format!("{name}.log")), &home.log_file(name))?;
             }
             // A node syncs what it puts in its directory, but not the way there.
             home.node_dir(name).ancestors().take(4).try_for_each(files::sync)?;
@@ -110,10 +107,7 @@ impl Bundle {
     fn claim(&self, data: &Path) -> Result<(), ClusterError> {
         let file = data.join(OWNER_FILE);
         if !file.exists() {
-            let draft = file.with_extension("new");
-            fs::write(&draft, &self.0.id).map_err(ClusterError::io("write", &draft))?;
-            files::sync(&draft)?;
-            fs::rename(&draft, &file).map_err(ClusterError::io("write", &file))?;
+            files::replace(&file, &self.0.id, Readers::Anyone)?;
         }
         self.check_owner(data)
     }
@@ -169,10 +163,6 @@ impl Bundle {
         }
         Ok(nodes.iter().map(|node| node.name.clone()).collect())
     }
-}
-
-fn absolute(path: &Path) -> Result<PathBuf, ClusterError> {
-    std::path::absolute(path).map_err(ClusterError::io("find", path))
 }
 
 fn list(folder: &Path) -> Result<Vec<PathBuf>, ClusterError> {

@@ -17,6 +17,10 @@ pub(crate) enum Readers {
     Owner = 0o600,
 }
 
+pub(crate) fn absolute(path: &Path) -> Result<PathBuf, ClusterError> {
+    std::path::absolute(path).map_err(ClusterError::io("find", path))
+}
+
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterError> {
     let text = fs::read_to_string(path).map_err(|error| {
         ClusterError::config(format!("cannot read {}: {error}. Check the path.", path.display()))
@@ -48,9 +52,7 @@ pub(crate) fn create(path: &Path, content: &str, readers: Readers) -> Result<(),
 /// Whole or not at all, for a reader at any moment and after a loss of power.
 pub(crate) fn replace(path: &Path, content: &str, readers: Readers) -> Result<(), ClusterError> {
     // A data folder links to its bundle's files, and must go on doing so.
-    let path = &fs::canonicalize(path)
-        .or_else(|_| std::path::absolute(path))
-        .map_err(ClusterError::io("find", path))?;
+    let path = &fs::canonicalize(path).or_else(|_| absolute(path))?;
     let draft = path.with_added_extension("new");
     let _ = fs::remove_file(&draft);
     create(&draft, content, readers)?;

@@ -18,14 +18,10 @@ use stream::Event;
 
 pub use self::admission::Application;
 pub use self::rotation::{NewKeys, new_keys};
-use crate::bundle::OWNER_FILE;
 use crate::files::{self, Readers};
-use crate::layout::{CLUSTER_FILE, NODE_FILE};
-use crate::supervisor::POLL_INTERVAL;
+use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, NODE_FILE, OWNER_FILE};
+use crate::processes::POLL_INTERVAL;
 use crate::{Cluster, ClusterError, Consortium, InstrumentPlan, Role};
-
-/// In the governance folder: the consortium as `init` made it, with every change since.
-pub(crate) const CONSORTIUM_FILE: &str = "consortium.toml";
 
 /// For the log to take a change. It covers two sends that expire, and an election.
 const PATIENCE: Duration = Duration::from_secs(30);

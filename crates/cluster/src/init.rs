@@ -1,11 +1,16 @@
-//! Founding a consortium: every key, every configuration file and the first entries of the log.
+//! Making a cluster's folder: every key, every configuration file and the first entries of the log.
+
+mod provision;
+pub(crate) mod secrets;
 
 use std::fs;
 use std::path::Path;
 
+pub(crate) use self::provision::Provisioner;
 use crate::files::{self, Readers};
 use crate::layout::CLUSTER_FILE;
-use crate::{Cluster, ClusterError, Consortium, Participant, bundle, founding, pid_file};
+use crate::processes::pid_file;
+use crate::{Cluster, ClusterError, Consortium, bundle};
 
 /// All that `init` makes beside the cluster file. Other things may share the folder.
 const FOLDERS: [&str; 6] = ["nodes", "clients", "governance", "objects", "machines", "founding"];
@@ -43,7 +48,7 @@ fn erase(cluster: &Cluster) -> Result<(), ClusterError> {
 
 fn create(consortium: &Consortium, dir: &Path, disposable: bool) -> Result<Cluster, ClusterError> {
     let consortium = &consortium.clone().checked()?;
-    let dir = std::path::absolute(dir).map_err(ClusterError::io("find", dir))?;
+    let dir = files::absolute(dir)?;
     let cluster_file = dir.join(CLUSTER_FILE);
     let folders = FOLDERS.map(|name| dir.join(name));
     if let Some(existing) = folders.iter().chain([&cluster_file]).find(|path| path.exists()) {
@@ -57,8 +62,8 @@ fn create(consortium: &Consortium, dir: &Path, disposable: bool) -> Result<Clust
     // Of two that race, only one makes the first folder, and only that one may clean up.
     fs::create_dir(&folders[0]).map_err(ClusterError::io("create", &folders[0]))?;
 
-    let cluster = describe(consortium, &dir, disposable);
-    let made = founding::found(consortium, &cluster)
+    let cluster = Cluster::of(consortium, &dir, disposable);
+    let made = provision::all_nodes(consortium, &cluster)
         .and_then(|()| if cluster.machines.is_empty() { Ok(()) } else { bundle::split(&cluster) })
         .and_then(|()| {
             files::sync_trees(&Vec::from_iter(folders.iter().filter(|it| it.exists()).cloned()))
@@ -73,21 +78,4 @@ fn create(consortium: &Consortium, dir: &Path, disposable: bool) -> Result<Clust
         folders.iter().for_each(|folder| drop(fs::remove_dir_all(folder)));
     }
     made.map(|()| cluster)
-}
-
-pub(crate) fn describe(consortium: &Consortium, dir: &Path, disposable: bool) -> Cluster {
-    let participants = consortium.participants.iter();
-    Cluster {
-        dir: dir.to_owned(),
-        disposable,
-        id: format!("{:016x}", rand::random::<u64>()),
-        this_machine: None,
-        machines: consortium.machines.clone(),
-        decision_timeout_ms: consortium.decision_timeout_ms,
-        nodes: consortium.nodes(),
-        participants: participants
-            .map(|plan| Participant { name: plan.name.clone(), parties: plan.parties.clone() })
-            .collect(),
-        instruments: consortium.instruments.clone(),
-    }
 }

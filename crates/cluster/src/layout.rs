@@ -21,10 +21,14 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterError, Consortium, InstrumentPlan, Machine, files, init};
+use crate::{ClusterError, Consortium, InstrumentPlan, Machine, files};
 
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
 pub(crate) const NODE_FILE: &str = "node.toml";
+/// In a data folder, or governance's: the id of the cluster whose it is.
+pub(crate) const OWNER_FILE: &str = "cluster.id";
+/// In the governance folder: the consortium as `init` made it, with every change since.
+pub(crate) const CONSORTIUM_FILE: &str = "consortium.toml";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -99,6 +103,24 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Writes nothing.
+    pub(crate) fn of(consortium: &Consortium, dir: &Path, disposable: bool) -> Self {
+        let participants = consortium.participants.iter();
+        Self {
+            dir: dir.to_owned(),
+            disposable,
+            id: format!("{:016x}", rand::random::<u64>()),
+            this_machine: None,
+            machines: consortium.machines.clone(),
+            decision_timeout_ms: consortium.decision_timeout_ms,
+            nodes: consortium.nodes(),
+            participants: participants
+                .map(|plan| Participant { name: plan.name.clone(), parties: plan.parties.clone() })
+                .collect(),
+            instruments: consortium.instruments.clone(),
+        }
+    }
+
     /// Takes `cluster.toml`, or the folder that holds it.
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
         let file = if path.is_file() { path.to_owned() } else { path.join(CLUSTER_FILE) };
@@ -109,14 +131,14 @@ impl Cluster {
             );
             return Err(ClusterError::new("NO_CLUSTER", message));
         }
-        let mut dir = std::path::absolute(&file).map_err(ClusterError::io("find", &file))?;
+        let mut dir = files::absolute(&file)?;
         dir.pop();
         Ok(Self { dir, ..files::read_toml(&file)? })
     }
 
     /// The same cluster, with the nodes, parties and instruments of `consortium`.
     pub(crate) fn as_in(&self, consortium: &Consortium) -> Self {
-        Self { id: self.id.clone(), ..init::describe(consortium, &self.dir, self.disposable) }
+        Self { id: self.id.clone(), ..Self::of(consortium, &self.dir, self.disposable) }
     }
 
     pub fn dir(&self) -> &Path {

@@ -12,9 +12,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::ClusterError;
 use crate::node_file::{NodeFile, RoleConfig};
-use crate::pid_file::PidFile;
+use crate::processes::pid_file::PidFile;
+use crate::{ClusterError, files};
 
 /// Started only when needed. Tokio's own bound, 512, is too many for a thousand nodes on a machine.
 const MAX_BLOCKING_THREADS: usize = 32;
@@ -28,7 +28,7 @@ pub fn run_node(file: &Path, owner: Option<u32>) -> Result<(), ClusterError> {
     owner.map(die_with).transpose()?;
     raise_open_files_limit();
 
-    let file = std::path::absolute(file).map_err(ClusterError::io("find", file))?;
+    let file = files::absolute(file)?;
     let node = NodeFile::load(&file)?;
     // Every relative path in the file is relative to the file.
     let folder = file.parent().unwrap_or(&file);
@@ -53,8 +53,7 @@ fn runtime(threads: NonZero<usize>) -> std::io::Result<Runtime> {
 }
 
 async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), ClusterError> {
-    let mut terminate = signal(SignalKind::terminate()).map_err(out_of_resources)?;
-    let mut interrupt = signal(SignalKind::interrupt()).map_err(out_of_resources)?;
+    let stop_signal = stop_signal()?;
     // With a handler, a limit on the size of files fails a write as a full disk does, and kills nobody.
     let _file_too_large =
         signal(SignalKind::from_raw(nix::libc::SIGXFSZ)).map_err(out_of_resources)?;
@@ -76,10 +75,7 @@ async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), Clu
         }
     };
     let told_to_stop = async {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
+        stop_signal.await;
         tracing::info!("stopping");
         stop.cancel();
         tokio::time::sleep(STOP_GRACE).await;
@@ -89,6 +85,18 @@ async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), Clu
         ended = role => Ok(ended?),
         () = told_to_stop => Ok(()),
     }
+}
+
+/// Catches SIGTERM and SIGINT from now on, and not only once it is awaited.
+pub(crate) fn stop_signal() -> Result<impl Future<Output = ()>, ClusterError> {
+    let mut terminate = signal(SignalKind::terminate()).map_err(out_of_resources)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(out_of_resources)?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
 }
 
 /// A node with one thread dead would go on answering health checks and never vote again. The
@@ -120,7 +128,7 @@ fn die_with(owner: u32) -> Result<(), ClusterError> {
         while std::os::unix::process::parent_id() == owner {
             std::thread::sleep(Duration::from_millis(200));
         }
-        crate::process::send(std::process::id(), nix::sys::signal::Signal::SIGKILL);
+        crate::processes::send(std::process::id(), nix::sys::signal::Signal::SIGKILL);
     });
     Ok(())
 }
@@ -134,7 +142,7 @@ fn raise_open_files_limit() {
     }
 }
 
-pub(crate) fn out_of_resources(error: std::io::Error) -> ClusterError {
+fn out_of_resources(error: std::io::Error) -> ClusterError {
     let message = format!("cannot start: {error}. Raise the limits on threads and open files.");
     ClusterError::new("OUT_OF_RESOURCES", message).retryable()
 }

@@ -43,9 +43,7 @@ impl RoleConfig {
             Self::Objects(config) => Some(config.data_dir.clone()),
         }
     }
-}
 
-impl RoleConfig {
     /// Where the node dials each sequencer replica, if it does.
     pub(crate) fn sequencers(&mut self) -> Option<&mut Vec<String>> {
         match self {

@@ -7,8 +7,8 @@ use client::Profile;
 use ledger::Party;
 
 use crate::files::{self, Readers};
+use crate::init::secrets::TOKEN_LIFETIME;
 use crate::node_file::{NodeFile, RoleConfig};
-use crate::secrets::TOKEN_LIFETIME;
 use crate::{Cluster, ClusterError};
 
 /// The token holds at both replicas of the participant that `node_file` describes, and nowhere else.

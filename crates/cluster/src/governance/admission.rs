@@ -11,13 +11,13 @@ use shell::Authority;
 use stream::MemberId;
 
 use super::{Governance, Made};
+use crate::consortium::Loopback;
 use crate::files::{self, Readers};
-use crate::founding::Founding;
-use crate::loopback::Loopback;
-use crate::secrets::{self, PublicHalf};
+use crate::init::Provisioner;
+use crate::init::secrets::{self, PublicHalf};
 use crate::{
-    ClusterError, Consortium, Machine, NodeFile, ParticipantPlan, ReplicaPlan, RoleConfig, bundle,
-    init,
+    Cluster, ClusterError, Consortium, Machine, NodeFile, ParticipantPlan, ReplicaPlan, RoleConfig,
+    bundle,
 };
 
 /// Who would join, and on which machines, written as in the consortium's file.
@@ -44,7 +44,7 @@ impl Application {
         let (machines, participants) = (applicant.machines.clone(), applicant.participant.to_vec());
         let alone = Consortium { machines, participants, ..Consortium::empty() }.checked_apart()?;
         fs::create_dir(dir).map_err(ClusterError::io("create", dir))?;
-        let cluster = init::describe(&alone, dir, false);
+        let cluster = Cluster::of(&alone, dir, false);
         let public =
             secrets::write(&cluster, &alone.participants[0], &Seed::random(&mut rand::rng()))?;
         bundle::deal_out(&cluster, &Vec::from_iter(&cluster.nodes))?;
@@ -179,10 +179,10 @@ impl Governance {
         let plan = next.participants.last().expect("the newcomer is the last");
         let authority =
             Authority::load(&folder.join("authority.pem"), &folder.join("authority.key"))?;
-        let founding = Founding::new(&next, &cluster, authority, self.keys.public());
-        founding.write_participant(member, plan, public)?;
+        let provisioner = Provisioner::new(&next, &cluster, authority, self.keys.public());
+        provisioner.write_participant(member, plan, public)?;
         if let Some(server) = object_server(&next, member) {
-            add_tenants(&self.node_file(&server)?, &plan.name, founding.into_tenants())?;
+            add_tenants(&self.node_file(&server)?, &plan.name, provisioner.into_tenants())?;
         }
         let nodes = Vec::from_iter(cluster.replicas_of(&plan.name));
         if !cluster.machines.is_empty() {
@@ -190,7 +190,7 @@ impl Governance {
             nodes
                 .iter()
                 .flat_map(|it| &it.machine)
-                .try_for_each(|it| bundle::describe(&cluster, it))?;
+                .try_for_each(|it| bundle::refresh(&cluster, it))?;
         }
         files::sync_trees(&Vec::from_iter(nodes.iter().map(|it| cluster.node_dir_anywhere(it))))?;
         self.record(next)

@@ -52,7 +52,7 @@ impl Governance {
             file.save(&path)?;
         }
         self.record(next)?;
-        node.machine.iter().try_for_each(|machine| bundle::describe(&self.cluster, machine))?;
+        node.machine.iter().try_for_each(|machine| bundle::refresh(&self.cluster, machine))?;
         Ok(Made { offset, to_start: vec![node.name], ..Made::default() })
     }
 

@@ -31,7 +31,7 @@ pub fn run(
     logging.start();
     let cluster = Bundle::load(&bundle)?.unpack(&data, logs.as_deref())?;
     block_on(async {
-        Ok(cluster::serve(&this_binary()?, cluster, &logging.environment()).await?)
+        Ok(cluster::run_machine(&this_binary()?, cluster, &logging.environment()).await?)
     })?;
     Ok(ExitCode::SUCCESS)
 }

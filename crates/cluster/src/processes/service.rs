@@ -4,9 +4,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use shell::DataDir;
-use tokio::signal::unix::{SignalKind, signal};
 
-use crate::node::out_of_resources;
+use crate::node::stop_signal;
 use crate::{Cluster, ClusterError, Supervisor};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -16,20 +15,18 @@ const LONGEST_DELAY: Duration = Duration::from_secs(10);
 
 /// Runs this machine's nodes until SIGTERM or SIGINT. It waits for no other machine, as each node
 /// waits by itself for what it needs. No node outlives this process, however it ends.
-pub async fn serve(
+pub async fn run_machine(
     binary: &Path,
     cluster: Cluster,
     environment: &[(&str, &str)],
 ) -> Result<(), ClusterError> {
     let _alone = DataDir::lock(cluster.dir())?;
-    let mut terminate = signal(SignalKind::terminate()).map_err(out_of_resources)?;
-    let mut interrupt = signal(SignalKind::interrupt()).map_err(out_of_resources)?;
+    let told_to_stop = stop_signal()?;
     let mut supervisor = Supervisor::new(binary, cluster);
     supervisor.set_environment(environment.iter().copied());
     let nodes = supervisor.cluster().nodes_here().map(|node| keep_running(&supervisor, &node.name));
     tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+        () = told_to_stop => {}
         // A machine that has no nodes has nothing to keep, and still waits to be stopped.
         () = async { futures::future::join_all(nodes).await; std::future::pending().await } => {}
     }

@@ -11,14 +11,9 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::Signal;
 use shell::health;
 
-use crate::process::{Launcher, Lifetime, Process};
-use crate::{Cluster, ClusterError, Node, Role, pid_file};
-
-/// Enough for a thousand nodes that start at once on a busy machine.
-pub const START_PATIENCE: Duration = Duration::from_secs(180);
-/// After this, a node that was asked to stop is killed, which loses nothing.
-pub(crate) const STOP_PATIENCE: Duration = Duration::from_secs(15);
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
+use super::child::{Launcher, Lifetime, Process};
+use super::{POLL_INTERVAL, START_PATIENCE, STOP_PATIENCE, pid_file};
+use crate::{Cluster, ClusterError, Node, Role};
 
 /// Every method takes `&self`, so that faults can overlap. Nodes go by their [`Node::name`].
 pub struct Supervisor {

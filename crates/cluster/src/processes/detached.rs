@@ -7,9 +7,9 @@ use futures::{StreamExt, TryStreamExt};
 use nix::sys::signal::Signal;
 use shell::{Health, health};
 
-use crate::process::{self, Lifetime};
-use crate::supervisor::{POLL_INTERVAL, START_PATIENCE, STOP_PATIENCE};
-use crate::{Cluster, ClusterError, Node, Role, Supervisor, pid_file};
+use super::child::Lifetime;
+use super::{POLL_INTERVAL, START_PATIENCE, STOP_PATIENCE, pid_file, send};
+use crate::{Cluster, ClusterError, Node, Role, Supervisor};
 
 /// Well within the usual limit of 1,024 open files.
 const CONCURRENT_PROBES: usize = 128;
@@ -71,8 +71,8 @@ async fn stop(cluster: &Cluster, nodes: Vec<&Node>) -> Result<usize, ClusterErro
     let count = left.len();
     for signal in [Signal::SIGTERM, Signal::SIGKILL] {
         for (_, pid) in &left {
-            process::send(*pid, signal);
-            process::send(*pid, Signal::SIGCONT);
+            send(*pid, signal);
+            send(*pid, Signal::SIGCONT);
         }
         let deadline = Instant::now() + STOP_PATIENCE;
         while !left.is_empty() && Instant::now() < deadline {

@@ -1,4 +1,4 @@
-//! A new consortium's secrets, and which of them goes where.
+//! Each node's keys, certificates and configuration, and which secret goes where.
 //!
 //! A node's folder gets that node's secrets and nobody else's. A participant's sealing key goes to
 //! its clients' profiles and to no node, and the authority's and governance keys to no node either.
@@ -15,11 +15,10 @@ use seal::{Directory, Listing, Registry};
 use shell::{Authority, Credentials, Identity, ObjectStoreConfig, TlsFiles, TlsKey, TlsPublicKey};
 use stream::{MemberId, Timestamp};
 
-use crate::bundle::OWNER_FILE;
+use super::secrets::{self, PublicHalf};
 use crate::files::{self, Readers};
-use crate::governance::CONSORTIUM_FILE;
+use crate::layout::{CONSORTIUM_FILE, OWNER_FILE};
 use crate::node_file::{NodeFile, RoleConfig};
-use crate::secrets::{self, PublicHalf};
 use crate::{Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, Role};
 
 /// Every member's traffic passes through a server, while a thousand members may share a machine.
@@ -29,19 +28,19 @@ const MEMBER_THREADS: NonZero<usize> = NonZero::new(1).unwrap();
 const ARCHIVE: &str = "archive";
 const BACKUPS: &str = "backups";
 
-pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), ClusterError> {
+pub(super) fn all_nodes(consortium: &Consortium, cluster: &Cluster) -> Result<(), ClusterError> {
     let governance = Seed::random(&mut rand::rng());
     let governance_keys = SecretKeys::derive(&governance);
-    let founding =
-        Founding::new(consortium, cluster, Authority::generate()?, governance_keys.public());
-    founding.write_governance(&governance)?;
+    let provisioner =
+        Provisioner::new(consortium, cluster, Authority::generate()?, governance_keys.public());
+    provisioner.write_governance(&governance)?;
 
-    let mut members = BTreeMap::from([(MemberId::MEDIATOR, founding.write_mediators(consortium)?)]);
+    let mut members = BTreeMap::from([(MemberId::MEDIATOR, provisioner.write_mediators()?)]);
     let mut directory = Directory::default();
     let ids = (MemberId::FIRST_PARTICIPANT.0..=u16::MAX).map(MemberId);
     for (id, plan) in ids.zip(&consortium.participants) {
         let public = secrets::write(cluster, plan, &Seed::random(&mut rand::rng()))?;
-        founding.write_participant(id, plan, &public)?;
+        provisioner.write_participant(id, plan, &public)?;
         members.insert(id, Member { name: plan.name.clone(), keys: public.keys });
         directory.parties.extend(plan.parsed_parties()?.into_iter().map(|party| (party, id)));
     }
@@ -52,12 +51,13 @@ pub(crate) fn found(consortium: &Consortium, cluster: &Cluster) -> Result<(), Cl
     let decision_timeout = Duration::from_millis(consortium.decision_timeout_ms.into());
     let registry =
         Registry { roster: Roster { decision_timeout, members, ..Roster::default() }, directory };
-    founding.write_sequencers(consortium, &registry, &governance_keys)?;
-    founding.write_object_servers()?;
-    founding.make_folder_for_backups()
+    provisioner.write_sequencers(&registry, &governance_keys)?;
+    provisioner.write_object_servers()?;
+    provisioner.make_folder_for_backups()
 }
 
-pub(crate) struct Founding<'a> {
+/// Writes nodes' folders: all of them for `init`, and later a newcomer's for governance.
+pub(crate) struct Provisioner<'a> {
     consortium: &'a Consortium,
     cluster: &'a Cluster,
     authority: Authority,
@@ -68,7 +68,7 @@ pub(crate) struct Founding<'a> {
     tenants: RefCell<Vec<Vec<(String, String)>>>,
 }
 
-impl<'a> Founding<'a> {
+impl<'a> Provisioner<'a> {
     pub(crate) fn new(
         consortium: &'a Consortium,
         cluster: &'a Cluster,
@@ -93,14 +93,14 @@ impl<'a> Founding<'a> {
     }
 
     fn write_governance(&self, seed: &Seed) -> Result<(), ClusterError> {
-        let folder = Keys::create(self.cluster.dir(), "governance")?;
+        let folder = PrivateFolder::create(self.cluster.dir(), "governance")?;
         folder.secret("seed", &seed.to_hex())?;
         folder.credentials("authority", &self.authority.credentials())?;
         folder.credentials("member", &self.authority.issue(member(MemberId::GOVERNANCE))?)?;
         folder.public(CONSORTIUM_FILE, &files::to_toml(self.consortium)?)?;
         folder.public(OWNER_FILE, &self.cluster.id)?;
 
-        let clients = Keys::create(self.cluster.dir(), "clients")?;
+        let clients = PrivateFolder::create(self.cluster.dir(), "clients")?;
         clients.public("authority.pem", &self.authority.certificate())?;
         files::create_private_folder(&self.cluster.objects_dir())
     }
@@ -118,7 +118,6 @@ impl<'a> Founding<'a> {
 
     fn write_sequencers(
         &self,
-        consortium: &Consortium,
         registry: &Registry,
         governance: &SecretKeys,
     ) -> Result<(), ClusterError> {
@@ -126,9 +125,9 @@ impl<'a> Founding<'a> {
         let entries = entries.expect("every key in the registry was derived a moment ago");
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let founded_at = Timestamp::ZERO.plus(since_epoch);
-        let count = consortium.sequencers.len() as u8;
+        let count = self.consortium.sequencers.len() as u8;
 
-        let nodes = self.cluster.nodes_with(Role::Sequencer).zip(&consortium.sequencers);
+        let nodes = self.cluster.nodes_with(Role::Sequencer).zip(&self.consortium.sequencers);
         for (replica, (node, plan)) in (0..count).zip(nodes) {
             let (keys, tls) = self.write_identity(node, Identity::Sequencer(replica))?;
             let config = sequencer::Config {
@@ -139,7 +138,7 @@ impl<'a> Founding<'a> {
                 tls,
                 data_dir: "data".into(),
                 archive: self.objects(node, &keys, None)?,
-                retention: consortium.retention,
+                retention: self.consortium.retention,
             };
             self.write_node_file(node, &plan.health, RoleConfig::Sequencer(config))?;
             let data_dir = self.cluster.data_dir(&node.name);
@@ -148,9 +147,10 @@ impl<'a> Founding<'a> {
         Ok(())
     }
 
-    fn write_mediators(&self, consortium: &Consortium) -> Result<Member, ClusterError> {
+    fn write_mediators(&self) -> Result<Member, ClusterError> {
         let seed = Seed::random(&mut rand::rng());
-        for (node, plan) in self.cluster.nodes_with(Role::Mediator).zip(&consortium.mediators) {
+        for (node, plan) in self.cluster.nodes_with(Role::Mediator).zip(&self.consortium.mediators)
+        {
             let (keys, tls) = self.write_identity(node, member(MemberId::MEDIATOR))?;
             let config = mediator::Config {
                 nearest_sequencer: self.consortium.sequencer_near(node, node.replica),
@@ -210,7 +210,7 @@ impl<'a> Founding<'a> {
     fn objects(
         &self,
         node: &Node,
-        keys: &Keys,
+        keys: &PrivateFolder,
         member: Option<MemberId>,
     ) -> Result<ObjectStoreConfig, ClusterError> {
         let part = member.map_or(ARCHIVE, |_| BACKUPS);
@@ -243,7 +243,7 @@ impl<'a> Founding<'a> {
         let nodes = self.cluster.nodes_with(Role::Objects).zip(&self.consortium.object_servers);
         for ((node, plan), given_out) in nodes.zip(self.tenants.take()) {
             files::create_folder(&self.cluster.data_dir(&node.name).join(objects::BUCKET))?;
-            let keys = Keys::create(&self.cluster.node_dir(&node.name), "keys")?;
+            let keys = PrivateFolder::create(&self.cluster.node_dir(&node.name), "keys")?;
             let mut tenants = Vec::new();
             for (index, (credentials, folder)) in given_out.into_iter().enumerate() {
                 let credentials = keys.secret(&format!("tenant-{index}.key"), &credentials)?;
@@ -260,7 +260,7 @@ impl<'a> Founding<'a> {
         &self,
         node: &Node,
         identity: Identity,
-    ) -> Result<(Keys, TlsFiles), ClusterError> {
+    ) -> Result<(PrivateFolder, TlsFiles), ClusterError> {
         let key = TlsKey::generate()?;
         let (keys, tls) = self.write_certificate(node, identity, &key.public())?;
         keys.secret("node.key", &key.pem())?;
@@ -272,10 +272,10 @@ impl<'a> Founding<'a> {
         node: &Node,
         identity: Identity,
         key: &TlsPublicKey,
-    ) -> Result<(Keys, TlsFiles), ClusterError> {
+    ) -> Result<(PrivateFolder, TlsFiles), ClusterError> {
         let node_dir = self.cluster.node_dir(&node.name);
         files::create_folder(&node_dir)?;
-        let keys = Keys::create(&node_dir, "keys")?;
+        let keys = PrivateFolder::create(&node_dir, "keys")?;
         let authority = keys.public("authority.pem", &self.authority.certificate())?;
         let certificate = keys.public("node.pem", &self.authority.certify(identity, key)?)?;
         Ok((keys, TlsFiles { authority, certificate, key: secrets::NODE_KEY.into() }))
@@ -306,12 +306,12 @@ fn member(id: MemberId) -> Identity {
 }
 
 /// A folder that only its owner can enter. A path that it returns is relative to its parent.
-struct Keys {
+struct PrivateFolder {
     parent: PathBuf,
     name: &'static Path,
 }
 
-impl Keys {
+impl PrivateFolder {
     fn create(parent: &Path, name: &'static str) -> Result<Self, ClusterError> {
         files::create_private_folder(&parent.join(name))?;
         Ok(Self { parent: parent.to_owned(), name: Path::new(name) })

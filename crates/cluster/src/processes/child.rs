@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc;
 
-use nix::sys::signal::{self, Signal};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 use serde::Deserialize;
 
+use super::send;
 use crate::{Cluster, ClusterError};
 
 /// How much of a failed node's log is searched for its last words.
@@ -133,11 +133,4 @@ impl Process {
 #[derive(Deserialize)]
 struct Report {
     error: ClusterError,
-}
-
-/// A process that has just ended needs no signal, and callers wait for the effect in any case.
-pub(crate) fn send(pid: u32, signal: Signal) {
-    if let Ok(pid) = i32::try_from(pid) {
-        let _ = signal::kill(Pid::from_raw(pid), signal);
-    }
 }

@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use ledger::Party;
 use serde::{Deserialize, Serialize};
 
-use crate::consortium::check_name;
+use super::checks::check_name;
 use crate::{Address, Consortium, Endpoint, Node, ObjectStoreConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
