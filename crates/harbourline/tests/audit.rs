@@ -13,8 +13,8 @@ use ledger::Code;
 use serde_json::{Value, json};
 use stream::{Class, Event, MemberId, Position, Start, Submission, Timestamp};
 use support::load::{self, Turn};
-use support::replay::{Results, replay, scratch, write_trace};
-use support::{TestCluster, eventually, harbourline};
+use support::replay::{Results, replay, write_trace};
+use support::{TestCluster, eventually, harbourline, scratch};
 
 fn count(report: &Value, source: &str, what: &str) -> u64 {
     report["audit"][source][what].as_u64().unwrap_or(0)

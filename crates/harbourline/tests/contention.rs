@@ -3,7 +3,8 @@
 mod support;
 
 use serde_json::Value;
-use support::replay::{Results, replay, scratch, write_trace};
+use support::replay::{Results, replay, write_trace};
+use support::scratch;
 use support::trace::{deliver, holding, lot, pay, trade, with, world};
 
 fn run(lines: &[Value]) -> Results {

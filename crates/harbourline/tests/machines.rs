@@ -13,8 +13,8 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use object_store::{Error, ObjectStoreExt};
 use serde_json::json;
-use support::replay::{Results, replay, scratch, write_trace};
-use support::{eventually, failure, harbourline, success};
+use support::replay::{Results, replay, write_trace};
+use support::{eventually, failure, harbourline, scratch, success};
 use tempfile::TempDir;
 
 const PEAK: [&str; 10] =

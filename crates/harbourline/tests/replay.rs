@@ -9,9 +9,9 @@ use std::process::{Command, Stdio};
 
 use cluster::{Cluster, Consortium};
 use serde_json::{Value, json};
-use support::replay::{Results, replay, scratch, write_trace};
+use support::replay::{Results, replay, write_trace};
 use support::trace::{deliver, holding, lot, pay, trade, with, world};
-use support::{TestCluster, eventually, harbourline};
+use support::{TestCluster, eventually, harbourline, scratch};
 
 const HUGE: u64 = i64::MAX as u64;
 

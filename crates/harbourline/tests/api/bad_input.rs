@@ -28,7 +28,7 @@ fn submit(legs: Vec<v1::Leg>) -> v1::SubmitRequest {
 #[tokio::test]
 async fn a_node_turns_away_a_bad_request_and_keeps_nothing_of_it() {
     let test = market().await;
-    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    let raw = Raw::connect(test.profile("bank-a")).await;
     let before = everything(&test, test.client("bank-b").await.offset().await.unwrap()).await;
     let with = |leg| submit(vec![payment(), leg]);
     let issue = v1::leg::Kind::Issue.into();

@@ -55,7 +55,7 @@ fn payment() -> Call {
 #[tokio::test]
 async fn a_call_that_waits_or_fails_holds_up_no_other_and_one_given_up_is_over() {
     let test = market().await;
-    let mut exchange = Exchange::open(profile(&test, "bank-a")).await;
+    let mut exchange = Exchange::open(test.profile("bank-a")).await;
     exchange.send(1, endless("bank-a"));
     exchange.send(2, endless("bank-b"));
     let denied = exchange.answer().await;
@@ -73,14 +73,14 @@ async fn a_call_that_waits_or_fails_holds_up_no_other_and_one_given_up_is_over()
 #[tokio::test]
 async fn a_stream_ends_when_a_number_is_used_twice_at_once_or_its_token_expires() {
     let test = TestCluster::start().await;
-    let mut exchange = Exchange::open(profile(&test, "bank-a")).await;
+    let mut exchange = Exchange::open(test.profile("bank-a")).await;
     exchange.send(1, endless("bank-a"));
     exchange.send(1, endless("bank-a"));
     assert_eq!(trailer(in_time(exchange.1.message()).await).code, Code::InvalidRequest);
 
     let claims = Claims::new(Parties::All, Parties::All, Duration::from_secs(8));
     let token = cluster::issue_token(&test.cluster().node_file("custodian"), &claims).unwrap();
-    let mut exchange = Exchange::open(Profile { token, ..profile(&test, "bank-b") }).await;
+    let mut exchange = Exchange::open(Profile { token, ..test.profile("bank-b") }).await;
     assert_eq!(trailer(in_time(exchange.1.message()).await).code, Code::Unauthenticated);
 }
 

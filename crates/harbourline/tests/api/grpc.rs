@@ -26,7 +26,7 @@ async fn reports(raw: &Raw, wanted: ServingStatus) {
 #[tokio::test]
 async fn health_says_whether_the_node_can_serve() {
     let test = TestCluster::start().await;
-    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    let raw = Raw::connect(test.profile("bank-a")).await;
     reports(&raw, ServingStatus::Serving).await;
     for sequencer in test.cluster().nodes_with(cluster::Role::Sequencer) {
         test.nodes.kill(&sequencer.name).unwrap();
@@ -37,7 +37,7 @@ async fn health_says_whether_the_node_can_serve() {
 #[tokio::test]
 async fn reflection_describes_the_api() {
     let test = TestCluster::start().await;
-    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    let raw = Raw::connect(test.profile("bank-a")).await;
     let ask = async |question| {
         let request =
             ServerReflectionRequest { host: String::new(), message_request: Some(question) };
@@ -56,7 +56,7 @@ async fn reflection_describes_the_api() {
 async fn a_burst_of_small_calls_is_not_taken_for_an_attack() {
     let test = TestCluster::start().await;
     // Without the library, which would dial again and hide that the node had hung up.
-    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    let raw = Raw::connect(test.profile("bank-a")).await;
     let mut callers = tokio::task::JoinSet::new();
     for _ in 0..10_000 {
         let requests = [(); 4].map(|()| raw.request(api::v1::GetOffsetRequest {}));

@@ -112,10 +112,6 @@ pub async fn pass(client: &Client, offset: Offset) -> Offset {
     eventually("the offset has passed", read).await
 }
 
-pub fn profile(test: &TestCluster, of: &str) -> Profile {
-    Profile::load(test.cluster().party_profile(of)).unwrap()
-}
-
 /// A caller with nothing but gRPC, and so none of the library's own checks.
 pub struct Raw {
     pub channel: Channel,

@@ -131,7 +131,7 @@ async fn every_path_in_the_document_is_served_and_needs_a_token_of_this_node() {
         let options = ["--request", &method];
         let answer = curl.call(path, &options).await;
         assert!([200, 400, 403].contains(&answer.status), "{path}: {answer:?}");
-        for token in [String::new(), profile(&test, "bank-a").token] {
+        for token in [String::new(), test.profile("bank-a").token] {
             let answer = curl.with_token(token).call(path, &options).await;
             assert_eq!(answer.error(), (401, "UNAUTHENTICATED"), "{path}");
         }

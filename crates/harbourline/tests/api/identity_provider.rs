@@ -180,7 +180,7 @@ async fn a_providers_token_settles_a_trade_for_its_own_party_alone() {
     fund(test.cluster(), "bank-b", "EUR", 10).await;
     trust(test.cluster(), "bank-a", "bank-b", &["EUR"]).await;
 
-    let holder = Profile { token: key.sign(&claims()), ..profile(&test, "bank-b") };
+    let holder = Profile { token: key.sign(&claims()), ..test.profile("bank-b") };
     let payment = trade("bank-b", "t1", vec![leg("bank-b", "bank-a", "EUR", 3)]);
     committed(settle(&Client::connect(&holder).await.unwrap(), payment).await);
     let curl = curl.with_token(&holder.token);

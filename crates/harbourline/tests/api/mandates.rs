@@ -78,7 +78,7 @@ async fn a_mandate_ends_when_it_is_revoked_or_expires() {
 async fn a_late_copy_of_a_grant_cannot_undo_its_revocation() {
     let test = market().await;
     let (grantor, grantee) = (test.client("bank-a").await, test.client("bank-c").await);
-    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    let raw = Raw::connect(test.profile("bank-a")).await;
     let send = async |change_id: &str, expires_at: Offset| {
         let request = api::v1::SetMandatesRequest {
             grantor: "bank-a".into(),
@@ -105,7 +105,7 @@ async fn a_late_copy_of_a_grant_cannot_undo_its_revocation() {
 async fn a_late_copy_of_a_revocation_of_everything_cannot_undo_a_later_grant() {
     let test = market().await;
     let (grantor, grantee) = (test.client("bank-a").await, test.client("bank-c").await);
-    let raw = Raw::connect(profile(&test, "bank-a")).await;
+    let raw = Raw::connect(test.profile("bank-a")).await;
     let request = api::v1::SetMandatesRequest {
         grantor: "bank-a".into(),
         revoke: vec![Revocation { grantee: party("bank-c"), instruments: Vec::new() }.into()],

@@ -120,7 +120,7 @@ async fn only_a_party_of_a_committed_trade_gets_a_receipt_and_only_with_its_own_
         assert_eq!(refusal(of, of, id).await, Some(Code::NotCommitted), "{of} {id}");
     }
 
-    let raw = Raw::connect(profile(&test, "bank-b")).await;
+    let raw = Raw::connect(test.profile("bank-b")).await;
     let unsigned = raw.stub().get_public_keys(api::v1::GetPublicKeysRequest {}).await;
     assert_eq!(trailer(unsigned).code, Code::Unauthenticated);
 }

@@ -81,7 +81,7 @@ async fn a_contract_altered_on_one_disk_raises_an_alarm_that_names_the_instrumen
         assert!(is_alarmed(&test, node).await);
         let (code, message) = failure(&mut command(of));
         assert!(code == "BOOKS_DIFFER" && message.contains("XS0001"), "{code}: {message}");
-        let log = std::fs::read_to_string(test.cluster().log_file(node)).unwrap();
+        let log = test.log(node);
         assert!(log.lines().any(|it| it.contains("BOOKS_DIFFER") && it.contains("XS0001")));
         assert!(!log.contains("bank-b"));
     }

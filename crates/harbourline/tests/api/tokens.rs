@@ -13,7 +13,7 @@ use crate::helpers::*;
 /// A client of the custodian's node, with a token of the test's own making.
 async fn holder_of(test: &TestCluster, claims: Claims) -> Client {
     let token = cluster::issue_token(&test.cluster().node_file("custodian"), &claims).unwrap();
-    Client::connect(&Profile { token, ..profile(test, "bank-b") }).await.unwrap()
+    Client::connect(&Profile { token, ..test.profile("bank-b") }).await.unwrap()
 }
 
 /// How each call that reads `bank-b` fails, if it does.
@@ -91,9 +91,9 @@ async fn a_token_allows_what_it_names_at_its_own_node_until_it_expires() {
 
     let expired = Claims { read: Parties::All, act: Parties::All, expires_at_s: 1 };
     let mut strangers = vec![holder_of(&test, expired).await];
-    for token in [profile(&test, "bank-a").token, "nonsense".into()] {
+    for token in [test.profile("bank-a").token, "nonsense".into()] {
         strangers
-            .push(Client::connect(&Profile { token, ..profile(&test, "bank-b") }).await.unwrap());
+            .push(Client::connect(&Profile { token, ..test.profile("bank-b") }).await.unwrap());
     }
     for stranger in strangers {
         assert_eq!(reads(&stranger).await, [Some(Code::Unauthenticated); 5]);
@@ -101,7 +101,7 @@ async fn a_token_allows_what_it_names_at_its_own_node_until_it_expires() {
         assert_eq!(failed(stranger.registry().await), Code::Unauthenticated);
         assert_eq!(failed(stranger.offset().await), Code::Unauthenticated);
     }
-    let raw = Raw::connect(profile(&test, "bank-b")).await;
+    let raw = Raw::connect(test.profile("bank-b")).await;
     // It is turned away for that before its size is so much as looked at.
     let sealed = vec![0; api::MAX_REQUEST_BYTES + 1].into();
     let oversized = v1::SubmitSealedRequest { sealed, ..Default::default() };

@@ -3,7 +3,6 @@
 use reqwest::{Certificate, Client, RequestBuilder, StatusCode};
 use serde_json::{Value, json};
 
-use crate::participant::profile;
 use crate::support::TestCluster;
 use crate::support::demo::{Demo, pids};
 use crate::support::trading::fund;
@@ -17,7 +16,7 @@ pub struct Caller {
 
 impl Caller {
     pub fn of(test: &TestCluster, party: &str) -> Self {
-        let profile = profile(test, party);
+        let profile = test.profile(party);
         let authority = Certificate::from_pem(&std::fs::read(profile.authority).unwrap()).unwrap();
         let https = Client::builder().tls_certs_only([authority]).no_proxy().build().unwrap();
         Self { https, root: format!("https://{}", profile.endpoints[0]), token: profile.token }
@@ -80,7 +79,7 @@ async fn the_consoles_reads_page_through_a_partys_own_history_and_refuse_a_neigh
     assert_eq!(first, json!(ids[..2]));
     assert_eq!(page(&next).await, (json!(ids[2..]), json!("")));
 
-    let stranger = Caller { token: profile(&test, "bank-a").token, ..Caller::of(&test, "bank-b") };
+    let stranger = Caller { token: test.profile("bank-a").token, ..Caller::of(&test, "bank-b") };
     assert_eq!(stranger.post("/v1/access", json!({})).await.0, StatusCode::UNAUTHORIZED);
     for what in ["updates", "trades-in-flight"] {
         assert_eq!(caller.read(what, "pension-fund").await["error"]["code"], "PERMISSION_DENIED");

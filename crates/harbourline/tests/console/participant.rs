@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use client::{Profile, Wait};
+use client::Wait;
 use cluster::{Claims, Consortium, Parties};
 use fantoccini::Locator;
 use fantoccini::key::Key;
@@ -15,12 +15,8 @@ use crate::support::{PATIENCE, TestCluster, consortium, eventually, harbourline,
 const LARGE: u64 = 9_007_199_254_740_993;
 const MARKUP: &str = "<img src=x onerror=\"document.title='taken'\"><b>bold</b>";
 
-pub fn profile(test: &TestCluster, party: &str) -> Profile {
-    Profile::load(test.cluster().party_profile(party)).unwrap()
-}
-
 async fn at_node_of(test: &TestCluster, party: &str) -> Browser {
-    Browser::open(&format!("https://{}/", profile(test, party).endpoints[0])).await
+    Browser::open(&format!("https://{}/", test.profile(party).endpoints[0])).await
 }
 
 /// By the keyboard alone.
@@ -30,7 +26,7 @@ async fn sign_in(browser: &Browser, token: &str) {
 
 async fn signed_in(test: &TestCluster, party: &str) -> Browser {
     let browser = at_node_of(test, party).await;
-    sign_in(&browser, &profile(test, party).token).await;
+    sign_in(&browser, &test.profile(party).token).await;
     browser.sees("h1", &["Overview"]).await;
     browser
 }
@@ -48,12 +44,12 @@ async fn a_wrong_token_is_refused_and_a_right_one_shows_its_own_party_alone() {
     fund(test.cluster(), "pension-fund", "EUR", 777_777).await;
     let browser = at_node_of(&test, "bank-b").await;
 
-    sign_in(&browser, &profile(&test, "bank-a").token).await;
+    sign_in(&browser, &test.profile("bank-a").token).await;
     browser.sees("[role=alert]", &["not signed with this node's key", "UNAUTHENTICATED"]).await;
     assert_eq!(browser.run("return sessionStorage.length").await, 0);
 
     // The pension fund is on the same node.
-    let token = profile(&test, "bank-b").token;
+    let token = test.profile("bank-b").token;
     sign_in(&browser, &token).await;
     assert_eq!(browser.sees("[name=party]", &["bank-b"]).await.trim(), "bank-b");
     browser.go("#/trades/central-bank/issue-pension-fund-EUR").await;

@@ -13,7 +13,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::support::load::{self, Fault, Turn};
-use crate::support::replay::{Results, replay, scratch, write_trace};
+use crate::support::replay::{Results, replay, write_trace};
+use crate::support::scratch;
 
 /// How long the load goes on after the last fault's end.
 const TAIL_MS: u64 = 4000;

@@ -28,7 +28,7 @@ async fn nodes_come_back_from_old_and_empty_disks_across_rotations() {
     let (disk, old_disk) = (cluster.data_dir("custodian"), market.test.dir().join("old-disk"));
     nodes.stop("custodian").await.unwrap();
     copy(&disk, &old_disk);
-    market.start("custodian").await;
+    market.test.bring_up("custodian").await;
 
     let mut rotated_at = Offset::ZERO;
     for member in ["bank-a", "custodian", "mediator", "central-bank", "custodian", "mediator"] {
@@ -40,15 +40,15 @@ async fn nodes_come_back_from_old_and_empty_disks_across_rotations() {
 
     for node in ["mediator-0", "mediator-1"] {
         nodes.kill(node).unwrap();
-        market.start(node).await;
+        market.test.bring_up(node).await;
     }
     nodes.kill("custodian").unwrap();
     fs::remove_dir_all(&disk).and_then(|()| fs::rename(&old_disk, &disk)).unwrap();
-    market.start("custodian").await;
+    market.test.bring_up("custodian").await;
     nodes.kill("custodian-1").unwrap();
     market.more_commits().await;
     fs::remove_dir_all(cluster.data_dir("custodian-1")).unwrap();
-    market.start("custodian-1").await;
+    market.test.bring_up("custodian-1").await;
     nodes.kill("custodian").unwrap();
     market.close().await;
 }
@@ -156,7 +156,7 @@ async fn a_replica_that_was_not_given_the_new_keys_stops_and_says_why() {
     let [made, lacking] =
         ["custodian", "custodian-1"].map(|it| cluster.node_dir(it).join("keys/seed"));
     fs::copy(made, lacking).unwrap();
-    market.start("custodian-1").await;
+    market.test.bring_up("custodian-1").await;
     market.test.nodes.kill("custodian").unwrap();
     market.close().await;
 }

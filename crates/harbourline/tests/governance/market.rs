@@ -1,13 +1,12 @@
 //! A cluster in which trades never stop, by all three ways in, and every one of them must commit.
 
-use std::num::NonZero;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use client::{Client, Order};
-use cluster::{Cluster, Consortium, LocalParticipant, Retention};
+use cluster::{Cluster, Consortium, LocalParticipant};
 use ledger::{Coordination, Instruction, Offset, Outcome, TradeState, TradeStatus};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -88,11 +87,6 @@ impl Market {
         .await;
     }
 
-    pub async fn start(&self, node: &str) {
-        self.test.nodes.start_node(node).unwrap();
-        self.test.nodes.wait_ready(node, PATIENCE).await.unwrap();
-    }
-
     /// Checks that the books hold exactly the trades that were made.
     pub async fn close(mut self) {
         self.more_commits().await;
@@ -121,18 +115,7 @@ fn consortium() -> Consortium {
     let participants = support::participants()
         .into_iter()
         .map(|it| LocalParticipant { replicas: if it.name == "custodian" { 2 } else { 1 }, ..it });
-    let retention = Retention {
-        segment_bytes: 16 << 10,
-        local_bytes: 32 << 10,
-        archive_ms: 500,
-        ..Retention::default()
-    };
-    Consortium {
-        decision_timeout_ms: 20_000,
-        backup_interval_ms: NonZero::new(100).unwrap(),
-        retention,
-        ..Consortium::local(3, participants, support::instruments()).unwrap()
-    }
+    support::eager(Consortium::local(3, participants, support::instruments()).unwrap())
 }
 
 pub fn outcome(status: &TradeStatus) -> Option<Outcome> {

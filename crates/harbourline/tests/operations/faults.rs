@@ -8,7 +8,7 @@ use crate::support::{TestCluster, eventually};
 
 /// The lines of a node's log, every one of which must be JSON.
 fn log(test: &TestCluster, node: &str) -> Vec<Value> {
-    let log = std::fs::read_to_string(test.cluster().log_file(node)).unwrap();
+    let log = test.log(node);
     log.lines().map(|line| serde_json::from_str(line).expect(line)).collect()
 }
 

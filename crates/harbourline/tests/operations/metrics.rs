@@ -8,7 +8,7 @@ use shell::Alarm;
 
 use crate::operator::*;
 use crate::support::trading::{commit, leg, trade, trust};
-use crate::support::{PATIENCE, TestCluster, harbourline, success};
+use crate::support::{TestCluster, harbourline, success};
 
 const RULES: &str = include_str!("../../../../monitoring/alerts.yml");
 const RULES_TESTS: &str = include_str!("../../../../monitoring/alerts.test.yml");
@@ -35,7 +35,7 @@ async fn outcomes_and_refusals_are_counted_once_where_they_happened() {
     commit(test.cluster(), transfer("t1", 1)).await;
     client.settle(transfer("t2", 5_000)).await.unwrap();
     assert_eq!(client.settle(transfer("t1", 2)).await.unwrap_err().code, Code::IdConflict);
-    let profile = Profile::load(test.cluster().party_profile("bank-a")).unwrap();
+    let profile = test.profile("bank-a");
     let stranger = Client::connect(&Profile { token: "forged".into(), ..profile }).await.unwrap();
     assert_eq!(stranger.offset().await.unwrap_err().code, Code::Unauthenticated);
 
@@ -56,8 +56,7 @@ async fn outcomes_and_refusals_are_counted_once_where_they_happened() {
 
     test.nodes.kill("bank-a").unwrap();
     std::fs::remove_dir_all(test.cluster().data_dir("bank-a")).unwrap();
-    test.nodes.start_node("bank-a").unwrap();
-    test.nodes.wait_ready("bank-a", PATIENCE).await.unwrap();
+    test.bring_up("bank-a").await;
     assert_eq!(metric(&test, "bank-a", "decision_seconds_count").await, Some(0.0));
 }
 
@@ -76,7 +75,7 @@ async fn no_health_port_or_log_names_a_party_an_instrument_or_a_trade() {
     let mut said = scrape_all(&test).await;
     for node in &test.cluster().nodes {
         said += &format!("{:?}", shell::health::probe(&node.health).await.unwrap());
-        said += &std::fs::read_to_string(test.cluster().log_file(&node.name)).unwrap();
+        said += &test.log(&node.name);
     }
     assert!(said.contains("custodian"), "members are named");
     for secret in ["bank-b", "pension-fund", "XS0001", "EUR", "canary", "987654321987"] {

@@ -1,12 +1,11 @@
 //! A cluster that prunes its log eagerly, in which bank-a never stops buying from bank-b.
 
-use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use client::{Client, Holdings, ReadAt};
-use cluster::{Cluster, Consortium, Retention};
+use cluster::{Cluster, Consortium};
 use futures::StreamExt;
 use ledger::{Contract, Leg, LegKind, Offset, Outcome, Trade, TradeState, Update};
 use shell::Health;
@@ -17,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::disks::files;
 use crate::s3::{self, S3};
 use crate::support::trading::{balance, commit, fund, leg, party, trade, trust};
-use crate::support::{self, PATIENCE, TestCluster, eventually};
+use crate::support::{self, PATIENCE, TestCluster, eager, eventually};
 
 pub const CANARY: &str = "canary-9f2c41d7";
 const CASH: u64 = 1_000_000_000;
@@ -49,17 +48,6 @@ pub struct Books {
 
 pub fn consortium() -> Consortium {
     eager(support::consortium(3))
-}
-
-pub fn eager(consortium: Consortium) -> Consortium {
-    let retention = Retention {
-        segment_bytes: 16 << 10,
-        local_bytes: 32 << 10,
-        archive_ms: 500,
-        ..Retention::default()
-    };
-    let backup_interval_ms = NonZero::new(100).unwrap();
-    Consortium { decision_timeout_ms: 20_000, retention, backup_interval_ms, ..consortium }
 }
 
 fn purchase(id: &str) -> Trade {
@@ -159,13 +147,8 @@ impl Business {
         self.health_when(node, &format!("{node} waits for {words}"), is_so).await;
     }
 
-    pub async fn start(&self, node: &str) {
-        self.test.nodes.start_node(node).unwrap();
-        self.test.nodes.wait_ready(node, PATIENCE).await.unwrap();
-    }
-
     pub fn times_logged(&self, node: &str, words: &str) -> usize {
-        std::fs::read_to_string(self.cluster().log_file(node)).unwrap().matches(words).count()
+        self.test.log(node).matches(words).count()
     }
 
     pub async fn books(&self, name: &str, at: Offset) -> Books {

@@ -21,8 +21,7 @@ async fn the_first_answer_from_an_old_disk_shows_all_that_had_committed() {
     let mut last = fund(test.cluster(), NODE, "EUR", 1).await;
     test.nodes.kill(NODE).unwrap();
     copy(&disk, &old);
-    test.nodes.start_node(NODE).unwrap();
-    test.nodes.wait_ready(NODE, PATIENCE).await.unwrap();
+    test.bring_up(NODE).await;
 
     let bulky = Leg {
         kind: LegKind::Issue { contracts: AMOUNT as u32 },

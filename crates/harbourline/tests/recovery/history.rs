@@ -76,8 +76,7 @@ async fn pruned_history_is_refused_by_name_and_outcomes_and_holdings_outlive_it_
                 .await;
             test.nodes.kill("bank-a").unwrap();
             wipe(&test.cluster().data_dir("bank-a"));
-            test.nodes.start_node("bank-a").unwrap();
-            test.nodes.wait_ready("bank-a", PATIENCE).await.unwrap();
+            test.bring_up("bank-a").await;
         }
         let client = test.client("bank-a").await;
         assert_eq!(decide(&client, pay("paid", 100)).await, Ok(bare(&paid)));

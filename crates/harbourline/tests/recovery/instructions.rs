@@ -8,7 +8,7 @@ use ledger::{
     Coordination, Instruction, InstructionState, InstructionStatus, Leg, LegKind, Obstacle, Term,
 };
 
-use crate::business::{Business, Objects, eager};
+use crate::business::{Business, Objects};
 use crate::disks::wipe;
 use crate::support::trading::{balance, commit, fund, leg, party, trade};
 use crate::support::{self, eventually};
@@ -34,7 +34,8 @@ fn settled(instructions: &[InstructionStatus]) -> u64 {
 async fn instructions_settle_once_each_across_wipes_and_twins_when_funds_and_nodes_arrive() {
     let mut participants = support::participants();
     participants.iter_mut().find(|it| it.name == "bank-c").unwrap().replicas = 2;
-    let consortium = eager(Consortium::local(3, participants, support::instruments()).unwrap());
+    let consortium =
+        support::eager(Consortium::local(3, participants, support::instruments()).unwrap());
     let business = Business::open(Objects::Directory, consortium).await;
     let (test, cluster) = (&business.test, business.cluster());
     let twins = Vec::from_iter(cluster.replicas_of("bank-c").map(|node| node.name.as_str()));
@@ -63,7 +64,7 @@ async fn instructions_settle_once_each_across_wipes_and_twins_when_funds_and_nod
         wipe(&cluster.data_dir(node));
     }
     for node in twins.iter().chain(&["custodian"]) {
-        business.start(node).await;
+        business.test.bring_up(node).await;
     }
 
     // All of them are released for funds that cover a quarter, so most attempts abort.
@@ -86,8 +87,8 @@ async fn instructions_settle_once_each_across_wipes_and_twins_when_funds_and_nod
     })
     .await;
     test.nodes.kill(twins[0]).unwrap();
-    business.start("registrar").await;
-    business.start(twins[0]).await;
+    business.test.bring_up("registrar").await;
+    business.test.bring_up(twins[0]).await;
 
     for name in ["bank-c", "pension-fund", "registrar"] {
         until(&business, name, |all| settled(all) == COUNT).await;

@@ -10,7 +10,7 @@ async fn a_mediator_that_the_log_has_left_behind_starts_afresh_and_decides() {
     // Or its share of the log would simply wait in its socket.
     for sequencer in ["sequencer-0", "sequencer-1", "sequencer-2"] {
         nodes.kill(sequencer).unwrap();
-        business.start(sequencer).await;
+        business.test.bring_up(sequencer).await;
     }
     let missed = business.more_commits(10).await;
     business.pruned_past(missed).await;

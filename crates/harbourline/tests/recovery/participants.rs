@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use cluster::Consortium;
 use ledger::Offset;
 
-use crate::business::{Books, Business, CANARY, Objects, consortium, eager};
+use crate::business::{Books, Business, CANARY, Objects, consortium};
 use crate::disks::{copy, files, flip_a_bit, limit_files, spoil_each, wipe};
 use crate::support;
+use crate::support::eager;
 
 const NODE: &str = "bank-a";
 const RESTORED: &str = "restored a backup";
@@ -57,7 +58,7 @@ async fn a_wiped_node_comes_back_the_same(objects: Objects) {
         let (at, books) = until_pruned(&business).await;
         business.test.nodes.kill(NODE).unwrap();
         wipe(&business.cluster().data_dir(NODE));
-        business.start(NODE).await;
+        business.test.bring_up(NODE).await;
         assert_eq!(business.times_logged(NODE, RESTORED), times);
         assert_eq!(business.books(NODE, at).await, books);
     }
@@ -80,13 +81,13 @@ async fn a_disk_older_than_the_log_comes_back_the_same(objects: Objects) {
     business.more_commits(5).await;
     business.test.nodes.kill(NODE).unwrap();
     copy(&disk, &old);
-    business.start(NODE).await;
+    business.test.bring_up(NODE).await;
 
     let (at, books) = until_pruned(&business).await;
     business.test.nodes.kill(NODE).unwrap();
     wipe(&disk);
     copy(&old, &disk);
-    business.start(NODE).await;
+    business.test.bring_up(NODE).await;
     assert_eq!(business.times_logged(NODE, "LOG_PRUNED"), 1);
     assert_eq!(business.times_logged(NODE, RESTORED), 1);
     assert_eq!(business.books(NODE, at).await, books);
@@ -108,13 +109,13 @@ async fn a_damaged_disk_comes_back_the_same(objects: Objects) {
     let (disk, (at, books)) = (business.cluster().data_dir(NODE), until_pruned(&business).await);
     // A start moves what was written so far into a table file.
     business.test.nodes.kill(NODE).unwrap();
-    business.start(NODE).await;
+    business.test.bring_up(NODE).await;
     for (times, (name, harm)) in (1..).zip(harms) {
         business.more_commits(5).await;
         business.test.nodes.kill(NODE).unwrap();
         let victims = files(&disk.join("store")).into_iter();
         victims.filter(|file| file.to_str().unwrap().contains(name)).for_each(|file| harm(&file));
-        business.start(NODE).await;
+        business.test.bring_up(NODE).await;
         assert_eq!(business.books(NODE, at).await, books);
         assert_eq!(business.times_logged(NODE, "STORE_DAMAGED"), times, "{name}");
         assert_eq!(business.times_logged(NODE, RESTORED), times);
@@ -129,7 +130,7 @@ async fn an_absent_store_stops_no_trade_and_is_not_taken_for_an_empty_one(object
     business.set_backups_away(true);
     let warned = business.health_when(NODE, "it warns", |health| health.warning.is_some()).await;
     business.test.nodes.kill(NODE).unwrap();
-    business.start(NODE).await;
+    business.test.bring_up(NODE).await;
     let at = business.more_commits(50).await;
     let books = business.books(NODE, at).await;
     assert!(warned.backed_up < at.0 && business.pruned_through() < at);
@@ -177,13 +178,13 @@ async fn a_replica_that_lags_behind_its_twin_restores_the_twins_backup(objects: 
     assert!(node_at_first + twin_at_first <= 1);
     business.test.nodes.kill(TWIN).unwrap();
     let (at, books) = until_pruned(&business).await;
-    business.start(TWIN).await;
+    business.test.bring_up(TWIN).await;
     assert_eq!(business.times_logged(TWIN, RESTORED), twin_at_first + 1);
 
     business.test.nodes.kill(NODE).unwrap();
     assert_eq!(business.books(NODE, at).await, books);
     let (at, books) = until_pruned(&business).await;
-    business.start(NODE).await;
+    business.test.bring_up(NODE).await;
     assert_eq!(business.times_logged(NODE, RESTORED), node_at_first + 1);
     business.test.nodes.kill(TWIN).unwrap();
     assert_eq!(business.books(NODE, at).await, books);
@@ -206,7 +207,7 @@ async fn a_restore_that_is_cut_short_leaves_no_store_and_begins_again() {
     business.test.nodes.kill(NODE).unwrap();
     assert!(disk.join("restoring").exists() && !disk.join("store").exists());
 
-    business.start(NODE).await;
+    business.test.bring_up(NODE).await;
     assert_eq!(business.books(NODE, at).await, books);
     business.close().await;
 }

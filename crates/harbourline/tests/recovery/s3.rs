@@ -24,7 +24,7 @@ pub struct S3 {
 
 impl S3 {
     pub async fn start() -> Self {
-        let root = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let root = crate::support::scratch();
         std::fs::create_dir(root.path().join("ledger")).unwrap();
         let mut service = S3ServiceBuilder::new(s3s_fs::FileSystem::new(root.path()).unwrap());
         service.set_auth(SimpleAuth::from_single(KEY_ID, SECRET));

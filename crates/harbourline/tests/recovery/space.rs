@@ -57,7 +57,7 @@ async fn a_sequencers_disk_stays_bounded_while_a_member_is_down_and_the_archive_
     .await;
     assert!(business.pruned_through() < missed);
 
-    business.start("bank-c").await;
+    business.test.bring_up("bank-c").await;
     let at = business.more_commits(1).await;
     let history = business.books("bank-c", at).await.history;
     assert!(matches!(&history[..], [gift] if matches!(gift.outcome, Outcome::Aborted(_))));

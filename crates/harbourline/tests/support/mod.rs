@@ -17,12 +17,15 @@ pub mod replay;
 pub mod trace;
 pub mod trading;
 
+use std::num::NonZero;
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use client::{Client, Profile};
-use cluster::{Cluster, Consortium, InstrumentKind, InstrumentPlan, LocalParticipant, Supervisor};
+use cluster::{
+    Cluster, Consortium, InstrumentKind, InstrumentPlan, LocalParticipant, Retention, Supervisor,
+};
 use tempfile::TempDir;
 
 /// How long a test waits for something that must happen. It says nothing about speed.
@@ -41,6 +44,10 @@ pub fn harbourline() -> Command {
         }
     }
     command
+}
+
+pub fn scratch() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a temporary folder")
 }
 
 pub fn participants() -> Vec<LocalParticipant> {
@@ -68,6 +75,18 @@ pub fn consortium(sequencers: usize) -> Consortium {
     Consortium { decision_timeout_ms: 20_000, ..local.expect("a valid consortium") }
 }
 
+/// Backs up and prunes the log within a test's time, and has the same long decision timeout.
+pub fn eager(consortium: Consortium) -> Consortium {
+    let retention = Retention {
+        segment_bytes: 16 << 10,
+        local_bytes: 32 << 10,
+        archive_ms: 500,
+        ..Retention::default()
+    };
+    let backup_interval_ms = NonZero::new(100).unwrap();
+    Consortium { decision_timeout_ms: 20_000, retention, backup_interval_ms, ..consortium }
+}
+
 /// Dropping it kills the nodes and deletes their files. After a failure it first prints their logs.
 pub struct TestCluster {
     /// Pauses, kills and starts single nodes.
@@ -89,7 +108,7 @@ impl TestCluster {
 
     /// Makes the files, and starts nothing.
     pub fn init(consortium: &Consortium) -> Self {
-        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a temporary folder");
+        let dir = scratch();
         let cluster = cluster::init(consortium, dir.path()).expect("init succeeds");
         Self { nodes: Supervisor::new(binary(), cluster), dir }
     }
@@ -100,6 +119,21 @@ impl TestCluster {
 
     pub fn dir(&self) -> &Path {
         self.dir.path()
+    }
+
+    /// Starts a node that is down, and waits until it is ready.
+    pub async fn bring_up(&self, node: &str) {
+        self.nodes.start_node(node).expect("the node starts");
+        self.nodes.wait_ready(node, PATIENCE).await.expect("the node gets ready");
+    }
+
+    /// All that a node has logged, in all of its runs.
+    pub fn log(&self, node: &str) -> String {
+        std::fs::read_to_string(self.cluster().log_file(node)).expect("the node has run")
+    }
+
+    pub fn profile(&self, party: &str) -> Profile {
+        Profile::load(self.cluster().party_profile(party)).expect("init wrote a profile")
     }
 
     /// A client that reads and acts for this party alone.

@@ -6,13 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::Value;
-use tempfile::TempDir;
 
 use super::harbourline;
-
-pub fn scratch() -> TempDir {
-    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a temporary folder")
-}
 
 /// Writes `trace.jsonl` in `dir`.
 pub fn write_trace(dir: &Path, lines: &[Value]) -> PathBuf {
