@@ -1,3 +1,5 @@
+//! The lock that keeps two processes from sharing a data directory.
+
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};

@@ -1,3 +1,5 @@
+//! The one way in which a role says that it failed.
+
 use std::fmt::Display;
 use std::path::Path;
 

@@ -1,3 +1,5 @@
+//! Listening on a port.
+
 use std::io;
 use std::net::ToSocketAddrs;
 

@@ -1,3 +1,5 @@
+//! How a node reaches its object store. The `objects` crate can be the other end.
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;

@@ -7,7 +7,7 @@
 //! due, not sent, to when the driver had read the last party's update.
 
 mod close;
-mod desk;
+mod context;
 mod earlier;
 mod error;
 mod follow;
@@ -19,7 +19,7 @@ mod progress;
 mod reads;
 mod send;
 mod setup;
-pub(crate) mod site;
+pub(crate) mod testbed;
 mod usage;
 
 use std::fs;
@@ -34,13 +34,13 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use smol_str::SmolStr;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::desk::{Desk, Host, persist};
+use self::context::{Context, Host, persist};
 use self::earlier::Earlier;
 pub use self::error::ReplayError;
 use self::follow::Followers;
 use self::play::Start;
-use self::site::Site;
-pub use self::site::consortium;
+use self::testbed::Testbed;
+pub use self::testbed::consortium;
 use self::usage::Usage;
 use crate::audit::{self, Audit, Source};
 use crate::check::{self, Answer, Call, Canaries, Read, Record, Request, Said, Stream};
@@ -75,7 +75,7 @@ impl Venue {
 
 /// A replay that has ended, and has yet to be judged. Its own nodes have stopped.
 pub struct Replayed {
-    desk: Arc<Desk>,
+    context: Arc<Context>,
     dir: PathBuf,
     cluster: Cluster,
     /// The trace's ids, if the ledger knows its trades by others.
@@ -101,20 +101,20 @@ pub async fn replay(
     fs::create_dir_all(&dir).map_err(ReplayError::io("create", &dir))?;
     allow_many_sockets();
     let starting = progress::spinner("starting");
-    let mut site = match &venue {
+    let mut testbed = match &venue {
         Venue::Own { binary, sequencers, history_seconds } => {
-            Site::found(&trace.world, *sequencers, *history_seconds, &dir, binary)?
+            Testbed::init(&trace.world, *sequencers, *history_seconds, &dir, binary)?
         }
-        Venue::Running { file } => Site::borrow(&trace.world, file).await?,
+        Venue::Running { file } => Testbed::borrow(&trace.world, file).await?,
     };
-    earlier::widen(&mut trace.world, &site.cluster);
+    earlier::widen(&mut trace.world, &testbed.cluster);
     let audit = audit.then(|| (Audit::start(Arc::new(trace.clone())), venue.audited_sources()));
-    site.auditor = audit.as_ref().map(|(audit, _)| audit.auditor.clone());
-    let mut faults = Faults::prepare(&site, &trace).await?;
-    if let Some(supervisor) = site.supervisor() {
+    testbed.auditor = audit.as_ref().map(|(audit, _)| audit.auditor.clone());
+    let mut faults = Faults::prepare(&testbed, &trace).await?;
+    if let Some(supervisor) = testbed.supervisor() {
         supervisor.start_all().await?;
     }
-    let hosts = Host::connect_all(&site.cluster, &trace.world).await?;
+    let hosts = Host::connect_all(&testbed.cluster, &trace.world).await?;
     let earlier = match venue {
         Venue::Own { .. } => Earlier::default(),
         Venue::Running { .. } => Earlier::read(&trace.world, &hosts).await?,
@@ -124,63 +124,75 @@ pub async fn replay(
     // No trace can have guessed it, so no id that starts with it is taken.
     let tag = format!("{:016x}", rand::random::<u64>());
     let own_ids = earlier.was_used.then(|| earlier::rename(&mut trace, &tag));
-    let desk = Arc::new(Desk::new(trace, hosts, site.auditor.clone()));
+    let context = Arc::new(Context::new(trace, hosts, testbed.auditor.clone()));
     let mut others = earlier.commits;
-    note_as_sent(&desk, &others);
-    let set_up = setup::run(&desk, &tag, &mut others).await;
+    note_as_sent(&context, &others);
+    let set_up = setup::run(&context, &tag, &mut others).await;
     // A node's last words say more than a call that it did not answer.
-    set_up.map_err(|error| site.crash().map_or(error, ReplayError::from))?;
+    set_up.map_err(|error| testbed.crash().map_or(error, ReplayError::from))?;
 
     let settling = progress::spinner("settling");
     faults.arm().await?;
-    let followers = Followers::start(&desk, &others, earlier.until);
+    let followers = Followers::start(&context, &others, earlier.until);
     let not_ready = |message| ReplayError::new("NOT_READY", message);
-    site.all_catch_up(desk.head().0).await.map_err(not_ready)?;
-    followers.reach(desk.head()).await.map_err(not_ready)?;
-    let (before, offset) = (Meters::read(&site).await, now(&desk).await?);
+    testbed.all_catch_up(context.head().0).await.map_err(not_ready)?;
+    followers.reach(context.head()).await.map_err(not_ready)?;
+    let (before, offset) = (Meters::read(&testbed).await, now(&context).await?);
     drop(settling);
 
     let start = Start { moment: Instant::now(), offset };
     let started_at = SystemTime::now();
     // Whoever injects faults or takes a profile from outside waits for this.
     eprintln!("the clock starts at {}", humantime::format_rfc3339_millis(started_at));
-    let play =
-        async { Ok((site.metered(play::run(&desk, start)).await, Meters::read(&site).await)) };
-    let strike = faults.run(start.moment, async |at_ms| desk.reach(at_ms).await);
-    let memory = async { Ok(sample_memory(&site, &desk.trace, start.moment).await) };
-    let reader = desk.clone();
+    let play = async {
+        Ok((testbed.metered(play::run(&context, start)).await, Meters::read(&testbed).await))
+    };
+    let strike = faults.run(start.moment, async |at_ms| context.reach(at_ms).await);
+    let memory = async { Ok(sample_memory(&testbed, &context.trace, start.moment).await) };
+    let reader = context.clone();
     let restarts = async move { reads::after_restarts(&reader, start.moment).await };
     let restarts = AbortOnDropHandle::new(tokio::spawn(restarts));
     let ((played, after), struck, rss_kib) = tokio::try_join!(play, strike, memory)?;
     let ended_at = Instant::now();
     let _ = tokio::time::timeout(RESTART_READ_PATIENCE, restarts).await;
 
-    let closing = close::run(&desk, &site, &followers, start, &played.unknown).await;
+    let closing = close::run(&context, &testbed, &followers, start, &played.unknown).await;
     let streams = followers.finish().await;
     let mut failures = closing.failures;
-    failures.extend(site.crash().map(|crash| crash.message));
+    failures.extend(testbed.crash().map(|crash| crash.message));
     failures.dedup();
     let timed = Timed {
         setup_s: (start.moment - began).as_secs_f64(),
-        start_us: desk.time_us(start.moment),
+        start_us: context.time_us(start.moment),
         ended_at,
         started_at,
         late_ms: played.late_ms,
-        costs: after.since(&before, &site, rss_kib).await,
+        costs: after.since(&before, &testbed, rss_kib).await,
         faults: struck,
     };
-    site.audit_memory(&site.select(|_| true)).await;
-    if let Some(auditor) = &site.auditor {
-        futures::future::join_all(site.cluster.nodes.iter().map(|it| auditor.metrics(it))).await;
+    testbed.audit_memory(&testbed.select(|_| true)).await;
+    if let Some(auditor) = &testbed.auditor {
+        futures::future::join_all(testbed.cluster.nodes.iter().map(|it| auditor.metrics(it))).await;
     }
-    if let Some(supervisor) = site.supervisor() {
+    if let Some(supervisor) = testbed.supervisor() {
         supervisor.stop_all().await;
     }
-    if let Some(auditor) = &site.auditor {
-        auditor.objects(&site.cluster).await;
+    if let Some(auditor) = &testbed.auditor {
+        auditor.objects(&testbed.cluster).await;
     }
-    let (cluster, closing) = (site.cluster.clone(), closing.balances);
-    Ok(Replayed { desk, dir, cluster, own_ids, others, streams, closing, failures, timed, audit })
+    let (cluster, closing) = (testbed.cluster.clone(), closing.balances);
+    Ok(Replayed {
+        context,
+        dir,
+        cluster,
+        own_ids,
+        others,
+        streams,
+        closing,
+        failures,
+        timed,
+        audit,
+    })
 }
 
 /// The usual soft limit of 1,024 is too few for a hundred nodes. If it stays, a later error says so.
@@ -191,9 +203,9 @@ fn allow_many_sockets() {
 }
 
 /// Somebody sent the earlier trades, and what they were told is not known.
-fn note_as_sent(desk: &Desk, earlier: &[Trade]) {
-    let mut answers = desk.answers.lock();
-    for (index, trade) in (desk.trace.trades.len() as u32..).zip(earlier) {
+fn note_as_sent(context: &Context, earlier: &[Trade]) {
+    let mut answers = context.answers.lock();
+    for (index, trade) in (context.trace.trades.len() as u32..).zip(earlier) {
         answers.push(Answer {
             trade: TradeIndex(index),
             party: trade.submitter,
@@ -205,22 +217,22 @@ fn note_as_sent(desk: &Desk, earlier: &[Trade]) {
 }
 
 /// Asks every node, which also leaves each with an open connection.
-async fn now(desk: &Desk) -> Result<Offset, ReplayError> {
-    let offsets = desk.hosts.iter().map(|host| persist(|| host.any.client.offset()));
+async fn now(context: &Context) -> Result<Offset, ReplayError> {
+    let offsets = context.hosts.iter().map(|host| persist(|| host.any.client.offset()));
     let offsets = futures::future::try_join_all(offsets).await;
     let offsets = offsets.map_err(|problem| ReplayError::call("ask the time", &problem))?;
     Ok(offsets.into_iter().max().unwrap_or_default())
 }
 
 /// Each node's resident memory, at even intervals for as long as trades fall due.
-async fn sample_memory(site: &Site, trace: &Trace, start: Instant) -> Vec<Vec<u64>> {
+async fn sample_memory(testbed: &Testbed, trace: &Trace, start: Instant) -> Vec<Vec<u64>> {
     let length = Duration::from_secs_f64(trace.sends.last().map_or(0.0, |it| it.at_ms / 1e3));
     let interval = (length / MEMORY_SAMPLES).max(LEAST_SAMPLE_INTERVAL);
-    let mut rss_kib = vec![Vec::new(); site.cluster.nodes.len()];
+    let mut rss_kib = vec![Vec::new(); testbed.cluster.nodes.len()];
     for after in (0..).map(|sample| interval * sample).take_while(|&after| after < length) {
         tokio::time::sleep_until((start + after).into()).await;
         for (node, samples) in rss_kib.iter_mut().enumerate() {
-            samples.push(site.sample_usage(node).rss_kib);
+            samples.push(testbed.sample_usage(node).rss_kib);
             // A fault may be due.
             tokio::task::yield_now().await;
         }
@@ -242,26 +254,26 @@ struct Meters {
 }
 
 impl Meters {
-    async fn read(site: &Site) -> Self {
-        site.ask_for_usage().await;
-        let nodes = 0..site.cluster.nodes.len();
+    async fn read(testbed: &Testbed) -> Self {
+        testbed.ask_for_usage().await;
+        let nodes = 0..testbed.cluster.nodes.len();
         Self {
-            nodes_cpu_ms: nodes.map(|node| site.sample_usage(node).cpu_ms()).collect(),
+            nodes_cpu_ms: nodes.map(|node| testbed.sample_usage(node).cpu_ms()).collect(),
             driver_cpu_ms: own_usage().cpu_ms(),
-            sequenced_bytes: site.sequenced_bytes().await,
+            sequenced_bytes: testbed.sequenced_bytes().await,
         }
     }
 
-    async fn since(self, before: &Self, site: &Site, rss_kib: Vec<Vec<u64>>) -> Costs {
+    async fn since(self, before: &Self, testbed: &Testbed, rss_kib: Vec<Vec<u64>>) -> Costs {
         let spent = |after: Option<u64>, before: Option<u64>| after?.checked_sub(before?);
         // If every sequencer was down at the end, what has been sequenced since is little.
         let sequenced_bytes = match spent(self.sequenced_bytes, before.sequenced_bytes) {
-            None => spent(site.sequenced_bytes().await, before.sequenced_bytes),
+            None => spent(testbed.sequenced_bytes().await, before.sequenced_bytes),
             known => known,
         };
         let spent_by = |(node, rss_kib): (usize, _)| Spent {
-            name: site.name(node).to_owned(),
-            role: match site.cluster.nodes[node].role {
+            name: testbed.name(node).to_owned(),
+            role: match testbed.cluster.nodes[node].role {
                 Role::Sequencer => "sequencers",
                 Role::Mediator => "mediators",
                 Role::Objects => "object servers",
@@ -271,13 +283,14 @@ impl Meters {
             rss_kib,
         };
         let nodes: Vec<_> = rss_kib.into_iter().enumerate().map(spent_by).collect();
-        let rss_kib = |node| (site.name(node).to_owned(), site.sample_usage(node).rss_kib_max);
+        let rss_kib =
+            |node| (testbed.name(node).to_owned(), testbed.sample_usage(node).rss_kib_max);
         Costs {
             nodes_cpu_ms: nodes.iter().map(|node| node.cpu_ms).sum(),
             nodes,
             driver_cpu_ms: spent(self.driver_cpu_ms, before.driver_cpu_ms),
             sequenced_bytes,
-            rss_kib_max: (0..site.cluster.nodes.len()).map(rss_kib).collect(),
+            rss_kib_max: (0..testbed.cluster.nodes.len()).map(rss_kib).collect(),
         }
     }
 }
@@ -287,13 +300,13 @@ impl Replayed {
     /// `seed` is only noted in the report.
     pub fn judge(self, seed: Option<u64>) -> Result<Report, ReplayError> {
         let _spinner = progress::spinner("checking");
-        let (desk, trace) = (&self.desk, &self.desk.trace);
+        let (context, trace) = (&self.context, &self.context.trace);
         let record = Record {
-            answers: desk.answers.lock().take(),
+            answers: context.answers.lock().take(),
             streams: self.streams,
-            reads: desk.reads.lock().take(),
+            reads: context.reads.lock().take(),
             closing: self.closing,
-            strangers: std::mem::take(&mut desk.strangers.lock()),
+            strangers: std::mem::take(&mut context.strangers.lock()),
             ..Record::new(&trace.world, trace.trades.iter().chain(&self.others).collect())
         };
         // Each has stretches that only one thread can do.
@@ -325,7 +338,7 @@ impl Replayed {
             trace,
             own_ids: self.own_ids.as_deref(),
             record: &record,
-            reasons: &desk.reasons,
+            reasons: &context.reasons,
             timed: self.timed,
             findings,
             failures,
@@ -334,7 +347,7 @@ impl Replayed {
         };
         let report = run.write(&fates, &self.dir);
         // Freeing a hundred million small things takes long, and nobody need wait for it.
-        let spent = (record.streams, self.desk.clone());
+        let spent = (record.streams, self.context.clone());
         rayon::spawn(move || drop(spent));
         report
     }

@@ -31,7 +31,7 @@ use self::relay::{Cable, Relays};
 use self::roles::Roles;
 use crate::audit::Wiretap;
 use crate::driver::ReplayError;
-use crate::driver::site::{NodeIndex, Site};
+use crate::driver::testbed::{NodeIndex, Testbed};
 use crate::trace::{Action, Fault, Trace};
 
 /// What a fault turned out to be, and how long its nodes took to get over it.
@@ -96,7 +96,7 @@ struct Plan {
 }
 
 pub(crate) struct Faults<'a> {
-    site: &'a Site,
+    testbed: &'a Testbed,
     plans: Vec<Plan>,
     roles: Roles,
     holds: Mutex<Vec<Holds>>,
@@ -112,15 +112,15 @@ pub(crate) struct Faults<'a> {
 
 impl<'a> Faults<'a> {
     /// Call this before the cluster starts, as a cut or an audit changes where its nodes dial.
-    pub async fn prepare(site: &'a Site, trace: &Trace) -> Result<Self, ReplayError> {
+    pub async fn prepare(testbed: &'a Testbed, trace: &Trace) -> Result<Self, ReplayError> {
         let plan = |&fault: &Fault| Plan {
             fault,
             target_name: fault.target.name(&trace.world),
-            candidates: roles::candidates(site, &trace.world, fault.target),
+            candidates: roles::candidates(testbed, &trace.world, fault.target),
         };
-        let nodes = &site.cluster.nodes;
+        let nodes = &testbed.cluster.nodes;
         let mut faults = Self {
-            site,
+            testbed,
             plans: trace.faults.iter().map(plan).collect(),
             roles: Roles::default(),
             holds: Mutex::new(vec![Holds::default(); nodes.len()]),
@@ -131,10 +131,10 @@ impl<'a> Faults<'a> {
             disks: tokio::sync::Mutex::default(),
             repair: tokio::sync::Mutex::default(),
         };
-        if site.supervisor().is_none() {
+        if testbed.supervisor().is_none() {
             faults.plans.iter().try_for_each(|plan| faults.allow_on_borrowed(plan))?;
         }
-        let is_tapped = site.auditor.is_some() && site.supervisor().is_some();
+        let is_tapped = testbed.auditor.is_some() && testbed.supervisor().is_some();
         if is_tapped || trace.faults.iter().any(|fault| fault.action == Action::Cut) {
             faults.lay_relays().await?;
         }
@@ -142,7 +142,7 @@ impl<'a> Faults<'a> {
     }
 
     fn allow_on_borrowed(&self, plan: &Plan) -> Result<(), ReplayError> {
-        let is_local = |&node: &NodeIndex| self.site.pid(node).is_some();
+        let is_local = |&node: &NodeIndex| self.testbed.pid(node).is_some();
         if plan.fault.action == Action::Pause && plan.candidates.iter().all(is_local) {
             return Ok(());
         }
@@ -157,8 +157,8 @@ impl<'a> Faults<'a> {
 
     /// Every connection between nodes is one to a sequencer, so these are all that there are.
     async fn lay_relays(&mut self) -> Result<(), ReplayError> {
-        let cluster = &self.site.cluster;
-        let sequencers = self.site.with_role(Role::Sequencer);
+        let cluster = &self.testbed.cluster;
+        let sequencers = self.testbed.with_role(Role::Sequencer);
         let tap_all = |auditor| {
             cluster
                 .nodes
@@ -166,10 +166,10 @@ impl<'a> Faults<'a> {
                 .map(|node| Wiretap::new(auditor, cluster, node))
                 .collect::<Result<Vec<_>, _>>()
         };
-        let taps = self.site.auditor.as_ref().map(tap_all).transpose()?;
+        let taps = self.testbed.auditor.as_ref().map(tap_all).transpose()?;
         let relays = self.relays.insert(Relays::default());
         for (caller, node) in cluster.nodes.iter().enumerate() {
-            let mut route = sequencer_addresses(self.site);
+            let mut route = sequencer_addresses(self.testbed);
             for (&callee, address) in sequencers.iter().zip(&mut route) {
                 let ends = [&self.cables[caller], &self.cables[callee]];
                 let taps = taps.as_ref().map(|taps| [taps[caller].clone(), taps[callee].clone()]);
@@ -187,8 +187,8 @@ impl<'a> Faults<'a> {
     /// Call this last thing before the clock starts, since a fault may be due at once.
     pub async fn arm(&mut self) -> Result<(), ReplayError> {
         self.copy_disks().await?;
-        for node in self.site.with_role(Role::Sequencer) {
-            self.roles.hear(node, self.site.health(node).await.unwrap_or_default());
+        for node in self.testbed.with_role(Role::Sequencer) {
+            self.roles.hear(node, self.testbed.health(node).await.unwrap_or_default());
         }
         Ok(())
     }
@@ -197,14 +197,14 @@ impl<'a> Faults<'a> {
     async fn copy_disks(&mut self) -> Result<(), ReplayError> {
         let rollbacks = self.plans.iter().filter(|plan| plan.fault.action == Action::Rollback);
         let nodes: BTreeSet<_> = rollbacks.flat_map(|plan| plan.candidates.clone()).collect();
-        let cluster = &self.site.cluster;
+        let cluster = &self.testbed.cluster;
         if !nodes.is_empty() {
             let folder = TempDir::with_prefix_in("old-disks-", cluster.dir());
             self.old_disks = Some(folder.map_err(ReplayError::io("write in", cluster.dir()))?);
         }
         for node in nodes {
-            let (name, supervisor) = (self.site.name(node), self.supervisor());
-            self.site.sample_usage(node);
+            let (name, supervisor) = (self.testbed.name(node), self.supervisor());
+            self.testbed.sample_usage(node);
             supervisor.stop(name).await?;
             disk::replace(self.old_disk(node), Some(cluster.data_dir(name))).await?;
             supervisor.start_node(name)?;
@@ -225,7 +225,7 @@ impl<'a> Faults<'a> {
         let faults = try_join_all(self.plans.iter().map(|plan| self.one(plan, start, &reach)));
         tokio::select! {
             struck = faults => struck,
-            () = self.roles.watch(self.site) => unreachable!("the watch has no end"),
+            () = self.roles.watch(self.testbed) => unreachable!("the watch has no end"),
         }
     }
 
@@ -240,7 +240,7 @@ impl<'a> Faults<'a> {
         sleep_until(moment(fault.at_ms)).await;
         reach(fault.at_ms).await;
         let is_sequencer =
-            |&node: &NodeIndex| self.site.cluster.nodes[node].role == Role::Sequencer;
+            |&node: &NodeIndex| self.testbed.cluster.nodes[node].role == Role::Sequencer;
         let damages_log = fault.action.damages_disk() && plan.candidates.iter().any(is_sequencer);
         let _repair = if damages_log { Some(self.repair.lock().await) } else { None };
 
@@ -248,7 +248,7 @@ impl<'a> Faults<'a> {
         let is_struck = |node| self.is_struck(node);
         let nodes = self.roles.resolve(fault.target, plan.candidates.clone(), is_struck);
         let lost_bytes = self.strike(fault.action, &nodes).await?;
-        let health = Probes::until(self.site, moment(began_ms + fault.for_ms)).await;
+        let health = Probes::until(self.testbed, moment(began_ms + fault.for_ms)).await;
 
         let (ended, head) = (Instant::now(), self.roles.head());
         nodes.iter().try_for_each(|&node| self.release(fault.action, node))?;
@@ -258,7 +258,7 @@ impl<'a> Faults<'a> {
             at_ms: fault.at_ms,
             action: fault.action.as_str(),
             node: plan.target_name.clone(),
-            nodes: nodes.iter().map(|&node| self.site.name(node).to_owned()).collect(),
+            nodes: nodes.iter().map(|&node| self.testbed.name(node).to_owned()).collect(),
             for_ms: fault.for_ms,
             began_ms: (began_ms * 1e3).round() / 1e3,
             began_at: humantime::format_rfc3339_micros(began_at).to_string(),
@@ -283,14 +283,14 @@ impl<'a> Faults<'a> {
             return Ok(0);
         }
         let _alone = self.disks.lock().await;
-        self.site.audit_memory(nodes).await;
+        self.testbed.audit_memory(nodes).await;
         for &node in nodes {
-            self.site.sample_usage(node);
-            self.supervisor().kill(self.site.name(node))?;
+            self.testbed.sample_usage(node);
+            self.supervisor().kill(self.testbed.name(node))?;
         }
         let mut lost_bytes = 0;
         for &node in nodes.iter().filter(|_| action.damages_disk()) {
-            let folder = self.site.cluster.data_dir(self.site.name(node));
+            let folder = self.testbed.cluster.data_dir(self.testbed.name(node));
             lost_bytes += match action {
                 Action::Corrupt => disk::corrupt(folder).await?,
                 Action::Rollback => disk::replace(folder, Some(self.old_disk(node))).await?,
@@ -309,7 +309,7 @@ impl<'a> Faults<'a> {
             Action::Pause => self.signal(node, Signal::SIGCONT),
             Action::Cut => self.cables[node].set_plugged_in(true),
             Action::Kill | Action::Wipe | Action::Rollback | Action::Corrupt => {
-                self.supervisor().start_node(self.site.name(node))?;
+                self.supervisor().start_node(self.testbed.name(node))?;
                 if holds.frozen > 0 {
                     self.signal(node, Signal::SIGSTOP);
                 }
@@ -321,15 +321,15 @@ impl<'a> Faults<'a> {
     /// Whether the node came back. Standing still is excused while another fault may be the cause.
     async fn recovery(&self, node: NodeIndex, head: u64) -> bool {
         // A node that has just been woken still says what it said before, so it must also move.
-        let head = head.max(self.site.health(node).await.unwrap_or_default().offset);
+        let head = head.max(self.testbed.health(node).await.unwrap_or_default().offset);
         let any_struck = || (0..self.cables.len()).any(|node| self.is_struck(node));
         loop {
             let since = Instant::now();
-            if self.site.catch_up(node, head).await.is_ok() {
+            if self.testbed.catch_up(node, head).await.is_ok() {
                 return true;
             }
             let excused = any_struck() || *self.last_release.lock() > Some(since);
-            if self.site.crash().is_some() || !excused {
+            if self.testbed.crash().is_some() || !excused {
                 return false;
             }
         }
@@ -340,17 +340,17 @@ impl<'a> Faults<'a> {
     }
 
     fn supervisor(&self) -> &'a Supervisor {
-        self.site.supervisor().expect("somebody else's cluster is only ever paused")
+        self.testbed.supervisor().expect("somebody else's cluster is only ever paused")
     }
 
     fn old_disk(&self, node: NodeIndex) -> PathBuf {
         let folder = self.old_disks.as_ref().expect("disks are copied before the clock starts");
-        folder.path().join(self.site.name(node))
+        folder.path().join(self.testbed.name(node))
     }
 
     /// A node that is down needs no signal.
     fn signal(&self, node: NodeIndex, signal: Signal) {
-        if let Some(pid) = self.site.pid(node).and_then(|pid| i32::try_from(pid).ok()) {
+        if let Some(pid) = self.testbed.pid(node).and_then(|pid| i32::try_from(pid).ok()) {
             let _ = signal::kill(Pid::from_raw(pid), signal);
         }
     }
@@ -364,8 +364,8 @@ impl Drop for Faults<'_> {
                 self.signal(node, Signal::SIGCONT);
             }
             if self.relays.is_some() {
-                let route = sequencer_addresses(self.site);
-                if let Err(error) = self.site.cluster.route(self.site.name(node), route) {
+                let route = sequencer_addresses(self.testbed);
+                if let Err(error) = self.testbed.cluster.route(self.testbed.name(node), route) {
                     eprintln!("warning: {error}");
                 }
             }
@@ -373,6 +373,6 @@ impl Drop for Faults<'_> {
     }
 }
 
-fn sequencer_addresses(site: &Site) -> Vec<String> {
-    site.cluster.nodes_with(Role::Sequencer).filter_map(|node| node.address.clone()).collect()
+fn sequencer_addresses(testbed: &Testbed) -> Vec<String> {
+    testbed.cluster.nodes_with(Role::Sequencer).filter_map(|node| node.address.clone()).collect()
 }

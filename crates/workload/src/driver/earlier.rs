@@ -11,7 +11,7 @@ use ledger::{Offset, Outcome};
 use smol_str::SmolStr;
 
 use super::ReplayError;
-use super::desk::{Host, persist};
+use super::context::{Host, persist};
 use super::names::{Ids, Names};
 use crate::trace::{
     Instrument, InstrumentKind, Leg, LotName, Participant, Party, PartyId, Trace, Trade, World,

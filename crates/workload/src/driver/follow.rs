@@ -11,10 +11,10 @@ use smol_str::SmolStr;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use super::desk::Desk;
+use super::context::Context;
 use super::names::{self, Stranger};
 use super::pile::Pile;
-use super::site::STALL_PATIENCE;
+use super::testbed::STALL_PATIENCE;
 use crate::check::{Batch, Fingerprint, Stream, Update};
 use crate::trace::{PartyId, Trade, TradeIndex};
 
@@ -27,7 +27,7 @@ pub struct Followers {
 }
 
 struct Shared {
-    desk: Arc<Desk>,
+    context: Arc<Context>,
     trades: FxHashMap<(PartyId, SmolStr), TradeIndex>,
     /// Aborts up to here are somebody else's, and have left nothing to explain.
     earlier: Offset,
@@ -37,11 +37,12 @@ struct Shared {
 
 impl Followers {
     /// From the beginning of the ledger. `others` follow the trace's trades in the record.
-    pub fn start(desk: &Arc<Desk>, others: &[Trade], earlier: Offset) -> Self {
-        let parties = desk.trace.world.party_ids();
-        let keys = desk.trace.trades.iter().chain(others).map(|it| (it.submitter, it.id.clone()));
+    pub fn start(context: &Arc<Context>, others: &[Trade], earlier: Offset) -> Self {
+        let parties = context.trace.world.party_ids();
+        let keys =
+            context.trace.trades.iter().chain(others).map(|it| (it.submitter, it.id.clone()));
         let shared = Arc::new(Shared {
-            desk: desk.clone(),
+            context: context.clone(),
             trades: keys.zip((0..u32::MAX).map(TradeIndex)).collect(),
             earlier,
             reached: parties.clone().map(|_| AtomicU64::new(0)).collect(),
@@ -53,7 +54,7 @@ impl Followers {
 
     /// Waits until every stream has got to `offset`, or says which one has stopped.
     pub async fn reach(&self, offset: Offset) -> Result<(), String> {
-        let parties = self.shared.desk.trace.world.parties();
+        let parties = self.shared.context.trace.world.parties();
         for (party, reached) in parties.iter().zip(&self.shared.reached) {
             let (mut last, mut moved_at) = (reached.load(Relaxed), Instant::now());
             while last < offset.0 {
@@ -78,14 +79,14 @@ impl Followers {
 }
 
 async fn follow(shared: Arc<Shared>, party: PartyId, stop: CancellationToken) -> Stream {
-    let (desk, mut batches) = (&shared.desk, Pile::default());
-    let line = &desk.host(party).any;
-    let mut stream = line.client.follow(&desk.names.party(party), Offset::ZERO);
+    let (context, mut batches) = (&shared.context, Pile::default());
+    let line = &context.host(party).any;
+    let mut stream = line.client.follow(&context.names.party(party), Offset::ZERO);
     let receive = async {
         while let Some(received) = stream.next().await {
-            let received_us = desk.time_us(Instant::now());
+            let received_us = context.time_us(Instant::now());
             let Ok(batch) = received.inspect_err(|problem| {
-                desk.note_stranger(party, &format!("the end of its updates: {problem}"));
+                context.note_stranger(party, &format!("the end of its updates: {problem}"));
             }) else {
                 break;
             };
@@ -94,13 +95,13 @@ async fn follow(shared: Arc<Shared>, party: PartyId, stop: CancellationToken) ->
                 if update.offset > shared.earlier || update.outcome == Outcome::Committed {
                     match shared.condense(update) {
                         Ok(update) => updates.push(update),
-                        Err(stranger) => desk.note_stranger(party, &stranger),
+                        Err(stranger) => context.note_stranger(party, &stranger),
                     }
                 }
             }
             let (offset, updates) = (batch.offset.0, updates.into());
             batches.push(Batch { node: line.node, received_us, offset, updates });
-            desk.observe(batch.offset);
+            context.observe(batch.offset);
             shared.reached[party.index()].store(offset, Relaxed);
         }
     };
@@ -110,12 +111,12 @@ async fn follow(shared: Arc<Shared>, party: PartyId, stop: CancellationToken) ->
 
 impl Shared {
     fn condense(&self, update: ledger::Update) -> Result<Update, Stranger> {
-        let ids = self.desk.ids();
+        let ids = self.context.ids();
         let key = (ids.party(&update.submitter)?, SmolStr::from(update.trade_id.as_str()));
         let &trade = (self.trades.get(&key))
             .ok_or_else(|| format!("{}'s trade {}", update.submitter, update.trade_id))?;
         if let Outcome::Aborted(code) = update.outcome {
-            self.desk.note_reason(trade, code);
+            self.context.note_reason(trade, code);
         }
         Ok(Update {
             trade,

@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::desk::Desk;
+use super::context::Context;
 use super::send::{Sending, Sent};
 use super::{progress, reads};
 use crate::trace::{Due, TradeIndex};
@@ -32,8 +32,8 @@ pub struct Start {
 
 impl Start {
     /// A retry keeps the expiry of the first send, even if it is a line of its own.
-    pub fn expiry(self, desk: &Desk, trade: TradeIndex) -> Offset {
-        self.offset.plus(since_start(desk.trace.trades[trade.index()].at_ms) + TRADE_LIFETIME)
+    pub fn expiry(self, context: &Context, trade: TradeIndex) -> Offset {
+        self.offset.plus(since_start(context.trace.trades[trade.index()].at_ms) + TRADE_LIFETIME)
     }
 }
 
@@ -49,7 +49,7 @@ pub struct Played {
 }
 
 struct Shared {
-    desk: Arc<Desk>,
+    context: Arc<Context>,
     start: Start,
     committed: AtomicU64,
     failed: AtomicU64,
@@ -64,11 +64,11 @@ impl Shared {
 
 /// Returns once every send has been answered or given up. Nothing holds a send back, so the number
 /// in flight is bounded only by the trace: by what falls due in [`TRADE_LIFETIME`].
-pub async fn run(desk: &Arc<Desk>, start: Start) -> Played {
-    let sends = desk.trace.sends.len();
+pub async fn run(context: &Arc<Context>, start: Start) -> Played {
+    let sends = context.trace.sends.len();
     let played = Played { unknown: BTreeSet::new(), late_ms: Vec::with_capacity(sends) };
     let shared = Arc::new(Shared {
-        desk: desk.clone(),
+        context: context.clone(),
         start,
         committed: AtomicU64::new(0),
         failed: AtomicU64::new(0),
@@ -80,7 +80,7 @@ pub async fn run(desk: &Arc<Desk>, start: Start) -> Played {
     let (pacer, runtime) = ((shared.clone(), tasks.clone(), stop.clone()), Handle::current());
     tasks.spawn_blocking(move || pace(&pacer.0, &pacer.1, &pacer.2, &runtime));
     tasks.close();
-    let reader = desk.clone();
+    let reader = context.clone();
     tokio::spawn(
         stop.run_until_cancelled_owned(
             async move { reads::throughout(&reader, start.moment).await },
@@ -105,7 +105,7 @@ pub async fn run(desk: &Arc<Desk>, start: Start) -> Played {
 /// It hands over all that is due at once. Each hand-over wakes a worker, which on a full machine may
 /// take this thread's core, so one trade at a time could never catch up.
 fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken, runtime: &Handle) {
-    let (sends, mut next) = (&shared.desk.trace.sends, 0);
+    let (sends, mut next) = (&shared.context.trace.sends, 0);
     while let Some(&first) = sends.get(next) {
         let moment = shared.moment(first);
         while !stop.is_cancelled()
@@ -122,7 +122,7 @@ fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken, run
         next = others.end;
         let (shared, tracker) = (shared.clone(), tasks.clone());
         let begin = async move {
-            for &due in &shared.desk.trace.sends[others] {
+            for &due in &shared.context.trace.sends[others] {
                 tracker.spawn(send(shared.clone(), due));
             }
             send(shared, first).await;
@@ -134,13 +134,14 @@ fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken, run
 async fn send(shared: Arc<Shared>, due: Due) {
     let (trade, due) = (due.trade, shared.moment(due));
     shared.played.lock().late_ms.push(due.elapsed().as_secs_f32() * 1e3);
-    shared.desk.begin_send();
-    let (desk, until) = (&*shared.desk, due + TRADE_LIFETIME);
-    let sending = Sending { desk, trade, expires_at: shared.start.expiry(desk, trade), until };
+    shared.context.begin_send();
+    let (context, until) = (&*shared.context, due + TRADE_LIFETIME);
+    let sending =
+        Sending { context, trade, expires_at: shared.start.expiry(context, trade), until };
     let count = match sending.traded().await {
         Sent::Committed => &shared.committed,
         Sent::Failed(problem) => {
-            desk.note_reason(trade, problem.code);
+            context.note_reason(trade, problem.code);
             &shared.failed
         }
         Sent::Unknown => {

@@ -9,7 +9,7 @@ use ledger::{Offset, Problem};
 use rand::{RngExt, seq::IndexedRandom};
 use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
-use super::desk::{Desk, Line};
+use super::context::{Context, Line};
 use super::names::{self, Stranger};
 use crate::check::{Found, Read};
 use crate::trace::{Fault, InstrumentId, PartyId, Target};
@@ -33,22 +33,22 @@ pub struct Query {
 }
 
 /// Never returns. `start` is when the trace's clock started.
-pub async fn throughout(desk: &Desk, start: Instant) {
+pub async fn throughout(context: &Context, start: Instant) {
     let mut ticks = interval(READ_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let ticks = stream::poll_fn(|context| ticks.poll_tick(context).map(Some));
+    let ticks = stream::poll_fn(|task| ticks.poll_tick(task).map(Some));
     let read = |_| async move {
-        let Some((query, line)) = draw(desk, start) else { return };
+        let Some((query, line)) = draw(context, start) else { return };
         // Availability is not among the guarantees, so a read that fails is just left out.
         let read = timeout(READ_PATIENCE, async {
             if query.instrument.is_some() && rand::random_bool(0.3) {
-                contracts(desk, line, query).await
+                contracts(context, line, query).await
             } else {
-                balances(desk, line, query).await.map(|read| desk.reads.lock().push(read))
+                balances(context, line, query).await.map(|read| context.reads.lock().push(read))
             }
         });
         if let Ok(Err(problem)) = read.await {
-            desk.note_error(&problem);
+            context.note_error(&problem);
         }
     };
     ticks.for_each_concurrent(READS_AT_ONCE, read).await;
@@ -56,33 +56,33 @@ pub async fn throughout(desk: &Desk, start: Instant) {
 
 /// Asks each participant that a fault has killed for a current read, from when it is due to start
 /// again until it has given one. The ordinary reads come too seldom to time that.
-pub async fn after_restarts(desk: &Desk, start: Instant) {
-    let world = &desk.trace.world;
+pub async fn after_restarts(context: &Context, start: Instant) {
+    let world = &context.trace.world;
     let watch = async |fault: &Fault| {
         let participant = fault.target.participant().filter(|_| fault.action.kills())?;
         let party = world.party_ids().find(|&party| world[party].participant == participant)?;
         let replica = if let Target::Replica(_, replica) = fault.target { replica } else { 0 };
-        let line = desk.host(party).replicas.get(usize::from(replica))?;
+        let line = context.host(party).replicas.get(usize::from(replica))?;
         let instrument = world.instrument_ids().next();
         let restart = start + Duration::from_secs_f64((fault.at_ms + fault.for_ms) / 1e3);
         sleep_until(restart.into()).await;
         loop {
             sleep(READ_INTERVAL).await;
-            let at = ReadAt::AtLeast(desk.head());
-            match balances(desk, line, Query { party, as_issuer: false, instrument, at }).await {
+            let at = ReadAt::AtLeast(context.head());
+            match balances(context, line, Query { party, as_issuer: false, instrument, at }).await {
                 Ok(read) => {
-                    desk.reads.lock().push(read);
+                    context.reads.lock().push(read);
                     return Some(());
                 }
-                Err(problem) => desk.note_error(&problem),
+                Err(problem) => context.note_error(&problem),
             }
         }
     };
-    join_all(desk.trace.faults.iter().map(watch)).await;
+    join_all(context.trace.faults.iter().map(watch)).await;
 }
 
-fn draw(desk: &Desk, start: Instant) -> Option<(Query, &Line)> {
-    let (trace, rng) = (&desk.trace, &mut rand::rng());
+fn draw(context: &Context, start: Instant) -> Option<(Query, &Line)> {
+    let (trace, rng) = (&context.trace, &mut rand::rng());
     let now_ms = start.elapsed().as_secs_f64() * 1e3;
     let sent = trace.sends.partition_point(|due| due.at_ms <= now_ms);
     let due = trace.sends[sent.saturating_sub(RECENT_SENDS)..sent].choose(rng)?;
@@ -90,7 +90,7 @@ fn draw(desk: &Desk, start: Instant) -> Option<(Query, &Line)> {
     let role = rng.random_range(0..3);
     let (party, as_issuer) = (leg.stakeholders(&trace.world)[role], role == 2);
     // The head is whatever some node last reported, and most often not this one.
-    let head = desk.head();
+    let head = context.head();
     let at = match rng.random_range(0..4) {
         0 => ReadAt::Latest,
         1 => ReadAt::AtLeast(head),
@@ -98,26 +98,26 @@ fn draw(desk: &Desk, start: Instant) -> Option<(Query, &Line)> {
         _ => ReadAt::Exactly(Offset(head.0.saturating_sub(rng.random_range(0..FURTHEST_BACK_US)))),
     };
     let instrument = (as_issuer || rng.random_bool(0.95)).then_some(leg.instrument);
-    Some((Query { party, as_issuer, instrument, at }, desk.host(party).replicas.choose(rng)?))
+    Some((Query { party, as_issuer, instrument, at }, context.host(party).replicas.choose(rng)?))
 }
 
-pub async fn balances(desk: &Desk, line: &Line, query: Query) -> Result<Read, Problem> {
+pub async fn balances(context: &Context, line: &Line, query: Query) -> Result<Read, Problem> {
     let began = Instant::now();
-    let answer = line.client.balances(&query.holdings(desk)).await?;
-    let balances = names::each(answer.value, |balance| desk.ids().balance(balance));
-    Ok(query.read(desk, line, began, answer.offset, balances.map(Found::Balances)))
+    let answer = line.client.balances(&query.holdings(context)).await?;
+    let balances = names::each(answer.value, |balance| context.ids().balance(balance));
+    Ok(query.read(context, line, began, answer.offset, balances.map(Found::Balances)))
 }
 
 /// Notes a few pages as one read. A page that is not at the first one's offset is a read apart,
 /// of which the checker will see that it did not get the offset that it asked for.
-async fn contracts(desk: &Desk, line: &Line, query: Query) -> Result<(), Problem> {
-    let (began, holdings) = (Instant::now(), query.holdings(desk));
+async fn contracts(context: &Context, line: &Line, query: Query) -> Result<(), Problem> {
+    let (began, holdings) = (Instant::now(), query.holdings(context));
     let fetch =
         |token: Option<PageToken>| line.client.contract_page(&holdings, PAGE_CONTRACTS, token);
     let note = |query: Query, page: client::ContractPage, whole| {
-        let contracts = names::each(page.contracts, |contract| desk.ids().contract(contract));
+        let contracts = names::each(page.contracts, |contract| context.ids().contract(contract));
         let found = contracts.map(|contracts| Found::Contracts { contracts, whole });
-        desk.reads.lock().push(query.read(desk, line, began, page.offset, found));
+        context.reads.lock().push(query.read(context, line, began, page.offset, found));
     };
     let mut listing = fetch(None).await?;
     for _ in 1..MAX_PAGES {
@@ -136,15 +136,15 @@ async fn contracts(desk: &Desk, line: &Line, query: Query) -> Result<(), Problem
 }
 
 impl Query {
-    fn holdings(self, desk: &Desk) -> Holdings {
+    fn holdings(self, context: &Context) -> Holdings {
         let Self { party, as_issuer, instrument, at } = self;
-        let instrument = instrument.map(|instrument| desk.names.instrument(instrument));
-        Holdings { party: desk.names.party(party), instrument, as_issuer, at }
+        let instrument = instrument.map(|instrument| context.names.instrument(instrument));
+        Holdings { party: context.names.party(party), instrument, as_issuer, at }
     }
 
     fn read(
         self,
-        desk: &Desk,
+        context: &Context,
         line: &Line,
         began: Instant,
         offset: Offset,
@@ -157,10 +157,10 @@ impl Query {
             ReadAt::Exactly(offset) => (offset.0, true),
         };
         let found = found.unwrap_or_else(|stranger| {
-            desk.note_stranger(party, &stranger);
+            context.note_stranger(party, &stranger);
             Found::Offset
         });
-        let call = desk.call(line, began, Some(offset));
+        let call = context.call(line, began, Some(offset));
         Read { party, as_issuer, instrument, at_least, exactly, call, found }
     }
 }

@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use ledger::{Code, Coordination, Instruction, Offset, Problem, TradeState, TradeStatus};
 use tokio::time::{sleep, timeout_at};
 
-use super::desk::{Delays, Desk};
+use super::context::{Context, Delays};
 use super::names;
 use crate::check::{Answer, Request, Said};
 use crate::trace::{Leg, PartyId, TradeIndex};
@@ -25,7 +25,7 @@ pub enum Sent {
 /// The sends of one trade, by all of its parties.
 #[derive(Clone, Copy)]
 pub struct Sending<'a> {
-    pub desk: &'a Desk,
+    pub context: &'a Context,
     pub trade: TradeIndex,
     pub expires_at: Offset,
     /// When to stop resending.
@@ -35,7 +35,7 @@ pub struct Sending<'a> {
 impl Sending<'_> {
     /// One of the trace's trades. No node is handed a leg that does not concern it.
     pub async fn traded(self) -> Sent {
-        let (names, trade) = (&self.desk.names, &self.desk.trace.trades[self.trade.index()]);
+        let (names, trade) = (&self.context.names, &self.context.trace.trades[self.trade.index()]);
         let legs = |wanted: &dyn Fn(&Leg) -> bool| {
             trade.legs.iter().filter(|leg| wanted(leg)).map(|leg| names.leg(leg, 1)).collect()
         };
@@ -60,7 +60,7 @@ impl Sending<'_> {
 
     /// Seals once, however often it has to send, unless keys are rotated meanwhile.
     pub async fn sealed(self, submitter: PartyId, trade: ledger::Trade) -> Sent {
-        let client = &self.desk.host(submitter).any.client;
+        let client = &self.context.host(submitter).any.client;
         let once = tokio::sync::OnceCell::new();
         let send = || async {
             let sealed = once.get_or_try_init(|| client.seal(&trade, self.expires_at)).await?;
@@ -75,7 +75,7 @@ impl Sending<'_> {
     }
 
     async fn order(self, party: PartyId, request: Request, order: Order, wait: Wait) -> Sent {
-        let client = &self.desk.host(party).any.client;
+        let client = &self.context.host(party).any.client;
         self.until_answered(party, request, || client.send(&order, self.expires_at, wait)).await
     }
 
@@ -89,7 +89,7 @@ impl Sending<'_> {
             let answer = timeout_at(self.until.into(), send()).await;
             let answer = answer.unwrap_or_else(|_| Err(Code::Unavailable.into()));
             may_be_out |=
-                note(self.desk, self.trade, party, request, began, &answer) != Said::TurnedAway;
+                note(self.context, self.trade, party, request, began, &answer) != Said::TurnedAway;
             let problem = match answer {
                 Ok(status) if status.state.is_final() => {
                     return status.state.problem().map_or(Sent::Committed, Sent::Failed);
@@ -110,7 +110,7 @@ impl Sending<'_> {
 
 /// Tells the checker what a call that has just ended said about a trade.
 pub fn note(
-    desk: &Desk,
+    context: &Context,
     trade: TradeIndex,
     party: PartyId,
     request: Request,
@@ -118,10 +118,10 @@ pub fn note(
     answer: &Result<TradeStatus, Problem>,
 ) -> Said {
     if let Err(problem) = answer {
-        desk.note_error(problem);
+        context.note_error(problem);
     }
     let offset = answer.as_ref().ok().map(|status| status.offset);
-    let call = desk.call(&desk.host(party).any, began, offset);
+    let call = context.call(&context.host(party).any, began, offset);
     let said = match answer.as_ref().map(|status| &status.state) {
         Ok(TradeState::Unknown) => Said::Unknown,
         Ok(TradeState::Pending) => Said::Pending,
@@ -132,6 +132,6 @@ pub fn note(
         Err(Problem { code: Code::Unavailable | Code::Internal, .. }) => Said::Lost,
         Err(_) => Said::TurnedAway,
     };
-    desk.answers.lock().push(Answer { trade, party, request, call, said });
+    context.answers.lock().push(Answer { trade, party, request, call, said });
     said
 }

@@ -7,7 +7,7 @@ use ledger::{Amount, Code, Mandate, MandateTerms, Offset};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::desk::{Desk, persist};
+use super::context::{Context, persist};
 use super::opening::{self, Grant, Issue};
 use super::send::{Sending, Sent};
 use super::{ReplayError, progress};
@@ -27,19 +27,19 @@ const MANDATE_MARGIN: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// `others` are the record's trades beyond the trace's own, and gain every issue that is sent.
 /// `tag` keeps their ids apart from all others.
-pub async fn run(desk: &Desk, tag: &str, others: &mut Vec<Trade>) -> Result<(), ReplayError> {
-    let issues = opening::issues(&desk.trace.world);
-    let grants = opening::grants(&desk.trace, &issues);
+pub async fn run(context: &Context, tag: &str, others: &mut Vec<Trade>) -> Result<(), ReplayError> {
+    let issues = opening::issues(&context.trace.world);
+    let grants = opening::grants(&context.trace, &issues);
 
     let pairs = grants.iter().map(|grant| grant.pairs.len() as u64).sum();
     let bar = progress::bar("mandates", pairs, "granted");
     let weight = |grant: &Grant| grant.pairs.len() as u64;
-    each(&grants, MANDATES_AT_ONCE, weight, &bar, |grant| self::grant(desk, grant)).await?;
+    each(&grants, MANDATES_AT_ONCE, weight, &bar, |grant| self::grant(context, grant)).await?;
     drop((bar, grants));
 
     let bar = progress::bar("issuing", issues.iter().map(Issue::contracts).sum(), "contracts");
     let others = Mutex::new(others);
-    each(&issues, CONTRACTS_AT_ONCE, Issue::contracts, &bar, |it| issue(desk, it, tag, &others))
+    each(&issues, CONTRACTS_AT_ONCE, Issue::contracts, &bar, |it| issue(context, it, tag, &others))
         .await
 }
 
@@ -62,32 +62,33 @@ where
     stream::iter(jobs).map(Ok).try_for_each_concurrent(CALLS_AT_ONCE, &admit).await
 }
 
-async fn grant(desk: &Desk, Grant { grantor, pairs }: &Grant) -> Result<(), ReplayError> {
-    let (client, grantor) = (&desk.host(*grantor).any.client, desk.names.party(*grantor));
+async fn grant(context: &Context, Grant { grantor, pairs }: &Grant) -> Result<(), ReplayError> {
+    let (client, grantor) = (&context.host(*grantor).any.client, context.names.party(*grantor));
     let failed = |problem| ReplayError::call(&format!("grant {grantor}'s mandates"), &problem);
-    let length_ms = desk.trace.sends.last().map_or(0.0, |last| last.at_ms);
+    let length_ms = context.trace.sends.last().map_or(0.0, |last| last.at_ms);
     let lifetime = Duration::from_secs_f64(length_ms / 1e3) + MANDATE_MARGIN;
     let expires_at = persist(|| client.now()).await.map_err(failed)?.plus(lifetime);
     let mandates: Vec<_> = (pairs.chunk_by(|a, b| a.0 == b.0))
         .map(|pairs| Mandate {
-            grantee: desk.names.party(pairs[0].0),
-            instruments: pairs.iter().map(|pair| desk.names.instrument(pair.1)).collect(),
+            grantee: context.names.party(pairs[0].0),
+            instruments: pairs.iter().map(|pair| context.names.instrument(pair.1)).collect(),
             terms: MandateTerms { limit: Amount::MAX, expires_at },
         })
         .collect();
-    desk.observe(persist(|| client.set_mandates(&grantor, &mandates, &[])).await.map_err(failed)?);
+    context
+        .observe(persist(|| client.set_mandates(&grantor, &mandates, &[])).await.map_err(failed)?);
     Ok(())
 }
 
 /// Takes a new id only once the last is known to have moved nothing, so nothing is issued twice.
 async fn issue(
-    desk: &Desk,
+    context: &Context,
     issue: &Issue,
     tag: &str,
     others: &Mutex<&mut Vec<Trade>>,
 ) -> Result<(), ReplayError> {
-    let client = &desk.host(issue.issuer).any.client;
-    let issuer = &desk.trace.world[issue.issuer].name;
+    let client = &context.host(issue.issuer).any.client;
+    let issuer = &context.trace.world[issue.issuer].name;
     let failed = |problem| ReplayError::call(&format!("issue {issuer}'s instruments"), &problem);
     let mut attempt = 1;
     loop {
@@ -95,7 +96,7 @@ async fn issue(
         let expires_at = expires_at.plus(ISSUE_LIFETIME);
         let (trade, key) = {
             let mut others = others.lock();
-            let index = desk.trace.trades.len() + others.len();
+            let index = context.trace.trades.len() + others.len();
             let trade = Trade {
                 id: format!("{tag}.{index}").into(),
                 at_ms: 0.0,
@@ -103,12 +104,13 @@ async fn issue(
                 blind: false,
                 legs: issue.legs.iter().map(|(leg, _)| leg.clone()).collect(),
             };
-            let key = desk.names.key(&trade);
+            let key = context.names.key(&trade);
             others.push(trade);
             (TradeIndex(index as u32), key)
         };
-        let legs = issue.legs.iter().map(|(leg, count)| desk.names.leg(leg, *count)).collect();
-        let sending = Sending { desk, trade, expires_at, until: Instant::now() + ISSUE_PATIENCE };
+        let legs = issue.legs.iter().map(|(leg, count)| context.names.leg(leg, *count)).collect();
+        let sending =
+            Sending { context, trade, expires_at, until: Instant::now() + ISSUE_PATIENCE };
         match sending.sealed(issue.issuer, ledger::Trade { key, legs }).await {
             Sent::Committed => return Ok(()),
             Sent::Failed(problem)

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::driver::site::Site;
+use crate::driver::testbed::Testbed;
 
 /// Seldom enough not to slow the nodes whose speed is being measured.
 const INTERVAL: Duration = Duration::from_millis(400);
@@ -22,21 +22,21 @@ pub struct Probes {
 
 impl Probes {
     /// Returns at `end`.
-    pub(super) async fn until(site: &Site, end: Instant) -> Self {
+    pub(super) async fn until(testbed: &Testbed, end: Instant) -> Self {
         let is_long_enough = end > Instant::now() + 2 * INTERVAL;
         let watch = async |node| {
             let mut answers = BTreeSet::new();
             let ask = async {
                 loop {
                     sleep(INTERVAL).await;
-                    answers.extend(site.health(node).await.map(|health| health.waiting_for));
+                    answers.extend(testbed.health(node).await.map(|health| health.waiting_for));
                 }
             };
             let _ = timeout_at(end, ask).await;
-            (site.name(node).to_owned(), answers)
+            (testbed.name(node).to_owned(), answers)
         };
         let mut probes = Self::default();
-        for (name, answers) in join_all(site.select(|_| true).into_iter().map(watch)).await {
+        for (name, answers) in join_all(testbed.select(|_| true).into_iter().map(watch)).await {
             if answers.is_empty() && is_long_enough {
                 probes.silent.push(name);
             } else if answers.iter().any(Option::is_some) {

@@ -7,26 +7,26 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use shell::Health;
 
-use crate::driver::site::{NodeIndex, Site};
+use crate::driver::testbed::{NodeIndex, Testbed};
 use crate::trace::{ParticipantId, Target, World};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Every node that the target could turn out to be.
-pub fn candidates(site: &Site, world: &World, target: Target) -> Vec<NodeIndex> {
+pub fn candidates(testbed: &Testbed, world: &World, target: Target) -> Vec<NodeIndex> {
     let belongs = |node: &cluster::Node, id: ParticipantId| {
         node.participant.as_ref() == Some(&world[id].name)
     };
     match target {
-        Target::Participant(id) => site.select(|node| belongs(node, id)),
+        Target::Participant(id) => testbed.select(|node| belongs(node, id)),
         Target::Replica(id, replica) => {
-            site.select(|node| belongs(node, id) && node.replica == usize::from(replica))
+            testbed.select(|node| belongs(node, id) && node.replica == usize::from(replica))
         }
         Target::SequencerLeader | Target::SequencerFollower | Target::Sequencers => {
-            site.with_role(Role::Sequencer)
+            testbed.with_role(Role::Sequencer)
         }
-        Target::Mediator | Target::Mediators => site.with_role(Role::Mediator),
-        Target::All => site.select(|_| true),
+        Target::Mediator | Target::Mediators => testbed.with_role(Role::Mediator),
+        Target::All => testbed.select(|_| true),
     }
 }
 
@@ -43,15 +43,16 @@ struct Known {
 }
 
 impl Roles {
-    pub async fn watch(&self, site: &Site) {
+    pub async fn watch(&self, testbed: &Testbed) {
         let watch = async |node| {
             loop {
-                self.hear(node, site.health(node).await.unwrap_or_default());
+                self.hear(node, testbed.health(node).await.unwrap_or_default());
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
         join_all(
-            site.select(|node| matches!(node.role, Role::Sequencer | Role::Mediator))
+            testbed
+                .select(|node| matches!(node.role, Role::Sequencer | Role::Mediator))
                 .into_iter()
                 .map(watch),
         )

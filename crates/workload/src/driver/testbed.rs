@@ -48,7 +48,7 @@ pub fn consortium(world: &World, sequencers: usize) -> Result<Consortium, Replay
     Ok(Consortium::local(sequencers, participants, instruments)?)
 }
 
-pub struct Site {
+pub struct Testbed {
     pub cluster: Cluster,
     /// Is shown whatever the nodes show the driver.
     pub auditor: Option<Auditor>,
@@ -63,9 +63,9 @@ enum Keeper {
     SomebodyElse(Vec<Option<u32>>),
 }
 
-impl Site {
+impl Testbed {
     /// Makes a cluster in `dir`, and does not start it yet.
-    pub fn found(
+    pub fn init(
         world: &World,
         sequencers: usize,
         history_seconds: Option<NonZero<u32>>,

@@ -66,7 +66,7 @@ async fn connect(profile: &Profile) -> Result<Client, Problem> {
     Ok(Client::connect(profile).await?.with_brief_answers())
 }
 
-pub struct Desk {
+pub struct Context {
     pub trace: Trace,
     pub names: Names,
     pub hosts: Vec<Host>,
@@ -82,7 +82,7 @@ pub struct Desk {
     head: AtomicU64,
 }
 
-impl Desk {
+impl Context {
     pub fn new(trace: Trace, hosts: Vec<Host>, auditor: Option<Auditor>) -> Self {
         Self {
             names: Names::of(&trace.world),
