@@ -1,0 +1,98 @@
+//! The documents lead where they say: to files and headings that exist, and to every journal entry.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+fn entries(folder: &str) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(root().join(folder)).expect(folder).map(|entry| entry.expect("an entry").path())
+}
+
+#[derive(Default)]
+struct Page {
+    file: PathBuf,
+    links: Vec<String>,
+    anchors: Vec<String>,
+    code_spans: Vec<String>,
+}
+
+impl Page {
+    fn all_in(folders: &[&str]) -> Vec<Self> {
+        let files = folders.iter().flat_map(|folder| entries(folder));
+        files.filter(|file| file.extension().is_some_and(|it| it == "md")).map(Self::read).collect()
+    }
+
+    fn read(file: PathBuf) -> Self {
+        let markdown = fs::read_to_string(&file).expect("a document");
+        let (mut page, mut heading) = (Self { file, ..Self::default() }, String::new());
+        for event in Parser::new_ext(&markdown, Options::ENABLE_TABLES) {
+            match event {
+                Event::Start(Tag::Link { dest_url, .. } | Tag::Image { dest_url, .. }) => {
+                    page.links.push(dest_url.into_string());
+                }
+                Event::Start(Tag::Heading { .. }) => heading.clear(),
+                Event::End(TagEnd::Heading(_)) => page.anchors.push(anchor(&heading)),
+                Event::Text(text) => heading.push_str(&text),
+                Event::Code(code) => {
+                    heading.push_str(&code);
+                    page.code_spans.push(code.into_string());
+                }
+                _ => {}
+            }
+        }
+        page
+    }
+
+    fn resolves(&self, link: &str) -> bool {
+        let (path, anchor) = link.split_once('#').unwrap_or((link, ""));
+        let target =
+            if path.is_empty() { self.file.clone() } else { self.file.with_file_name(path) };
+        target.exists()
+            && (anchor.is_empty() || Self::read(target).anchors.iter().any(|it| it == anchor))
+    }
+}
+
+/// As GitHub makes one of a heading.
+fn anchor(heading: &str) -> String {
+    let is_kept = |letter: char| letter.is_alphanumeric() || "-_".contains(letter);
+    heading.to_lowercase().replace(' ', "-").replace(|letter| !is_kept(letter), "")
+}
+
+#[test]
+fn every_link_leads_to_a_file_and_a_heading_that_exist() {
+    let mut broken = Vec::new();
+    for page in Page::all_in(&[".", "docs", "journal", "checks/promises"]) {
+        let dead = page.links.iter().filter(|link| !link.contains("://") && !page.resolves(link));
+        broken.extend(dead.map(|link| format!("{}: {link}", page.file.display())));
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+/// The journal is left out, since an entry says what was true when it was written.
+#[test]
+fn every_path_into_a_crate_exists() {
+    let crates = root().join("crates");
+    let mut broken = Vec::new();
+    for page in Page::all_in(&[".", "docs"]) {
+        let paths = page.code_spans.iter().map(|span| span.trim_start_matches("crates/"));
+        let paths = paths.filter(|path| path.contains("/src/") || path.contains("/tests/"));
+        // A pattern such as `{roll,pacing}.rs`, or a command, is no path.
+        let dead = paths
+            .filter(|path| !path.contains(['{', '*', ' ', ':']) && !crates.join(path).exists());
+        broken.extend(dead.map(|path| format!("{}: {path}", page.file.display())));
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn the_journals_index_lists_every_entry() {
+    let index = Page::read(root().join("journal/README.md"));
+    let is_listed = |file: &PathBuf| index.links.iter().any(|link| file.ends_with(link));
+    let missing = entries("journal").filter(|file| *file != index.file && !is_listed(file));
+    assert_eq!(Vec::from_iter(missing), Vec::<PathBuf>::new());
+}
