@@ -9,12 +9,14 @@ use store::{RocksStore, Store};
 use crate::helpers::*;
 use crate::support::{consortium, failure, harbourline, success};
 
-/// Waits until `of` has compared something as of a later offset, and all of it that late.
+/// Waits until each of the party's accounts has been compared as of a later offset. A node that has
+/// just started hears from its peers one by one.
 async fn compared(test: &TestCluster, of: &str, after: Offset) -> Vec<Comparison> {
+    let accounts = if matches!(of, "bank-b" | "registrar") { 2 } else { 1 };
     let client = test.client(of).await;
     eventually("the contracts are compared", async || {
         let found = client.reconciliation(&party(of)).await.ok()?;
-        (!found.is_empty() && found.iter().all(|it| it.offset > after)).then_some(found)
+        (found.len() >= accounts && found.iter().all(|it| it.offset > after)).then_some(found)
     })
     .await
 }
