@@ -8,7 +8,7 @@ use tokio::sync::watch;
 
 use crate::problems;
 
-type Flight<T> = watch::Receiver<Option<Result<T, Problem>>>;
+type Fetching<T> = watch::Receiver<Option<Result<T, Problem>>>;
 
 /// Callers share a fetch's failure as well as its success. Behind a plain lock, a thousand calls to
 /// a frozen node would each wait out their own timeout, one after the other.
@@ -16,12 +16,12 @@ pub(crate) struct Cached<T>(Arc<Mutex<State<T>>>);
 
 struct State<T> {
     value: Option<T>,
-    flight: Option<Flight<T>>,
+    fetching: Option<Fetching<T>>,
 }
 
 impl<T> Default for Cached<T> {
     fn default() -> Self {
-        Self(Arc::new(Mutex::new(State { value: None, flight: None })))
+        Self(Arc::new(Mutex::new(State { value: None, fetching: None })))
     }
 }
 
@@ -39,29 +39,29 @@ impl<T: Clone + Send + Sync + 'static> Cached<T> {
     where
         F: Future<Output = Result<T, Problem>> + Send + 'static,
     {
-        let mut flight = self.0.lock().flight.get_or_insert_with(|| self.launch(fetch)).clone();
+        let mut fetching = self.0.lock().fetching.get_or_insert_with(|| self.start(fetch)).clone();
         async move {
-            let landed = flight.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-            landed.unwrap_or_else(|| Err(problems::unreachable("the client's runtime has stopped")))
+            let result = fetching.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+            result.unwrap_or_else(|| Err(problems::unreachable("the client's runtime has stopped")))
         }
     }
 
-    fn launch(
+    fn start(
         &self,
         fetch: impl Future<Output = Result<T, Problem>> + Send + 'static,
-    ) -> Flight<T> {
-        let (land, flight) = watch::channel(None);
+    ) -> Fetching<T> {
+        let (done, fetching) = watch::channel(None);
         let state = self.0.clone();
         tokio::spawn(async move {
             let result = fetch.await;
             let mut state = state.lock();
-            state.flight = None;
+            state.fetching = None;
             if let Ok(value) = &result {
                 state.value = Some(value.clone());
             }
-            land.send_replace(Some(result));
+            done.send_replace(Some(result));
         });
-        flight
+        fetching
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! 1. **Seal.** The submitter hashes a trade into a tree. Each leaf names its [`Confirmers`].
 //! 2. **Order.** The sequencer gives the [`Message::Request`] one timestamp.
-//! 3. **Confirm.** Each recipient checks its view, locks, and sends the mediator a [`Vote`].
+//! 3. **Confirm.** Each recipient checks its view, reserves, and sends the mediator a [`Vote`].
 //! 4. **Decide.** The mediator, which has only the [`BlindTree`], issues the [`Verdict`].
 //! 5. **Apply.** Each recipient applies a commit at the verdict's timestamp.
 //!
@@ -37,7 +37,7 @@ pub enum Message {
     Vote,
     /// Each part is the mediator's tag, which spares its reader the signature.
     Verdict(SealedVerdict),
-    /// Each part is something that one participant tells another: a mandate, or an instruction.
+    /// Each part is something that one participant tells another, such as a mandate.
     Notice,
     /// A new [`Roster`], signed by governance.
     Roster { roster: Bytes, signature: Signature },

@@ -41,9 +41,9 @@ impl From<Malformed> for Reason {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ballot {
-    /// The voter has checked these leaves under this root, and holds its locks until the outcome.
+    /// The voter has checked these leaves under this root, and holds its reservations until the outcome.
     Approve { root: Root, leaves: LeafSet },
-    /// The voter has locked nothing.
+    /// The voter has reserved nothing.
     Reject(Reason),
 }
 

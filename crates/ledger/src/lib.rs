@@ -15,7 +15,8 @@ mod trade;
 pub use amount::Amount;
 pub use contract::{Balance, Comparison, Contract, ContractId, ContractRun, LotName};
 pub use instruction::{
-    Allegement, Attempt, InstructionState, InstructionStatus, MAX_ATTEMPTS, Obstacle, Term,
+    Allegement, Attempt, Coordination, Instruction, InstructionState, InstructionStatus,
+    MAX_ATTEMPTS, Obstacle, Term,
 };
 pub use mandate::{MAX_MANDATE_CHANGES, Mandate, MandateTerms, Revocation};
 pub use names::{Instrument, InstrumentKind, LotLabel, Party, TradeId};
@@ -24,6 +25,5 @@ pub use problem::{Code, Problem};
 /// To a client, a sequencer timestamp is an offset into the ledger.
 pub use stream::Timestamp as Offset;
 pub use trade::{
-    Coordination, Instruction, Leg, LegKind, MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MEMO_BYTES, Memo,
-    Trade, TradeKey,
+    Leg, LegKind, MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MEMO_BYTES, Memo, Trade, TradeKey,
 };

@@ -1,6 +1,5 @@
-//! Legs, and the three things that a client can make of them.
+//! Legs, and the trades that are made of them.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -134,7 +133,7 @@ impl Leg {
     }
 }
 
-fn check_legs(legs: &[Leg]) -> Result<(), Problem> {
+pub(crate) fn check_legs(legs: &[Leg]) -> Result<(), Problem> {
     if legs.is_empty() {
         return Err(Problem::new(Code::InvalidRequest, "There must be at least one leg"));
     }
@@ -179,65 +178,5 @@ pub struct Trade {
 impl Trade {
     pub fn check(&self) -> Result<(), Problem> {
         check_legs(&self.legs)
-    }
-}
-
-/// One party's side of a trade that nobody knows as a whole.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Instruction {
-    pub party: Party,
-    pub key: TradeKey,
-    /// Every leg that the party sends or receives, in any order.
-    pub legs: Vec<Leg>,
-}
-
-impl Instruction {
-    pub fn check(&self) -> Result<(), Problem> {
-        if !self.legs.iter().all(|leg| leg.has_side(&self.party)) {
-            let rule = "An instruction holds only legs that its party sends or receives";
-            return Err(Problem::new(Code::InvalidRequest, rule));
-        }
-        check_legs(&self.legs)
-    }
-
-    pub fn counterparties(&self) -> BTreeSet<&Party> {
-        let sides = self.legs.iter().flat_map(|leg| [&leg.sender, &leg.receiver]);
-        sides.filter(|side| **side != self.party).collect()
-    }
-
-    /// All that this side may show to `other`: nothing, unless that is a counterparty.
-    pub fn legs_with(&self, other: &Party) -> Vec<Leg> {
-        let shared = self.legs.iter().filter(|leg| *other != self.party && leg.has_side(other));
-        let mut legs = Vec::from_iter(shared.cloned());
-        legs.sort();
-        legs
-    }
-
-    /// Whether `legs` are exactly this instruction's, each as often, in whatever order.
-    pub fn matches<'a>(&self, legs: impl Iterator<Item = &'a Leg>) -> bool {
-        let (mut ours, mut theirs) = (Vec::from_iter(&self.legs), Vec::from_iter(legs));
-        ours.sort();
-        theirs.sort();
-        ours == theirs
-    }
-}
-
-/// All that the coordinator of an instructed trade knows of it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Coordination {
-    pub key: TradeKey,
-    /// Every party that sends or receives.
-    pub sides: BTreeSet<Party>,
-}
-
-impl Coordination {
-    pub fn check(&self) -> Result<(), Problem> {
-        match self.sides.len() {
-            0 => Err(Problem::new(Code::InvalidRequest, "There must be at least one side")),
-            sides if sides > 2 * MAX_LEGS => {
-                Err(Problem::new(Code::TooLarge, "A trade has at most 128 sides"))
-            }
-            _ => Ok(()),
-        }
     }
 }

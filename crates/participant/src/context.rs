@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use commit::Keyring;
-use ledger::{Instrument, Leg, Party};
+use ledger::{Instrument, Party};
 use seal::{Directory, Registry};
 use stream::MemberId;
 
@@ -33,9 +33,5 @@ impl Context {
     /// Contracts are stored by their owner's node and their issuer's node, and nowhere else.
     pub fn stores(&self, owner: &Party, instrument: &Instrument) -> bool {
         self.hosts(owner) || self.directory.issuer(instrument).is_ok_and(|it| self.hosts(it))
-    }
-
-    pub fn stakeholders<'a>(&'a self, leg: &'a Leg) -> impl Iterator<Item = &'a Party> {
-        [&leg.sender, &leg.receiver].into_iter().chain(self.directory.issuer(&leg.instrument).ok())
     }
 }

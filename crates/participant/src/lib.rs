@@ -15,7 +15,6 @@ mod context;
 mod core;
 mod desk;
 mod diary;
-mod entry;
 mod inspect;
 mod node;
 mod notice;

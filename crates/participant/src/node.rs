@@ -1,5 +1,14 @@
-//! The participant's shell. One thread has the link and the core, another flushes the state, a
-//! third takes backups, and the API's tasks take their questions to the desk.
+//! The participant's shell.
+//!
+//! | thread | what it does | start at |
+//! | --- | --- | --- |
+//! | `core` | has the link and the core: reads, votes and applies | `reader.rs`, `feed.rs` |
+//! | the API's | takes clients' calls to the desk, and waits for the log | `server.rs`, `service.rs`, `calls.rs` |
+//! | `flusher` | takes the state to the disk | `flusher.rs` |
+//! | `backups` | takes it from there to the object store | `backups.rs` |
+//! | `sweeper` | finds old history, and compares contracts with peers | `sweeper.rs`, `reconciliation.rs` |
+//!
+//! They meet in `shared.rs`.
 
 mod backups;
 mod calls;
@@ -15,6 +24,7 @@ mod service;
 mod shared;
 mod signals;
 mod sweeper;
+mod threads;
 
 use std::num::NonZero;
 use std::path::PathBuf;

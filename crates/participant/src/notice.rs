@@ -30,7 +30,7 @@ pub enum Notice {
     CoordinationToSettleBy { coordination: Coordination, settle_by: Offset },
     /// From a party's host to itself, and to the hosts of its counterparties and its coordinator.
     Allegement { from: Party, key: TradeKey, term: Term, to: BTreeMap<Party, SharedLegs> },
-    /// The same, and to the hosts of the issuers, which must lock nothing on its word any more.
+    /// The same, and to the hosts of the issuers, which must reserve nothing on its word any more.
     Cancellation { from: Party, key: TradeKey, term: Term, to: BTreeSet<Party> },
     /// From an owner's host to an issuer's, or the other way round.
     Statement(Statement),

@@ -3,6 +3,7 @@
 mod accounts;
 mod instructions;
 mod trades;
+mod updates;
 
 use std::collections::BTreeSet;
 
@@ -14,8 +15,8 @@ use stream::{MemberId, OnceTag, Position};
 pub use self::accounts::{Account, Holding, Lot, Pooled, Total, Undo};
 pub use self::instructions::{Alleged, Case, Coordinated, Instructed, Side};
 pub use self::trades::{Proof, TradeRecord};
+pub use self::updates::{Move, StoredUpdate, UpdateKey};
 use crate::core::Flight;
-use crate::entry::{Entry, EntryKey};
 use crate::table::Table;
 
 /// Whose store this is, and how far into that member's stream the rest of it reflects.
@@ -32,7 +33,7 @@ pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
 /// Every trade id that this node has met. None is ever pruned.
 pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
 /// Each party's history, by the offset of the outcome and then of the request.
-pub const UPDATES: Table<EntryKey, Entry> = Table::new(b'u');
+pub const UPDATES: Table<UpdateKey, StoredUpdate> = Table::new(b'u');
 /// The newest of those. Each names the one before, so a client that keeps up costs no scan.
 pub const LATEST_UPDATES: Table<Party, (Offset, Offset)> = Table::new(b'U');
 /// What a receipt needs beside those updates, by the offset of the commit.

@@ -19,11 +19,11 @@ use std::time::Duration;
 use ledger::{Offset, Outcome, Party, TradeKey};
 use store::{Read, StoreError, Transaction};
 
-use crate::entry::EntryKey;
 use crate::pool;
 use crate::schema::{
     Account, CONTRACTS, CONTRIBUTIONS, CONTRIBUTORS, COORDINATIONS, Case, DIRECTORY, HOLDINGS,
     HORIZON, INSTRUCTIONS, POSITION, PROOFS, PRUNED_THROUGH, SIDES, Side, TRADES, UNDO, UPDATES,
+    UpdateKey,
 };
 
 /// About what a row other than an update or a proof takes of a disk.
@@ -59,7 +59,7 @@ enum Stage {
 pub struct Pruning {
     horizon: Offset,
     /// Of one party, oldest first.
-    updates: Vec<EntryKey>,
+    updates: Vec<UpdateKey>,
     proofs: Vec<Offset>,
     contracts: Vec<(Account, Range<u64>)>,
     undo: Vec<(Account, Offset)>,

@@ -42,7 +42,7 @@ impl Excerpt {
     /// Hides every leg of which `party` is no stakeholder.
     pub fn narrow_to(mut self, party: &Party, directory: &Directory) -> Option<Self> {
         let leaves = self.leaves(directory)?;
-        self.legs.retain(|(_, leg)| concerns(&leg.value, party, directory));
+        self.legs.retain(|(_, leg)| directory.is_stakeholder(party, &leg.value));
         self.blinding = self.blinding.narrow(&leaves, |index| self.shows(index))?;
         Some(self)
     }
@@ -65,10 +65,6 @@ impl Excerpt {
         }
         Some(leaves)
     }
-}
-
-fn concerns(leg: &Leg, party: &Party, directory: &Directory) -> bool {
-    leg.has_side(party) || directory.issuer(&leg.instrument).is_ok_and(|issuer| issuer == party)
 }
 
 /// What a receipt says. None of it is known to be so until [`Receipt::verify`] has passed.
@@ -119,8 +115,9 @@ impl Receipt {
             "The mediator has not signed a commit of this trade",
         )?;
 
-        let is_party = trade.legs.iter().all(|(_, leg)| concerns(&leg.value, party, directory))
-            && (!trade.legs.is_empty() || trade.header.value.key.submitter == *party);
+        let is_party =
+            trade.legs.iter().all(|(_, leg)| directory.is_stakeholder(party, &leg.value))
+                && (!trade.legs.is_empty() || trade.header.value.key.submitter == *party);
         let host = directory.host(party).ok().filter(|_| is_party);
         let host = host.ok_or_else(|| invalid("Its legs are not those of its party"))?;
         // A node signs with the key that it has when the receipt is asked for.

@@ -114,6 +114,15 @@ impl Directory {
         self.instruments.get(instrument).map(|listing| &listing.issuer).ok_or_else(unknown)
     }
 
+    /// Its sender, its receiver, and its instrument's issuer.
+    pub fn stakeholders<'a>(&'a self, leg: &'a Leg) -> impl Iterator<Item = &'a Party> {
+        [&leg.sender, &leg.receiver].into_iter().chain(self.issuer(&leg.instrument).ok())
+    }
+
+    pub fn is_stakeholder(&self, party: &Party, leg: &Leg) -> bool {
+        self.stakeholders(leg).any(|it| it == party)
+    }
+
     /// The hosts of a leg's stakeholders. Only a valid leg has any.
     pub fn confirmers(&self, leg: &Leg) -> Result<Confirmers, Problem> {
         let issuer = self.issuer(&leg.instrument)?;

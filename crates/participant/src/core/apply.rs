@@ -11,11 +11,10 @@ use stream::Delivery;
 use super::flights::{Flight, LocalTrade, Stance};
 use super::needs::{Movement, Resource, labels, movements};
 use super::{Fault, Step, Topic};
-use crate::entry::{Entry, Move};
 use crate::pool::Taken;
 use crate::schema::{
-    Account, FLIGHTS, HOLDERS, Holding, INSTRUCTIONS, LOT_LABELS, LOTS, Lot, PROOFS, Proof, SIDES,
-    Side, TRADES, TradeRecord, UNDO, UPDATES, Undo,
+    Account, FLIGHTS, HOLDERS, Holding, INSTRUCTIONS, LOT_LABELS, LOTS, Lot, Move, PROOFS, Proof,
+    SIDES, Side, StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
@@ -208,7 +207,8 @@ impl Step<'_> {
         let parties = self.hosted_parties(trade);
         for party in &parties {
             let is_issuer = |leg: &Leg| self.context.is_issuer(party, &leg.instrument);
-            let mut entry = Entry::new(party, &trade.key, outcome, &trade.legs, moves, is_issuer);
+            let mut entry =
+                StoredUpdate::new(party, &trade.key, outcome, &trade.legs, moves, is_issuer);
             entry.previous = self.cache.latest_updates.get(&self.db, party)?;
             self.cache.latest_updates.set(&mut self.db, party, Some((at, requested_at)));
             UPDATES.put(&mut self.db, &(party.clone(), at, requested_at), &entry);
@@ -227,7 +227,7 @@ impl Step<'_> {
 
     /// A trade's parties are its legs' stakeholders and its submitter.
     pub(super) fn hosted_parties(&self, trade: &LocalTrade) -> BTreeSet<Party> {
-        let stakeholders = trade.legs().flat_map(|leg| self.context.stakeholders(leg));
+        let stakeholders = trade.legs().flat_map(|leg| self.context.directory.stakeholders(leg));
         let parties = stakeholders.chain([&trade.key.submitter]);
         parties.filter(|party| self.context.hosts(party)).cloned().collect()
     }

@@ -1,7 +1,7 @@
 //! Whether the parties agreed to a trade, judged as of the request's timestamp.
 //!
 //! A node answers for the senders and receivers that it hosts. The issuer's node also makes sure of
-//! each sender, or any member could have it lock a party's contracts, and learn the balance by
+//! each sender, or any member could have it reserve a party's funds, and learn the balance by
 //! trying amounts.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -21,7 +21,7 @@ impl Flight {
     /// Its trade and the party's legs of it, if the party may know of it.
     pub(crate) fn part_of(&self, party: &Party, context: &Context) -> Option<(TradeKey, Vec<Leg>)> {
         let trade = self.trade.as_ref()?;
-        let own = trade.legs().filter(|leg| context.stakeholders(leg).any(|it| it == party));
+        let own = trade.legs().filter(|leg| context.directory.is_stakeholder(party, leg));
         let legs = Vec::from_iter(own.cloned());
         (!legs.is_empty() || trade.key.submitter == *party).then(|| (trade.key.clone(), legs))
     }
@@ -35,7 +35,7 @@ impl Flight {
     ) -> Result<InFlight, StoreError> {
         let mut members = BTreeSet::from([MemberId::MEDIATOR, context.me()]);
         if let Some((key, legs)) = self.part_of(party, context) {
-            let parties = legs.iter().flat_map(|leg| context.stakeholders(leg));
+            let parties = legs.iter().flat_map(|leg| context.directory.stakeholders(leg));
             let parties = parties.chain([&key.submitter]);
             members.extend(parties.filter_map(|it| context.directory.host(it).ok()));
         }

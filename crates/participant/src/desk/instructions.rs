@@ -202,7 +202,8 @@ impl Desk<'_> {
         }
 
         let legs = dossier.side.iter().flat_map(|it| &it.instruction.legs);
-        let mut needed = BTreeSet::from_iter(legs.flat_map(|leg| self.context.stakeholders(leg)));
+        let mut needed =
+            BTreeSet::from_iter(legs.flat_map(|leg| self.context.directory.stakeholders(leg)));
         needed.extend(dossier.coordination.iter().flat_map(|it| &it.sides));
         needed.insert(&dossier.key.submitter);
         let host = |party: &Party| self.context.directory.host(party);

@@ -12,8 +12,6 @@ use envelope::Keychain;
 use serde::{Deserialize, Serialize};
 use shell::{Alarm, ObjectStoreConfig};
 use store::{Store, StoreError};
-use tokio::runtime::Handle;
-use tokio_util::sync::CancellationToken;
 
 use super::Config;
 use super::metrics::METRICS;
@@ -44,17 +42,6 @@ pub fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, String> {
     store.check_present()?;
     let objects = store.open().map_err(|error| error.message)?;
     Ok(Vault::new(objects, config.member, *replica, keys.first()).with_keys(keys, keys.first()))
-}
-
-/// Blocks until `work` is done, or else until `stop`.
-pub fn block_until<T>(stop: &CancellationToken, work: impl Future<Output = T>) -> Option<T> {
-    Handle::current().block_on(async {
-        tokio::select! {
-            biased;
-            () = stop.cancelled() => None,
-            done = work => Some(done),
-        }
-    })
 }
 
 /// Ends only with a failure of the node's own store.

@@ -18,13 +18,14 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use super::Config;
-use super::backups::{block_until, keep_backing_up};
+use super::backups::keep_backing_up;
 use super::feed::feed;
 use super::flusher::Flusher;
 use super::reconciliation::Reconciliation;
 use super::recovery::{self, Finding};
 use super::shared::{Serving, Shared};
 use super::sweeper::Sweeper;
+use super::threads::{block_until, named};
 use crate::{Fault, Participant};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -99,7 +100,7 @@ fn open_and_read(
         return Ok(());
     };
     let store: Arc<dyn Store> = Arc::new(store);
-    let result = read_and_back_up(config, keys, store.clone(), shared, stop.child_token());
+    let result = run_threads(config, keys, store.clone(), shared, stop.child_token());
     // A client's read may still be under way.
     while Arc::strong_count(&store) > 1 {
         std::thread::sleep(CLOSE_POLL);
@@ -107,7 +108,8 @@ fn open_and_read(
     result
 }
 
-fn read_and_back_up(
+/// Feeds the core on this thread, while others flush, back up, sweep and reconcile its store.
+fn run_threads(
     config: &Config,
     keys: &Keychain,
     store: Arc<dyn Store>,
@@ -171,11 +173,6 @@ fn read_and_back_up(
         this_thread.shutdown_background();
         result.and_then(|()| Ok(serving.state.flush()?))
     })
-}
-
-/// The name shows in `top` and in profiles.
-fn named(name: &str) -> std::thread::Builder {
-    std::thread::Builder::new().name(name.to_owned())
 }
 
 impl From<NodeError> for Stop {

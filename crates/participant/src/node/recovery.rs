@@ -15,9 +15,10 @@ use ledger::Offset;
 use store::{RocksStore, StoreError};
 use tokio_util::sync::CancellationToken;
 
-use super::backups::{block_until, open_vault};
+use super::backups::open_vault;
 use super::reader::Stop;
 use super::shared::Shared;
+use super::threads::block_until;
 use super::{Config, STORE_DIRECTORY};
 
 const RESTORING_DIRECTORY: &str = "restoring";

@@ -12,11 +12,11 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::backups::block_until;
 use super::flusher::Flusher;
 use super::reconciliation::Reconciliation;
 use super::signals::Signals;
 use super::sweeper::Sweeper;
+use super::threads::block_until;
 use crate::desk::outline;
 use crate::{Context, Desk, DeskError, State};
 

@@ -1,4 +1,4 @@
-//! The rows of a trade that the node has met. Each party's update is in `entry.rs`.
+//! The rows of a trade that the node has met. Each party's update is in `updates.rs`.
 
 use std::collections::BTreeSet;
 

@@ -323,5 +323,8 @@ impl Clients {
 /// Whether the node may see every leg, and so may be left to do the sealing.
 fn is_all_for(desk: &Desk, trade: &ledger::Trade) -> bool {
     let context = desk.context();
-    trade.legs.iter().all(|leg| context.stakeholders(leg).any(|party| context.hosts(party)))
+    trade
+        .legs
+        .iter()
+        .all(|leg| context.directory.stakeholders(leg).any(|party| context.hosts(party)))
 }

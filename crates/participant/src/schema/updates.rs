@@ -11,13 +11,13 @@ use serde::{Deserialize, Serialize};
 use crate::pool::Taken;
 
 /// Whose entry it is, the offset of the outcome, and that of the request.
-pub type EntryKey = (Party, Offset, Offset);
+pub type UpdateKey = (Party, Offset, Offset);
 
 /// `None` for the party whose entry it is.
 type Other = Option<Party>;
 
 #[derive(Serialize, Deserialize)]
-pub struct Entry {
+pub struct StoredUpdate {
     /// The two offsets of the party's entry that was made just before.
     pub previous: Option<(Offset, Offset)>,
     submitter: Other,
@@ -73,7 +73,7 @@ impl Move {
     }
 }
 
-impl Entry {
+impl StoredUpdate {
     /// Takes the legs of which `party` is a stakeholder, and the contracts that it owns or issued.
     pub fn new(
         party: &Party,
@@ -113,7 +113,7 @@ impl Entry {
         32 + self.legs.iter().map(|line| 40 + line.memo.as_str().len()).sum::<usize>()
     }
 
-    pub fn into_update(self, (party, offset, requested_at): EntryKey) -> Update {
+    pub fn into_update(self, (party, offset, requested_at): UpdateKey) -> Update {
         let name = |other: Other| other.unwrap_or_else(|| party.clone());
         let mut update = Update {
             offset,
