@@ -118,6 +118,14 @@ def halts(books):
             yield held, (key, "committed during:", halt["episode"])
 
 
+def _hung_up_on(books, entry):
+    """The sequencers hang up on a member whose keys are rotated. If it cannot dial again, it must say that instead."""
+    began = max(fault["at"] for fault in books.events["fault"] if fault["at"] < entry["at"])
+    changes = [change["words"][:2] for change in books.events["governed"] if began < change["at"] < entry["at"]]
+    rotated = entry["words"] == "leader" and ["rotate-keys", MEMBER.get(entry["node"])] in changes
+    return rotated and (entry["health"] or {}).get("waiting_for") == "a sequencer"
+
+
 @promise("F3", "A node that cannot go on says so in its health check, and what it waits for")
 def health(books):
     for halt in books.events["halt"]:
@@ -128,7 +136,7 @@ def health(books):
             yield held and not (stuck and state["ready"]), (halt["episode"], node, state)
     for entry in books.events["said"]:
         yield (
-            entry["took"] is not None,
+            entry["took"] is not None or _hung_up_on(books, entry),
             (entry["episode"], entry["node"], "never said", entry["words"], entry["health"]),
         )
 
