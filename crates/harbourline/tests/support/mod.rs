@@ -83,7 +83,7 @@ pub fn eager(consortium: Consortium) -> Consortium {
         archive_ms: 500,
         ..Retention::default()
     };
-    let backup_interval_ms = NonZero::new(100).unwrap();
+    let backup_interval_ms = NonZero::new(100).expect("it is not zero");
     Consortium { decision_timeout_ms: 20_000, retention, backup_interval_ms, ..consortium }
 }
 
