@@ -18,7 +18,10 @@ use crate::support::{PATIENCE, eventually};
 pub struct Browser {
     pub client: Client,
     _driver: Driver,
-    folder: TempDir,
+    /// Its path must be short, as the browser puts a socket there.
+    _scratch: TempDir,
+    /// Not in `/tmp`, of which Ubuntu's Chromium, a snap, has one of its own.
+    downloads: TempDir,
 }
 
 /// Dropping it ends the driver and the browser, which share a process group.
@@ -33,9 +36,10 @@ impl Drop for Driver {
 
 impl Browser {
     pub async fn open(address: &str) -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let scratch = tempfile::tempdir().unwrap();
+        let downloads = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let mut command = Command::new("chromedriver");
-        command.arg("--port=0").env("TMPDIR", folder.path()).process_group(0);
+        command.arg("--port=0").env("TMPDIR", scratch.path()).process_group(0);
         let driver = command.stdout(Stdio::piped()).spawn();
         let mut driver =
             Driver(driver.expect("chromedriver is on the PATH: scripts/setup --browser"));
@@ -57,7 +61,7 @@ impl Browser {
         ];
         // Chromium's sandbox refuses to start as root.
         arguments.extend(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-        let preferences = json!({ "download.default_directory": folder.path().join("downloads") });
+        let preferences = json!({ "download.default_directory": downloads.path() });
         let capabilities = json!({
             // A participant's certificate is from its consortium's own authority.
             "acceptInsecureCerts": address.starts_with("https:"),
@@ -65,11 +69,11 @@ impl Browser {
         });
         let client = ClientBuilder::new(HttpConnector::new())
             .capabilities(capabilities.as_object().unwrap().clone())
-            .connect(&format!("http://127.0.0.1:{}", port.expect("the driver names its port")))
+            .connect(&format!("http://127.0.0.1:{}", port.expect("chromedriver runs")))
             .await
             .expect("the browser starts");
         client.goto(address).await.unwrap();
-        Self { client, _driver: driver, folder }
+        Self { client, _driver: driver, _scratch: scratch, downloads }
     }
 
     pub async fn run(&self, script: &str) -> Value {
@@ -124,7 +128,7 @@ impl Browser {
     }
 
     pub async fn downloaded(&self, name: &str) -> PathBuf {
-        let file = self.folder.path().join("downloads").join(name);
+        let file = self.downloads.path().join(name);
         let is_whole = async || std::fs::metadata(&file).ok().filter(|it| it.len() > 0);
         eventually(&format!("{name} is saved"), is_whole).await;
         file
