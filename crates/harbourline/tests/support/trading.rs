@@ -3,7 +3,7 @@
 use client::{Holdings, ReadAt};
 use cluster::Cluster;
 use ledger::{
-    Amount, Leg, LegKind, Mandate, MandateTerms, Offset, Outcome, Party, Trade, TradeKey,
+    Amount, Leg, LegKind, Mandate, MandateTerms, Offset, Outcome, Party, Problem, Trade, TradeKey,
     TradeState, Update,
 };
 use tokio::time::timeout;
@@ -29,13 +29,22 @@ pub fn trade(submitter: &str, id: &str, legs: Vec<Leg>) -> Trade {
 
 /// Lets `grantee` move any amount of these instruments to and from `grantor`, for ever.
 pub async fn trust(cluster: &Cluster, grantor: &str, grantee: &str, instruments: &[&str]) {
+    try_trust(cluster, grantor, grantee, instruments).await.expect("the mandate is granted");
+}
+
+pub async fn try_trust(
+    cluster: &Cluster,
+    grantor: &str,
+    grantee: &str,
+    instruments: &[&str],
+) -> Result<Offset, Problem> {
     let mandate = Mandate {
         grantee: party(grantee),
         instruments: instruments.iter().map(|name| name.parse().expect("a valid name")).collect(),
         terms: MandateTerms { limit: Amount::MAX, expires_at: Offset::MAX },
     };
     let client = connect(cluster, grantor).await;
-    client.set_mandates(&party(grantor), &[mandate], &[]).await.expect("the mandate is granted");
+    client.set_mandates(&party(grantor), &[mandate], &[]).await
 }
 
 /// Settles a trade that must commit, and returns its submitter's view of it.
@@ -48,13 +57,23 @@ pub async fn commit(cluster: &Cluster, trade: Trade) -> Update {
     }
 }
 
-/// Issues one contract to `owner`, in a trade with the id `issue-OWNER-INSTRUMENT`.
-pub async fn fund(cluster: &Cluster, owner: &str, instrument: &str, amount: u64) -> Update {
+pub fn issuer<'a>(cluster: &'a Cluster, instrument: &str) -> &'a str {
     let listing = cluster.instruments.iter().find(|listing| listing.name == instrument);
-    let issuer = &listing.expect("a listed instrument").issuer;
+    &listing.expect("a listed instrument").issuer
+}
+
+/// Has `owner` trust the issuer, which then does [`issue_one`].
+pub async fn fund(cluster: &Cluster, owner: &str, instrument: &str, amount: u64) -> Update {
+    let issuer = issuer(cluster, instrument);
     if issuer != owner {
         trust(cluster, owner, issuer, &[instrument]).await;
     }
+    issue_one(cluster, owner, instrument, amount).await
+}
+
+/// Issues one contract to `owner`, in a trade with the id `issue-OWNER-INSTRUMENT`.
+pub async fn issue_one(cluster: &Cluster, owner: &str, instrument: &str, amount: u64) -> Update {
+    let issuer = issuer(cluster, instrument);
     let issue =
         Leg { kind: LegKind::Issue { contracts: 1 }, ..leg(issuer, owner, instrument, amount) };
     commit(cluster, trade(issuer, &format!("issue-{owner}-{instrument}"), vec![issue])).await
