@@ -44,3 +44,29 @@ a few trades for the 2 s timeout, and the test demands one that spans the start 
 
 Two smaller slacks remain. The driver gives a node that stands still another minute if any fault ended during its wait
 (`d1421c0`). And "trades in flight" at a fault counts clients' calls, so with a late driver none of them need have reached a node.
+
+## A second review, after six features in a day
+
+It read every change since `4c51ed4` to a fault test, or to the simulator's gate, checks and workload. No limit had been raised, and no
+check dropped. The counts are from `harbourline simulate --seeds 667 --json`, at `4c51ed4` and at `928ced7`.
+
+| Change | As strict? |
+| --- | --- |
+| The gate no longer demands a mediator left behind by pruning, and the 200 governed seeds do | Yes. The gate's seeds got there 3 times, then never, then once: it was luck. The governed ones do 16 times, and the gate still judges any run that does |
+| Timeouts change through the real governor, and are 1 to 3 ms longer | Yes. There are 500 changes as before, but each now differs from the last and must be in the log before the run may end. The gate now demands some. It no longer sends the directory again, which the governed seeds do |
+| `a_lost_leader_is_a_blemish_and_a_lost_majority_a_halt` failed, and got a wait for the last replica's finding | Yes. It demands one finding more, and nothing promises that a replica misses its leader before a participant does |
+| The back offices no longer give up a cancellation at a twin that does not know the instruction | Yes: more cancellations go through, and the checks are the same. But the reason given, that a real client passes `min_offset`, held only within one process. `harbourline instructions cancel` could not, and now has `--min-offset` |
+| Three members in four sent through a relay, in every seed | **No.** Relaying is off by default, and the way that is on had kept a quarter of its links. The gate's seeds all send straight again, and relaying has 667 of its own |
+
+Three things had never been as strict as they looked.
+
+- **The test of an altered contract waited for any comparison.** A node that has just started lists only the peers that it has heard
+  from, so the test failed when the cash issuer's statement came first. For the same reason, it could pass the mended disk without having
+  compared the bonds. It now waits for all of the party's accounts.
+- **None of the eleven kept seeds that once halted a mediator still leaves one behind**, nor did any at `4c51ed4`. They are ordinary
+  runs now. That bug is held by the governed seeds, and by `a_mediator_that_the_log_has_left_behind_starts_afresh_and_decides`.
+- In the governed seeds whose consortium grows, `UNKNOWN_PARTY` and `UNKNOWN_INSTRUMENT` are excused for the whole run, and not only
+  until the addition. A node that kept saying so would be caught only by the waits and comparisons at the end. That is left as it is.
+
+The set-up of the API's tests now grants a mandate again after `NOT_READY` or `UNAVAILABLE`, which an overloaded machine had caused.
+The fault tests in the other programs still try once.

@@ -3,7 +3,8 @@
 use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
-    FIRST_GOVERNED_SEED, FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED, Fault, Group, Sweep, sweep,
+    FIRST_GOVERNED_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, Fault,
+    Group, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -23,11 +24,10 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         (Group::Runs, "with a pruned log"),
         (Group::Faults, "torn write"),
         (Group::Recovery, "sequencer disks repaired"),
-        (Group::Recovery, "outboxes relayed"),
-        (Group::Recovery, "outboxes recalled"),
         (Group::Recovery, "segments read from the archive"),
         (Group::Recovery, "steps that pruned history"),
         (Group::Calls, "answered from pruned history"),
+        (Group::Calls, "decision timeouts changed"),
         (Group::Calls, "plain submissions"),
         (Group::Calls, "sealed submissions"),
         (Group::Calls, "coordinations"),
@@ -83,6 +83,17 @@ fn an_instruction_settles_by_itself_and_at_most_once_under_every_kind_of_fault()
     for name in states.into_iter().chain(["TOO_LATE", "settled by a later attempt"]) {
         assert!(tally.get(Group::Instructions, name) > 0, "no run exercised: {name}");
     }
+}
+
+#[test]
+fn every_guarantee_holds_when_members_send_through_a_relay() {
+    let tally = passing((FIRST_RELAYING_SEED..).take(667), 4).tally;
+    let faults = Fault::ALL.iter().map(|fault| (Group::Faults, fault.name()));
+    let relaying = ["outboxes relayed", "outboxes recalled"].map(|name| (Group::Recovery, name));
+    for (group, name) in faults.chain(relaying) {
+        assert!(tally.get(group, name) > 0, "no run exercised: {name}");
+    }
+    assert!(tally.get(Group::Outcomes, "committed") > 5 * 667, "too little committed: {tally:?}");
 }
 
 #[test]

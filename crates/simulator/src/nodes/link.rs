@@ -39,8 +39,8 @@ impl Link {
         let replicas = env.scenario.sequencers;
         let home = env.dice.below(replicas) as u8;
         let route = Route::new(replicas as u8, home);
-        // Some send straight to the leader.
-        let relay = env.dice.chance(75).then_some(home);
+        // Even then, some send straight to the leader.
+        let relay = (env.scenario.relays && env.dice.chance(75)).then_some(home);
         env.schedule.step_after(Duration::ZERO, process, Step::Tick);
         Self {
             process,
