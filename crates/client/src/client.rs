@@ -110,6 +110,12 @@ impl Client {
         Self { brief: true, ..self.clone() }
     }
 
+    /// Carries on from an offset that an earlier process was given. No answer is then from before
+    /// it, even if the participant's other replica gives it.
+    pub fn resume_from(&self, offset: Offset) {
+        self.observe(offset.0);
+    }
+
     pub(crate) async fn call<Q: Message + Clone, A, F>(
         &self,
         message: Q,

@@ -3,7 +3,7 @@
 use ledger::{Allegement, Attempt, InstructionState, InstructionStatus, Obstacle, Outcome, Term};
 use serde_json::{Value, json};
 
-use super::render::{leg_json, legs_text, outcome_name};
+use super::render::{date, leg_json, legs_text, outcome_name};
 use crate::output::table;
 
 pub fn list_text(instructions: &[InstructionStatus]) -> String {
@@ -75,8 +75,8 @@ fn waiting_text(status: &InstructionStatus) -> String {
 
 fn term_text(term: Term) -> String {
     match term {
-        Term::Once(end) => format!("for one trade by offset {end}"),
-        Term::SettleBy(end) => format!("to settle by offset {end}"),
+        Term::Once(end) => format!("for one trade by {}", date(end)),
+        Term::SettleBy(end) => format!("to settle by {}", date(end)),
     }
 }
 

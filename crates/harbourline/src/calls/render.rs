@@ -1,5 +1,7 @@
 //! Trades and their outcomes, as text for people and as JSON for scripts.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use comfy_table::{CellAlignment, Table};
 use ledger::{
     ContractRun, InFlight, Leg, LegKind, LotName, Offset, Outcome, Problem, TradeKey, TradeState,
@@ -19,7 +21,10 @@ pub fn status_text(key: &TradeKey, expires_at: Option<Offset>, status: &TradeSta
     }
     match (&status.state, expires_at) {
         (TradeState::Decided(update), _) => update_text(update),
-        (TradeState::Unknown, _) => format!("{trade} is not known here, as of offset {offset}."),
+        (TradeState::Unknown, _) => format!(
+            "{trade} is not known here, as of offset {offset}.\n\
+             If another party handed it in, give --submitter. For an instruction, see `harbourline instructions`."
+        ),
         (TradeState::Refused, _) => format!("{trade} was refused, as of offset {offset}."),
         (TradeState::Pending, None) => format!("{trade} is pending, as of offset {offset}."),
         (TradeState::Pending, Some(expiry)) => {
@@ -172,6 +177,15 @@ fn run_json(run: &ContractRun) -> Value {
 
 fn problem_json(problem: Problem) -> Value {
     json!({ "code": problem.code, "message": problem.message, "retryable": problem.retryable() })
+}
+
+pub fn date(offset: Offset) -> String {
+    /// The year 10000, which RFC 3339 cannot write.
+    const NEVER: Duration = Duration::from_secs(253_402_300_800);
+    match offset.since(Offset::ZERO) {
+        elapsed if elapsed >= NEVER => "never".to_owned(),
+        elapsed => humantime::format_rfc3339_seconds(UNIX_EPOCH + elapsed).to_string(),
+    }
 }
 
 pub fn lot_text(lot: &Option<LotName>) -> Option<String> {

@@ -22,7 +22,7 @@ Examples:
   harbourline govern add-party fund-a --host bank-a
   harbourline govern add-instrument USD --kind cash --issuer central-bank
   harbourline govern rotate-keys bank-a
-  harbourline govern move-sequencer sequencer-1 127.0.0.1:7100
+  harbourline govern move-sequencer sequencer-1 127.0.0.1:7103
   harbourline govern set-timeout 5s")]
 pub struct Arguments {
     #[command(subcommand)]

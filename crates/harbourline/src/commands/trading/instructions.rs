@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use client::Show;
-use ledger::{Party, TradeId, TradeKey};
+use ledger::{Offset, Party, TradeId, TradeKey};
 use serde_json::{Value, json};
 
 use crate::calls::instructions::{list_text, status_json, status_text};
@@ -48,12 +48,15 @@ struct One {
     /// The coordinator that it names [default: the caller]
     #[arg(long, value_name = "PARTY")]
     coordinator: Option<Party>,
+    /// The offset that `instruct` printed. Without it, a replica that is behind may not know the instruction
+    #[arg(long, value_name = "OFFSET")]
+    min_offset: Option<u64>,
     #[command(flatten)]
     caller: Caller,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let (One { id, coordinator, caller }, cancels) = match arguments.action {
+    let (One { id, coordinator, min_offset, caller }, cancels) = match arguments.action {
         Action::List { all, caller } => {
             let show = if all { Show::All } else { Show::Open };
             return caller.call(async |connection| list(&connection, show, output).await);
@@ -64,6 +67,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     caller.call(async |connection| {
         let (client, party) = (&connection.client, connection.party()?);
         let key = TradeKey { submitter: coordinator.unwrap_or_else(|| party.clone()), id };
+        client.resume_from(Offset(min_offset.unwrap_or_default()));
         let status = match cancels {
             true => client.cancel_instruction(party, &key).await?,
             false => client.instruction(party, &key).await?,

@@ -1,10 +1,10 @@
 //! `harbourline mandate`: who may submit trades in which a party sends or receives.
 
 use std::process::ExitCode;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use client::AsOf;
-use ledger::{Amount, Instrument, Mandate, MandateTerms, Offset, Party, Revocation};
+use ledger::{Amount, Instrument, Mandate, MandateTerms, Party, Revocation};
 use serde_json::json;
 
 use crate::calls::{self, Caller, render};
@@ -84,7 +84,7 @@ fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
         let expires_at = connection.client.now().await?.plus(lasts);
         let mandate = Mandate { grantee, instruments, terms: MandateTerms { limit, expires_at } };
         let offset = connection.client.set_mandates(connection.party()?, &[mandate], &[]).await?;
-        let text = format!("Granted, from offset {offset} until {}.", date(expires_at));
+        let text = format!("Granted, from offset {offset} until {}.", render::date(expires_at));
         output.print(text, json!({ "offset": offset, "expires_at": expires_at }))
     })
 }
@@ -106,7 +106,7 @@ fn list(List { grantee, caller }: List, output: Output) -> Result<ExitCode, Fail
         let mut objects = Vec::new();
         for Mandate { grantee, instruments, terms: MandateTerms { limit, expires_at } } in mandates {
             let names = Vec::from_iter(instruments.iter().map(Instrument::as_str)).join(" ");
-            rows.add_row([grantee.to_string(), names, limit.to_string(), date(expires_at)]);
+            rows.add_row([grantee.to_string(), names, limit.to_string(), render::date(expires_at)]);
             objects.push(json!({
                 "grantee": grantee, "instruments": instruments, "limit": limit, "expires_at": expires_at,
             }));
@@ -114,13 +114,4 @@ fn list(List { grantee, caller }: List, output: Output) -> Result<ExitCode, Fail
         let text = format!("{}\nAs of offset {offset}.", render::align_right(rows, [2]));
         output.print(text, json!({ "offset": offset, "mandates": objects }))
     })
-}
-
-fn date(offset: Offset) -> String {
-    /// The year 10000, which RFC 3339 cannot write.
-    const NEVER: Duration = Duration::from_secs(253_402_300_800);
-    match offset.since(Offset::ZERO) {
-        elapsed if elapsed >= NEVER => "never".to_owned(),
-        elapsed => humantime::format_rfc3339_seconds(UNIX_EPOCH + elapsed).to_string(),
-    }
 }
