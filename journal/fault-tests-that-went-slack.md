@@ -57,12 +57,13 @@ check dropped. The counts are from `harbourline simulate --seeds 667 --json`, at
 | `a_lost_leader_is_a_blemish_and_a_lost_majority_a_halt` failed, and got a wait for the last replica's finding | Yes. It demands one finding more, and nothing promises that a replica misses its leader before a participant does |
 | The back offices no longer give up a cancellation at a twin that does not know the instruction | Yes: more cancellations go through, and the checks are the same. But the reason given, that a real client passes `min_offset`, held only within one process. `harbourline instructions cancel` could not, and now has `--min-offset` |
 | Three members in four sent through a relay, in every seed | **No.** Relaying is off by default, and the way that is on had kept a quarter of its links. The gate's seeds all send straight again, and relaying has 667 of its own |
+| A replica's calls now open with their purpose, and then its address | **No**, though the test was untouched. `a_member_is_not_heard_as_a_replica` still sent the old bytes, which even a replica would have been hung up on. Its control failed in the first run of the whole suite. It now sends the same bytes as member and as replica, and tries to open a relay's trunk too |
 
 Three things had never been as strict as they looked.
 
 - **The test of an altered contract waited for any comparison.** A node that has just started lists only the peers that it has heard
   from, so the test failed when the cash issuer's statement came first. For the same reason, it could pass the mended disk without having
-  compared the bonds. It now waits for all of the party's accounts.
+  compared the bonds. It now waits for all of the party's accounts (`a714bff`). Two readers found that cause, each alone.
 - **None of the eleven kept seeds that once halted a mediator still leaves one behind**, nor did any at `4c51ed4`. They are ordinary
   runs now. That bug is held by the governed seeds, and by `a_mediator_that_the_log_has_left_behind_starts_afresh_and_decides`.
 - In the governed seeds whose consortium grows, `UNKNOWN_PARTY` and `UNKNOWN_INSTRUMENT` are excused for the whole run, and not only

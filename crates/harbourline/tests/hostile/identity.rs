@@ -5,7 +5,7 @@ use std::io;
 use rand::{Rng, SeedableRng};
 use shell::tls::{Connection, Tls};
 use shell::{Authority, Identity, TlsFiles, frame};
-use stream::wire::{MAX_REPLY_BYTES, Refusal, Reply, Request};
+use stream::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Refusal, Reply, Request};
 use stream::{Class, Delivery, Event, MemberId, Position, Start, Submission, Timestamp};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -119,17 +119,30 @@ async fn a_member_cannot_send_as_governance() {
     assert!(stream_of(&market, "bank-a", through).await.iter().all(|it| it.common != "note"));
 }
 
-/// A replica answers another's call with a pulse, so that byte shows who is heard as a replica.
+/// The same bytes get an answer with a replica's certificate, so it is not their form that fails.
 #[tokio::test]
 async fn a_member_is_not_heard_as_a_replica() {
     let market = market().await;
-    assert_eq!(first_byte(&market, &credentials(&market, "sequencer-1"), &[]).await, Some(0));
     // Two passes and a clock, then Raft's heartbeat from a leader of the last possible term.
     let heartbeat = framed(&(u64::MAX, u64::MAX, u64::MAX, 3u8, u64::MAX, 4u8, u64::MAX, ""));
+    // A call opens with a byte for its purpose. To a member's reader that is part of a length, which
+    // the padding makes too long, so that no member is answered even as itself.
+    let padding = vec![0u8; MAX_REQUEST_BYTES >> 8];
+    let consensus = [vec![0], framed(&(None::<String>, &padding)), heartbeat].concat();
+    // A relay says that bank-a has connected, and subscribes for it.
+    let connected = framed(&(0u64, 0u8, member(&market, "bank-a"), &padding));
+    let subscribe = Request::Subscribe { after: Position::default(), recent: None };
+    let trunk = [vec![1], connected, framed(&(0u64, 1u8, subscribe))].concat();
     for node in ["bank-c", "mediator-0"] {
-        assert_eq!(first_byte(&market, &credentials(&market, node), &heartbeat).await, None);
+        for call in [&consensus, &trunk] {
+            assert_eq!(first_byte(&market, &credentials(&market, node), call).await, None);
+        }
     }
     pay(&market, "t1").await;
+
+    let replica = credentials(&market, "sequencer-1");
+    assert!(first_byte(&market, &replica, &trunk).await.is_some());
+    assert_eq!(first_byte(&market, &replica, &consensus).await, Some(0), "a pulse");
 }
 
 #[tokio::test]
