@@ -30,7 +30,8 @@ pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
 
 /// Undecided requests, by their timestamp.
 pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
-/// Every trade id that this node has met. None is ever pruned.
+/// Every trade id that this node has met, and the id of each instruction of which it has met an
+/// attempt. None is ever pruned.
 pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
 /// Each party's history, by the offset of the outcome and then of the request.
 pub const UPDATES: Table<UpdateKey, StoredUpdate> = Table::new(b'u');

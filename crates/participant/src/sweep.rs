@@ -260,7 +260,8 @@ fn drop_instruction(db: &mut Transaction, key: &Case, horizon: Offset) -> Result
     let Some(filed) = INSTRUCTIONS.get(db, key)?.filter(|it| it.term.end() < horizon) else {
         return Ok(());
     };
-    let record = TRADES.get(db, &key.1)?.filter(|it| it.requested_at <= filed.term.end());
+    let record =
+        TRADES.get(db, &key.1)?.filter(|it| it.is_trade() && it.requested_at <= filed.term.end());
     match record.map(|record| record.decided) {
         Some(None) => return Ok(()),
         Some(Some((Outcome::Aborted(_), _))) => {

@@ -101,9 +101,10 @@ impl Step<'_> {
         if trade.authority == Authority::Instructions {
             for party in self.hosted_parties(trade) {
                 let own_legs = Vec::from_iter(trade.legs().filter(|leg| leg.has_side(&party)));
-                let key = (party, trade.key.clone());
-                INSTRUCTIONS.delete(&mut self.db, &key);
+                // A mere issuer's instruction under this id has not been carried out.
                 if !own_legs.is_empty() {
+                    let key = (party, trade.key.clone());
+                    INSTRUCTIONS.delete(&mut self.db, &key);
                     SIDES.put(&mut self.db, &key, &Side::of(own_legs));
                 }
             }

@@ -89,7 +89,12 @@ impl Step<'_> {
         if request.timestamp > view.expires_at {
             return Err(Reason::Expired.into());
         }
-        if TRADES.get(&self.db, &view.header.key)?.is_some() {
+        // An id goes to one trade, or else to the attempts at one instruction, but never to both.
+        let key = &view.header.key;
+        if TRADES.get(&self.db, key)?.is_some()
+            || key.id.is_attempt()
+                && TRADES.get(&self.db, &key.instruction())?.is_some_and(|it| it.is_trade())
+        {
             return Err(Reason::Duplicate.into());
         }
         Ok(())
@@ -104,6 +109,10 @@ impl Step<'_> {
             terms: trade.terms,
         };
         TRADES.put(&mut self.db, &trade.key, &record);
+        if trade.key.id.is_attempt() {
+            let taken = TradeRecord::left_to_attempts(request.timestamp);
+            TRADES.put(&mut self.db, &trade.key.instruction(), &taken);
+        }
         if trade.authority == seal::Authority::Instructions && request.sender == self.context.me() {
             self.forget_contributions(&trade.key)?;
         }

@@ -30,7 +30,8 @@ pub(super) struct Dossier {
     /// From those that the party has named: counterparties, sides and coordinator.
     pub heard: BTreeMap<Party, Alleged>,
     pub attempts: Attempts,
-    /// The instruction has one trade to settle in, and other terms have committed under that id.
+    /// Other terms have committed under the instruction's id, or a trade has the id that its attempts
+    /// would need.
     is_usurped: bool,
 }
 
@@ -153,10 +154,17 @@ impl Desk<'_> {
             }
             Attempts { made: Vec::from_iter(record.map(|it| attempt(key, &it))), next: None }
         } else {
+            is_usurped =
+                (side.is_some() || coordination.is_some()) && self.has_trade(party, key)?;
             Attempts::read(self.db, party, key)?
         };
         let (party, key) = case.clone();
         Ok(Dossier { party, key, side, coordination, heard, attempts, is_usurped })
+    }
+
+    /// Under that very id, and not as an attempt.
+    pub(super) fn has_trade(&self, party: &Party, key: &TradeKey) -> Answer<bool> {
+        Ok(TRADES.get(self.db, key)?.is_some_and(|it| it.parties.contains(party)))
     }
 
     /// The instruments of which the party's committed holdings do not cover what it is to send.

@@ -26,7 +26,7 @@ impl Desk<'_> {
         self.check_hosts(party)?;
         self.context.directory.host(&key.submitter)?;
         let has_expired = expires_at.is_some_and(|expires_at| self.offset >= expires_at);
-        let record = TRADES.get(self.db, key)?;
+        let record = TRADES.get(self.db, key)?.filter(TradeRecord::is_trade);
         let state = match &record {
             Some(record) if record.parties.contains(party) => self.state(party, key, record)?,
             None if has_expired && *party == key.submitter => TradeState::Refused,

@@ -9,6 +9,7 @@ use seal::TermsHash;
 
 use super::dossier::Dossier;
 use super::{Answer, Desk};
+use crate::attempts::Attempts;
 use crate::schema::{INSTRUCTIONS, Instructed, SIDES, Side, TRADES};
 
 /// Where an errand stands before anything is sent.
@@ -21,6 +22,7 @@ impl Desk<'_> {
     pub(super) fn standing_of_request(&self, key: &TradeKey, terms: TermsHash) -> Answer<Standing> {
         match TRADES.get(self.db, key)? {
             None => Ok(Standing::Absent),
+            Some(record) if !record.is_trade() => Err(used_the_other_way(key).into()),
             Some(record) if record.terms != Some(terms) => Err(conflict(key).into()),
             Some(record) => Ok(Standing::Sequenced(self.state(&key.submitter, key, &record)?)),
         }
@@ -32,7 +34,13 @@ impl Desk<'_> {
         expires_at: Offset,
     ) -> Answer<Standing> {
         let Instruction { party, key, .. } = instruction;
-        let record = TRADES.get(self.db, key)?.filter(|record| record.parties.contains(party));
+        let record = TRADES.get(self.db, key)?;
+        if record.as_ref().is_some_and(|record| !record.is_trade())
+            && !Attempts::read(self.db, party, key)?.made.is_empty()
+        {
+            return Err(used_the_other_way(key).into());
+        }
+        let record = record.filter(|record| record.parties.contains(party));
         let filed = INSTRUCTIONS.get(self.db, &(party.clone(), key.clone()))?;
         // One that lapsed unused makes way for one with a later expiry.
         let filed = filed.filter(|filed| {
@@ -100,6 +108,9 @@ impl Desk<'_> {
     }
 
     fn standing(&self, dossier: &Dossier, is_same: bool, is_filed: bool) -> Answer<Standing> {
+        if self.has_trade(&dossier.party, &dossier.key)? {
+            return Err(used_the_other_way(&dossier.key).into());
+        }
         if !is_same {
             return Err(conflict(&dossier.key).into());
         }
@@ -123,6 +134,15 @@ fn conflict(key: &TradeKey) -> Problem {
 }
 
 /// The legs may well be the same, and the usual advice to take a new id would then pay twice.
+fn used_the_other_way(TradeKey { submitter, id }: &TradeKey) -> Problem {
+    let message = format!(
+        "The id {id} of {submitter} has been given both with a settle-by time and without, and the \
+         other has led to a trade. Ask for its outcome before you take a new id."
+    );
+    Problem { message, ..Code::IdConflict.into() }
+}
+
+/// Here too the legs may be the same.
 fn old_conflict(TradeKey { submitter, id }: &TradeKey) -> Problem {
     let message = format!(
         "The trade {id} of {submitter} was decided before this node's history begins, and nothing \

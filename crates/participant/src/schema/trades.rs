@@ -20,6 +20,18 @@ pub struct TradeRecord {
 }
 
 impl TradeRecord {
+    /// Goes under an instruction's own id with each attempt, so that no trade can take that.
+    pub fn left_to_attempts(requested_at: Offset) -> Self {
+        Self { requested_at, decided: None, parties: BTreeSet::new(), terms: None }
+    }
+
+    /// Every trade that a node is sent has a party there.
+    pub fn is_trade(&self) -> bool {
+        !self.parties.is_empty()
+    }
+}
+
+impl TradeRecord {
     /// With the offset at which it took effect.
     pub fn outcome(&self) -> Option<(Outcome, Offset)> {
         self.decided.map(|(outcome, after_us)| (outcome, Offset(self.requested_at.0 + after_us)))

@@ -137,3 +137,25 @@ fn forged_instructions_do_not_displace_an_honest_trades() {
     assert_eq!(scene.stage.outcome("c", "c/t1"), Some(Outcome::Committed));
     assert_eq!(scene.stage.balance("b", "EUR", "b"), 60);
 }
+
+/// No side knows of the others unless it shares a leg with them, so none can insist on them.
+/// SECURITY.md says so, and how to tie such groups together.
+#[test]
+fn a_coordinator_can_leave_out_a_group_of_sides_only_if_no_leg_ties_it_to_the_rest() {
+    for (a, c, paid) in [("", "", 10), (", a pays c 1 EUR", ", a pays c 1 EUR", 0)] {
+        let mut scene = Scene::new();
+        scene.stage.fund("c", "1 BOND");
+        for (side, legs) in [
+            ("a", format!("a pays b 10 EUR{a}")),
+            ("b", "a pays b 10 EUR".into()),
+            ("c", format!("c pays c 1 BOND{c}")),
+        ] {
+            scene.stage.instruct(side, trade("mallory/t1", &legs)).unwrap();
+        }
+        let mut sides = contributions(&scene, "mallory/t1");
+        sides.truncate(2);
+        sides[1].receives = sides[0].leaves.len() as u8;
+        assemble(&mut scene, "mallory/t1", &sides);
+        assert_eq!(scene.stage.balance("a", "EUR", "mint"), 100 - paid);
+    }
+}

@@ -8,6 +8,7 @@ mod attempts;
 mod extremes;
 mod forgeries;
 mod holdings;
+mod ids;
 mod instructions;
 mod tags;
 mod trees;
