@@ -1,6 +1,7 @@
 //! The shell around a [`Replica`]: one task owns the core, one thread owns the disk, and each
 //! connection has a task that does its own encoding and encryption.
 
+mod handshakes;
 mod members;
 mod metrics;
 mod peers;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
+use handshakes::Handshakes;
 use members::{FromMember, Relay, ToMember};
 use metrics::METRICS;
 use peers::{Dialler, Peers, Purpose};
@@ -20,7 +22,7 @@ use shell::{DataDir, Health, Identity, NodeError};
 use storage::{Archiver, DiskThread};
 use stream::{Addresses, MemberId, Timestamp};
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
@@ -203,13 +205,12 @@ async fn accept(
     inputs: mpsc::Sender<Input>,
     member_inputs: mpsc::Sender<FromMember>,
 ) {
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let mut handshakes = Handshakes::new(MAX_HANDSHAKES);
     let mut tasks = JoinSet::new();
     let count = Arc::new(AtomicU64::new(0));
     let new_connection = move || ConnectionId(count.fetch_add(1, Ordering::Relaxed));
     loop {
         while tasks.try_join_next().is_some() {}
-        let Ok(permit) = handshakes.clone().acquire_owned().await else { return };
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
             Err(error) => {
@@ -221,9 +222,10 @@ async fn accept(
         let Dialler { tls, addresses, .. } = dialler.clone();
         let (inputs, member_inputs) = (inputs.clone(), member_inputs.clone());
         let (connection, new_connection) = (new_connection(), new_connection.clone());
+        let turn = handshakes.begin();
         tasks.spawn(async move {
-            let (identity, mut socket) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-            drop(permit);
+            let handshake = timeout(HANDSHAKE_TIMEOUT, turn.run(tls.accept(socket)));
+            let (identity, mut socket) = handshake.await??;
             let ended = match identity {
                 Identity::Sequencer(from) => match peers::purpose(&mut socket).await? {
                     Purpose::Consensus => peers::listen(from, socket, addresses, inputs).await,
