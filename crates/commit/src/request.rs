@@ -14,6 +14,8 @@ use crate::codec::{Malformed, decode, encode, require};
 
 /// The header, and 64 legs.
 pub const MAX_LEAVES: usize = 65;
+/// Room for that many leaves of three confirmers each, sealed and vouched for.
+const MAX_TREE_PART_BYTES: usize = 4096;
 
 const VOUCH: Purpose = "harbourline request";
 const BLIND_TREE: Purpose = "harbourline blind tree";
@@ -130,6 +132,8 @@ impl BlindTree {
     }
 
     pub fn open(part: &[u8], mediator: &SecretKeys) -> Result<Self, Malformed> {
+        // Every trade waits for the mediator, so a longer part is not even decrypted.
+        require(part.len() <= MAX_TREE_PART_BYTES)?;
         let tree: Self = decode(&Self::decrypt(part, mediator)?)?;
         require((2..=MAX_LEAVES).contains(&tree.leaves.len()))?;
         Ok(tree)

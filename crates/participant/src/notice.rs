@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use commit::codec::{Malformed, decode, encode};
+use commit::codec::{Malformed, decode_bounded, encode};
 use commit::{Keyring, Message};
 use envelope::Purpose;
 use ledger::{Coordination, Instruction, Leg, Mandate, Offset, Party, Revocation, Term, TradeKey};
@@ -70,7 +70,7 @@ impl Notice {
 
     /// Succeeds only if the delivery's sender wrote the notices.
     pub fn open(delivery: &Delivery, reader: &Keyring) -> Result<Vec<Self>, Malformed> {
-        decode(&reader.decrypt_from(delivery.sender, PURPOSE, &delivery.part)?)
+        decode_bounded(&reader.decrypt_from(delivery.sender, PURPOSE, &delivery.part)?)
     }
 }
 

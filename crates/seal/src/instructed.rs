@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use commit::codec::{Malformed, decode, encode, require};
+use commit::codec::{Malformed, decode_bounded, encode, require};
 use commit::{BlindLeaf, Confirmers, Keyring};
 use envelope::Purpose;
 use ledger::{Code, Coordination, Instruction, Leg, MAX_LEGS, Offset, Party, Problem, TradeKey};
@@ -153,7 +153,7 @@ pub(crate) fn open_parcels(
     let mut senders = BTreeSet::new();
     for placed in parcels {
         let parcel: Parcel =
-            decode(&reader.decrypt_from(placed.author, PURPOSE, &placed.ciphertext)?)?;
+            decode_bounded(&reader.decrypt_from(placed.author, PURPOSE, &placed.ciphertext)?)?;
         require(directory.is_hosted_by(&parcel.sender, placed.author))?;
         require(parcel.key == header.key)?;
         require(parcel.legs.iter().all(|leg| leg.value.sender == parcel.sender))?;

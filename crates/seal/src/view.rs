@@ -1,7 +1,7 @@
 //! What one participant receives of a trade, and how it ties that to the root.
 
 use bytes::Bytes;
-use commit::codec::{Malformed, decode, encode, require};
+use commit::codec::{Malformed, decode_bounded, encode, require};
 use commit::{BlindLeaf, Confirmers, Keyring, MAX_LEAVES, Root, TradeSecret};
 use envelope::Purpose;
 use ledger::{Leg, Offset, TradeKey};
@@ -107,7 +107,7 @@ pub struct TreeProof {
 /// A view does not say who confirms its leaves. The reader works that out from its own directory,
 /// so a tree in which a leaf names anyone but its stakeholders' hosts yields another root here.
 pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Opened, Malformed> {
-    let view: View = decode(&reader.open(|keys| keys.open(PURPOSE, sealed))?)?;
+    let view: View = decode_bounded(&reader.open(|keys| keys.open(PURPOSE, sealed))?)?;
     let header = &view.header.value;
     let (legs, expires_at) = match (header.authority, view.contents) {
         (Authority::Mandates, Contents::Legs(legs)) => (legs, header.expires_at),

@@ -48,7 +48,7 @@ fn with_new_encapsulations(submission: &Submission) -> Submission {
     Submission { parts: parts.collect(), ..submission.clone() }
 }
 
-fn link(market: &TestCluster, node: &str) -> (stream::Sender, stream::Receiver) {
+pub fn link(market: &TestCluster, node: &str) -> (stream::Sender, stream::Receiver) {
     let start = Start::Recent(Duration::ZERO);
     stream::connect(sequencers(market), &credentials(market, node), start).unwrap()
 }
@@ -64,7 +64,7 @@ async fn flood((sender, mut events): (stream::Sender, stream::Receiver), submiss
 }
 
 /// Sends once, as `settle` would hide `NODE_SILENT` by trying again.
-async fn pay_unrefused(market: &TestCluster, client: &Client, id: &str) -> Update {
+pub async fn pay_unrefused(market: &TestCluster, client: &Client, id: &str) -> Update {
     let trade = trade("bank-a", id, vec![leg("bank-a", "bank-b", "EUR", 1)]);
     let sent =
         async { client.submit_sealed(&trade, client.expiry().await?, Wait::ForOutcome).await };

@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod flood;
+mod heavy;
 mod identity;
 #[path = "../support/mod.rs"]
 mod support;

@@ -7,7 +7,8 @@
 //! [`MAX_UNREAD`] that it has not reported read. So a sender goes as fast as its readers do, and a
 //! reader that is down, or lies, still gets that many from each sender in each such span.
 //! Votes have an allowance of their own, so that neither kind can hold up the other. There an
-//! envelope counts by its size, as it may hold many.
+//! envelope counts by its size, as it may hold many. Of either kind, a sender that has
+//! [`MAX_UNREAD_BYTES`] there gets no more in, since one envelope can be as large as thousands.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -22,6 +23,8 @@ use super::pacing::Gauge;
 /// By [`Kind`]. That for votes is far more than an honest node has outstanding, and some
 /// milliseconds of the mediator's time.
 const MAX_UNREAD: [u16; 2] = [512, 4096];
+/// An ordinary sender reaches the count first.
+const MAX_UNREAD_BYTES: u32 = 2 << 20;
 /// About four votes, which cost the mediator as much as the envelope that holds them.
 const VOTE_UNIT_BYTES: usize = 212;
 /// That of a full envelope. The mediator does not open one that is longer.
@@ -40,20 +43,32 @@ enum Kind {
 /// One reader's unread envelopes of one kind.
 #[derive(Default)]
 struct Line {
-    oldest_first: VecDeque<(Timestamp, MemberId)>,
+    /// Each with its sender and its bytes.
+    oldest_first: VecDeque<(Timestamp, MemberId, u32)>,
     /// Never zero. Whatever is taken from it as a whole is sorted first.
-    by_sender: FxHashMap<MemberId, u16>,
+    by_sender: FxHashMap<MemberId, Share>,
+}
+
+#[derive(Default)]
+struct Share {
+    count: u16,
+    bytes: u32,
 }
 
 impl Line {
     /// Returns how many went.
     fn forget_through(&mut self, time: Timestamp) -> usize {
         let before = self.oldest_first.len();
-        while let Some(&(_, sender)) = self.oldest_first.front().filter(|(at, _)| *at <= time) {
+        while let Some(&(_, sender, bytes)) =
+            self.oldest_first.front().filter(|(at, ..)| *at <= time)
+        {
             self.oldest_first.pop_front();
             match self.by_sender.entry(sender) {
-                Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
-                Entry::Occupied(count) => _ = count.remove(),
+                Entry::Occupied(share) if share.get().count == 1 => _ = share.remove(),
+                Entry::Occupied(mut share) => {
+                    share.get_mut().count -= 1;
+                    share.get_mut().bytes -= bytes;
+                }
                 Entry::Vacant(_) => unreachable!("each envelope in line is counted"),
             }
         }
@@ -115,9 +130,9 @@ impl Unread {
         *furthest = through.max(*furthest);
         votes.forget_through(through);
         gauge.read += requests.forget_through(through);
-        let lag = requests.oldest_first.front().map_or(Duration::ZERO, |(at, _)| head.since(*at));
+        let lag = requests.oldest_first.front().map_or(Duration::ZERO, |(at, ..)| head.since(*at));
         gauge.judge(now, (requests.oldest_first.len(), lag), || {
-            requests.by_sender.values().map(|count| usize::from(*count)).collect()
+            requests.by_sender.values().map(|share| usize::from(share.count)).collect()
         });
     }
 
@@ -172,16 +187,22 @@ impl Unread {
         for (recipient, _) in &submission.parts {
             let line = &mut self.reader(*recipient).lines[kind as usize];
             line.forget_through(horizon);
-            if line.oldest_first.len() >= allowance.into()
-                && line.by_sender.get(&sender).is_some_and(|count| *count >= allowance)
-            {
+            let is_full = |it: &Share| it.count >= allowance || it.bytes >= MAX_UNREAD_BYTES;
+            if line.by_sender.get(&sender).is_some_and(is_full) {
                 return Err(*recipient);
             }
         }
-        for (recipient, _) in &submission.parts {
+        // The replicas send every copy of the common part, so the sender answers for all at each reader.
+        let copies = submission.common.len() * submission.parts.len();
+        for (recipient, part) in &submission.parts {
+            let bytes = (copies + part.len()).min(MAX_UNREAD_BYTES as usize) as u32;
+            let unit_bytes = bytes.div_ceil(units.into());
             let Reader { lines, gauge, .. } = self.reader(*recipient);
-            lines[kind as usize].oldest_first.extend((0..units).map(|_| (time, sender)));
-            *lines[kind as usize].by_sender.entry(sender).or_default() += units;
+            let Line { oldest_first, by_sender } = &mut lines[kind as usize];
+            oldest_first.extend((0..units).map(|_| (time, sender, unit_bytes)));
+            let share = by_sender.entry(sender).or_default();
+            share.count += units;
+            share.bytes += unit_bytes * u32::from(units);
             gauge.sent += usize::from(matches!(kind, Kind::Request));
         }
         Ok(())
@@ -222,6 +243,31 @@ mod tests {
         assert_eq!(admitted(&mut unread, later, MemberId(4), &[1, 3]), MAX_UNREAD);
         unread.has_read(Duration::ZERO, later, MemberId(3), Timestamp(START.0 + 63));
         assert_eq!(admitted(&mut unread, later, SENDER, &[1, 3]), 64);
+    }
+
+    #[test]
+    fn large_envelopes_and_their_copies_use_up_the_allowance_sooner() {
+        let (large, empty) = (bytes::Bytes::from(vec![0; 64 << 10]), bytes::Bytes::new());
+        for (common, part, recipients, fit) in
+            [(&empty, &large, 1..2, 32), (&empty, &large, 3..7, 32), (&large, &empty, 3..7, 8)]
+        {
+            let submission = Submission {
+                class: Class::Starts,
+                expires_at: Timestamp::MAX,
+                once: None,
+                common: common.clone(),
+                parts: recipients.clone().map(|it| (MemberId(it), part.clone())).collect(),
+            };
+            let mut unread = Unread::default();
+            for time in [START, Timestamp(START.0 + 1)] {
+                let admitted =
+                    (0..2_000).filter(|_| unread.admit(time, SENDER, &submission).is_ok());
+                assert_eq!(admitted.count(), fit);
+                for reader in recipients.clone() {
+                    unread.has_read(Duration::ZERO, time, MemberId(reader), time);
+                }
+            }
+        }
     }
 
     #[test]

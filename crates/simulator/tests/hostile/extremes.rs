@@ -3,8 +3,11 @@
 
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
-use harbourline_simulator::stage::{member, trade};
-use ledger::{Amount, LegKind, Offset};
+use harbourline_simulator::stage::{member, party, trade};
+use ledger::{
+    Amount, LegKind, MAX_LEGS, MAX_MANDATE_CHANGES, MAX_MEMO_BYTES, Mandate, MandateTerms, Memo,
+    Offset, Outcome,
+};
 use seal::{Contents, Draft};
 
 use crate::{NOTHING, Scene};
@@ -149,4 +152,35 @@ fn votes_on_the_first_and_last_of_all_times_are_passed_over() {
     }
     assert_eq!(scene.shown(), NOTHING);
     scene.assert_unharmed();
+}
+
+/// A reader gives up on a message that has more values than any honest one. These have the most.
+#[test]
+fn the_largest_honest_messages_are_still_read() {
+    let mut stage = Scene::new().stage;
+    stage.fund("a", "28 EUR");
+    let mandate = |grantee| Mandate {
+        grantee: party(grantee),
+        instruments: vec!["EUR".parse().unwrap()],
+        terms: MandateTerms { limit: Amount::MAX, expires_at: Offset::MAX },
+    };
+    let grant = vec![mandate("c"); MAX_MANDATE_CHANGES];
+    let grantor = party("a");
+    let change =
+        stage.ask(&grantor, |desk| desk.change_mandates(&grantor, &[], &grant, "all", Offset::MAX));
+    stage.send(member("a"), change.unwrap().submission).unwrap();
+    stage.trust("b", "c", Amount::MAX);
+
+    let mut largest = trade("c/t1", &["a pays b 1 EUR"; MAX_LEGS].join(", "));
+    let memo = Memo::try_from("x".repeat(MAX_MEMO_BYTES)).unwrap();
+    largest.legs.iter_mut().for_each(|leg| leg.memo = memo.clone());
+    stage.submit(&largest).unwrap();
+    largest.key.id = "t2".parse().unwrap();
+    for side in ["a", "b"] {
+        stage.instruct(side, largest.clone()).unwrap();
+    }
+    stage.coordinate("c/t2", &["a", "b"]).unwrap();
+    for name in ["c/t1", "c/t2"] {
+        assert_eq!(stage.outcome("mint", name), Some(Outcome::Committed), "{name}");
+    }
 }
