@@ -29,7 +29,7 @@ pub use governance::{Application, Governance, Made, NewKeys, new_keys};
 pub use init::{init, init_disposable};
 pub use layout::{Cluster, Node, Participant, Role};
 pub use ledger::InstrumentKind;
-pub use node::run_node;
+pub use node::{raise_open_files_limit, run_node, stop_signal};
 pub use node_file::{NodeFile, RoleConfig};
 pub use processes::{
     NodeStatus, START_PATIENCE, Supervisor, down, restart, run_machine, status, up,

@@ -88,7 +88,7 @@ async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), Clu
 }
 
 /// Catches SIGTERM and SIGINT from now on, and not only once it is awaited.
-pub(crate) fn stop_signal() -> Result<impl Future<Output = ()>, ClusterError> {
+pub fn stop_signal() -> Result<impl Future<Output = ()>, ClusterError> {
     let mut terminate = signal(SignalKind::terminate()).map_err(out_of_resources)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(out_of_resources)?;
     Ok(async move {
@@ -133,8 +133,9 @@ fn die_with(owner: u32) -> Result<(), ClusterError> {
     Ok(())
 }
 
-/// The usual soft limit, 1,024, is less than a sequencer with a thousand members needs.
-fn raise_open_files_limit() {
+/// The usual soft limit, 1,024, is too few for a sequencer with a thousand members, or for a client
+/// of a hundred nodes.
+pub fn raise_open_files_limit() {
     let raised = getrlimit(Resource::RLIMIT_NOFILE)
         .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
     if let Err(error) = raised {

@@ -6,12 +6,13 @@
 //!
 //! | part | what it does |
 //! | --- | --- |
-//! | `scenario`, `consortium`, `faults` | what a seed draws |
-//! | `schedule`, `network`, `disk`, `objects` | the world outside the processes |
+//! | `scenario`, `consortium`, `faults` | what a seed draws, with its `dice` |
+//! | `schedule`, `network`, `disk`, `objects` | the world outside the processes, which `environment` holds together |
 //! | `nodes` | a shell for each role's core |
 //! | `clients` | trade, follow and read, and have [`workload::check`] judge what they saw |
 //! | `witness` | checks what no client can see: the log, the disks, the votes, the ciphertext |
 //! | `simulation` | one run, which must come to an end once the faults stop |
+//! | `sweep`, `tally` | many runs side by side, and what they exercised |
 //! | [`hostile`] | a member that cheats |
 //! | [`stage`] | the same cores over an ideal log, which a test steps by hand |
 

@@ -30,7 +30,6 @@ use std::time::{Duration, Instant, SystemTime};
 
 use cluster::{Cluster, Role};
 use ledger::Offset;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use smol_str::SmolStr;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -99,7 +98,7 @@ pub async fn replay(
 ) -> Result<Replayed, ReplayError> {
     let began = Instant::now();
     fs::create_dir_all(&dir).map_err(ReplayError::io("create", &dir))?;
-    allow_many_sockets();
+    cluster::raise_open_files_limit();
     let starting = progress::spinner("starting");
     let mut testbed = match &venue {
         Venue::Own { binary, sequencers, history_seconds } => {
@@ -193,13 +192,6 @@ pub async fn replay(
         timed,
         audit,
     })
-}
-
-/// The usual soft limit of 1,024 is too few for a hundred nodes. If it stays, a later error says so.
-fn allow_many_sockets() {
-    if let Ok((_, hard_limit)) = getrlimit(Resource::RLIMIT_NOFILE) {
-        let _ = setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit);
-    }
 }
 
 /// Somebody sent the earlier trades, and what they were told is not known.

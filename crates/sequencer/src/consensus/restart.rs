@@ -17,6 +17,7 @@
 //! last issued to its sender. Whoever is asked issues a new one, which no earlier run of the asker
 //! can have seen. The asker issues new ones when it has its answers, which no message made before
 //! those answers can show. A late question or greeting costs a few messages, and never safety.
+//! These passes have nothing to do with a member's [`stream::Pass`], which shuts out its old keys.
 //!
 //! The `models` crate checks this rule exhaustively, and shows what goes wrong without each part.
 

@@ -4,7 +4,6 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use tokio::signal::unix::{SignalKind, signal};
 use workload::driver::{self, ReplayError, Venue};
 use workload::trace::Trace;
 
@@ -91,13 +90,10 @@ pub fn replay(
 async fn unless_interrupted<T>(
     work: impl Future<Output = Result<T, Failure>>,
 ) -> Result<T, Failure> {
-    let listen = |kind| signal(kind).map_err(Failure::no_runtime);
-    let mut interrupt = listen(SignalKind::interrupt())?;
-    let mut terminate = listen(SignalKind::terminate())?;
+    let told_to_stop = cluster::stop_signal()?;
     tokio::select! {
         result = work => return result,
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
+        () = told_to_stop => {}
     }
     Err(Failure::new("INTERRUPTED", "The replay was stopped before its end. Run it again.")
         .retryable(true))

@@ -12,7 +12,6 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use cluster::{Cluster, Supervisor};
-use tokio::signal::unix::{SignalKind, signal};
 
 use self::powers::Powers;
 use self::server::Server;
@@ -36,8 +35,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     block_on(async {
         // From here on Ctrl-C is an orderly stop, even while the nodes are starting.
-        let mut interrupt = signal(SignalKind::interrupt()).map_err(Failure::no_runtime)?;
-        let mut terminate = signal(SignalKind::terminate()).map_err(Failure::no_runtime)?;
+        let told_to_stop = cluster::stop_signal()?;
         let (binary, dir) = (this_binary()?, &arguments.cluster.dir);
         let cluster = cluster::init_disposable(&story::consortium()?, dir)?;
         let powers = Arc::new(Powers::new(Supervisor::new(&binary, cluster.clone())));
@@ -59,8 +57,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         };
         let ended: Result<(), Failure> = tokio::select! {
             failed = show_and_stay => failed,
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            () = told_to_stop => Ok(()),
         };
 
         console.close();
