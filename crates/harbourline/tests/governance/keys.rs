@@ -100,8 +100,11 @@ async fn a_copy_of_the_old_keys_neither_reads_nor_writes_the_log_nor_opens_new_b
         }
     };
     let is_note = |event: &Event, text: &str| matches!(event, Event::Batch(it) if it.deliveries.iter().any(|it| it.common == text));
+    // Its stream begins at the head, so a note that was sequenced before it had one would never come.
+    while !matches!(timeout(PATIENCE, loot.recv()).await.unwrap(), Some(Event::Head(_))) {}
     eventually("the thief is in", async || thief.send(note("before")).ok()).await;
-    while !is_note(&timeout(PATIENCE, loot.recv()).await.unwrap().unwrap(), "before") {}
+    let reads_its_note = async { while !is_note(&loot.recv().await.unwrap(), "before") {} };
+    timeout(PATIENCE, reads_its_note).await.unwrap();
 
     let rotated_at = market.govern("rotate-keys bank-a").await;
     let seed = cluster.node_dir("bank-a").join("keys/seed");
