@@ -70,7 +70,7 @@ Raft messages that are well formed, current and false are not fuzzed, since repl
 
 ## Still open
 
-These come from reading the code. None moves anybody's money, and none has been tried.
+These come from reading the code. None moves anybody's money, and none has been tried. A [later review](attacking-the-protocol.md) took them up.
 
 - **Filling a disk.** A member can leave a contribution of up to 4 MiB at any node under each new id, and nothing ever
   removes one that is not used, even once it has expired. It can likewise add aborted trades to any party's history.
