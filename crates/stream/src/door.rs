@@ -150,6 +150,8 @@ impl Door {
 
     pub fn set_own_pace(&mut self, now: Duration, per_s: Option<u32>) {
         self.own_gate.set(now, per_s);
+        // Or the sides of others' trades could use up all of this member's share of the log.
+        self.own_gate.is_swamped = true;
     }
 
     /// With `is_full`, the outbox would not take it anyway.
@@ -225,8 +227,8 @@ impl Door {
         let is_repeat = |tag| self.refused.iter().any(|tags| tags.contains(&tag));
         let lead = match work {
             _ if tag.is_some_and(is_repeat) => LEAD_OF_REPEATS,
-            Work::New => LEAD_OF_NEW_WORK,
-            Work::Preparing | Work::Prepared => LEAD_OF_PREPARED_WORK,
+            Work::New | Work::Preparing => LEAD_OF_NEW_WORK,
+            Work::Prepared => LEAD_OF_PREPARED_WORK,
         };
         if is_full {
             return Err(Shut::Overloaded(self.own_gate.stop(now)));
