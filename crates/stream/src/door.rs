@@ -254,3 +254,28 @@ impl Shut {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Class, Timestamp};
+
+    #[test]
+    fn sides_of_others_trades_do_not_use_up_a_members_own_pace() {
+        let submission = Submission {
+            class: Class::Starts,
+            expires_at: Timestamp::MAX,
+            once: None,
+            common: Default::default(),
+            parts: vec![(MemberId(2), Default::default())],
+        };
+        let (mut door, mut admitted) = (Door::default(), [0, 0]);
+        door.set_own_pace(Duration::ZERO, Some(100));
+        for now_ms in (0..10_000).step_by(3) {
+            let kind = now_ms as usize % 2;
+            let (now, work) = (Duration::from_millis(now_ms), [Work::New, Work::Preparing][kind]);
+            admitted[kind] += u32::from(door.admit(now, &submission, work, false).is_ok());
+        }
+        assert!(admitted.iter().all(|count| (250..800).contains(count)), "{admitted:?}");
+    }
+}
