@@ -31,6 +31,20 @@ def _given(books):
     return given
 
 
+def _overtaken(books):
+    """The (deal, party) whose timed instruction may fail though the id commits, because a trade took the id first.
+
+    That does not cover a side whose own instruction, without a settle-by time, was taken.
+    """
+    return {
+        (key, party)
+        for (key, party), calls in _given(books).items()
+        if [update["key"] for update in books.trades_of.get(key, ())] == [key]
+        and any("settle_by" in call["when"] for call in calls)
+        and not any(c["method"] == "Instruct" and "expires_at" in c["when"] and not c["error"] for c in calls)
+    }
+
+
 @promise(
     "I1", "An instruction settles at most once, and an attempt begins only when all before it have aborted", wide=True
 )
@@ -66,7 +80,7 @@ def cancelling(books):
     "I3", "Settled, failed, cancelled and expired are final, and so is the outcome that a caller was given", wide=True
 )
 def final_states(books):
-    first = {}
+    first, overtaken = {}, _overtaken(books)
     for seen in sorted(books.events["instruction"], key=lambda seen: seen["offset"]):
         own = seen["key"], seen["party"]
         if own in first and seen["offset"] > first[own]["offset"]:
@@ -74,10 +88,12 @@ def final_states(books):
         if seen["state"] in FINAL_STATES:
             first.setdefault(own, seen)
             held = bool(books.settled(seen["key"])) == (seen["state"] == "SETTLED")
+            held |= seen["state"] == "FAILED" and own in overtaken
             yield held, (seen, "but the trades are", books.trades_of.get(seen["key"]))
     for call in books.events["deal_call"]:
         if call["status"] in ("COMMITTED", "ABORTED"):
             held = bool(books.settled(call["key"])) == (call["status"] == "COMMITTED")
+            held |= call["status"] == "ABORTED" and (call["key"], call["party"]) in overtaken
             yield held, (call, "but the trades are", books.trades_of.get(call["key"]))
 
 
@@ -123,10 +139,12 @@ def seen_through(books):
 
 @promise("I6", "An instruction's state and attempts reflect the offset that comes with them", wide=True)
 def state_reflects_offset(books):
+    overtaken = _overtaken(books)
     for seen in books.events["instruction"]:
         key, offset = seen["key"], seen["offset"]
         settled = books.settled(key)
-        if seen["state"] == "SETTLED" or (seen["legs"] and settled):
+        failed = seen["state"] == "FAILED" and (key, seen["party"]) in overtaken
+        if seen["state"] == "SETTLED" or (seen["legs"] and settled and not failed):
             yield (seen["state"] == "SETTLED") == bool(settled and settled["offset"] <= offset), (seen, "but", settled)
         for trade_id, status, requested_at, decided_at in seen["attempts"]:
             update = next(iter(books.shown.get(f"{key.split('/')[0]}/{trade_id}", {}).values()), None)
