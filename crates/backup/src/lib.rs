@@ -13,7 +13,7 @@
 //! **Why crashes and old disks do no harm:** how far the chain has got is a row of the store itself,
 //! written after the piece is stored and together with the journal's trimming. A disk that holds any
 //! prefix of its writes thus holds a tip and exactly the journal that follows it. If the object
-//! store has later pieces, the chain branches, and [`restore`] takes the branch that reaches furthest.
+//! store has later pieces, the chain branches, and [`restore()`] takes the branch that reaches furthest.
 //!
 //! **Why a promise is never taken back:** a replica deletes only in its own folder, and only when
 //! its own chain has been read back whole and reaches at least as far as every backup there.

@@ -1,6 +1,6 @@
 //! A consortium's keys and configuration, and the processes of its nodes.
 //!
-//! A [`Consortium`] says who runs what, and where. [`init`] turns it into a [`Cluster`]: a folder
+//! A [`Consortium`] says who runs what, and where. [`init()`] turns it into a [`Cluster`]: a folder
 //! for each node, which can be copied to that node's machine, and a profile for each client. If it
 //! lists machines, each gets a [`Bundle`] of its own nodes' folders, which [`run_machine`] runs. On
 //! one machine, a [`Supervisor`] runs the nodes as its children, and [`up`] leaves them running.

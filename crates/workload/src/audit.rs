@@ -1,6 +1,6 @@
 //! The canary audit: looks for memos wherever a node could keep or show one, from outside the node.
 //!
-//! Every replay searches the disks. An [`Audit`] adds what can only be caught as it goes by, or
+//! Every replay searches the disks. An `Audit` adds what can only be caught as it goes by, or
 //! needs the nodes' keys. It searches at once and keeps nothing, so it leaves no copy of a secret.
 //!
 //! A search that sees nothing finds no leak. So whatever cannot be read is a finding, each committed
