@@ -71,3 +71,6 @@ Three things had never been as strict as they looked.
 
 The set-up of the API's tests now grants a mandate again after `NOT_READY` or `UNAVAILABLE`, which an overloaded machine had caused.
 The fault tests in the other programs still try once.
+
+The floods are as strict as they were, and as frail. On 2 cores that they shared with a load average of 130, one of the three failed
+with `NODE_SILENT`, the mediators having gone unheard. On all cores of the same machine they passed. That is still not mended.

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -27,6 +27,20 @@ pub struct Browser {
 /// Dropping it ends the driver and the browser, which share a process group.
 struct Driver(Child);
 
+impl Driver {
+    /// With the port on which it listens.
+    fn start(scratch: &Path) -> Option<(Self, String)> {
+        let mut command = Command::new("chromedriver");
+        command.arg("--port=0").env("TMPDIR", scratch).process_group(0);
+        let child = command.stdout(Stdio::piped()).spawn();
+        let mut this = Self(child.expect("chromedriver is on the PATH: scripts/setup --browser"));
+        let port = BufReader::new(this.0.stdout.as_mut()?).lines().find_map(|line| {
+            Some(line.ok()?.split_once("successfully on port ")?.1.trim_end_matches('.').to_owned())
+        })?;
+        Some((this, port))
+    }
+}
+
 impl Drop for Driver {
     fn drop(&mut self) {
         let _ = killpg(pid(self.0.id()), Signal::SIGKILL);
@@ -38,14 +52,9 @@ impl Browser {
     pub async fn open(address: &str) -> Self {
         let scratch = tempfile::tempdir().unwrap();
         let downloads = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let mut command = Command::new("chromedriver");
-        command.arg("--port=0").env("TMPDIR", scratch.path()).process_group(0);
-        let driver = command.stdout(Stdio::piped()).spawn();
-        let mut driver =
-            Driver(driver.expect("chromedriver is on the PATH: scripts/setup --browser"));
-        let port = BufReader::new(driver.0.stdout.as_mut().unwrap()).lines().find_map(|line| {
-            Some(line.ok()?.split_once("successfully on port ")?.1.trim_end_matches('.').to_owned())
-        });
+        // It takes a port that is free for IPv6, and gives up if that one is in use for IPv4.
+        let started = (0..10).find_map(|_| Driver::start(scratch.path()));
+        let (driver, port) = started.expect("chromedriver runs");
 
         let mut arguments = vec![
             "--headless",
@@ -69,7 +78,7 @@ impl Browser {
         });
         let client = ClientBuilder::new(HttpConnector::new())
             .capabilities(capabilities.as_object().unwrap().clone())
-            .connect(&format!("http://127.0.0.1:{}", port.expect("chromedriver runs")))
+            .connect(&format!("http://127.0.0.1:{port}"))
             .await
             .expect("the browser starts");
         client.goto(address).await.unwrap();
