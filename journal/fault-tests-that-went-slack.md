@@ -74,3 +74,8 @@ The fault tests in the other programs still try once.
 
 The floods are as strict as they were, and as frail. On 2 cores that they shared with a load average of 130, one of the three failed
 with `NODE_SILENT`, the mediators having gone unheard. On all cores of the same machine they passed. That is still not mended.
+
+`five_sequencers_order_trades_with_two_away` failed once, at a load average of about 150: the three replicas that were left took 3.5 s
+to elect a leader, and no trade got through before the fault ended. No guarantee broke. Overload stretches elections by design, but
+the logs do not show that this was the cause. At a load of 20 to 70 its trace stopped commits for 0.42 to 0.70 s in six runs, and for 0.39 to 0.48 s
+at `4c51ed4`. The test is unchanged, and nothing was mended.
