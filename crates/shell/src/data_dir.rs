@@ -1,7 +1,8 @@
 //! The lock that keeps two processes from sharing a data directory.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use crate::NodeError;
@@ -15,7 +16,7 @@ pub struct DataDir {
 }
 
 impl DataDir {
-    /// Creates the directory if it is missing.
+    /// Creates the directory if it is missing, for its owner alone: a store is not encrypted.
     pub fn lock(path: impl AsRef<Path>) -> Result<Self, NodeError> {
         let path = path.as_ref();
         let shown = path.display();
@@ -23,7 +24,7 @@ impl DataDir {
             let message = format!("cannot use {shown} ({error}); check its path and permissions");
             NodeError::permanent("DATA_DIR_UNUSABLE", message)
         };
-        fs::create_dir_all(path).map_err(unusable)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(unusable)?;
         let directory = File::open(path).map_err(unusable)?;
         match directory.try_lock() {
             Ok(()) => Ok(Self { path: path.to_owned(), _lock: directory }),
@@ -42,6 +43,8 @@ impl DataDir {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
 
     #[test]
@@ -51,5 +54,12 @@ mod tests {
         assert_eq!(DataDir::lock(directory.path()).unwrap_err().code, "DATA_DIR_IN_USE");
         drop(first);
         DataDir::lock(directory.path()).unwrap();
+    }
+
+    #[test]
+    fn a_directory_that_is_made_anew_is_for_its_owner_alone() {
+        let parent = tempfile::tempdir().unwrap();
+        let made = DataDir::lock(parent.path().join("data")).unwrap();
+        assert_eq!(made.path().metadata().unwrap().mode() & 0o077, 0);
     }
 }
