@@ -11,21 +11,38 @@ mod provider;
 mod source;
 
 use std::convert::Infallible;
+use std::future::{Ready, ready};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use api::token::{Claims, TokenKey};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either};
 use jsonwebtoken::Algorithm;
 use ledger::{Code, Problem};
+use shell::Visit;
 use tonic::body::Body;
 use tonic::codegen::http::header::AUTHORIZATION;
 use tonic::codegen::http::{HeaderMap, Request, Response};
 use tonic::server::NamedService;
+use tonic::transport::server::TlsConnectInfo;
 use tower::{Service, ServiceExt};
 
 pub use crate::config::ProviderConfig;
+pub use crate::keys::KeySet;
 pub use crate::provider::Provider;
+
+/// About what a request, and each of its headers, can make the node hold if its answer is never read.
+const REQUEST_BYTES: usize = 32 << 10;
+const HEADER_BYTES: usize = 256;
+
+/// Looks at the token of every request to a port, and refuses none: that is for a [`Guard`].
+///
+/// It tells the port's [reception](shell::Reception) which connections are a stranger's.
+#[derive(Clone)]
+pub struct Identify<S> {
+    service: S,
+    issuers: Arc<Issuers>,
+}
 
 /// Lets a call through to a gRPC service only with a good token, and adds its `Arc<Claims>`.
 ///
@@ -33,29 +50,32 @@ pub use crate::provider::Provider;
 #[derive(Clone)]
 pub struct Guard<S> {
     service: S,
-    issuers: Arc<Issuers>,
     refused: fn(Problem) -> Problem,
 }
 
-struct Issuers {
-    own: TokenKey,
-    provider: Option<Arc<Provider>>,
+pub struct Issuers {
+    pub own: TokenKey,
+    pub provider: Option<Arc<Provider>>,
+}
+
+/// What [`Identify`] leaves in a request for the [`Guard`].
+type Identified = Result<Arc<Claims>, Problem>;
+
+impl<S> Identify<S> {
+    pub fn new(service: S, issuers: Arc<Issuers>) -> Self {
+        Self { service, issuers }
+    }
 }
 
 impl<S> Guard<S> {
     /// Each refusal passes through `refused`, to be counted.
-    pub fn new(
-        service: S,
-        own: TokenKey,
-        provider: Option<Arc<Provider>>,
-        refused: fn(Problem) -> Problem,
-    ) -> Self {
-        Self { service, issuers: Arc::new(Issuers { own, provider }), refused }
+    pub fn new(service: S, refused: fn(Problem) -> Problem) -> Self {
+        Self { service, refused }
     }
 }
 
 impl Issuers {
-    async fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Claims>, Problem> {
+    async fn authenticate(&self, headers: &HeaderMap) -> Identified {
         let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let token = match header.and_then(|header| header.split_once(' ')) {
             Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => token,
@@ -71,29 +91,59 @@ impl Issuers {
     }
 }
 
-impl<S, B> Service<Request<B>> for Guard<S>
+impl<S, B> Service<Request<B>> for Identify<S>
 where
-    S: Service<Request<B>, Response = Response<Body>, Error = Infallible> + Clone + Send + 'static,
-    S::Future: Send,
+    S: Service<Request<B>, Future: Send> + Clone + Send + 'static,
     B: Send + 'static,
 {
-    type Response = Response<Body>;
-    type Error = Infallible;
-    type Future = BoxFuture<'static, Result<Response<Body>, Infallible>>;
+    type Response = S::Response;
+    type Error = S::Error;
+    type Future = BoxFuture<'static, Result<S::Response, S::Error>>;
 
-    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), S::Error>> {
         Poll::Ready(Ok(()))
     }
 
     fn call(&mut self, mut request: Request<B>) -> Self::Future {
-        let Self { service, issuers, refused } = self.clone();
+        let Self { service, issuers } = self.clone();
         Box::pin(async move {
-            match issuers.authenticate(request.headers()).await {
-                Ok(claims) => request.extensions_mut().insert(claims),
-                Err(problem) => return Ok(api::to_status(refused(problem)).into_http()),
-            };
+            let identified = issuers.authenticate(request.headers()).await;
+            let connection = request.extensions().get::<TlsConnectInfo<Arc<Visit>>>();
+            let visit = connection.expect("it came through the port's reception").get_ref();
+            if identified.is_ok() {
+                visit.showed_credentials();
+            } else {
+                let _ = visit.charge(REQUEST_BYTES + HEADER_BYTES * request.headers().len());
+            }
+            request.extensions_mut().insert(identified);
             service.oneshot(request).await
         })
+    }
+}
+
+impl<S, B> Service<Request<B>> for Guard<S>
+where
+    S: Service<Request<B>, Response = Response<Body>, Error = Infallible>,
+{
+    type Response = Response<Body>;
+    type Error = Infallible;
+    type Future = Either<S::Future, Ready<Result<Response<Body>, Infallible>>>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        self.service.poll_ready(context)
+    }
+
+    fn call(&mut self, mut request: Request<B>) -> Self::Future {
+        let identified = request.extensions_mut().remove::<Identified>();
+        match identified.expect("every request has been identified") {
+            Ok(claims) => {
+                request.extensions_mut().insert(claims);
+                Either::Left(self.service.call(request))
+            }
+            Err(problem) => {
+                Either::Right(ready(Ok(api::to_status((self.refused)(problem)).into_http())))
+            }
+        }
     }
 }
 

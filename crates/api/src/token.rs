@@ -23,7 +23,7 @@ const AUDIENCE: &str = "harbourline.v1.Ledger";
 const REMEMBERED_BYTES: usize = 4 << 20;
 
 /// Written `"all"`, or as a list of names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Parties {
     /// Every party that the node hosts, now or later.

@@ -6,13 +6,14 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::Method;
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, BufMut, Bytes};
 use futures::stream::{self, Stream, StreamExt};
 use ledger::{Code, Problem};
 use prost::Message;
 use prost_reflect::{DynamicMessage, MessageDescriptor};
+use tokio::sync::Mutex;
 use tonic::codec::{DecodeBuf, Decoder};
 use tonic::{Status, Streaming};
 use tower::{Service, ServiceExt};
@@ -27,21 +28,24 @@ const FIRST_LINE_WAIT: Duration = Duration::from_secs(1);
 /// A larger message is converted on another thread, lest it hold up the node's other calls.
 const SMALL_BYTES: usize = 16 << 10;
 
+/// Large requests are parsed one at a time, since each can take 25 times its size in memory.
+static PARSING: Mutex<()> = Mutex::const_new(());
+
 pub async fn forward<S>(
     ledger: S,
     route: &'static Route,
-    request: Request<Upload>,
+    mut request: Request<Upload>,
 ) -> Result<Response, Problem>
 where
     S: Service<Request, Error = Infallible, Response: IntoResponse>,
 {
-    let mut call = Request::post(route.grpc_path()).header(CONTENT_TYPE, "application/grpc");
-    if let Some(token) = request.headers().get(AUTHORIZATION) {
-        call = call.header(AUTHORIZATION, token);
-    }
+    let call = Request::post(route.grpc_path()).header(CONTENT_TYPE, "application/grpc");
+    // They say who is calling.
+    let extensions = std::mem::take(request.extensions_mut());
     // This runs when the service asks for the body, so nothing is read before the token is checked.
     let frame = async move { frame(route, request).await.map_err(api::to_status) };
-    let call = call.body(Body::from_stream(stream::once(frame))).expect("its parts are valid");
+    let mut call = call.body(Body::from_stream(stream::once(frame))).expect("its parts are valid");
+    *call.extensions_mut() = extensions;
     let Ok(response) = ledger.oneshot(call).await;
     let (head, body) = response.into_response().into_parts();
     if let Some(status) = Status::from_header_map(&head.headers) {
@@ -77,8 +81,13 @@ async fn frame(route: &Route, request: Request<Upload>) -> Result<Vec<u8>, Probl
             return Err(Problem::new(Code::InvalidRequest, what));
         }
         None => {
-            let encode = |body: &[u8]| Ok(json::read(descriptor, body)?.encode_to_vec());
-            convert(body.receive().await?, encode).await?
+            let body = body.receive().await?;
+            let turn = if body.len() > SMALL_BYTES { Some(PARSING.lock().await) } else { None };
+            let encode = move |body: &[u8]| {
+                let _until_it_is_done = turn;
+                Ok(json::read(descriptor, body)?.encode_to_vec())
+            };
+            convert(body, encode).await?
         }
     };
     let mut frame = vec![0];

@@ -26,6 +26,11 @@ pub fn from_json<M: Name + Default>(json: &[u8]) -> Option<M> {
     read(descriptor_of::<M>(), json).ok()?.transcode_to().ok()
 }
 
+/// The same, from the query of a GET.
+pub fn from_query<M: Name + Default>(query: &str) -> Option<M> {
+    read_query(descriptor_of::<M>(), query).ok()?.transcode_to().ok()
+}
+
 fn descriptor_of<M: Name>() -> MessageDescriptor {
     DEFINITION.get_message_by_name(&M::full_name()).expect("it is a message of the API")
 }

@@ -15,6 +15,7 @@ mod route;
 mod upload;
 
 use std::convert::Infallible;
+use std::sync::LazyLock;
 
 use axum::Router;
 use axum::extract::Request;
@@ -25,7 +26,7 @@ use axum::routing::get;
 use ledger::{Code, Problem};
 use tower::Service;
 
-pub use crate::json::{from_json, to_json};
+pub use crate::json::{from_json, from_query, to_json};
 use crate::route::Route;
 use crate::upload::Upload;
 
@@ -33,6 +34,9 @@ const JSON: &str = "application/json";
 
 /// One JSON value on each line.
 const JSON_LINES: &str = "application/x-ndjson";
+
+/// Made once, since anybody may ask for it.
+static DESCRIPTION: LazyLock<String> = LazyLock::new(|| openapi::document().to_string());
 
 /// Serves `/openapi.json` and each call of `ledger`, and answers any path that nothing else claims.
 ///
@@ -43,7 +47,7 @@ where
     S::Response: IntoResponse,
     S::Future: Send,
 {
-    let describe = async || ([(CONTENT_TYPE, JSON)], openapi::document().to_string());
+    let describe = async || ([(CONTENT_TYPE, JSON)], DESCRIPTION.as_str());
     Router::new().route("/openapi.json", get(describe)).fallback(async |request: Request| {
         let content_type = request.headers().get(CONTENT_TYPE);
         if content_type.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc")) {

@@ -13,6 +13,7 @@ use s3s::dto::{
     StreamingBlob,
 };
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use shell::Visit;
 
 use crate::metrics::METRICS;
 
@@ -37,7 +38,10 @@ impl Bucket {
     fn folder_of<T>(&self, request: &S3Request<T>) -> S3Result<&Path> {
         let credentials = request.credentials.as_ref();
         let folder = credentials.and_then(|it| self.folders.get(&it.access_key));
-        folder.ok_or_else(|| s3_error!(AccessDenied))
+        let folder = folder.ok_or_else(|| s3_error!(AccessDenied))?;
+        let visit = request.extensions.get::<Arc<Visit>>();
+        visit.expect("each request has its connection's").showed_credentials();
+        Ok(folder)
     }
 
     fn path<T>(&self, request: &S3Request<T>, key: &str) -> S3Result<Path> {

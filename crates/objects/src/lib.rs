@@ -16,21 +16,24 @@ use std::time::Duration;
 
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
 use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use serde::{Deserialize, Serialize};
-use shell::{DataDir, Health, NodeError, ObjectStoreConfig, S3Credentials};
+use shell::{DataDir, Health, NodeError, ObjectStoreConfig, Reception, S3Credentials};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
 
 use self::bucket::Bucket;
 
 /// The only bucket, and the name of its folder in the data directory.
 pub const BUCKET: &str = "ledger";
-const MAX_CONNECTIONS: usize = 4096;
+/// Connections that have yet to make a call that a tenant has signed.
+const MAX_STRANGERS: usize = 1024;
 /// S3 allows a quarter of an hour. Here one wrong clock, this server's, would then stop all backups.
 /// A request that is played again does little harm, as a name is never used for other contents.
 const MAX_CLOCK_ERROR_S: u32 = 24 * 3600;
@@ -97,31 +100,29 @@ fn service(
     service.set_auth(auth);
     let mut settings = S3Config::default();
     settings.presigned_url_max_skew_time_secs = MAX_CLOCK_ERROR_S;
+    // No node uploads by form, and such a file would be held in memory whole.
+    settings.post_object_max_file_size = 0;
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(settings))));
     Ok(service.build())
 }
 
 async fn accept(listener: TcpListener, service: S3Service) -> Result<(), NodeError> {
-    let mut connections = JoinSet::new();
+    let (mut reception, mut connections) =
+        (Reception::new(listener, MAX_STRANGERS), JoinSet::new());
     loop {
+        let connection = reception.accept().await;
+        let visit = connection.visit();
+        let service = service.clone().map_request(move |mut request: http::Request<_>| {
+            request.extensions_mut().insert(visit.clone());
+            request
+        });
         while connections.try_join_next().is_some() {}
-        if connections.len() >= MAX_CONNECTIONS {
-            connections.join_next().await;
-        }
-        let accepted = listener.accept().await;
-        match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
-            Ok(socket) => {
-                let (http, service) = (Builder::new(TokioExecutor::new()), service.clone());
-                connections.spawn(async move {
-                    if let Err(error) = http.serve_connection(TokioIo::new(socket), service).await {
-                        tracing::debug!(%error, "a connection ended");
-                    }
-                });
+        connections.spawn(async move {
+            let (http, service) =
+                (Builder::new(TokioExecutor::new()), TowerToHyperService::new(service));
+            if let Err(error) = http.serve_connection(TokioIo::new(connection), service).await {
+                tracing::debug!(%error, "a connection ended");
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(RETRY_INTERVAL).await;
-            }
-        }
+        });
     }
 }

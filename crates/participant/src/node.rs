@@ -16,6 +16,7 @@ mod exchange;
 mod feed;
 mod flusher;
 mod metrics;
+mod places;
 mod reader;
 mod reconciliation;
 mod recovery;

@@ -10,20 +10,17 @@ use futures::stream::{self, Stream, StreamExt};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::NodeError;
+use crate::{Connection, NodeError, Reception};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Further callers wait in the listener's backlog.
-const MAX_HANDSHAKES: usize = 16_384;
-
-/// The pause after a failure to accept, which usually means that no more files can be opened.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+/// Connections that have yet to show a good token. Further callers wait in the listener's backlog.
+const MAX_STRANGERS: usize = 1024;
 
 /// Offers HTTP/1.1 as well as HTTP/2, which a gRPC server's own TLS does not.
 pub struct ApiTls(TlsAcceptor);
@@ -48,22 +45,14 @@ impl ApiTls {
     pub fn connections(
         self,
         listener: TcpListener,
-    ) -> impl Stream<Item = Result<TlsStream<TcpStream>, Infallible>> {
-        let sockets = stream::unfold(listener, async |listener| {
-            loop {
-                match listener.accept().await {
-                    Ok((socket, _)) => return Some((socket, listener)),
-                    Err(_) => sleep(ACCEPT_PAUSE).await,
-                }
-            }
-        });
-        let shake_hands = move |socket: TcpStream| {
-            let acceptor = self.0.clone();
-            async move {
-                socket.set_nodelay(true).ok()?;
-                timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await.ok()?.ok()
-            }
+    ) -> impl Stream<Item = Result<TlsStream<Connection>, Infallible>> {
+        let reception = Reception::new(listener, MAX_STRANGERS);
+        let sockets = stream::unfold(reception, async |mut it| Some((it.accept().await, it)));
+        let shake_hands = move |socket| {
+            let handshake = timeout(HANDSHAKE_TIMEOUT, self.0.accept(socket));
+            async move { handshake.await.ok()?.ok() }
         };
-        sockets.map(shake_hands).buffer_unordered(MAX_HANDSHAKES).filter_map(ready).map(Ok)
+        // The reception bounds them, and must be asked for the next in order to make room for it.
+        sockets.map(shake_hands).buffer_unordered(usize::MAX).filter_map(ready).map(Ok)
     }
 }

@@ -17,9 +17,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use crate::{Disk, Usage, metrics};
+use crate::{Disk, Reception, Usage, metrics};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONNECTIONS: usize = 128;
 const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +101,11 @@ pub async fn serve(
     data_dir: Option<PathBuf>,
 ) -> io::Result<()> {
     let routes = Router::new().route("/healthz", get(report)).route("/metrics", get(export));
-    axum::serve(listener, routes.with_state(Source { health, data_dir })).await
+    axum::serve(
+        Reception::new(listener, MAX_CONNECTIONS),
+        routes.with_state(Source { health, data_dir }),
+    )
+    .await
 }
 
 async fn report(State(source): State<Source>) -> (StatusCode, Json<Health>) {

@@ -10,6 +10,7 @@ pub mod health;
 pub mod metrics;
 mod net;
 mod objects;
+mod reception;
 pub mod tls;
 mod usage;
 
@@ -21,5 +22,6 @@ pub use error::NodeError;
 pub use health::Health;
 pub use net::listen;
 pub use objects::{ObjectStoreConfig, S3Credentials};
+pub use reception::{Connection, Reception, Visit};
 pub use tls::TlsFiles;
 pub use usage::{Disk, Usage};

@@ -11,6 +11,7 @@ mod command_line;
 mod curl;
 mod error_codes;
 mod exchange;
+mod exhaustion;
 mod following;
 mod grpc;
 mod helpers;

@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
-use access::{Guard, Provider};
+use access::{Guard, Identify, Issuers, Provider};
 use api::token::TokenKey;
 use api::v1::ledger_server::LedgerServer;
 use shell::{Alarm, ApiTls, Health, NodeError};
@@ -15,11 +15,13 @@ use tonic::service::Routes;
 use tonic::transport::Server;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
+use tower::layer::layer_fn;
 use tower::util::MapResponseLayer;
 
 use super::ApiConfig;
 use super::metrics::refused;
-use super::service::{self, Service};
+use super::places::COMMON_PLACES;
+use super::service::Service;
 use super::shared::Shared;
 
 /// A client that has not answered a ping for this long is gone, and its streams are dropped.
@@ -27,7 +29,10 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// `h2` hangs up once small requests that are not yet read, at 256 bytes each, fill half of this.
 /// Its default allows only 2,000 of them. This allows one for every call that may be in progress.
-const CONNECTION_WINDOW_BYTES: u32 = 4 * 256 * service::MAX_WAITING_CALLS as u32;
+const CONNECTION_WINDOW_BYTES: u32 = 4 * 256 * COMMON_PLACES as u32;
+
+/// For health and reflection, which ask for no token.
+const MAX_OPEN_REQUEST_BYTES: usize = 4 << 10;
 
 pub async fn serve(
     config: &ApiConfig,
@@ -52,9 +57,12 @@ pub async fn serve(
             .register_encoded_file_descriptor_set(api::v1::FILE_DESCRIPTOR_SET)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
+    let v1 = reflection().build_v1().expect("the descriptors are compiled in");
+    let v1alpha = reflection().build_v1alpha().expect("the descriptors are compiled in");
     let ledger =
         LedgerServer::new(Service::new(shared)).max_decoding_message_size(api::MAX_REQUEST_BYTES);
-    let ledger = Guard::new(ledger, tokens, provider, refused);
+    let ledger = Guard::new(ledger, refused);
+    let issuers = Arc::new(Issuers { own: tokens, provider });
 
     // A gRPC call is routed by its service's name, and never meets the gateway.
     let web = gateway::router(ledger.clone()).merge(console::routes(&[]));
@@ -63,15 +71,16 @@ pub async fn serve(
         .accept_http1(true)
         .http2_max_header_list_size(api::MAX_HEADER_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_concurrent_streams(service::MAX_WAITING_CALLS as u32)
+        .max_concurrent_streams(COMMON_PLACES as u32)
         .http2_keepalive_interval(Some(KEEPALIVE))
         .http2_keepalive_timeout(Some(KEEPALIVE))
         .layer(MapResponseLayer::new(api::explain_refusal))
+        .layer(layer_fn(move |routes| Identify::new(routes, issuers.clone())))
         .add_routes(Routes::from(web))
         .add_service(ledger)
-        .add_service(health)
-        .add_service(reflection().build_v1().expect("the descriptors are compiled in"))
-        .add_service(reflection().build_v1alpha().expect("the descriptors are compiled in"))
+        .add_service(health.max_decoding_message_size(MAX_OPEN_REQUEST_BYTES))
+        .add_service(v1.max_decoding_message_size(MAX_OPEN_REQUEST_BYTES))
+        .add_service(v1alpha.max_decoding_message_size(MAX_OPEN_REQUEST_BYTES))
         .serve_with_incoming(tls.connections(listener))
         .await
         .map_err(|error| NodeError::transient("API_FAILED", format!("{error}; restart the node")))

@@ -1,4 +1,4 @@
-//! The gRPC methods, and the places that bound how many are in progress.
+//! The gRPC methods.
 //!
 //! Each is answered by the function of the same name in one of the modules here, which checks what
 //! the token allows, parses the request, and takes it to the desk.
@@ -11,6 +11,7 @@ mod instructions;
 mod mandates;
 mod paging;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,16 +20,15 @@ use api::v1::exchange_request::Call;
 use api::v1::ledger_server::Ledger;
 use api::{to_status, v1};
 use ledger::{Code, Party, Problem, TradeStatus};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::timeout;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::exchange;
 use super::metrics::refused;
+use super::places::Places;
 use super::shared::Shared;
-
-/// Calls in progress, streams and unattended coordinations together.
-pub const MAX_WAITING_CALLS: usize = 32_768;
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -37,7 +37,7 @@ type Taken = Result<TradeStatus, Problem>;
 #[derive(Clone)]
 pub struct Service {
     shared: Arc<Shared>,
-    places: Arc<Semaphore>,
+    places: Arc<Places>,
 }
 
 #[derive(Clone)]
@@ -57,16 +57,32 @@ impl Caller {
         let party = name.parse()?;
         self.claims.may_act(&party).map(|()| party)
     }
+
+    /// For whatever waits for an offset that the caller has named. A token must not reach a moment
+    /// that comes after its expiry.
+    async fn while_live<T>(
+        &self,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let mut work = pin!(work);
+        loop {
+            let done = timeout(self.claims.time_left(), &mut work).await;
+            self.claims.check_live()?;
+            if let Ok(result) = done {
+                return result;
+            }
+        }
+    }
 }
 
 impl Service {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, places: Arc::new(Semaphore::new(MAX_WAITING_CALLS)) }
+        Self { shared, places: Arc::new(Places::new()) }
     }
 
     /// Gives a call one of the node's places, if one is free.
     pub fn give_place(&self, claims: Arc<Claims>) -> Result<Caller, Problem> {
-        let place = self.places.clone().try_acquire_owned().map_err(|_| {
+        let place = self.places.take(&claims).ok_or_else(|| {
             let busy = Problem::new(Code::Overloaded, "The node has too many calls in progress");
             busy.retry_after(Duration::from_millis(100))
         })?;

@@ -26,7 +26,7 @@ pub async fn get_trade(
     let party = caller.reading(&body.party)?;
     let key = trade_key(&party, &body.submitter, &body.trade_id)?;
     let expires_at = (body.expires_at > 0).then_some(Offset(body.expires_at));
-    shared.reach(Offset(body.min_offset)).await?;
+    caller.while_live(shared.reach(Offset(body.min_offset))).await?;
     let mut status = shared.ask(|desk| desk.status(&party, &key, expires_at))?;
     if let Some(in_flight) = &mut status.in_flight {
         mark_the_silent(in_flight, shared);
@@ -41,7 +41,7 @@ pub async fn get_receipt(
 ) -> Result<Receipt, Problem> {
     let party = caller.reading(&body.party)?;
     let key = trade_key(&party, &body.submitter, &body.trade_id)?;
-    shared.reach(Offset(body.min_offset)).await?;
+    caller.while_live(shared.reach(Offset(body.min_offset))).await?;
     shared.ask(|desk| desk.receipt(&party, &key))
 }
 
@@ -91,8 +91,9 @@ pub async fn follow_updates(
     let (batches, receiver) = mpsc::channel(1);
     let shared = shared.clone();
     tokio::spawn(async move {
+        let following = shared.follow(&caller.claims, &party, after, body.allegements, &batches);
         tokio::select! {
-            Err(problem) = shared.follow(&caller.claims, &party, after, body.allegements, &batches) => {
+            Err(problem) = caller.while_live(following) => {
                 let _ = batches.send(Err(to_status(problem))).await;
             }
             () = batches.closed() => {}

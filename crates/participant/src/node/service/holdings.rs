@@ -20,7 +20,7 @@ pub async fn get_balances(
     let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
     let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
     let read = move |desk: &Desk, at| desk.balances(&holdings, at);
-    let (offset, balances) = shared.read(body.at.into(), read).await?;
+    let (offset, balances) = caller.while_live(shared.read(body.at.into(), read)).await?;
     Ok(v1::GetBalancesResponse { offset: offset.0, balances: convert_all(balances) })
 }
 
@@ -35,7 +35,7 @@ pub async fn list_contracts(
     let cursor = page_start::<Cursor>(&body.page_token)?;
     let at = cursor.as_ref().map_or(body.at.into(), |it| ReadAt::Exactly(it.offset));
     let read = move |desk: &Desk, at| desk.contracts(&holdings, at, cursor.as_ref(), page_size);
-    let (offset, page) = shared.read(at, read).await?;
+    let (offset, page) = caller.while_live(shared.read(at, read)).await?;
     Ok(v1::ListContractsResponse {
         offset: offset.0,
         contracts: convert_all(page.contracts),

@@ -26,7 +26,7 @@ pub async fn list_instructions(
     let node = shared.clone();
     let list = move |desk: &Desk, _| desk.instructions(&query, &|it| node.is_silent(it));
     let (offset, (page, next)) =
-        shared.read(ReadAt::AtLeast(Offset(body.min_offset)), list).await?;
+        caller.while_live(shared.read(ReadAt::AtLeast(Offset(body.min_offset)), list)).await?;
     Ok(v1::ListInstructionsResponse {
         offset: offset.0,
         instructions: convert_all(page),
@@ -41,7 +41,7 @@ pub async fn get_instruction(
 ) -> Result<InstructionStatus, Problem> {
     let party = caller.reading(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
-    shared.reach(Offset(body.min_offset)).await?;
+    caller.while_live(shared.reach(Offset(body.min_offset))).await?;
     shared.ask(|desk| desk.instruction(&party, &key, &|it| shared.is_silent(it)))
 }
 
@@ -52,6 +52,6 @@ pub async fn cancel_instruction(
 ) -> Result<InstructionStatus, Problem> {
     let party = caller.acting_for(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
-    shared.reach(Offset(body.min_offset)).await?;
+    caller.while_live(shared.reach(Offset(body.min_offset))).await?;
     shared.cancel_instruction(&party, &key).await
 }

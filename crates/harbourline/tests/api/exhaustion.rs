@@ -1,0 +1,139 @@
+//! Neither a stranger nor one party can use up what a node's other callers need.
+
+use std::time::Duration;
+
+use api::token::{Claims, Parties};
+use api::v1;
+use api::v1::exchange_request::Call;
+use api::v1::exchange_response::Answer;
+use client::{Holdings, Profile};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tokio::net::TcpStream;
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_client::HealthClient;
+
+use crate::curl::Curl;
+use crate::helpers::*;
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn silent_connections_leave_a_node_its_files_and_its_callers() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    const OPEN_FILES: u64 = 320;
+    let test = market().await;
+    let known = Raw::connect(test.profile("bank-a")).await;
+    let ask = async || known.stub().get_offset(known.request(v1::GetOffsetRequest {})).await;
+    ask().await.unwrap();
+    let limit = Rlimit { current: Some(OPEN_FILES), maximum: Some(OPEN_FILES) };
+    let pid = Pid::from_raw(test.nodes.pid("bank-a").unwrap() as i32);
+    prlimit(pid, Resource::Nofile, limit).unwrap();
+
+    let node = test.cluster().node("bank-a").unwrap();
+    let mut silent = Vec::new();
+    for address in [&node.health, node.address.as_ref().unwrap()] {
+        for _ in 0..OPEN_FILES {
+            silent.push(TcpStream::connect(address).await.unwrap());
+        }
+    }
+
+    let probe = async || shell::health::probe(&node.health).await.ok();
+    assert!(eventually("the node answers a probe", probe).await.ready);
+    committed(settle(&test.client("bank-a").await, purchase("t1", 900)).await);
+    ask().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stranger_cannot_keep_calls_open_without_end() {
+    let test = TestCluster::start().await;
+    let stranger = Raw::connect(test.profile("bank-a")).await;
+    let watch = async |service: String| {
+        HealthClient::new(stranger.channel.clone()).watch(HealthCheckRequest { service }).await
+    };
+    let too_large = watch("s".repeat(1 << 20)).await.unwrap_err();
+    assert_eq!(api::to_problem(&too_large).map(|it| it.code), Some(Code::TooLarge));
+
+    let mut open = Vec::new();
+    while let Ok(answers) = watch(String::new()).await {
+        open.push(answers);
+        assert!(open.len() < 10_000, "the node keeps all of a stranger's calls");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_party_that_takes_every_place_does_not_shut_out_its_neighbour() {
+    let test = market().await;
+    let greedy = Raw::connect(test.profile("pension-fund")).await;
+    // Each keeps its place after it is answered, waiting for a side that will never instruct.
+    let coordinations = stream::iter(0..40_000).map(|number| {
+        let call = Call::Coordinate(v1::CoordinateRequest {
+            coordinator: "pension-fund".into(),
+            trade_id: format!("t{number}"),
+            sides: vec!["pension-fund".into(), "bank-b".into()],
+            expires_at: u64::MAX,
+            ..Default::default()
+        });
+        v1::ExchangeRequest { number, call: Some(call), brief: true }
+    });
+    let answers = greedy.stub().exchange(greedy.request(coordinations)).await.unwrap();
+    let answers = in_time(answers.into_inner().collect::<Vec<_>>()).await;
+    assert!(answers.into_iter().any(|it| {
+        matches!(it.unwrap().answer, Some(Answer::Problem(problem)) if problem.code == "OVERLOADED")
+    }));
+
+    let neighbour = test.client("bank-b").await;
+    let gift = trade("bank-b", "gift", vec![leg("bank-b", "bank-b", "XS0001", 1)]);
+    committed(settle(&neighbour, gift).await);
+    neighbour.balances(&Holdings::of(&party("bank-b"))).await.unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn json_that_swells_when_parsed_does_not_fill_a_nodes_memory() {
+    let test = TestCluster::start().await;
+    let (curl, file) = (Curl::of(&test, "bank-a"), test.dir().join("legs.json"));
+    std::fs::write(&file, format!(r#"{{"legs":[{}{{}}]}}"#, "{},".repeat(1_390_000))).unwrap();
+    let options = ["--data-binary", &format!("@{}", file.display())];
+    for answer in join_all((0..20).map(|_| curl.call("/v1/submit", &options))).await {
+        assert_eq!(answer.status, 400, "{answer:?}");
+    }
+    let status = format!("/proc/{}/status", test.nodes.pid("bank-a").unwrap());
+    let status = std::fs::read_to_string(status).unwrap();
+    let peak = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+    let peak_kib: u64 = peak.unwrap().parse().unwrap();
+    assert!(peak_kib < 1 << 20, "the node took {peak_kib} KiB");
+}
+
+#[tokio::test]
+async fn a_call_that_waits_for_the_future_ends_with_its_token() {
+    let test = market().await;
+    let brief = Claims::new(Parties::All, Parties::All, Duration::from_secs(3));
+    let token = cluster::issue_token(&test.cluster().node_file("bank-a"), &brief).unwrap();
+    let raw = Raw::connect(Profile { token, ..test.profile("bank-a") }).await;
+    let later = (brief.expires_at_s + 2) * 1_000_000;
+    let (party, trade_id) = (|| "bank-a".to_owned(), || "t1".to_owned());
+
+    let at = Some(v1::ReadAt { moment: Some(v1::read_at::Moment::AtLeast(later)) });
+    let balances = v1::GetBalancesRequest { party: party(), at, ..Default::default() };
+    let cancel = v1::CancelInstructionRequest {
+        party: party(),
+        coordinator: party(),
+        trade_id: trade_id(),
+        min_offset: later,
+    };
+    let follow = v1::FollowUpdatesRequest { party: party(), after: u64::MAX, allegements: false };
+    let (balances, cancel, follow) = in_time(async {
+        tokio::join!(
+            async { raw.stub().get_balances(raw.request(balances)).await },
+            async { raw.stub().cancel_instruction(raw.request(cancel)).await },
+            async {
+                raw.stub().follow_updates(raw.request(follow)).await?.get_mut().message().await
+            },
+        )
+    })
+    .await;
+    for problem in [trailer(balances), trailer(cancel), trailer(follow)] {
+        assert_eq!(problem.code, Code::Unauthenticated);
+    }
+}
