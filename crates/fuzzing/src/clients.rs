@@ -123,6 +123,30 @@ pub mod json_messages {
     }
 }
 
+/// A query says nothing that a body could not.
+pub mod queries {
+    use api::v1;
+    use gateway::{from_json, from_query, to_json};
+
+    fn survives<M: prost::Name + Default + PartialEq>(query: &str) -> bool {
+        let Some(message) = from_query::<M>(query) else { return false };
+        assert!(from_json(&to_json(&message)) == Some(message));
+        true
+    }
+
+    pub fn run(input: &[u8]) -> bool {
+        let query = String::from_utf8_lossy(input);
+        survives::<v1::ListContractsRequest>(&query) | survives::<v1::CoordinateRequest>(&query)
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        vec![
+            b"party=bank%2Da&as_issuer=true&at.exactly=7&page_size=2&page_token=AQI%3D".into(),
+            b"coordinator=c&sides=a&sides=b&settle_by=18446744073709551615".into(),
+        ]
+    }
+}
+
 /// A header and claims, a line each: signed with the node's key, signed with another, and raw.
 pub mod tokens {
     use api::token::TokenKey;
@@ -149,6 +173,43 @@ pub mod tokens {
         let token = r#"{"alg":"HS256","typ":"JWT"}
 {"iss":"harbourline","aud":"harbourline.v1.Ledger","read":"all","act":["a"],"nbf":1,"exp":18446744073709551615}"#;
         vec![token.into()]
+    }
+}
+
+/// A key set, a header and claims, a line each. Only what the provider's key has signed may pass.
+pub mod provider_tokens {
+    use access::{KeySet, ProviderConfig};
+    use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+
+    const CONFIG: &str = "issuer = 'bank'\naudience = 'ledger'\nalgorithms = ['EdDSA']\njwks = ''";
+
+    fn pair(seed: u8) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_seed_unchecked(&[seed; 32]).expect("any 32 bytes are a seed")
+    }
+
+    pub fn run(input: &[u8]) -> bool {
+        let config: ProviderConfig = toml::from_str(CONFIG).expect("it is one");
+        let mut lines = input.splitn(3, |byte| *byte == b'\n');
+        let Ok(keys) = KeySet::parse(lines.next().unwrap_or_default()) else { return false };
+        let text = Vec::from_iter(lines.map(|line| BASE64.encode(line))).join(".");
+        let passes = |seed| {
+            let token = format!("{text}.{}", BASE64.encode(pair(seed).sign(text.as_bytes())));
+            let header = jsonwebtoken::decode_header(&token).ok();
+            header.and_then(|it| keys.verify(&config, &token, &it)).is_some_and(|it| it.is_ok())
+        };
+        assert!(!passes(8));
+        passes(7)
+    }
+
+    pub fn samples() -> Vec<Vec<u8>> {
+        let key = BASE64.encode(pair(7).public_key());
+        let sample = format!(
+            r#"{{"keys":[{{"kty":"RSA","n":"AQAB","e":"AQAB"}},{{"kty":"OKP","crv":"Ed25519","kid":"k","x":"{key}"}}]}}
+{{"alg":"EdDSA","kid":"k"}}
+{{"iss":"bank","aud":["ledger"],"read":"a","act":["a",7],"nbf":1,"exp":18446744073709551615}}"#
+        );
+        vec![sample.into()]
     }
 }
 

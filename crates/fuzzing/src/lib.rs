@@ -30,8 +30,9 @@ macro_rules! with_targets {
             replicas::requests, replicas::replies, replicas::peer_messages, replicas::log_files,
             replicas::archive_objects, members::messages, members::views, members::parcels,
             members::trees, members::votes, members::notices, clients::api_messages,
-            clients::json_messages, clients::tokens, clients::page_tokens, files::store_rows,
-            files::backups, files::traces, files::configuration,
+            clients::json_messages, clients::queries, clients::tokens, clients::provider_tokens,
+            clients::page_tokens, files::store_rows, files::backups, files::traces,
+            files::configuration,
         }
     };
 }
