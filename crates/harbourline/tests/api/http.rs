@@ -138,6 +138,47 @@ async fn every_path_in_the_document_is_served_and_needs_a_token_of_this_node() {
     }
 }
 
+/// It goes by the document, so that a new call cannot be forgotten.
+#[tokio::test]
+async fn every_call_that_names_a_party_needs_the_right_to_read_it_or_to_act_for_it() {
+    let test = TestCluster::start().await;
+    let neighbour = Curl::of(&test, "pension-fund");
+    let holder_of = |read, act| {
+        let (file, claims) =
+            (test.cluster().node_file("custodian"), Claims::new(read, act, PATIENCE));
+        neighbour.with_token(cluster::issue_token(&file, &claims).unwrap())
+    };
+    let reader = holder_of(Parties::All, Parties::NONE);
+    let actor = holder_of(Parties::NONE, Parties::All);
+
+    let (document, mut open) = (neighbour.get("/openapi.json").await.ok(), Vec::new());
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        let (fields, lacks_the_right) = match operations["get"]["parameters"].as_array() {
+            Some(parameters) => {
+                (Vec::from_iter(parameters.iter().map(|it| text(&it["name"]))), &actor)
+            }
+            None => {
+                let schema =
+                    &operations["post"]["requestBody"]["content"]["application/json"]["schema"];
+                let schema = document.pointer(&text(&schema["$ref"])[1..]).unwrap();
+                let fields = schema["properties"].as_object().unwrap().keys();
+                (fields.map(String::as_str).collect(), &reader)
+            }
+        };
+        let named = ["party", "grantor", "submitter", "coordinator"];
+        let Some(field) = named.into_iter().find(|it| fields.contains(it)) else {
+            open.push(path.as_str());
+            continue;
+        };
+        for caller in [&neighbour, lacks_the_right] {
+            let answer = caller.post(path, &json!({ field: "bank-b" })).await;
+            assert_eq!(answer.error(), (403, "PERMISSION_DENIED"), "{path}");
+        }
+    }
+    open.sort_unstable();
+    assert_eq!(open, ["/v1/access", "/v1/offset", "/v1/public-keys", "/v1/registry"]);
+}
+
 #[tokio::test]
 async fn a_token_reaches_only_its_own_party_and_only_until_it_expires() {
     let test = TestCluster::start().await;
