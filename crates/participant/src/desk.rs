@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use commit::codec::encode;
 use ledger::{Code, Offset, Party, Problem};
+use seal::Registry;
 use serde::Serialize;
 use store::{Read, StoreError};
 use stream::{MAX_SUBMISSION_BYTES, ONCE_WINDOW, OnceTag, Submission};
@@ -32,7 +33,7 @@ pub use self::holdings::{Cursor, Holdings, Page};
 pub use self::instructions::InstructionQuery;
 pub use self::mandates::MandateChange;
 use crate::Context;
-use crate::schema::POSITION;
+use crate::schema::{DIRECTORY, POSITION, ROSTER};
 
 pub struct Desk<'a> {
     db: &'a dyn Read,
@@ -65,6 +66,12 @@ impl<'a> Desk<'a> {
 
     pub fn context(&self) -> &Context {
         self.context
+    }
+
+    /// As of [`Self::offset`]. The context's may be a batch older or newer than that.
+    pub fn registry(&self) -> Answer<Registry> {
+        let roster = ROSTER.get(self.db, &())?.ok_or(Problem::from(Code::NotReady))?;
+        Ok(Registry { roster, directory: DIRECTORY.get(self.db, &())?.unwrap_or_default() })
     }
 
     /// For a client that names no expiry.

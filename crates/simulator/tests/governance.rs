@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use harbourline_simulator::stage::{Stage, keys, member, party, trade};
 use ledger::{Amount, Code, InstrumentKind, Offset, Outcome, Revocation};
+use participant::Desk;
 use seal::{Change, Listing, Registry, Sealed, SealingKey, Standing};
+use store::Store;
 use stream::{MemberId, Submission};
 
 fn add_party(name: &str, host: &str) -> Change {
@@ -130,4 +132,16 @@ fn a_change_of_mandates_that_is_sent_again_after_a_rotation_is_known_for_the_sam
         stage.ask(&party("a"), |desk| desk.mandates_changed_at(tag)),
         Ok(Some(sequenced_at))
     );
+}
+
+/// A node's shell gives its callers the new context a moment after the batch that made it.
+#[test]
+fn the_registry_that_a_client_reads_is_that_of_the_offset_beside_it() {
+    let mut stage = Stage::default();
+    let before = stage.ask(&party("a"), |desk| Ok(desk.context().clone())).unwrap();
+    stage.rotate_keys("a");
+    stage.govern(&add_party("d", "a")).unwrap();
+    let disk = stage.disk("a");
+    let snapshot = disk.snapshot();
+    assert_eq!(Desk::new(&*snapshot, &before).unwrap().registry().unwrap(), stage.registry);
 }

@@ -16,8 +16,7 @@ pub async fn get_registry(
     _: v1::GetRegistryRequest,
 ) -> Result<v1::GetRegistryResponse, Problem> {
     shared.ask(|desk| {
-        let context = desk.context();
-        Ok(v1::GetRegistryResponse::new(&context.registry(), desk.offset(), context.me()))
+        Ok(v1::GetRegistryResponse::new(&desk.registry()?, desk.offset(), desk.context().me()))
     })
 }
 
