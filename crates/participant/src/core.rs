@@ -22,6 +22,7 @@ mod allegements;
 mod apply;
 mod authority;
 mod cache;
+mod claims;
 mod confirm;
 mod flights;
 mod fronts;

@@ -13,7 +13,7 @@ use seal::{Contribution, Directory, Era};
 use stream::{MemberId, OnceTag, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Total, Undo};
-pub use self::instructions::{Alleged, Case, Coordinated, Instructed, Side};
+pub use self::instructions::{Alleged, Case, Claim, Coordinated, Instructed, Side};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey};
 use crate::core::Flight;
@@ -31,7 +31,7 @@ pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
 /// Undecided requests, by their timestamp.
 pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
 /// Every trade id that this node has met, and the id of each instruction of which it has met an
-/// attempt. None is ever pruned.
+/// attempt or has a row of [`CLAIMS`]. None is ever pruned.
 pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
 /// Each party's history, by the offset of the outcome and then of the request.
 pub const UPDATES: Table<UpdateKey, StoredUpdate> = Table::new(b'u');
@@ -67,6 +67,8 @@ pub const MANDATE_CHANGES: Table<OnceTag, Offset> = Table::new(b'r');
 /// At the instructing party's node, until a commit consumes them. One with a settle-by time is never
 /// consumed itself: each of its attempts gets a row of its own.
 pub const INSTRUCTIONS: Table<Case, Instructed> = Table::new(b'i');
+/// The ids that a party has given a settle-by time, or has cancelled. None is ever pruned.
+pub const CLAIMS: Table<Case, Claim> = Table::new(b'C');
 /// What a party instructed for a trade that is decided, once [`INSTRUCTIONS`] no longer says.
 pub const SIDES: Table<Case, Side> = Table::new(b's');
 /// At the coordinator's node, until their trade is sequenced.

@@ -10,7 +10,8 @@
 //! instruction or a contribution can be replaced, so those are looked at again as they are removed.
 //!
 //! **Why no answer is silently incomplete:** each write that removes something also moves the mark
-//! before which the desk refuses to read. A trade's record and outcome are never removed.
+//! before which the desk refuses to read. A trade's record and outcome are never removed, and nor is
+//! a party's claim on an id.
 
 use std::num::NonZero;
 use std::ops::Range;
@@ -264,10 +265,10 @@ fn drop_instruction(db: &mut Transaction, key: &Case, horizon: Offset) -> Result
         TRADES.get(db, &key.1)?.filter(|it| it.is_trade() && it.requested_at <= filed.term.end());
     match record.map(|record| record.decided) {
         Some(None) => return Ok(()),
-        Some(Some((Outcome::Aborted(_), _))) => {
+        Some(Some((Outcome::Aborted(_), _))) if !filed.term.retries() => {
             SIDES.put(db, key, &Side::of(&filed.instruction.legs));
         }
-        Some(Some((Outcome::Committed, _))) | None => {}
+        Some(Some(_)) | None => {}
     }
     INSTRUCTIONS.delete(db, key);
     Ok(())

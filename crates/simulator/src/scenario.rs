@@ -23,6 +23,8 @@ pub const FIRST_RECONCILING_SEED: u64 = 2_000_000_000;
 pub const FIRST_SETTLE_BY_SEED: u64 = 3_000_000_000;
 /// From this seed on, most members send through the replica in their own site.
 pub const FIRST_RELAYING_SEED: u64 = 4_000_000_000;
+/// From this seed on, back offices also hand an id in by the other ways, and again long afterwards.
+pub const FIRST_MIXING_SEED: u64 = 5_000_000_000;
 
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
@@ -49,6 +51,7 @@ pub struct Scenario {
     pub history: Option<Duration>,
     pub reconcile_interval: Option<Duration>,
     pub relays: bool,
+    pub mixes_ways_in: bool,
 
     /// The least that a packet, a sync and a turn of the processor take.
     pub network_delay: Duration,
@@ -130,6 +133,7 @@ impl Scenario {
             reconcile_interval: (seed >= FIRST_RECONCILING_SEED)
                 .then(|| millis(dice.pick(&[150, 1_000]))),
             relays: seed >= FIRST_RELAYING_SEED,
+            mixes_ways_in: seed >= FIRST_MIXING_SEED,
             network_delay: dice.span(micros(40), millis(6)),
             disk_delay: dice.span(micros(100), millis(12)),
             work_delay: dice.span(micros(10), millis(2)),

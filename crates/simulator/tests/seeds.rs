@@ -3,8 +3,8 @@
 use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
-    FIRST_GOVERNED_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, Fault,
-    Group, Sweep, sweep,
+    FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED,
+    FIRST_SETTLE_BY_SEED, Fault, Group, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -81,6 +81,14 @@ fn an_instruction_settles_by_itself_and_at_most_once_under_every_kind_of_fault()
     let states =
         ["unmatched", "mismatched", "pending", "settled", "failed", "cancelled", "expired"];
     for name in states.into_iter().chain(["TOO_LATE", "settled by a later attempt"]) {
+        assert!(tally.get(Group::Instructions, name) > 0, "no run exercised: {name}");
+    }
+}
+
+#[test]
+fn an_id_has_one_outcome_by_whatever_ways_it_is_handed_in() {
+    let tally = passing((FIRST_MIXING_SEED..).take(200), 4).tally;
+    for name in ["ID_CONFLICT", "CANCELLED", "settled under the id itself", "seen to be over"] {
         assert!(tally.get(Group::Instructions, name) > 0, "no run exercised: {name}");
     }
 }

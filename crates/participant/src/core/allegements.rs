@@ -206,7 +206,7 @@ impl Step<'_> {
 
     fn is_over(&self, (party, key): &Case, term: Term) -> Result<bool, StoreError> {
         Ok(match term {
-            Term::Once(_) => TRADES.get(&self.db, key)?.is_some(),
+            Term::Once(_) => TRADES.get(&self.db, key)?.is_some_and(|it| it.is_taken()),
             Term::SettleBy(_) => Attempts::read(&self.db, party, key)?.has_settled(),
         })
     }

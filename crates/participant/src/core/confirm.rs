@@ -59,7 +59,7 @@ impl Step<'_> {
         let opened = seal::open(part.sealed, &self.context.keyring, &self.context.directory);
         let view = opened.map_err(Reason::from)?;
         flight.tree = Some((view.root, view.secret));
-        self.check_is_new_trade(&view, &part, request)?;
+        let is_claimed = self.check_is_new_trade(&view, &part, request)?;
 
         let Opened { header, terms, legs, tree_proof, .. } = view;
         let trade =
@@ -69,18 +69,22 @@ impl Step<'_> {
 
         let at = request.timestamp;
         authority::check(trade, at, self.context, &self.db, self.cache, self.allegements)?;
+        if is_claimed {
+            self.check_claims(trade)?;
+        }
         let needs = needs(trade, self.context);
         let stance = self.reserve(request.timestamp, &needs)?;
         flight.needs = needs;
         Ok(stance)
     }
 
+    /// Returns whether some party here has a claim on the id.
     fn check_is_new_trade(
         &self,
         view: &Opened,
         part: &Vouched,
         request: &Delivery,
-    ) -> Result<(), Objection> {
+    ) -> Result<bool, Objection> {
         if !self.context.directory.is_hosted_by(&view.header.key.submitter, request.sender)
             || part.check(view.root, request.sender, &self.context.keyring).is_err()
         {
@@ -91,13 +95,14 @@ impl Step<'_> {
         }
         // An id goes to one trade, or else to the attempts at one instruction, but never to both.
         let key = &view.header.key;
-        if TRADES.get(&self.db, key)?.is_some()
+        let record = TRADES.get(&self.db, key)?;
+        if record.as_ref().is_some_and(TradeRecord::is_taken)
             || key.id.is_attempt()
                 && TRADES.get(&self.db, &key.instruction())?.is_some_and(|it| it.is_trade())
         {
             return Err(Reason::Duplicate.into());
         }
-        Ok(())
+        Ok(record.is_some())
     }
 
     /// From here on the id belongs to this request. That also locks any instruction that names it.

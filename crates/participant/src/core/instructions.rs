@@ -13,6 +13,7 @@ use super::{Step, Topic};
 use crate::attempts::Attempts;
 use crate::notice::SharedLegs;
 use crate::schema::{COORDINATIONS, Case, Coordinated, INSTRUCTIONS, Instructed};
+use crate::table::Table;
 
 impl Step<'_> {
     /// The first instruction stands until it expires, here and at the coordinator's node alike.
@@ -27,12 +28,17 @@ impl Step<'_> {
         if is_release && (term.retries() || !self.may_release(instruction, term, now)?) {
             return Ok(());
         }
-        let instructed = Instructed::new(instruction.clone(), term, now);
-        match INSTRUCTIONS.get(&self.db, &case)? {
-            None => INSTRUCTIONS.insert(&mut self.db, &case, &instructed),
-            Some(it) if it.term.end() < now => INSTRUCTIONS.put(&mut self.db, &case, &instructed),
-            Some(_) => return Ok(()),
+        let earlier = INSTRUCTIONS.get(&self.db, &case)?;
+        // One without a settle-by time that came after the party's claim stands in nobody's way.
+        let stands =
+            |it: &Instructed| now <= it.term.end() && (it.term.retries() || !term.retries());
+        if earlier.as_ref().is_some_and(stands)
+            || term.retries() && !self.claim_until(&case, term.end(), now)?
+        {
+            return Ok(());
         }
+        let write = if earlier.is_none() { Table::insert } else { Table::put };
+        write(&INSTRUCTIONS, &mut self.db, &case, &Instructed::new(instruction.clone(), term, now));
         self.effects.touched.push(Topic::Trade(case.1.clone()));
         match is_release {
             true => self.diary.wake(&(case.0, case.1.instruction()), now),
@@ -67,8 +73,11 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         let case = (key.submitter.clone(), key.clone());
-        if !key.id.is_attempt() && self.live_coordination(&case, now)?.is_none() {
-            let coordinated = Coordinated { sides: sides.clone(), settle_by, cancelled_at: None };
+        if !key.id.is_attempt()
+            && self.live_coordination(&case, now)?.is_none()
+            && self.claim_until(&case, settle_by, now)?
+        {
+            let coordinated = Coordinated { sides: sides.clone(), settle_by };
             COORDINATIONS.put(&mut self.db, &case, &coordinated);
             self.effects.touched.push(Topic::Trade(key.clone()));
             self.diary.enter(case, Term::SettleBy(settle_by), now);
@@ -104,14 +113,11 @@ impl Step<'_> {
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let (case, now) = ((from.clone(), key.clone()), delivery.timestamp);
-        if self.context.hosts(from) {
+        if self.context.hosts(from) && !key.id.is_attempt() {
+            self.claim_as_cancelled(&case, term, now)?;
             self.cancel_instruction(&case, now)?;
             if let Some(next) = Attempts::read(&self.db, from, key)?.next {
                 self.cancel_instruction(&(from.clone(), key.attempt(next)), now)?;
-            }
-            if let Some(mut coordinated) = self.live_coordination(&case, now)? {
-                coordinated.cancelled_at.get_or_insert(now);
-                COORDINATIONS.put(&mut self.db, &case, &coordinated);
             }
             self.diary.wake(&case, now);
             self.effects.touched.push(Topic::Trade(key.clone()));

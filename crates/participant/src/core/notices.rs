@@ -89,7 +89,8 @@ impl Step<'_> {
     }
 
     fn file_contribution(&mut self, side: &Contribution, now: Offset) -> Result<(), StoreError> {
-        if !side.is_plausible() || TRADES.get(&self.db, &side.key)?.is_some() {
+        if !side.is_plausible() || TRADES.get(&self.db, &side.key)?.is_some_and(|it| it.is_taken())
+        {
             return Ok(());
         }
         let key = (side.key.clone(), side.party.clone());

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{Code, InstructionState, InstructionStatus, Party, Problem, Term, TradeKey};
+use ledger::{Code, InstructionState, InstructionStatus, Offset, Party, Problem, Term, TradeKey};
 use stream::{MemberId, Submission};
 
 use super::dossier::Dossier;
@@ -27,12 +27,19 @@ impl Desk<'_> {
         let dossier = self.dossier(&(party.clone(), key.clone()))?;
         let is_sequenced = dossier.cancelled_at().is_some();
         Ok(match (dossier.fate(self.offset), dossier.term()) {
-            (Some(InstructionState::Cancelled), _) => {
+            // Without a settle-by time it could be given again, until a cancellation closes the id.
+            (Some(InstructionState::Expired), Some(term)) if dossier.claim.is_none() => {
+                Cancelling::Send(self.cancellation(&dossier, term)?)
+            }
+            (Some(InstructionState::Cancelled | InstructionState::Expired), _) => {
                 Cancelling::Done(self.instruction(party, key, &|_| false)?.into())
             }
             (Some(InstructionState::InFlight), _) if is_sequenced => Cancelling::AwaitsOutcome,
             (Some(InstructionState::InFlight), Some(Term::SettleBy(end))) if self.offset < end => {
                 Cancelling::Send(self.cancellation(&dossier, Term::SettleBy(end))?)
+            }
+            (Some(InstructionState::InFlight), _) if dossier.claim.is_some() => {
+                Cancelling::AwaitsOutcome
             }
             (Some(state), _) => {
                 let what = format!("The instruction is {}", state.as_str());
@@ -61,6 +68,7 @@ impl Desk<'_> {
         let notices = by_host.into_iter().map(|(host, to)| {
             (host, Notice::Cancellation { from: party.clone(), key: key.clone(), term, to })
         });
-        Ok(self.notices(notices, &("cancellation", key, party, term), term.end())?)
+        let expires_at = if term.retries() { term.end() } else { Offset::MAX };
+        Ok(self.notices(notices, &("cancellation", key, party, term), expires_at)?)
     }
 }

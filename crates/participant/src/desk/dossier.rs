@@ -15,8 +15,8 @@ use seal::Contribution;
 use super::{Answer, Desk};
 use crate::attempts::{Attempts, attempt};
 use crate::schema::{
-    ALLEGEMENTS, Alleged, CONTRIBUTIONS, COORDINATIONS, Case, Coordinated, HOLDINGS, INSTRUCTIONS,
-    Instructed, LOTS, SIDES, TRADES,
+    ALLEGEMENTS, Alleged, CLAIMS, CONTRIBUTIONS, COORDINATIONS, Case, Claim, Coordinated, HOLDINGS,
+    INSTRUCTIONS, Instructed, LOTS, SIDES, TRADES,
 };
 
 /// The pause after the first abort, which doubles with each further one, and the longest.
@@ -27,6 +27,8 @@ pub(super) struct Dossier {
     pub key: TradeKey,
     pub side: Option<Instructed>,
     pub coordination: Option<Coordinated>,
+    /// It outlasts those two, which are pruned.
+    pub claim: Option<Claim>,
     /// From those that the party has named: counterparties, sides and coordinator.
     pub heard: BTreeMap<Party, Alleged>,
     pub attempts: Attempts,
@@ -43,8 +45,7 @@ impl Dossier {
     }
 
     pub fn cancelled_at(&self) -> Option<Offset> {
-        let coordination = self.coordination.as_ref().and_then(|it| it.cancelled_at);
-        self.side.as_ref().and_then(|it| it.cancelled_at).or(coordination)
+        self.claim?.cancelled_at
     }
 
     /// The state, if its trades, a cancellation or the time say what it is.
@@ -59,20 +60,24 @@ impl Dossier {
                 return Some(InstructionState::InFlight);
             }
             Some((Some((Outcome::Committed, _)), _)) => return Some(InstructionState::Settled),
-            Some((Some((Outcome::Aborted(code), _)), _)) => Some(code),
+            Some((Some((Outcome::Aborted(code), at)), _)) => Some((code, at)),
             Some((None, _)) | None => None,
         };
-        let is_hopeless = |code: &Code| {
+        let failure = abort.filter(|(code, _)| {
             self.attempts.next.is_none()
                 || matches!(code, Code::InstructionMismatch | Code::LotLabelTaken)
+        });
+        let end = self.claim.map(|it| it.term).or(self.term()).map(|term| term.end());
+        // A cancellation does not change a state that was final already.
+        let is_in_time = |at| {
+            end.is_some_and(|end| at <= end) && failure.is_none_or(|(_, failed_at)| at <= failed_at)
         };
-        if self.cancelled_at().is_some() {
+        if self.cancelled_at().is_some_and(is_in_time) {
             Some(InstructionState::Cancelled)
-        } else if let Some(code) = abort.filter(is_hopeless) {
+        } else if let Some((code, _)) = failure {
             Some(InstructionState::Failed(code))
         } else {
-            let has_expired = self.term().map_or(last.is_some(), |term| term.end() <= now);
-            has_expired.then_some(InstructionState::Expired)
+            end.map_or(last.is_some(), |end| end <= now).then_some(InstructionState::Expired)
         }
     }
 
@@ -94,12 +99,8 @@ impl Dossier {
     /// Where the sides' instructions do not agree with the party's coordination.
     pub fn absences(&self) -> impl Iterator<Item = Obstacle> {
         let sides = self.coordination.iter().flat_map(|it| &it.sides);
-        sides.filter_map(|side| match &self.side {
-            Some(own) if *side == self.party => {
-                (!own.term.retries()).then(|| Obstacle::InstructedOtherwise(side.clone()))
-            }
-            _ => self.disagreement(side, |it| it.term.retries()),
-        })
+        let others = sides.filter(|side| self.side.is_none() || **side != self.party);
+        others.filter_map(|side| self.disagreement(side, |it| it.term.retries()))
     }
 
     pub fn has_cancelled(&self, other: &Party) -> bool {
@@ -131,8 +132,10 @@ impl Dossier {
 impl Desk<'_> {
     /// It takes point reads only.
     pub(super) fn dossier(&self, case @ (party, key): &Case) -> Answer<Dossier> {
-        let (side, coordination) =
-            (INSTRUCTIONS.get(self.db, case)?, COORDINATIONS.get(self.db, case)?);
+        let (mut claim, coordination) =
+            (CLAIMS.get(self.db, case)?, COORDINATIONS.get(self.db, case)?);
+        let mut side = INSTRUCTIONS.get(self.db, case)?;
+        side.take_if(|side| claim.is_some_and(|claim| claim.term.retries() != side.term.retries()));
         let counterparties = side.iter().flat_map(|it| it.instruction.counterparties());
         let others = counterparties.chain(coordination.iter().flat_map(|it| &it.sides));
         let mut heard = BTreeMap::new();
@@ -140,26 +143,35 @@ impl Desk<'_> {
             let alleged = ALLEGEMENTS.get(self.db, &(case.clone(), other.clone()))?;
             heard.extend(alleged.map(|it| (other.clone(), it)));
         }
-        let is_once = match &side {
-            Some(side) => !side.term.retries(),
-            None => coordination.is_none() && SIDES.get(self.db, case)?.is_some(),
+        let is_once = match claim.map(|it| it.term).or(side.as_ref().map(|it| it.term)) {
+            Some(term) => !term.retries(),
+            None => SIDES.get(self.db, case)?.is_some(),
         };
+        let mut record = TRADES.get(self.db, key)?.filter(|it| it.parties.contains(party));
         let mut is_usurped = false;
         let attempts = if is_once {
-            let record = TRADES.get(self.db, key)?.filter(|it| it.parties.contains(party));
-            if let (Some(side), Some(record)) = (&side, &record)
-                && let TradeState::Decided(update) = self.state(party, key, record)?
+            let cancelled_at = claim.and_then(|it| it.cancelled_at);
+            record.take_if(|it| cancelled_at.is_some_and(|at| at < it.requested_at));
+            if let Some(it) = &record
+                && let TradeState::Decided(update) = self.state(party, key, it)?
             {
-                is_usurped = !self.could_be(&side.instruction, &update)?;
+                let is_by_mandate =
+                    update.outcome == Outcome::Committed && SIDES.get(self.db, case)?.is_none();
+                if is_by_mandate && (update.is_pruned || side.is_none()) {
+                    // Nothing is left to tell whether those were the party's legs. Say neither.
+                    (side, claim, record) = (None, None, None);
+                } else if let Some(side) = &side {
+                    is_usurped = !self.could_be(&side.instruction, &update)?;
+                }
             }
             Attempts { made: Vec::from_iter(record.map(|it| attempt(key, &it))), next: None }
         } else {
             is_usurped =
-                (side.is_some() || coordination.is_some()) && self.has_trade(party, key)?;
+                claim.zip(record).is_some_and(|(claim, it)| claim.is_open(it.requested_at));
             Attempts::read(self.db, party, key)?
         };
         let (party, key) = case.clone();
-        Ok(Dossier { party, key, side, coordination, heard, attempts, is_usurped })
+        Ok(Dossier { party, key, side, coordination, claim, heard, attempts, is_usurped })
     }
 
     /// Under that very id, and not as an attempt.

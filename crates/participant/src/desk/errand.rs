@@ -171,13 +171,17 @@ impl Desk<'_> {
             let status = TradeStatus { offset: self.offset, state, in_flight: None };
             Ok(Progress { status, send, awaited: Vec::new(), is_sequenced })
         };
-        if let Standing::Sequenced(state) = standing {
-            return progress(state, None, true);
+        let is_on_its_way = errand.sent_until.is_some_and(|until| self.offset < until);
+        match standing {
+            Standing::Sequenced(state) => return progress(state, None, true),
+            // An error would say that the send did not go out.
+            Standing::Barred(problem) if !is_on_its_way => return Err(problem.into()),
+            Standing::Barred(_) | Standing::Absent => {}
         }
         if self.offset >= errand.expires_at {
             return progress(TradeState::Refused, None, false);
         }
-        if errand.sent_until.is_some_and(|until| self.offset < until) {
+        if is_on_its_way {
             return progress(TradeState::Pending, None, false);
         }
         let mut send = match &errand.task {

@@ -2,7 +2,7 @@
 //! id that is taken.
 
 use ledger::{
-    Code, Coordination, Instruction, InstructionState, Offset, Outcome, Problem, TradeKey,
+    Code, Coordination, Instruction, InstructionState, Offset, Outcome, Party, Problem, TradeKey,
     TradeState, Update,
 };
 use seal::TermsHash;
@@ -10,18 +10,23 @@ use seal::TermsHash;
 use super::dossier::Dossier;
 use super::{Answer, Desk};
 use crate::attempts::Attempts;
-use crate::schema::{INSTRUCTIONS, Instructed, SIDES, Side, TRADES};
+use crate::schema::{CLAIMS, INSTRUCTIONS, Instructed, SIDES, Side, TRADES};
 
 /// Where an errand stands before anything is sent.
 pub(super) enum Standing {
     Sequenced(TradeState),
     Absent,
+    /// It is absent, and the party's own claim on the id says that it must not be sent.
+    Barred(Problem),
 }
 
 impl Desk<'_> {
     pub(super) fn standing_of_request(&self, key: &TradeKey, terms: TermsHash) -> Answer<Standing> {
         match TRADES.get(self.db, key)? {
             None => Ok(Standing::Absent),
+            Some(record) if !record.is_taken() => {
+                Ok(self.bar(&key.submitter, key)?.map_or(Standing::Absent, Standing::Barred))
+            }
             Some(record) if !record.is_trade() => Err(used_the_other_way(key).into()),
             Some(record) if record.terms != Some(terms) => Err(conflict(key).into()),
             Some(record) => Ok(Standing::Sequenced(self.state(&key.submitter, key, &record)?)),
@@ -35,10 +40,11 @@ impl Desk<'_> {
     ) -> Answer<Standing> {
         let Instruction { party, key, .. } = instruction;
         let record = TRADES.get(self.db, key)?;
-        if record.as_ref().is_some_and(|record| !record.is_trade())
-            && !Attempts::read(self.db, party, key)?.made.is_empty()
-        {
-            return Err(used_the_other_way(key).into());
+        if record.as_ref().is_some_and(|record| !record.is_trade()) {
+            if !Attempts::read(self.db, party, key)?.made.is_empty() {
+                return Err(used_the_other_way(key).into());
+            }
+            self.bar(party, key)?.map_or(Ok(()), Err)?;
         }
         let record = record.filter(|record| record.parties.contains(party));
         let filed = INSTRUCTIONS.get(self.db, &(party.clone(), key.clone()))?;
@@ -68,6 +74,12 @@ impl Desk<'_> {
             (None, Some(_)) => TradeState::Refused,
             (None, None) => return Ok(Standing::Absent),
         }))
+    }
+
+    /// Why the party can have no trade under the id itself, if it has a claim on that.
+    fn bar(&self, party: &Party, key: &TradeKey) -> Answer<Option<Problem>> {
+        let claim = CLAIMS.get(self.db, &(party.clone(), key.clone()))?;
+        Ok(claim.map(|it| if it.term.retries() { given_a_time(key) } else { cancelled() }))
     }
 
     /// Whether nothing that the node still knows of a trade says that the party's side was another.
@@ -138,6 +150,14 @@ fn used_the_other_way(TradeKey { submitter, id }: &TradeKey) -> Problem {
     let message = format!(
         "The id {id} of {submitter} has been given both with a settle-by time and without, and the \
          other has led to a trade. Ask for its outcome before you take a new id."
+    );
+    Problem { message, ..Code::IdConflict.into() }
+}
+
+fn given_a_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
+    let message = format!(
+        "The id {id} of {submitter} has been given with a settle-by time, and so cannot be used \
+         without. Take a new id only once that instruction is cancelled, expired or failed."
     );
     Problem { message, ..Code::IdConflict.into() }
 }

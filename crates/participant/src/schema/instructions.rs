@@ -30,7 +30,21 @@ impl Instructed {
 pub struct Coordinated {
     pub sides: BTreeSet<Party>,
     pub settle_by: Offset,
+}
+
+/// No later trade under the id itself may have the party as a side or as its submitter.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Claim {
+    /// The earlier, if the party is both a side and the coordinator.
+    pub term: Term,
     pub cancelled_at: Option<Offset>,
+}
+
+impl Claim {
+    /// Whether, at that time, it had neither expired nor been cancelled.
+    pub fn is_open(&self, at: Offset) -> bool {
+        at <= self.term.end() && self.cancelled_at.is_none_or(|cancelled| at < cancelled)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

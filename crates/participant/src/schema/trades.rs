@@ -25,6 +25,17 @@ impl TradeRecord {
         Self { requested_at, decided: None, parties: BTreeSet::new(), terms: None }
     }
 
+    /// Goes under an id that is free, to say that some party here has a claim on it. So a trade
+    /// finds that out from the one row that it reads anyway.
+    pub fn claimed() -> Self {
+        Self::left_to_attempts(Offset::ZERO)
+    }
+
+    /// By a trade, or by attempts.
+    pub fn is_taken(&self) -> bool {
+        self.requested_at != Offset::ZERO
+    }
+
     /// Every trade that a node is sent has a party there.
     pub fn is_trade(&self) -> bool {
         !self.parties.is_empty()

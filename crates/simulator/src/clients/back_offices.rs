@@ -1,6 +1,6 @@
 //! Instructions with a settle-by time. A back office hands one in and leaves, so whatever settles,
 //! the nodes have settled by themselves. Some are wrong, some are cancelled, and some cannot be paid
-//! until another has brought the funds.
+//! until another has brought the funds. Some ids are also handed in by the other ways.
 
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use crate::nodes::{Nodes, ParticipantNode};
 use crate::tally::Group;
 
 const FOR_THE_DAY: Duration = Duration::from_secs(8 * 3600);
+const BRIEFLY: Duration = millis(1_500);
 
 #[derive(Default)]
 pub struct BackOffices {
@@ -37,6 +38,10 @@ struct Plan {
     settle_by: Offset,
     /// Whether some party has been told that it can never settle.
     is_cancelled: bool,
+    /// Whether some party has been shown that it has ended for good, unsettled.
+    is_over: bool,
+    /// If it is also handed in by other ways: until when. Then it need not settle at all.
+    mixed_until: Option<Offset>,
     attempts: Vec<TradeIndex>,
 }
 
@@ -47,10 +52,14 @@ struct Chore {
     is_done: bool,
 }
 
+#[derive(Clone)]
 enum Task {
     Instruct(Instruction, Term),
     Coordinate(Coordination, Term),
     Cancel,
+    /// Under mandates, with this expiry.
+    Submit(ledger::Trade, Offset),
+    Look,
 }
 
 impl Clients {
@@ -106,12 +115,29 @@ impl Clients {
             tasks.push((env.dice.pick(&parties), Task::Cancel));
         }
 
+        let is_mixed = env.scenario.mixes_ways_in && !is_forbidden && env.dice.chance(70);
+        let mixed = if is_mixed { other_ways(env, &trade, &tasks, now) } else { Vec::new() };
+        let mixed_until = mixed.iter().map(|(after, ..)| now.plus(*after + BRIEFLY)).max();
+
         narrate!(env, "{} is planned, to settle by {settle_by}: {trade:?}", trade.id);
         let (deal, plan) =
             (self.add_deal(&key, trade, is_forbidden), self.back_offices.plans.len());
         let attempts = Vec::new();
         let plans = &mut self.back_offices.plans;
-        plans.push(Plan { deal, key, parties, settle_by, is_cancelled: false, attempts });
+        plans.push(Plan {
+            deal,
+            key,
+            parties,
+            settle_by,
+            is_cancelled: false,
+            is_over: false,
+            mixed_until,
+            attempts,
+        });
+        for (after, party, task) in mixed {
+            Event::Chore(self.back_offices.chores.len()).after(env, delay + after);
+            self.back_offices.chores.push(Chore { plan, party, task, is_done: false });
+        }
         let round_trip = 4 * (env.scenario.network_delay + env.scenario.disk_delay);
         for (party, task) in tasks {
             let after = match task {
@@ -163,6 +189,16 @@ impl Clients {
                 let mut errand = match &chore.task {
                     Task::Instruct(side, term) => desk.instruct(side.clone(), *term)?,
                     Task::Coordinate(sides, term) => desk.coordinate(sides.clone(), *term)?,
+                    Task::Submit(trade, expires_at) => {
+                        let (registry, key) = (desk.context().registry(), &self.sealing_key);
+                        let sealed =
+                            seal::seal(trade, *expires_at, &registry, key, &self.channels, rng)?;
+                        desk.submit_sealed(&party, sealed)?
+                    }
+                    Task::Look => {
+                        plan.is_over |= is_over(&desk.instruction(&party, &plan.key, &|_| false)?);
+                        return Ok((true, None));
+                    }
                     Task::Cancel => {
                         return Ok(match desk.cancel(&party, &plan.key)? {
                             Cancelling::Done(_) => {
@@ -186,10 +222,15 @@ impl Clients {
                     if env.scenario.grows => {}
                 // This twin has yet to read the instruction, unless that has expired and been pruned.
                 Err(problem) if problem.code == Code::UnknownInstruction => {
-                    chore.is_done = answer(node, |desk| Ok(desk.offset()))? > plan.settle_by;
+                    let last_chance = plan.mixed_until.unwrap_or(plan.settle_by);
+                    chore.is_done = matches!(chore.task, Task::Look)
+                        || answer(node, |desk| Ok(desk.offset()))? > last_chance;
                     patience = patience.min(millis(5));
                 }
-                Err(problem) if matches!(problem.code, Code::TooLate | Code::Cancelled) => {
+                Err(problem)
+                    if matches!(problem.code, Code::TooLate | Code::Cancelled)
+                        || problem.code == Code::IdConflict && plan.mixed_until.is_some() =>
+                {
                     env.tally.count(Group::Instructions, problem.code.as_str());
                     chore.is_done = true;
                 }
@@ -227,6 +268,9 @@ impl Clients {
         let any = |state| shown.iter().any(|(_, it)| it.state == state);
         if any(InstructionState::InFlight) {
             return Ok(false);
+        } else if let Some(until) = plan.mixed_until {
+            let offsets = nodes.participants.iter().map(|it| answer(it, |desk| Ok(desk.offset())));
+            return Ok(offsets.collect::<Checked<Vec<_>>>()?.into_iter().all(|now| until < now));
         } else if any(InstructionState::Settled) {
             return Ok(shown.iter().all(|(_, it)| it.state == InstructionState::Settled));
         }
@@ -261,7 +305,7 @@ impl Clients {
     pub(super) fn judge_plans(&mut self, env: &mut Environment, nodes: &Nodes) -> Checked {
         for plan in &self.back_offices.plans {
             let (id, mut commits) = (&plan.key.id, Vec::new());
-            for attempt in &plan.attempts {
+            for attempt in plan.attempts.iter().chain(plan.mixed_until.map(|_| &plan.deal)) {
                 let deal = &mut self.deals[attempt.index()];
                 let (key, host) = (
                     env.consortium.names.key(&deal.terms[0]),
@@ -280,6 +324,10 @@ impl Clients {
                     self.answers
                         .push((None, Answer { trade: *attempt, party, request, call, said }));
                     match update.outcome {
+                        Outcome::Committed if *attempt == plan.deal => {
+                            env.tally.count(Group::Instructions, "settled under the id itself");
+                            commits.push(update.requested_at);
+                        }
                         Outcome::Committed => commits.push(update.requested_at),
                         Outcome::Aborted(_) => {
                             env.tally.count(Group::Instructions, "attempts that aborted")
@@ -288,12 +336,22 @@ impl Clients {
                 }
             }
             require!(commits.len() <= 1, "{id} has settled {} times", commits.len());
-            require!(commits.iter().all(|at| *at <= plan.settle_by), "{id} settled too late");
+            // A mixed plan's parties may have given other times, or none.
+            let is_in_time = |at: &Offset| plan.mixed_until.is_some() || *at <= plan.settle_by;
+            require!(commits.iter().all(is_in_time), "{id} settled too late");
+            require!(commits.is_empty() || !plan.is_over, "{id} settled, though shown to be over");
+            env.tally.add(Group::Instructions, "seen to be over", plan.is_over.into());
             require!(commits.is_empty() || !plan.is_cancelled, "{id} settled, though cancelled");
             let shown = statuses(env, nodes, plan)?;
             for (_, status) in &shown {
                 let is_settled = status.state == InstructionState::Settled;
-                require!(is_settled != commits.is_empty(), "{id} is shown as {status:?}");
+                // Its own instruction came after the trade, and so was turned away.
+                let is_left_out =
+                    plan.mixed_until.is_some() && status.state == InstructionState::Alleged;
+                require!(
+                    is_left_out || is_settled != commits.is_empty(),
+                    "{id} is shown as {status:?}"
+                );
                 env.tally.count(Group::Instructions, status.state.as_str());
                 if is_settled && status.attempts.len() > 1 {
                     env.tally.count(Group::Instructions, "settled by a later attempt");
@@ -301,6 +359,46 @@ impl Clients {
             }
         }
         Ok(())
+    }
+}
+
+/// The same trade under the same id: at once, soon after, or when the first may have been pruned.
+fn other_ways(
+    env: &mut Environment,
+    trade: &Trade,
+    tasks: &[(PartyId, Task)],
+    now: Offset,
+) -> Vec<(Duration, PartyId, Task)> {
+    let mut mixed = Vec::new();
+    for _ in 0..env.dice.between(1, 3) {
+        let latest = env.dice.pick(&[millis(2), millis(100), millis(3_000), millis(9_000)]);
+        let after = env.dice.up_to(latest);
+        let end = now.plus(after + BRIEFLY);
+        mixed.extend(tasks.iter().map(|(party, _)| (after, *party, Task::Look)));
+        if env.dice.chance(33) {
+            let legs = trade.legs.iter().map(|leg| to_ledger(env, leg)).collect();
+            let whole = ledger::Trade { key: env.consortium.names.key(trade), legs };
+            mixed.push((after, trade.submitter, Task::Submit(whole, end)));
+            continue;
+        }
+        let term = env.dice.pick(&[Term::Once(end), Term::SettleBy(end)]);
+        for (party, task) in tasks {
+            let task = match task.clone() {
+                Task::Instruct(side, _) => Task::Instruct(side, term),
+                Task::Coordinate(sides, _) => Task::Coordinate(sides, term),
+                _ => continue,
+            };
+            mixed.push((after + env.dice.up_to(millis(2)), *party, task));
+        }
+    }
+    mixed
+}
+
+/// One without a settle-by time that has merely lapsed may be given again.
+fn is_over(status: &InstructionStatus) -> bool {
+    match status.state {
+        InstructionState::Expired => status.term.is_none_or(|term| term.retries()),
+        state => state.is_final() && state != InstructionState::Settled,
     }
 }
 

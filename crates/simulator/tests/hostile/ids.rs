@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use commit::{Ballot, Reason};
+use harbourline_simulator::hostile::Attack;
 use harbourline_simulator::stage::{Stage, keys, member, trade};
-use ledger::{Code, InstructionState, Problem, TradeState};
+use ledger::{Code, InstructionState, Outcome, Problem, TradeState};
 use participant::{Participant, Sweep};
 use store::{MemoryStore, Store};
 use stream::{Batch, MemberId, Position};
@@ -81,36 +82,105 @@ fn nor_is_it_instructed_again_once_its_history_has_gone() {
 
 /// Neither is in the log when the node looks, so only the log's order can decide.
 #[test]
-fn of_a_trade_and_an_attempt_that_race_only_the_first_settles() {
+fn of_a_trade_and_a_settle_by_time_that_race_the_second_neither_pays_nor_hides_the_first() {
     for is_trade_first in [true, false] {
         let mut stage = Scene::new().stage;
-        stage.instruct_within(Some(HOUR), "a", trade("a/t1", PAYMENT)).unwrap();
-        stage.coordinate_within(Some(HOUR), "a/t1", &["a", "b"]).unwrap();
-        stage.delay("b");
-        stage.instruct_within(Some(HOUR), "b", trade("a/t1", PAYMENT)).unwrap();
-        stage.pause("b");
-        stage.let_through("b");
-        stage.read("b", stage.now());
-        stage.pass_to(stage.now());
         stage.delay("a");
         if is_trade_first {
             stage.submit(&trade("a/t1", PAYMENT)).unwrap();
         }
-        stage.wake("b");
+        stage.instruct_within(Some(HOUR), "a", trade("a/t1", PAYMENT)).unwrap();
+        stage.coordinate_within(Some(HOUR), "a/t1", &["a", "b"]).unwrap();
         if !is_trade_first {
             stage.submit(&trade("a/t1", PAYMENT)).unwrap();
         }
         stage.let_through("a");
+        assert_eq!(instruct_all(&mut stage, Some(HOUR)), [Some(Code::IdConflict); 3]);
 
-        assert_eq!(stage.balance("a", "EUR", "mint"), 90);
-        let state = match is_trade_first {
-            true => InstructionState::Failed(Code::IdConflict),
-            false => InstructionState::Settled,
+        let (balance, state) = match is_trade_first {
+            true => (90, Err(Code::UnknownInstruction)),
+            false => (100, Ok(InstructionState::Failed(Code::IdConflict))),
         };
-        for side in ["a", "b"] {
-            assert_eq!(stage.instruction(side, "a/t1").unwrap().state, state);
+        assert_eq!((stage.balance("a", "EUR", "mint"), shown(&stage, "a")), (balance, state));
+    }
+}
+
+/// Its own node would not send it, so only the sides' votes stand in the way.
+#[test]
+fn a_hostile_coordinator_with_mandates_cannot_follow_an_attempt_with_a_trade() {
+    let mut scene = Scene::where_a_trusts_mallory();
+    let payment = "a pays mallory 10 EUR";
+    scene.stage.instruct_within(Some(HOUR), "a", trade("mallory/t1", "a pays a 1 EUR")).unwrap();
+    let released = contributions(&scene, "mallory/t1~1");
+    assemble(&mut scene, "mallory/t1~1", &released);
+    assert_eq!(scene.stage.outcome("a", "mallory/t1~1"), Some(Outcome::Committed));
+    scene.attack(Attack::AsItIs, "mallory/t1", payment);
+    assert_eq!(scene.stage.balance("a", "EUR", "mint"), 100);
+    scene.attack(Attack::AsItIs, "mallory/t2", payment);
+    assert_eq!(scene.stage.balance("a", "EUR", "mint"), 90);
+}
+
+fn shown(stage: &Stage, party: &str) -> Result<InstructionState, Code> {
+    stage.instruction(party, "a/t1").map(|it| it.state).map_err(|it| it.code)
+}
+
+/// `b` has ended its instruction, and `a`, which holds its mandate, tries every way in.
+#[test]
+fn a_cancelled_or_expired_id_never_settles_by_any_way_in_with_or_without_its_history() {
+    let ways: [fn(&mut Stage); 3] = [
+        |stage| _ = stage.submit(&trade("a/t1", PAYMENT)),
+        |stage| _ = instruct_all(stage, None),
+        |stage| _ = instruct_all(stage, Some(HOUR)),
+    ];
+    let (cancelled, expired) = (InstructionState::Cancelled, InstructionState::Expired);
+    for (within, state) in [(None, cancelled), (Some(HOUR), cancelled), (Some(HOUR), expired)] {
+        for (way, is_pruned) in ways.into_iter().flat_map(|way| [(way, false), (way, true)]) {
+            let mut stage = Scene::new().stage;
+            stage.instruct_within(within, "b", trade("a/t1", PAYMENT)).unwrap();
+            if state == cancelled {
+                assert_eq!(stage.cancel("b", "a/t1"), Ok(true));
+            }
+            stage.pass_to(stage.now().plus(2 * HOUR));
+            if is_pruned {
+                ["a", "b"].into_iter().for_each(|node| prune(&mut stage, node));
+            }
+            way(&mut stage);
+            assert_eq!((stage.balance("a", "EUR", "mint"), shown(&stage, "b")), (100, Ok(state)));
         }
     }
+}
+
+#[test]
+fn a_coordinator_that_gave_a_time_is_not_shown_expired_for_an_id_that_settled_without() {
+    let mut stage = Scene::new().stage;
+    stage.coordinate_within(Some(HOUR), "a/t1", &["a", "b"]).unwrap();
+    let conflict = Some(Code::IdConflict);
+    assert_eq!(instruct_all(&mut stage, None), [conflict, None, conflict]);
+    assert_eq!(stage.cancel("a", "a/t1"), Ok(true));
+    assert_eq!(stage.balance("a", "EUR", "mint"), 100);
+}
+
+#[test]
+fn cancelling_what_has_lapsed_succeeds_and_closes_the_id() {
+    for within in [None, Some(HOUR)] {
+        let mut stage = Scene::new().stage;
+        stage.instruct_within(within, "b", trade("a/t1", PAYMENT)).unwrap();
+        stage.pass_to(stage.now().plus(2 * HOUR));
+        assert_eq!(stage.cancel("b", "a/t1"), Ok(true));
+        instruct_all(&mut stage, within);
+        assert_eq!(stage.balance("a", "EUR", "mint"), 100);
+        assert_eq!(shown(&stage, "b"), Ok(InstructionState::Expired));
+    }
+}
+
+#[test]
+fn a_party_cannot_use_up_an_id_for_trades_of_which_it_is_no_side() {
+    let mut stage = Scene::new().stage;
+    stage.instruct_within(Some(HOUR), "mint", trade("a/t1", "a pays mint 1 EUR")).unwrap();
+    assert_eq!(stage.cancel("mint", "a/t1"), Ok(true));
+    stage.submit(&trade("a/t1", PAYMENT)).unwrap();
+    assert_eq!(stage.balance("a", "EUR", "mint"), 90);
+    assert_eq!(shown(&stage, "mint"), Ok(InstructionState::Cancelled));
 }
 
 /// `mint` is a side of the instruction, and only the issuer in what the coordinator slips in.
