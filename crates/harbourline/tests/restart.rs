@@ -95,6 +95,25 @@ async fn down_and_up_keep_every_committed_trade() {
     carries_on(cluster, 10).await;
 }
 
+/// A frozen node stands in for one that is slow to die. The other shows when `up` has looked.
+#[tokio::test]
+async fn up_starts_a_node_that_was_still_dying_when_it_looked() {
+    let test = TestCluster::start().await;
+    let _down = DownAtEnd(&test);
+    let cluster = test.cluster();
+    let [dying, dead] = [0, 1].map(|it| cluster.nodes_with(Role::Participant).nth(it).unwrap());
+    test.nodes.pause(&dying.name).unwrap();
+    test.nodes.kill(&dead.name).unwrap();
+
+    let up = cluster::up(env!("CARGO_BIN_EXE_harbourline").as_ref(), cluster, PATIENCE);
+    let die = async {
+        eventually("the dead node is back", async || shell::health::probe(&dead.health).await.ok())
+            .await;
+        test.nodes.kill(&dying.name).unwrap();
+    };
+    assert_eq!(tokio::join!(up, die).0.unwrap(), 2);
+}
+
 #[tokio::test]
 async fn killing_every_node_amid_trades_loses_none_and_repeats_none() {
     let test = TestCluster::start().await;

@@ -1,5 +1,6 @@
 //! `up`, `down` and `status`: a local cluster that runs on after the command has ended.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -38,15 +39,41 @@ pub async fn up(
     let already_up = running(cluster, cluster.nodes.iter())?;
     let is_down = |node: &&Node| already_up.iter().all(|(up, _)| up.name != node.name);
     let missing: Vec<_> = cluster.nodes.iter().filter(is_down).collect();
-    let started = missing.len();
+    let mut started = missing.len();
 
     let supervisor = Supervisor::with_lifetime(binary, cluster.clone(), Lifetime::Detached);
-    supervisor.start_in_order(missing, patience).await?;
-    for (node, _) in already_up {
-        supervisor.wait_until(node, deadline).await?;
+    let all_ready = async {
+        supervisor.start_in_order(missing, patience).await?;
+        for (node, _) in &already_up {
+            supervisor.wait_until(node, deadline).await?;
+        }
+        Ok::<_, ClusterError>(())
+    };
+    tokio::select! {
+        result = all_ready => result?,
+        result = start_those_that_end(&supervisor, &already_up, &mut started) => match result? {},
     }
     supervisor.release();
     Ok(started)
+}
+
+/// A node that has been killed holds its lock for a while, and so passes for one that runs.
+async fn start_those_that_end(
+    supervisor: &Supervisor,
+    nodes: &[(&Node, u32)],
+    started: &mut usize,
+) -> Result<Infallible, ClusterError> {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        for (Node { name, .. }, _) in nodes {
+            let holder = pid_file::holder(&supervisor.cluster().pid_file(name))?;
+            if holder.is_none() && supervisor.pid(name).is_none() {
+                supervisor.check()?;
+                supervisor.start_node(name)?;
+                *started += 1;
+            }
+        }
+    }
 }
 
 /// Stops one node if it runs, starts it, and waits until it is ready.
