@@ -60,6 +60,39 @@ attempts, and 624 cancellations that came too late. Five bugs were planted:
 | a node forgets its open instructions when it starts | 7 | 1 |
 | funds that arrive wake nothing | 41 | 4 |
 
+## What an independent check found
+
+Our tests gave each id one way in. A checker who had not written the code handed one id in by several, on real processes, and
+again after the history had gone. It needed no fault at all:
+
+| what happened | why | mended in |
+| --- | --- | --- |
+| One id paid twice, as `t3~1` and as `t3`: under mandates, or by instructions after pruning | To a vote they were two ids | `90f73d9` |
+| A cancelled id settled under mandates | Only an instructed trade looked for cancellations | `3699cf7` |
+| A cancelled or expired id settled after pruning | The cancellation was a field of a row that is pruned | `3699cf7` |
+| A coordinator that had called both ways was shown *expired* for an id that had paid, and could cancel it | Its state was read off the attempts alone. The first fix made that *failed*, which invites a second payment just as well | `3699cf7` |
+| Cancelling what had expired was `TOO_LATE` | We had even written that into a transcript, against our own documents | `3699cf7` |
+
+**A settle-by time or a cancellation now claims the id for that party, in a row that is never pruned.** The options, of which only the last was built:
+
+| option | why not |
+| --- | --- |
+| Let the sweep leave a tombstone | Twins prune at different times, so a vote would have to find the same in the row and in its tombstone, and a lapsed row can be overwritten |
+| Never prune these rows | They hold legs and memos, and each sweep and each start would scan them all |
+| Let the trade commit, and show the instruction settled if the legs agree | The legs are pruned, and the answer would change when they are |
+| Mark the id as taken for the whole node | A party could then use up another's ids for trades that are none of its business |
+| **A claim for each party, written as the log is read** | Chosen. It puts a mark in the row that a trade reads anyway to find duplicates, so only a claimed id costs another read |
+
+The price is a small row for ever for each such instruction, and that a client which uses both ways at once may see neither settle.
+The test of a trade that races an attempt had expected *failed* beside a payment. A claim now comes before any attempt, so it was replaced by one
+of a trade that races the claim, and one of a hostile coordinator that follows an attempt with a trade.
+
+Two things were the documents' mistake. An instruction without a time that lapses unused may be given again, as any refused send may, though we had
+called *expired* final without exception. And `CANCELLED` also ends a call that had been taken, though we had listed it as changing nothing.
+
+From seed 5,000,000,000 on the simulator mixes the ways in. The code from before `3699cf7` fails 24 of the first 41 of those seeds; we did not sort them by cause.
+With it, the first 2,700 pass.
+
 ## What is left
 
 - When funds cover one of many waiting instructions, all are released, and all but one abort. Counting releases against the
