@@ -58,6 +58,8 @@ check dropped. The counts are from `harbourline simulate --seeds 667 --json`, at
 | The back offices no longer give up a cancellation at a twin that does not know the instruction | Yes: more cancellations go through, and the checks are the same. But the reason given, that a real client passes `min_offset`, held only within one process. `harbourline instructions cancel` could not, and now has `--min-offset` |
 | Three members in four sent through a relay, in every seed | **No.** Relaying is off by default, and the way that is on had kept a quarter of its links. The gate's seeds all send straight again, and relaying has 667 of its own |
 | A replica's calls now open with their purpose, and then its address | **No**, though the test was untouched. `a_member_is_not_heard_as_a_replica` still sent the old bytes, which even a replica would have been hung up on. Its control failed in the first run of the whole suite. It now sends the same bytes as member and as replica, and tries to open a relay's trunk too |
+| The thief of old keys waits for its stream to begin (`4b0d846`) | Yes. Reading its note now has one time limit in all, where each event had its own |
+| Back offices that hand an id in by several ways need not settle it, nor by one time | Yes. Only the seeds from 5,000,000,000 on have them, and every seed gained a check |
 
 Three things had never been as strict as they looked.
 
