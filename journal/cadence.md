@@ -41,7 +41,9 @@ Then the same build gave 153 ms with no priorities at all: the earlier runs had 
 So they may help. But a rule must say who is busy without reading the trace, and "hosts an issuer" leaves out the busiest bank. With only the cash issuers
 spared, one run gave 346 ms. The committed rule was never run.
 
-## What is still wrong
+## What was still wrong
+
+[Later](capacity.md) we found that the diagnosis below was only half right.
 
 Ten minutes at 12,000/s did not hold: p99 was 11.3 s, with 84% of trades on time. At about `dfb9d9c` it had been infinite, with 81%. So most of what
 these steps won in short runs was gone once the stores had aged. Ten minutes at 9,000/s held, at 148 ms.

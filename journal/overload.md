@@ -70,10 +70,28 @@ The limit of 512 unread envelopes was suspected. It is probably not the cause: i
 But the cash issuer's reading thread used 1,880 ms for 8,000 trades with `--hot 1`, against 1,360 ms at the usual 30%, set-up
 included. That is about 4,300 trades/s on one thread, and the swing reaches 6,000.
 
+## The busiest member was starved after all
+
+At twice capacity the busiest member had under 1% of its trades on time. Most of that is what an equal share means: it offers 3,400 a second, and
+the share is a few hundred. But it got *less* than smaller members, 25 a second against 100, and that is starvation. Single runs at 24,000/s:
+
+| | goodput | on time a second: the busiest, the fifth, the ninth |
+| --- | --- | --- |
+| before | 9,481/s | 25, 66, 104 |
+| refuse before opening or sealing (`556a5d2`), on the same machine | 9,976/s | 36, 87, 113 |
+| the next step too (`31b52a0`), with [a wider log](capacity.md#the-logs-window), on another | 12,133/s | 227, 274, 194 |
+
+We were sure that the cost of refusals was the cause, since that member's API thread was full. It was worth 5%. Counting at its door showed
+the real one. Its parties are sides of everybody else's blind trades, and instructions went first, so they used up its whole share of the log: 1,040 of them
+got in while 111 of its own trades did. At a member's own gate they now take their chances with new work. The last row does not tell this step from the wider log.
+
+On a machine that was a quarter slower, every variant collapsed at 24,000/s, to 1,100 to 1,900 a second on time, though 13,000 to 15,000 committed. There the driver
+itself was 1.2 to 1.7 s late, for want of a processor.
+
 ## What it does not do
 
 A sender with 512 unread at one reader is still held as a whole. So a member that stalls for 0.3 s, or says so, delays the other trades
-of a sender that gives it more than 1,700 a second. A refusal costs the node a call and the opening of its own view. Every member
+of a sender that gives it more than 1,700 a second. A plain trade or a coordination is still sealed before it is refused. Every member
 learns which readers are overloaded, and their paces.
 
 ## The cost of a submission, and of an idle member
