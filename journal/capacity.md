@@ -40,7 +40,7 @@ In that table the ledger sheds trades while its busiest thread has time to spare
 those that got in waited. It was no reader's pace. They waited 200 to 900 ms *for the leader to take them*.
 
 The leader allowed about 1 MiB in uncommitted entries. At 18,000 trades a second that needs every commit to take under 12 ms, which a busy machine does not
-manage. The limit had been chosen for the delay between sites, at a third of the rate.
+manage.
 
 | at 14,000/s, on a slow machine | committed | goodput | the busiest member's goodput |
 | --- | --- | --- | --- |
