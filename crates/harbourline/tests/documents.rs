@@ -1,5 +1,6 @@
-//! The documents lead where they say: to files and headings that exist, and to every journal entry.
+//! The documents lead where they say: to files, headings and tests that exist, and to every journal entry.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -95,4 +96,31 @@ fn the_journals_index_lists_every_entry() {
     let is_listed = |file: &PathBuf| index.links.iter().any(|link| file.ends_with(link));
     let missing = entries("journal").filter(|file| *file != index.file && !is_listed(file));
     assert_eq!(Vec::from_iter(missing), Vec::<PathBuf>::new());
+}
+
+/// Every word in the sources, and every file's name.
+fn collect_names(folder: &Path, names: &mut BTreeSet<String>) {
+    for entry in fs::read_dir(folder).expect("a folder").flatten() {
+        let path = entry.path();
+        names.insert(entry.file_name().to_string_lossy().into_owned());
+        if path.is_dir() {
+            collect_names(&path, names);
+        } else if path.extension().is_some_and(|it| it == "rs") {
+            let source = fs::read_to_string(path).expect("a source file");
+            let words = source.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+            names.extend(words.map(str::to_owned));
+        }
+    }
+}
+
+#[test]
+fn every_test_that_stands_for_a_promise_exists() {
+    let mut names = BTreeSet::new();
+    collect_names(&root().join("crates"), &mut names);
+    let mut tests = Page::read(root().join("docs/promises.md")).code_spans;
+    // A test's name is a sentence, and a transcript is a text file.
+    tests.retain(|span| span.matches('_').count() >= 3 || span.ends_with(".txt"));
+    assert!(!tests.is_empty());
+    tests.retain(|test| !names.contains(test));
+    assert!(tests.is_empty(), "{tests:#?}");
 }
