@@ -4,7 +4,7 @@
 //! trade id and a fixed expiry, or sets a value.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use api::v1;
@@ -54,6 +54,8 @@ pub(crate) struct Shared {
     turn: AtomicUsize,
     authorization: AsciiMetadataValue,
     highest_offset: AtomicU64,
+    /// Whether that may be an offset which another node reported.
+    has_resumed: AtomicBool,
     pub patience: Duration,
     pub sealing_key: SealingKey,
     pub channels: Channels,
@@ -90,6 +92,7 @@ impl Client {
             turn: AtomicUsize::new(0),
             authorization: authorization(&profile.token)?,
             highest_offset: AtomicU64::new(0),
+            has_resumed: AtomicBool::new(false),
             patience,
             sealing_key: profile.sealing_key.clone(),
             channels: Channels::default(),
@@ -114,6 +117,7 @@ impl Client {
     /// it, even if the participant's other replica gives it.
     pub fn resume_from(&self, offset: Offset) {
         self.observe(offset.0);
+        self.shared.has_resumed.store(true, Relaxed);
     }
 
     pub(crate) async fn call<Q: Message + Clone, A, F>(
@@ -233,7 +237,8 @@ impl Client {
     /// The offset below which no answer may be. One node never goes back by itself, but after a
     /// move, its twin may be behind what this client has seen.
     pub(crate) fn floor(&self) -> Option<Offset> {
-        (self.shared.replicas.len() > 1).then(|| self.highest_offset())
+        let may_be_behind = self.shared.replicas.len() > 1 || self.shared.has_resumed.load(Relaxed);
+        may_be_behind.then(|| self.highest_offset())
     }
 }
 

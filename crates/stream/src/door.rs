@@ -260,21 +260,37 @@ mod tests {
     use super::*;
     use crate::{Class, Timestamp};
 
-    #[test]
-    fn sides_of_others_trades_do_not_use_up_a_members_own_pace() {
-        let submission = Submission {
+    fn submission() -> Submission {
+        Submission {
             class: Class::Starts,
             expires_at: Timestamp::MAX,
             once: None,
             common: Default::default(),
             parts: vec![(MemberId(2), Default::default())],
-        };
+        }
+    }
+
+    #[test]
+    fn the_time_to_retry_grows_while_an_overload_lasts_but_never_past_sixteen_seconds() {
+        let mut door = Door::default();
+        door.set_own_pace(Duration::ZERO, Some(10));
+        let refusals = (0..60_000).filter_map(|now_ms| {
+            door.admit(Duration::from_millis(now_ms), &submission(), Work::New, false).err()
+        });
+        let delays = Vec::from_iter(refusals.map(|shut| shut.retry_after(&mut rand::rng())));
+        let longest = |delays: &[Duration]| delays.iter().max().unwrap().as_millis();
+        assert!((1_000..1_500).contains(&longest(&delays[..2_000])));
+        assert!((15_000..16_000).contains(&longest(&delays)));
+    }
+
+    #[test]
+    fn sides_of_others_trades_do_not_use_up_a_members_own_pace() {
         let (mut door, mut admitted) = (Door::default(), [0, 0]);
         door.set_own_pace(Duration::ZERO, Some(100));
         for now_ms in (0..10_000).step_by(3) {
             let kind = now_ms as usize % 2;
             let (now, work) = (Duration::from_millis(now_ms), [Work::New, Work::Preparing][kind]);
-            admitted[kind] += u32::from(door.admit(now, &submission, work, false).is_ok());
+            admitted[kind] += u32::from(door.admit(now, &submission(), work, false).is_ok());
         }
         assert!(admitted.iter().all(|count| (250..800).contains(count)), "{admitted:?}");
     }

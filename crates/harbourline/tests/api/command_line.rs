@@ -77,6 +77,12 @@ async fn a_back_office_sees_what_an_instruction_waits_for_and_cancels_it() {
     assert_shows(&run("updates --as bank-b", &[]), "bank-a has instructed t1 of registrar");
     assert_shows(&run(&format!("instructions show {id} --as bank-b"), &[]), "transfer 50 EUR");
 
+    let show = |more| {
+        success(&mut command(&test, &format!("instructions show {id} {more}--as bank-a"), &[]))
+    };
+    let later = show(String::new())["offset"].as_u64().unwrap() + 2_000_000;
+    assert!(show(format!("--min-offset {later} "))["offset"].as_u64().unwrap() >= later);
+
     let cancel = format!("instructions cancel {id} --as");
     let not_its_own = failure(&mut command(&test, &format!("{cancel} bank-b"), &[]));
     assert_eq!(not_its_own.0, "UNKNOWN_INSTRUCTION");
