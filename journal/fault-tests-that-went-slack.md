@@ -59,7 +59,7 @@ check dropped. The counts are from `harbourline simulate --seeds 667 --json`, at
 | Three members in four sent through a relay, in every seed | **No.** Relaying is off by default, and the way that is on had kept a quarter of its links. The gate's seeds all send straight again, and relaying has 667 of its own |
 | A replica's calls now open with their purpose, and then its address | **No**, though the test was untouched. `a_member_is_not_heard_as_a_replica` still sent the old bytes, which even a replica would have been hung up on. Its control failed in the first run of the whole suite. It now sends the same bytes as member and as replica, and tries to open a relay's trunk too |
 | The thief of old keys waits for its stream to begin (`4b0d846`) | Yes. Reading its note now has one time limit in all, where each event had its own |
-| Back offices that hand an id in by several ways need not settle it, nor by one time | Yes. Only the seeds from 5,000,000,000 on have them, and every seed gained a check |
+| Back offices that hand an id in by several ways need not settle it, nor by one time | Yes. Only the seeds from 5,000,000,000 on have them |
 
 Three things had never been as strict as they looked.
 
@@ -81,3 +81,25 @@ with `NODE_SILENT`, the mediators having gone unheard. On all cores of the same 
 to elect a leader, and no trade got through before the fault ended. No guarantee broke. Overload stretches elections by design, but
 the logs do not show that this was the cause. At a load of 20 to 70 its trace stopped commits for 0.42 to 0.70 s in six runs, and for 0.39 to 0.48 s
 at `4c51ed4`. The test is unchanged, and nothing was mended.
+
+## A third review, by somebody who wrote none of it
+
+It read the second review's own changes, and those that came after. Two replacements proved less than what they replaced.
+
+| Change | Was the old test wrong? | As strict? |
+| --- | --- | --- |
+| The altered contract waits for every account (`a714bff`) | Yes. A process is only said to know what it has compared since it started | Stricter |
+| It puts the row back by hand, where it had restored a backup (before `f0ebc44`) | Only in part. Not every backup can cure it, but the failure showed [a real limit](reconciling-from-the-disk.md#what-the-tests-found), which was written down and not mended | **No.** Nothing tested the remedy that operators are given. `a_backup_from_before_a_contract_was_altered_clears_the_alarm` now does |
+| The race of a trade and an attempt became two tests (`3699cf7`) | It was out of date: an honest node no longer sends a trade under an id that its party has claimed | **No.** Neither has both undecided in the log at once, or looks at both sides. `of_a_trade_and_an_attempt_in_flight_together_only_an_attempt_that_is_first_settles` does, with a hostile coordinator. The nodes passed it unchanged |
+| Cancelling what has expired is no longer `TOO_LATE` (`3699cf7`) | Yes. That was promised only if a trade got there first | Yes. It also demands that the state stays expired, and `cancelled_after_the_request.txt` still demands `TOO_LATE` |
+| Back offices that hand an id in by several ways (`3699cf7`) | Nothing was replaced | Yes, the older seeds draw and demand what they did. But the second review was wrong that every seed gained a check: only those ids are watched for being over, and they are not held to a settle-by time |
+| The API's tests grant a mandate again (`988593d`) | Yes. Both codes invite a retry | Yes, in what they assert. Some of them do kill or pause nodes, but none grants after that. They no longer notice an election during their set-up |
+| Relaying has seeds of its own (`5525534`) | Yes, it had thinned out the default | Stricter |
+| A member forges a replica's calls as they now are (`b98c789`) | Yes. Its bytes were no replica's any more | Stricter |
+| The thief waits for its stream (`4b0d846`) | Yes. A stream that starts at the head need not have an earlier note | Stricter |
+| The browser's driver is started again (`a3e3476`) | It failed before it reached the product | Yes |
+
+The other changes to fault tests since `4c51ed4` are renames, shared helpers with the same limits, and new tests.
+
+**Two failures are still only recorded**: the floods on 2 busy cores, and the slow election of five sequencers (`f5a3217`).
+Neither test was loosened, and neither cause was mended. That they passed on a quieter machine does not explain them.

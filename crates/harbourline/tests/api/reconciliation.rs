@@ -1,8 +1,9 @@
 //! A contract that is altered on one node's disk raises the alarm, there and at its peer.
 
+use std::fs;
 use std::num::NonZero;
 
-use cluster::Consortium;
+use cluster::{Consortium, NodeFile, RoleConfig};
 use ledger::Comparison;
 use store::{RocksStore, Store};
 
@@ -97,6 +98,53 @@ async fn a_contract_altered_on_one_disk_raises_an_alarm_that_names_the_instrumen
 
     let restored = alter_a_contract(&test, 101, 100).await;
     for (of, node) in [("bank-b", "custodian"), ("registrar", "registrar")] {
+        assert!(differing(compared(&test, of, restored).await).is_empty());
+        assert!(!is_alarmed(&test, node).await);
+    }
+}
+
+/// A later full backup copies the altered row, so the chain from before it is set aside, as a
+/// bucket's old versions would keep it.
+#[tokio::test]
+async fn a_backup_from_before_a_contract_was_altered_clears_the_alarm() {
+    let [reconcile_interval_ms, backup_interval_ms] =
+        [300, 100].map(|it| NonZero::new(it).unwrap());
+    let consortium = Consortium { reconcile_interval_ms, backup_interval_ms, ..consortium(3) };
+    let test = TestCluster::start_with(&consortium).await;
+    let cluster = test.cluster();
+    fund(cluster, "bank-b", "EUR", 50).await;
+    fund(cluster, "pension-fund", "XS0001", 60).await;
+    trust(cluster, "bank-b", "registrar", &["XS0001"]).await;
+    let bonds = issue("registrar", "bank-b", "XS0001", 300_000, 3_000);
+    let issued = commit(cluster, trade("registrar", "bonds", vec![bonds])).await.offset;
+    eventually("a backup has the bonds", async || {
+        let health = shell::health::probe(&cluster.node("custodian").unwrap().health).await;
+        health.ok().filter(|it| it.backed_up >= issued.0)
+    })
+    .await;
+
+    let role = NodeFile::load(&cluster.node_file("custodian")).unwrap().role;
+    let RoleConfig::Participant(config) = role else { panic!("it is a participant") };
+    let chain = cluster.objects_dir().join(format!("backups/{}/replica-0", config.member));
+    let [sound, later] = ["sound", "later"].map(|name| test.dir().join(name));
+    test.nodes.stop("custodian").await.unwrap();
+    fs::rename(&chain, &sound).unwrap();
+    fs::create_dir(&chain).unwrap();
+    let altered = alter_a_contract(&test, 100, 101).await;
+    let both = [("bank-b", "custodian"), ("registrar", "registrar")];
+    for (of, node) in both {
+        assert_eq!(differing(compared(&test, of, altered).await), ["bank-b XS0001"]);
+        assert!(is_alarmed(&test, node).await);
+    }
+
+    test.nodes.stop("custodian").await.unwrap();
+    fs::rename(&chain, later).unwrap();
+    fs::rename(sound, chain).unwrap();
+    fs::rename(cluster.data_dir("custodian"), test.dir().join("aside")).unwrap();
+    test.bring_up("custodian").await;
+    assert!(test.log("custodian").contains("restored a backup"));
+    let restored = test.client("bank-b").await.offset().await.unwrap();
+    for (of, node) in both {
         assert!(differing(compared(&test, of, restored).await).is_empty());
         assert!(!is_alarmed(&test, node).await);
     }

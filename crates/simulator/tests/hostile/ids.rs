@@ -8,7 +8,7 @@ use std::time::Duration;
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
 use harbourline_simulator::stage::{Stage, keys, member, trade};
-use ledger::{Code, InstructionState, Outcome, Problem, TradeState};
+use ledger::{Amount, Code, InstructionState, Outcome, Problem, TradeState};
 use participant::{Participant, Sweep};
 use store::{MemoryStore, Store};
 use stream::{Batch, MemberId, Position};
@@ -118,6 +118,41 @@ fn a_hostile_coordinator_with_mandates_cannot_follow_an_attempt_with_a_trade() {
     assert_eq!(scene.stage.balance("a", "EUR", "mint"), 100);
     scene.attack(Attack::AsItIs, "mallory/t2", payment);
     assert_eq!(scene.stage.balance("a", "EUR", "mint"), 90);
+}
+
+/// Both are in the log before either is decided, so neither outcome can stop the other.
+#[test]
+fn of_a_trade_and_an_attempt_in_flight_together_only_an_attempt_that_is_first_settles() {
+    for is_trade_first in [true, false] {
+        let mut scene = Scene::where_a_trusts_mallory();
+        scene.stage.trust("b", "mallory", Amount::MAX);
+        for side in ["a", "b"] {
+            scene.stage.instruct_within(Some(HOUR), side, trade("mallory/t1", PAYMENT)).unwrap();
+        }
+        let released = contributions(&scene, "mallory/t1~1");
+        assert_eq!(released.len(), 2);
+        scene.stage.pause("mediator");
+        if is_trade_first {
+            scene.attack(Attack::AsItIs, "mallory/t1", PAYMENT);
+        }
+        assemble(&mut scene, "mallory/t1~1", &released);
+        if !is_trade_first {
+            scene.attack(Attack::AsItIs, "mallory/t1", PAYMENT);
+        }
+        scene.stage.wake("mediator");
+
+        let (balance, state) = match is_trade_first {
+            true => (100, InstructionState::Failed(Code::IdConflict)),
+            false => (90, InstructionState::Settled),
+        };
+        assert_eq!(scene.stage.balance("a", "EUR", "mint"), balance);
+        for side in ["a", "b"] {
+            assert_eq!(scene.stage.instruction(side, "mallory/t1").unwrap().state, state);
+        }
+        // So it was not for want of a mandate that the trade moved nothing.
+        scene.attack(Attack::AsItIs, "mallory/t2", PAYMENT);
+        assert_eq!(scene.stage.balance("a", "EUR", "mint"), balance - 10);
+    }
 }
 
 fn shown(stage: &Stage, party: &str) -> Result<InstructionState, Code> {
