@@ -80,9 +80,13 @@ class Deals:
         reply, error = self.api.call(node, party, method, **fields)
         if method == "CancelInstruction":
             self.record.add("cancel", key=deal["key"], party=party, node=node, began=began, error=error)
-        return self.note(reply, node, party, closing)["state"] if reply else error
+        if error == "UNKNOWN_INSTRUCTION":
+            self.record.add(
+                "unknown_instruction", key=deal["key"], party=party, node=node, at_least=fields["min_offset"]
+            )
+        return self.note(reply, node, party, closing, method == "CancelInstruction")["state"] if reply else error
 
-    def note(self, status, node, asked_for, closing=False):
+    def note(self, status, node, asked_for, closing=False, cancelled=False):
         pb, api = self.api.pb, self.api
         attempts = [(a.trade_id, api.status_name(a.status), a.requested_at, a.offset) for a in status.attempts]
         obstacles = [(pb.Obstacle.Kind.Name(o.kind)[5:], o.party, o.instrument) for o in status.waiting_for]
@@ -95,6 +99,7 @@ class Deals:
             "instruction", key=key, party=asked_for, of=status.party, node=node,
             offset=status.offset, state=pb.InstructionStatus.State.Name(status.state)[6:], legs=api.legs(status.legs),
             attempts=attempts, waiting_for=obstacles, code=status.problem.code, closing=closing,
+            expires_at=status.expires_at, settle_by=status.settle_by, cancelled=cancelled,
         )  # fmt: skip
 
     # ---- Plots
@@ -228,6 +233,19 @@ class Deals:
         }  # fmt: skip
         while not self.trading.stopping.wait(rng.uniform(0, 0.3)):
             rng.choices(list(mix), mix.values())[0](rng)
+
+    def lapse_on(self, rng):
+        """One side is too late, in either form. Another may cancel what has expired. Then everybody gives it again."""
+        while not self.trading.stopping.wait(rng.uniform(0, 0.3)):
+            legs, when = self.trading.random_legs(rng), {rng.choice(["settle_by", "expires_at"]): in_seconds(0.5)}
+            deal, party = self.declare(rng, "lapsed and given again", legs), legs[0].receiver
+            together(*self.everybody(rng, deal, lambda when=when: when, but=legs[0].sender))
+            time.sleep(0.7)
+            self.ask(rng, deal, party)
+            self.ask(rng, deal, party, rng.choice(["GetInstruction", "CancelInstruction"]))
+            together(*self.everybody(rng, deal, self.when(rng, 5), again=True))
+            time.sleep(0.2)
+            self.ask(rng, deal, party)
 
     def watch_on(self, rng):
         while not self.trading.stopping.wait(0.05):

@@ -38,6 +38,10 @@ def _settled(seen):
     return seen["state"] == "SETTLED" and seen["legs"]
 
 
+def _lapsed_and_settled(f):
+    return lambda seen: seen["state"] == "EXPIRED" and seen["expires_at"] and f.books.settled(seen["key"])
+
+
 WIDE_FORGERIES = {
     "I1": settles_twice,
     "I2": cancelled_though_settled,
@@ -46,6 +50,10 @@ WIDE_FORGERIES = {
     "I5": forgotten,
     "I6": lambda f: f.set(f.first("instruction", _settled), state="PENDING"),
     "I7": lambda f: f.set(a := f.first("allegement", lambda a: a["legs"]), legs=[*a["legs"], FOREIGN_LEG]),
+    "I3 timed": lambda f: f.set(f.first("instruction", _lapsed_and_settled(f)), settle_by=1),
+    "I8": lambda f: f.set(
+        f.first("instruction", lambda s: s["expires_at"] and s["key"] in f.books.commits), settle_by=1
+    ),
     "V1": lambda f: f.set(r := f.first("receipt"), legs=[*r["legs"], FOREIGN_LEG]),
     "V2": lambda f: f.set(f.first("verified", lambda v: v["change"] and v["exit"]), exit=0),
     "V3": lambda f: f.set(c := f.first("compared", lambda c: c["rows"]), rows=[[*c["rows"][0][:3], False]]),
@@ -54,6 +62,7 @@ WIDE_FORGERIES = {
     "J1": lambda f: f.set(f.first("problem", lambda p: p.get("http")), http=418),
     "J2": lambda f: f.set(p := f.first("newest", lambda p: len(p["updates"]) > 9), updates=p["updates"][::2]),
     "A5": lambda f: f.set(f.probe("provider", "UNAUTHENTICATED"), got="OK"),
+    "A6": lambda f: f.set(f.probe("outstay", "UNAUTHENTICATED"), got="OK"),
     "M1": lambda f: f.set(f.first("page"), private=["party-anna"]),
     "M2": lambda f: f.set(f.first("halt", lambda h: h["episode"] == "both mediators killed"), health={}),
 }

@@ -31,18 +31,38 @@ def _given(books):
     return given
 
 
-def _overtaken(books):
-    """The (deal, party) whose timed instruction may fail though the id commits, because a trade took the id first.
+def _time(call):
+    return max(call["when"].values())
 
-    That does not cover a side whose own instruction, without a settle-by time, was taken.
-    """
-    return {
-        (key, party)
-        for (key, party), calls in _given(books).items()
-        if [update["key"] for update in books.trades_of.get(key, ())] == [key]
-        and any("settle_by" in call["when"] for call in calls)
-        and not any(c["method"] == "Instruct" and "expires_at" in c["when"] and not c["error"] for c in calls)
-    }
+
+def _claims(books):
+    """For each (deal, party), the statuses which showed that it had given a settle-by time, or cancelled."""
+    claims = defaultdict(list)
+    for seen in books.events["instruction"]:
+        if seen["settle_by"] or seen["cancelled"] or seen["state"] == "CANCELLED":
+            claims[seen["key"], seen["party"]].append(seen)
+    return claims
+
+
+def _given_again(books):
+    """The one exception to finality: it had no settle-by time, lapsed, was not cancelled, and came again with a later time."""
+    claims, latest = _claims(books), Counter()
+    for call in books.events["deal_call"]:
+        latest[call["key"]] = max(latest[call["key"]], _time(call))
+
+    def excepted(seen):
+        claimed = any(claim["offset"] <= seen["offset"] for claim in claims[seen["key"], seen["party"]])
+        return seen["state"] == "EXPIRED" and 0 < seen["expires_at"] < latest[seen["key"]] and not claimed
+
+    return excepted
+
+
+def _changed_nothing(call, cancels):
+    """CANCELLED can also end a call that had been taken, but only one that was open when its own party cancelled."""
+    if call["error"] != "CANCELLED":
+        return call["error"] == "ID_CONFLICT"
+    done = any(not cancel["error"] and cancel["at"] < call["began"] for cancel in cancels)
+    return done or not any(cancel["began"] < call["at"] for cancel in cancels)
 
 
 @promise(
@@ -80,20 +100,21 @@ def cancelling(books):
     "I3", "Settled, failed, cancelled and expired are final, and so is the outcome that a caller was given", wide=True
 )
 def final_states(books):
-    first, overtaken = {}, _overtaken(books)
+    first, given_again = {}, _given_again(books)
     for seen in sorted(books.events["instruction"], key=lambda seen: seen["offset"]):
         own = seen["key"], seen["party"]
         if own in first and seen["offset"] > first[own]["offset"]:
             yield seen["state"] == first[own]["state"], (seen, "after", first[own])
-        if seen["state"] in FINAL_STATES:
+        if given_again(seen):
+            settled = books.settled(seen["key"])
+            yield not settled or settled["requested_at"] > seen["offset"], (seen, "but", settled)
+        elif seen["state"] in FINAL_STATES:
             first.setdefault(own, seen)
             held = bool(books.settled(seen["key"])) == (seen["state"] == "SETTLED")
-            held |= seen["state"] == "FAILED" and own in overtaken
             yield held, (seen, "but the trades are", books.trades_of.get(seen["key"]))
     for call in books.events["deal_call"]:
         if call["status"] in ("COMMITTED", "ABORTED"):
             held = bool(books.settled(call["key"])) == (call["status"] == "COMMITTED")
-            held |= call["status"] == "ABORTED" and (call["key"], call["party"]) in overtaken
             yield held, (call, "but the trades are", books.trades_of.get(call["key"]))
 
 
@@ -101,7 +122,9 @@ def final_states(books):
     "I4", "Nothing settles after the earliest settle-by time, or without every side and the coordinator", wide=True
 )
 def in_time(books):
-    given = _given(books)
+    given, cancels = _given(books), defaultdict(list)
+    for cancel in books.events["cancel"]:
+        cancels[cancel["key"], cancel["party"]].append(cancel)
     for key, deal in books.deals.items():
         for update in books.trades_of.get(key, ()):
             if deal["plot"] == "mandates too" and "~" not in update["key"]:
@@ -113,7 +136,7 @@ def in_time(books):
                 calls = [
                     c
                     for c in given[key, party]
-                    if c["method"] == method and c["error"] not in ("ID_CONFLICT", "CANCELLED")
+                    if c["method"] == method and not _changed_nothing(c, cancels[key, party])
                 ]
                 latest = max((call["when"].get(form, 0) for call in calls), default=0)
                 yield (
@@ -139,12 +162,10 @@ def seen_through(books):
 
 @promise("I6", "An instruction's state and attempts reflect the offset that comes with them", wide=True)
 def state_reflects_offset(books):
-    overtaken = _overtaken(books)
     for seen in books.events["instruction"]:
         key, offset = seen["key"], seen["offset"]
         settled = books.settled(key)
-        failed = seen["state"] == "FAILED" and (key, seen["party"]) in overtaken
-        if seen["state"] == "SETTLED" or (seen["legs"] and settled and not failed):
+        if seen["state"] == "SETTLED" or (seen["legs"] and settled):
             yield (seen["state"] == "SETTLED") == bool(settled and settled["offset"] <= offset), (seen, "but", settled)
         for trade_id, status, requested_at, decided_at in seen["attempts"]:
             update = next(iter(books.shown.get(f"{key.split('/')[0]}/{trade_id}", {}).values()), None)
@@ -173,3 +194,22 @@ def alleged_in_private(books):
         for kind, who, instrument in seen["waiting_for"]:
             held &= (who in ("", party) and instrument in sends) if kind == "FUNDS" else not instrument
         yield held, (seen, "of", legs)
+
+
+@promise("I8", "A party that gives a settle-by time, or cancels, has claimed the id for ever", wide=True)
+def claimed(books):
+    claims = _claims(books)
+    for (key, _), (claim, *_) in claims.items():
+        yield key not in books.commits, (key, "committed under the id itself, in spite of", claim)
+    for call in books.events["deal_call"]:
+        key = call["key"]
+        if "settle_by" in call["when"]:
+            if call["method"] == "Instruct" and call["status"] == "PENDING":
+                yield key not in books.commits, (key, "committed under the id itself, in spite of", call)
+        elif call["method"] != "Submit":
+            if any(c["node"] == call["node"] and c["at"] < call["began"] for c in claims.get((key, call["party"]), ())):
+                retried = call["status"] == "ABORTED" and key in books.shown
+                yield call["error"] or retried or call["status"] == "REFUSED", ("taken after the claim:", call)
+    for asked in books.events["unknown_instruction"]:
+        known = any(claim["offset"] <= asked["at_least"] for claim in claims.get((asked["key"], asked["party"]), ()))
+        yield not known, ("a claim was forgotten:", asked)

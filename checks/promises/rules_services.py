@@ -62,6 +62,9 @@ def one_registry(books):
     for read in reads:
         held = editions.setdefault(read["edition"], (read["keys"], read["ms"])) == (read["keys"], read["ms"])
         yield held and read["ms"] * 1000 in [books.timeout_at(read["offset"] + n) for n in (0, 1)], (read,)
+    asked = {change["words"][1] for change in books.events["governed"]} | {"2000ms"}
+    for begins, ms in (era for entry in books.events["eras"] for era in entry["eras"][1:]):
+        yield f"{ms}ms" in asked, ("nobody asked for the timeout of", ms, "ms from", begins)
     for change in (change for change in books.events["governed"] if change["offset"]):
         verb, what, *_ = change["words"]
         earlier = [read for read in reads if read["offset"] <= change["after"]]
@@ -123,6 +126,15 @@ def provider_tokens(books):
     for probe in books.events["probe"]:
         if probe["group"] == "provider" and probe["got"] not in (*NODE_AWAY, "UNAVAILABLE"):
             yield probe["got"] in probe["expected"], (probe["name"], "got", probe["got"], "not", probe["expected"])
+
+
+@promise("A6", "A stream, or a call that waits for an offset, fails once its token has expired", wide=True)
+def outstaying(books):
+    probes = [probe for probe in books.events["probe"] if probe["group"] == "outstay"]
+    for probe in probes:
+        yield probe["got"] != "OK", ("a", probe["name"], "was served 2 s after its token had expired:", probe)
+    ended = {probe["name"] for probe in probes if probe["got"] == "UNAUTHENTICATED"}
+    yield ended == {"stream", "wait"}, ("only these were ever ended by their token:", ended)
 
 
 @promise("M1", "The health port names no party, instrument, trade or memo, and BOOKS_DIFFER is never raised", wide=True)

@@ -5,6 +5,7 @@ import hmac
 import json
 import time
 
+import grpc
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from probes import NEIGHBOUR, NODE, OWN
@@ -79,3 +80,27 @@ class Provider:
     def intrude_on(self, rng):
         while not self.trading.stopping.wait(0.1):
             self.probe(rng)
+
+    def _follow_past(self, token, offset):
+        try:
+            stream = self.api.open(NODE, OWN, "FollowUpdates", 8, token, party=OWN, after=self.api.highest)
+            for batch in stream:
+                if batch.offset >= offset:
+                    stream.cancel()
+                    return "OK"
+        except grpc.RpcError as error:
+            return self.api.failed(NODE, "FollowUpdates", error, OWN, 2**63)
+        return "grpc:UNAVAILABLE"
+
+    def outstay_on(self, rng):
+        """Follows a stream, or waits for an offset, until 2 s after the token has expired."""
+        while not self.trading.stopping.wait(0.1):
+            expiry = int(time.time()) + 2
+            token = rng.choice([self.token(exp=expiry), self.api.token(NODE, [OWN], exp=expiry)])
+            name, late = rng.choice(["stream", "wait"]), (expiry + 2) * 10**6
+            if name == "stream":
+                got = self._follow_past(token, late)
+            else:
+                at = self.api.pb.ReadAt(at_least=late)
+                got = self.api.call(NODE, OWN, "GetBalances", 8, token, party=OWN, at=at)[1] or "OK"
+            self.api.record.add("probe", group="outstay", name=name, expected=["UNAUTHENTICATED"], got=got)
