@@ -6,7 +6,7 @@ A *deal* is one id of one coordinator. Its trades are the one with that id, and 
 import time
 
 from trading import canary, together
-from world import FINAL_STATES, ISSUER, NEVER, PARTIES, TRADERS, nodes_of
+from world import FINAL_STATES, ISSUER, MUCH_LATER_S, NEVER, PARTIES, TRADERS, nodes_of
 
 LONG_S, CLOSING_S = 3600, 90  # The second is this check's own: three times the longest pause between attempts.
 FORTUNE = 1_000_000  # More than anybody has, until it is issued for the purpose.
@@ -235,7 +235,8 @@ class Deals:
             rng.choices(list(mix), mix.values())[0](rng)
 
     def lapse_on(self, rng):
-        """One side is too late, in either form. Another may cancel what has expired. Then everybody gives it again."""
+        """One side is too late, in either form. Another may cancel what has expired. Then everybody gives it again, twice."""
+        earlier = []
         while not self.trading.stopping.wait(rng.uniform(0, 0.3)):
             legs, when = self.trading.random_legs(rng), {rng.choice(["settle_by", "expires_at"]): in_seconds(0.5)}
             deal, party = self.declare(rng, "lapsed and given again", legs), legs[0].receiver
@@ -246,6 +247,12 @@ class Deals:
             together(*self.everybody(rng, deal, self.when(rng, 5), again=True))
             time.sleep(0.2)
             self.ask(rng, deal, party)
+            earlier.append((deal, party))
+            if time.time() > earlier[0][0]["at"] + MUCH_LATER_S:
+                deal, party = earlier.pop(0)
+                together(*self.everybody(rng, deal, lambda: {"expires_at": in_seconds(5)}, again=True))
+                time.sleep(0.2)
+                self.ask(rng, deal, party)
 
     def watch_on(self, rng):
         while not self.trading.stopping.wait(0.05):

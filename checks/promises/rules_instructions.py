@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 
 from promises import promise
-from world import FINAL_STATES
+from world import FINAL_STATES, MUCH_LATER_S
 
 MOST_ATTEMPTS = 100
 LAST_WORDS = ("", "INSTRUCTION_MISMATCH", "LOT_LABEL_TAKEN")  # No attempt follows a commit, or one of these.
@@ -213,3 +213,21 @@ def claimed(books):
     for asked in books.events["unknown_instruction"]:
         known = any(claim["offset"] <= asked["at_least"] for claim in claims.get((asked["key"], asked["party"]), ()))
         yield not known, ("a claim was forgotten:", asked)
+
+
+@promise("I9", "An instruction without a settle-by time that has lapsed unused can be given again", wide=True)
+def given_again(books):
+    """A fault can fail any one call, so this asks only that some are taken, both at once and much later."""
+    lapsed, claims, given, answers = {}, _claims(books), _given(books), defaultdict(Counter)
+    for seen in books.events["instruction"]:
+        if seen["state"] == "EXPIRED" and seen["expires_at"] and (seen["key"], seen["party"]) not in claims:
+            lapsed.setdefault((seen["key"], seen["party"]), seen["at"])
+    for own, since in lapsed.items():
+        for call in given[own]:
+            if call["method"] == "Instruct" and "expires_at" in call["when"] and call["began"] > since:
+                waited = call["began"] - since
+                when = "at once" if waited < 1 else "much later" if waited > MUCH_LATER_S / 2 else None
+                answers[when][call["status"] or call["error"]] += 1
+    for when in ("at once", "much later"):
+        if sum(answers[when].values()) >= 3:
+            yield answers[when]["PENDING"] or answers[when]["COMMITTED"], ("given again", when, dict(answers[when]))

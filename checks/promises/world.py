@@ -4,6 +4,7 @@ from collections import namedtuple
 
 DECISION_TIMEOUT_US = 2_000_000
 LATE_MANDATE_S = 12  # docs/api.md: "about ten seconds"
+MUCH_LATER_S = 20  # When a lapsed instruction is given again for the second time.
 STANDING_LIMIT = 10**9
 
 HOSTED = {
