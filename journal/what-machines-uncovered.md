@@ -1,7 +1,7 @@
 # What separate machines uncovered
 
-[The first runs](many-machines.md) left four defects and a p99 of 75.6 ms. This is what lay behind them. Every run is listed in
-[docs/performance-machines.md](../docs/performance-machines.md), with its commit and its machines. Each was made once, on machines
+[The first runs](many-machines.md) left four defects and a p99 of 75.6 ms. This is what lay behind them. Every run is listed
+[below](#every-run), with its commit and its machines. Each was made once, on machines
 whose speed varies by a factor of two, also from one minute to the next.
 
 ## Slow to return after a power loss
@@ -69,3 +69,40 @@ slow start after idling. That is one pair of runs, so it is a hint and no more.
 **Not built.** A follower could count an entry committed once it and the leader have both synced it, which saves a hop in each round. That changes what the restart
 rule has to show, and there was no time to model it. The larger gain would be for members to send through their own site's replica, so that the leader gets
 two streams in place of a packet for every vote. With 1,000 participants that is no longer optional: their reports and statuses alone are about 17,000 messages a second at the leader.
+
+[The next entry](sparing-the-leader.md) builds both.
+
+## Every run
+
+| layout | sequencers | mediators | participants | object servers | driver | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 21 | 3 × 8 cores | 2 × 2 | 12 × 4 | 3 × 2 | 1 × 8 | 90 |
+| 18 | 3 × 8 | 2 × 2 | 6 × 8 | 6 × 2 | 1 × 8 | 96 |
+| 51 | 3 × 8 | 2 × 2 | 6 × 8 and 33 × 2 | 6 × 2 | 1 × 8 | 162 |
+| 165 | 3 × 8 | 2 × 2 | 6 × 8 and 147 × 2 | 6 × 2 | 1 × 8 | 390 |
+
+The sites of layout 21 were set to be 2 ms apart, which added nothing that could be measured. The others had no delay set.
+"Tuned" means `net.ipv4.tcp_congestion_control=cubic` and `net.ipv4.tcp_slow_start_after_idle=0`. The machines' default is BBR.
+
+| run | commit | layout | trades/s, seconds | what else | p50 | p99 | p99.9 | CPU a trade |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | about `016ba0f` | 21 | 4,000, 60 | | 29.4 ms | 78.6 ms | 454 ms | 2.66 ms |
+| 2 | the same | 21 | 4,000, 60 | CUBIC; the leader's machine was probably slow | 48.5 | 88.1 | 125 | 2.38 |
+| 3 | `e31ef9a` | 21 | 4,000, 60 | no readers on the leader, whose machine was slow; stalled by our own tracer | 55.5 | 1,577 | 2,424 | 2.43 |
+| 4 | `e31ef9a` | 21 | 4,000, 60 | the lead moved to a faster machine, as in runs 5 to 8 | 28.6 | 51.8 | 69 | 2.74 |
+| 5 | `e31ef9a` | 21 | 12,000, 40 | the cash issuer's core thread was 94% busy | 67.3 | 701 | 744 | 1.62 |
+| 6 | `51c039d`, patched | 21 | 4,000, 100 | entries 0 to 5 ms apart, in turn | 25.9 | 46.5 | 101 | 2.69 |
+| 7 | the same | 21 | 4,000, 100 | entries 2 ms apart; sites 20 ms apart; two faults | 161 | ∞ | ∞ | 2.49 |
+| 8 | the same | 21 | 4,000, 420 | entries 2 ms apart; 25 faults | 37.3 | 6,054 | 9,232 | 3.20 |
+| 9 | as `dfb9d9c` | 165 | 4,000, 60 | | 43.2 | 85.2 | 202 | 3.38 |
+| 10 | as `dfb9d9c` | 165 | 4,000, 60 | 1,000 participants | 320 | 9,734 | ∞ | 4.80 |
+| 11 | as `dfb9d9c`, with the fix of `1062951` | 51 | 12,000, 40 | no readers on the leader | 81.1 | 504 | 1,044 | 1.80 |
+| 12 | `1062951` | 51 | 12,000, 40 | | 85.2 | 290 | 375 | 1.71 |
+| 13 | `1062951` | 165 | 4,000, 40 | 1,000 participants; no readers on the leader | 92.9 | 1,138 | 2,478 | 4.66 |
+| 14 | `1062951` | 51 | 12,000, 40 | tuned; the trace of run 12 | 85.6 | 219 | 275 | 1.68 |
+| 15 | `1062951` | 165 | 20,000, 40 | tuned; goodput was 4,920/s | 7,813 | ∞ | ∞ | 1.62 |
+| 16 | `1062951` | 51 | | did not start: an object server did not answer, and its log was not kept | | | | |
+| 17 | `1062951` | 18 | 12,000, 40 | tuned; the trace of run 12 | 69.8 | 227 | 342 | 1.58 |
+| 18 | `1062951` | 51 | 4,000, 40 | tuned; a follower not heard for 6 s. Before that, each second's p99 was 47-145 ms | 40.5 | 171 | 494 | 2.92 |
+
+The patch of runs 6 to 8 let a file set the least gap between entries. Earlier runs are in [the entry before](many-machines.md).
