@@ -68,3 +68,6 @@ to 1.25. That may be the receipts or the machine; we did not separate them.
 
 In the ten-minute run, the worst second of most half-minutes has a p99 of 190 to 490 ms. But eight of twenty have a stall, in which doors shut, and those who
 are turned away wait seconds. We suspect compactions and full backups, which grow with the stores, and did not prove it.
+
+The gain is not dependable. At `0e8ec17`, ten minutes at 10,000/s on another machine were good for three minutes and then stalled again and again, for a p99 of 5.9 s.
+Ten minutes at 10,500/s, on a disturbed one, did worse. The next step is to profile a stall in an aged store, which none of our short runs can show.
