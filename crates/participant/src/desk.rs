@@ -26,7 +26,7 @@ use serde::Serialize;
 use store::{Read, StoreError};
 use stream::{MAX_SUBMISSION_BYTES, ONCE_WINDOW, OnceTag, Submission};
 
-pub use self::cancel::Cancelling;
+pub(crate) use self::cancel::Cancelling;
 pub use self::errand::{Errand, Progress};
 pub(crate) use self::follow_up::Next;
 pub use self::holdings::{Cursor, Holdings, Page};

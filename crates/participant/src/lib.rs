@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | [`Participant`] | reads the node's stream: confirms, votes, applies. The only writer | none but its store |
 //! | [`Desk`] | answers clients, and turns their calls into submissions. Changes nothing | none but a snapshot |
+//! | [`PendingCommand`] | takes a call that waits for the log to its answer | none but its [`Node`] |
 //! | [`Sweep`] | finds history that is past its time, for the core to remove | none but a snapshot |
 //! | [`Reconciler`] | compares the node's contracts with those of the other nodes that store them | none but a snapshot |
 //! | [`run`] | the shell: sockets, threads, tokens, waiting | all of it |
@@ -11,6 +12,7 @@
 //! A client's call never touches the state. It goes out to the log, and counts when it comes back.
 
 mod attempts;
+mod commands;
 mod context;
 mod core;
 mod desk;
@@ -25,10 +27,10 @@ mod state;
 mod sweep;
 mod table;
 
+pub use commands::{Cancellation, Command, HandIn, HandedIn, Node, PendingCommand, Poll, Step};
 pub use context::Context;
 pub use desk::{
-    Cancelling, Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, Page,
-    Progress,
+    Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, Page, Progress,
 };
 pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use envelope::Seed;
 use ledger::TradeKey;
-use participant::Topic;
+use participant::{HandIn, Topic};
 use workload::check::{self, Answer, Findings, Read, Record, Stream};
 use workload::trace::{PartyId, Trade, TradeIndex};
 
@@ -24,7 +24,7 @@ use self::orders::{Call, Order};
 use crate::dice::millis;
 use crate::environment::{Checked, Environment, require};
 use crate::faults::WARM_UP;
-use crate::nodes::Nodes;
+use crate::nodes::{Nodes, calls};
 use crate::schedule::{self, ProcessId, State};
 use crate::tally::Group;
 use crate::witness::search_for_canaries;
@@ -93,6 +93,8 @@ pub struct Clients {
     by_key: BTreeMap<TradeKey, TradeIndex>,
     orders: Vec<Order>,
     calls: BTreeMap<CallId, Call>,
+    /// What is left of calls that have been answered.
+    remainders: Vec<calls::Call<HandIn>>,
     /// Each with the terms that it is about, unless it is about the id alone.
     answers: Vec<(Option<usize>, Answer)>,
     streams: Vec<Stream>,
@@ -139,6 +141,7 @@ impl Clients {
             by_key: BTreeMap::new(),
             orders: Vec::new(),
             calls: BTreeMap::new(),
+            remainders: Vec::new(),
             answers: Vec::new(),
             streams: parties.map(|party| Stream { party, batches: Vec::new() }).collect(),
             reads: Vec::new(),
@@ -166,6 +169,8 @@ impl Clients {
             Event::Look => {
                 Event::Look.after(env, LOOK_EVERY);
                 self.advance_calls(env, nodes, |_| true)?;
+                self.advance_remainders(env, nodes)?;
+                self.mandates.advance(env, nodes)?;
                 self.read_something(env, nodes)?;
             }
         }
@@ -187,7 +192,7 @@ impl Clients {
                     let deal = self.by_key.get(&key).copied();
                     self.advance_calls(env, nodes, |call| call.waits_for(process, deal))?;
                 }
-                Topic::Mandates(receipt) => self.mandates.came_back(receipt),
+                Topic::Mandates(_) => self.mandates.advance(env, nodes)?,
                 Topic::Updates(_) => {}
             }
         }

@@ -61,7 +61,7 @@ impl Environment<'_> {
     /// A process drops its connections and all that it had under way, as if it had just started.
     pub fn begin_again(&mut self, process: ProcessId) {
         self.hang_up_for(self.schedule.life(process));
-        self.schedule.start(process);
+        self.schedule.renew(process);
     }
 
     /// From `least` to three times that.

@@ -160,6 +160,11 @@ impl Schedule {
         (it.state, it.lives, it.started_at) = (State::Running, it.lives + 1, self.now);
     }
 
+    /// Drops all that was meant for the process so far. It keeps running, and so does its clock.
+    pub fn renew(&mut self, process: ProcessId) {
+        self.processes[process].lives += 1;
+    }
+
     pub fn stop(&mut self, process: ProcessId, state: State) {
         self.processes[process].state = state;
         self.processes[process].held.clear();

@@ -14,19 +14,20 @@ mod business;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use commit::codec::decode;
 use commit::{Announcement, Ballot, Keyring, Member, Message, Roster, Vote};
 use envelope::{Keychain, SecretKeys, Seed};
 use ledger::{Code, InstrumentKind, Party, Problem};
 use mediator::Mediator;
-use participant::{Desk, DeskError, Errand, Fault, Participant};
+use participant::{Command, Desk, DeskError, Fault, HandIn, Participant, PendingCommand, Poll};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use seal::{Change, Directory, Governor, Listing, Registry, Standing};
 use sequencer::Sequenced;
 use store::{MemoryStore, Store};
-use stream::{Batch, MemberId, ONCE_WINDOW, Position, Submission, Timestamp};
+use stream::{Batch, MemberId, ONCE_WINDOW, Position, Shut, Submission, Timestamp, Work};
 
 pub use self::business::{key, legs, party, trade};
 use crate::hostile::Hostile;
@@ -80,7 +81,7 @@ pub struct Stage {
     /// What members have sent that is still on its way.
     delayed: BTreeMap<MemberId, Vec<Submission>>,
     /// Calls that a node sees through, until it restarts.
-    errands: Vec<(MemberId, Errand)>,
+    calls: Vec<(MemberId, PendingCommand<HandIn>)>,
     /// Once it has taken over, it votes in place of `mallory`'s core.
     hostile: Option<Hostile>,
 }
@@ -118,7 +119,7 @@ impl Stage {
             mediator: Mediator::new(keys(MemberId::MEDIATOR), keys(MemberId::GOVERNANCE).public()),
             paused: Vec::new(),
             delayed: BTreeMap::new(),
-            errands: Vec::new(),
+            calls: Vec::new(),
             hostile: None,
         }
     }
@@ -248,7 +249,7 @@ impl Stage {
         let mut node = Node::open(member, self.keychain(member), disk);
         node.core.iter_mut().for_each(|core| core.on_head(self.now));
         self.nodes.insert(member, node);
-        self.errands.retain(|(owner, _)| *owner != member);
+        self.calls.retain(|(owner, _)| *owner != member);
     }
 
     pub fn halted(&self, name: &str) -> Option<&Fault> {
@@ -312,7 +313,7 @@ impl Stage {
                     self.read(name, self.now);
                 }
             }
-            self.advance_errands();
+            self.poll_calls();
             if self.now == before {
                 return;
             }
@@ -341,16 +342,52 @@ impl Stage {
         }
     }
 
-    fn advance_errands(&mut self) {
-        for (owner, mut errand) in std::mem::take(&mut self.errands) {
-            let progress = self.nodes[&owner].ask(|desk| desk.advance(&mut errand, &mut self.rng));
-            if let Ok(progress) = progress
-                && !progress.status.state.is_final()
-            {
-                progress.send.and_then(|submission| self.sequence(owner, submission));
-                self.errands.push((owner, errand));
+    fn poll_calls(&mut self) {
+        for (owner, mut call) in std::mem::take(&mut self.calls) {
+            if let Ok(Poll::Pending(_)) = self.poll(owner, &mut call) {
+                self.calls.push((owner, call));
             }
         }
+    }
+
+    /// The node's own clock stands still, so that no call runs out of patience.
+    fn poll<C: Command>(
+        &mut self,
+        member: MemberId,
+        command: &mut PendingCommand<C>,
+    ) -> Result<Poll<C::Answer>, Problem> {
+        let mut host = Host { node: &self.nodes[&member], sent: None };
+        let polled = command.poll(&mut host, Duration::ZERO, &mut self.rng);
+        host.sent.and_then(|submission| self.sequence(member, submission));
+        polled
+    }
+}
+
+/// A node as its commands see it. Nobody is silent or overloaded here.
+struct Host<'a> {
+    node: &'a Node,
+    sent: Option<Submission>,
+}
+
+impl participant::Node for Host<'_> {
+    fn ask<T>(
+        &mut self,
+        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+    ) -> Result<T, Problem> {
+        self.node.ask(question)
+    }
+
+    fn admit(&mut self, _: &Submission, _: Work) -> Result<(), Shut> {
+        Ok(())
+    }
+
+    fn hears(&mut self, _: &[MemberId]) -> Result<(), Shut> {
+        Ok(())
+    }
+
+    fn send(&mut self, submission: Submission) -> Result<(), Problem> {
+        self.sent = Some(submission);
+        Ok(())
     }
 }
 

@@ -33,6 +33,7 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         (Group::Calls, "coordinations"),
         (Group::Calls, "conflicting ids"),
         (Group::Calls, "turned away for a silent node"),
+        (Group::Calls, "left in doubt after a send"),
         (Group::Outcomes, "refused"),
         (Group::Outcomes, "TIMED_OUT"),
         (Group::Outcomes, "INSUFFICIENT_FUNDS"),

@@ -21,7 +21,7 @@ pub enum Cancelling {
 
 impl Desk<'_> {
     /// Call this at first, and whenever the trade has been touched, until it is done or fails.
-    pub fn cancel(&self, party: &Party, key: &TradeKey) -> Answer<Cancelling> {
+    pub(crate) fn cancel(&self, party: &Party, key: &TradeKey) -> Answer<Cancelling> {
         self.check_hosts(party)?;
         key.check_is_no_attempt()?;
         let dossier = self.dossier(&(party.clone(), key.clone()))?;

@@ -43,7 +43,7 @@ enum Task {
 
 pub struct Progress {
     pub status: TradeStatus,
-    /// For [`Errand::admit`], and then the sequencer. If that fails, tell [`Errand::was_not_sent`].
+    /// For admission control, and then the sequencer.
     pub send: Option<Submission>,
     /// The hosts of the sides that have yet to instruct. If one is silent, waiting is in vain.
     pub awaited: Vec<MemberId>,
@@ -52,21 +52,30 @@ pub struct Progress {
 }
 
 impl Errand {
-    pub fn key(&self) -> &TradeKey {
+    pub(crate) fn key(&self) -> &TradeKey {
         &self.key
     }
 
+    /// Whether what it sends is a notice, and not a request.
+    pub(crate) fn sends_notice(&self) -> bool {
+        !matches!(self.task, Task::Submit { .. } | Task::Coordinate(_))
+    }
+
+    pub(crate) fn is_coordination(&self) -> bool {
+        matches!(self.task, Task::Coordinate(_) | Task::CoordinateToSettleBy(_))
+    }
+
     /// Whether what it last sent has gone out, for all that the node knows.
-    pub fn was_sent(&self) -> bool {
+    pub(crate) fn was_sent(&self) -> bool {
         self.sent_until.is_some()
     }
 
-    pub fn was_not_sent(&mut self) {
+    pub(crate) fn was_not_sent(&mut self) {
         self.sent_until = None;
     }
 
     /// Asks at the `door`, which turns away what could only wait or time out.
-    pub fn admit(
+    pub(crate) fn admit(
         &mut self,
         door: impl FnOnce(Work) -> Result<(), Shut>,
         rng: &mut impl CryptoRng,

@@ -14,8 +14,9 @@ use crate::schema::{MANDATE_CHANGES, MANDATES};
 
 pub struct MandateChange {
     pub submission: Submission,
-    /// Send only if [`Desk::mandates_changed_at`] does not have this yet, at the same desk.
+    /// What [`Desk::mandates_changed_at`] knows the change by.
     pub tag: OnceTag,
+    pub(crate) is_sent: bool,
 }
 
 impl Desk<'_> {
@@ -67,7 +68,8 @@ impl Desk<'_> {
         let notices = shares.into_iter().map(|(host, (revoke, grant))| {
             (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, tag })
         });
-        Ok(MandateChange { submission: self.notices(notices, &subject, expires_at)?, tag })
+        let submission = self.notices(notices, &subject, expires_at)?;
+        Ok(MandateChange { submission, tag, is_sent: false })
     }
 
     /// "All" means those on file now. If it also meant a grant that is still on its way, that would

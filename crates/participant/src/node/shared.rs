@@ -1,7 +1,7 @@
 //! Where the reader's thread and the API's tasks meet.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ledger::{Code, Comparison, Offset, Party, Problem};
 use parking_lot::RwLock;
@@ -28,6 +28,7 @@ pub struct Shared {
     health: watch::Sender<Health>,
     offset: watch::Sender<Offset>,
     pub signals: Signals,
+    started: Instant,
 }
 
 /// One opening of the store, with its link to the sequencer.
@@ -61,7 +62,11 @@ impl Serving {
 impl Shared {
     pub fn new(health: watch::Sender<Health>) -> Self {
         let (offset, signals) = (watch::Sender::default(), Signals::default());
-        Self { serving: RwLock::default(), health, offset, signals }
+        Self { serving: RwLock::default(), health, offset, signals, started: Instant::now() }
+    }
+
+    pub fn uptime(&self) -> Duration {
+        self.started.elapsed()
     }
 
     pub fn health(&self) -> watch::Receiver<Health> {

@@ -8,7 +8,7 @@ use ledger::{
     Code, Coordination, Instruction, InstructionState, InstructionStatus, Obstacle, Offset,
     Outcome, Problem, Term, TradeKey, TradeState,
 };
-use participant::{Cancelling, Desk, DeskError, Holdings};
+use participant::{Cancellation, Desk, DeskError, HandIn, Holdings};
 use workload::check::{self, Answer, Request, Said};
 use workload::trace::{PartyId, Trade, TradeIndex};
 
@@ -16,7 +16,9 @@ use super::orders::to_ledger;
 use super::{Clients, Deal, Event, is_running, pick_node};
 use crate::dice::{micros, millis};
 use crate::environment::{Breach, Checked, Environment, narrate, require};
+use crate::nodes::calls::Call;
 use crate::nodes::{Nodes, ParticipantNode};
+use crate::schedule::ProcessId;
 use crate::tally::Group;
 
 const FOR_THE_DAY: Duration = Duration::from_secs(8 * 3600);
@@ -50,6 +52,13 @@ struct Chore {
     party: PartyId,
     task: Task,
     is_done: bool,
+    /// The last try, while it waits.
+    call: Option<ChoreCall>,
+}
+
+enum ChoreCall {
+    HandIn(Call<HandIn>),
+    Cancel(Call<Cancellation>),
 }
 
 #[derive(Clone)]
@@ -60,6 +69,22 @@ enum Task {
     /// Under mandates, with this expiry.
     Submit(ledger::Trade, Offset),
     Look,
+}
+
+impl ChoreCall {
+    fn process(&self) -> ProcessId {
+        match self {
+            Self::HandIn(call) => call.process,
+            Self::Cancel(call) => call.process,
+        }
+    }
+
+    fn is_alive(&self, env: &Environment) -> bool {
+        match self {
+            Self::HandIn(call) => call.is_alive(env),
+            Self::Cancel(call) => call.is_alive(env),
+        }
+    }
 }
 
 impl Clients {
@@ -136,7 +161,7 @@ impl Clients {
         });
         for (after, party, task) in mixed {
             Event::Chore(self.back_offices.chores.len()).after(env, delay + after);
-            self.back_offices.chores.push(Chore { plan, party, task, is_done: false });
+            self.back_offices.chores.push(Chore { plan, party, task, is_done: false, call: None });
         }
         let round_trip = 4 * (env.scenario.network_delay + env.scenario.disk_delay);
         for (party, task) in tasks {
@@ -147,7 +172,7 @@ impl Clients {
                 _ => env.dice.span(micros(10), millis(2)),
             };
             Event::Chore(self.back_offices.chores.len()).after(env, delay + after);
-            self.back_offices.chores.push(Chore { plan, party, task, is_done: false });
+            self.back_offices.chores.push(Chore { plan, party, task, is_done: false, call: None });
         }
     }
 
@@ -172,7 +197,8 @@ impl Clients {
         }
     }
 
-    /// Each try is a call of its own, to either twin, and may cross the one before.
+    /// A back office waits for its call, or gives up and makes another, to either twin, which may
+    /// cross the one before.
     pub(super) fn do_chore(
         &mut self,
         env: &mut Environment,
@@ -181,43 +207,51 @@ impl Clients {
     ) -> Checked {
         let BackOffices { plans, chores } = &mut self.back_offices;
         let chore = &mut chores[index];
-        let (plan, process) = (&mut plans[chore.plan], pick_node(env, nodes, chore.party));
+        let plan = &mut plans[chore.plan];
+        let waiting = chore.call.take().filter(|it| it.is_alive(env) && env.dice.chance(60));
+        let process =
+            waiting.as_ref().map_or_else(|| pick_node(env, nodes, chore.party), ChoreCall::process);
         let mut patience = env.dice.span(millis(1), millis(300));
         if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
-            let (party, rng) = (env.consortium.names.party(chore.party), &mut env.dice.0);
-            let asked = node.ask(|desk| {
-                let mut errand = match &chore.task {
+            let party = env.consortium.names.party(chore.party);
+            let begin = |desk: &Desk| {
+                let errand = match &chore.task {
                     Task::Instruct(side, term) => desk.instruct(side.clone(), *term)?,
                     Task::Coordinate(sides, term) => desk.coordinate(sides.clone(), *term)?,
                     Task::Submit(trade, expires_at) => {
                         let (registry, key) = (desk.context().registry(), &self.sealing_key);
+                        let rng = &mut env.dice.0;
                         let sealed =
                             seal::seal(trade, *expires_at, &registry, key, &self.channels, rng)?;
                         desk.submit_sealed(&party, sealed)?
                     }
                     Task::Look => {
                         plan.is_over |= is_over(&desk.instruction(&party, &plan.key, &|_| false)?);
-                        return Ok((true, None));
+                        return Ok(None);
                     }
                     Task::Cancel => {
-                        return Ok(match desk.cancel(&party, &plan.key)? {
-                            Cancelling::Done(_) => {
-                                plan.is_cancelled = true;
-                                (true, None)
-                            }
-                            Cancelling::Send(submission) => (false, Some(submission)),
-                            Cancelling::AwaitsOutcome => (false, None),
-                        });
+                        let command = Cancellation::new(party.clone(), plan.key.clone());
+                        return Ok(Some(ChoreCall::Cancel(Call::new(env, process, command))));
                     }
                 };
-                let progress = desk.advance(&mut errand, rng)?;
-                Ok((progress.is_sequenced || progress.status.state.is_final(), progress.send))
-            })?;
-            match asked {
-                Ok((is_done, send)) => {
-                    chore.is_done = is_done;
-                    send.map(|submission| node.send(env, submission));
+                Ok(Some(ChoreCall::HandIn(Call::new(env, process, HandIn::new(errand, false)))))
+            };
+            let mut call = if waiting.is_some() { Ok(waiting) } else { node.ask(begin)? };
+            let asked = match &mut call {
+                Ok(Some(ChoreCall::HandIn(call))) => {
+                    call.poll(env, node)?.map(|answer| answer.map(|it| it.is_complete))
                 }
+                Ok(Some(ChoreCall::Cancel(call))) => {
+                    let answer = call.poll(env, node)?;
+                    plan.is_cancelled |= matches!(answer, Ok(Some(_)));
+                    answer.map(|answer| answer.map(|_| true))
+                }
+                Ok(None) => Ok(Some(true)),
+                Err(problem) => Err(problem.clone()),
+            };
+            match asked {
+                Ok(Some(is_done)) => chore.is_done = is_done,
+                Ok(None) => chore.call = call.ok().flatten(),
                 Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. })
                     if env.scenario.grows => {}
                 // This twin has yet to read the instruction, unless that has expired and been pruned.

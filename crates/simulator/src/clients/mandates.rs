@@ -1,15 +1,16 @@
 //! Parties grant each other mandates at the start, and now and then change one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ledger::{Amount, Mandate, MandateTerms, Offset, Revocation};
-use stream::OnceTag;
+use participant::MandateChange;
 use workload::trace::{PartyId, Trade};
 
 use super::{Event, is_running, pick_node};
 use crate::dice::millis;
 use crate::environment::{Checked, Environment, require};
 use crate::nodes::Nodes;
+use crate::nodes::calls::Call;
 use crate::tally::Group;
 
 struct Change {
@@ -21,7 +22,8 @@ struct Change {
 
 pub struct Mandates {
     changes: Vec<Change>,
-    by_tag: BTreeMap<OnceTag, usize>,
+    /// Each with the change that it makes, unless it makes only a part of one.
+    calls: Vec<(Option<usize>, Call<MandateChange>)>,
     /// Grantor and grantee. No other pair ever has a mandate.
     trusted: BTreeSet<(PartyId, PartyId)>,
 }
@@ -40,7 +42,7 @@ impl Mandates {
     pub fn new(env: &mut Environment) -> Self {
         let world = &env.consortium.world;
         let mut mandates =
-            Self { changes: Vec::new(), by_tag: BTreeMap::new(), trusted: BTreeSet::new() };
+            Self { changes: Vec::new(), calls: Vec::new(), trusted: BTreeSet::new() };
         for grantor in world.party_ids() {
             let mut grant = Vec::new();
             for grantee in world.party_ids().filter(|grantee| *grantee != grantor) {
@@ -92,7 +94,7 @@ impl Mandates {
         if let Some(node) = nodes.participant(process).filter(|_| is_running(env, process)) {
             let grantor = env.consortium.names.party(*grantor);
             let mut known = grant.clone();
-            let sent = node.ask(|desk| {
+            let prepared = node.ask(|desk| {
                 // What governance has yet to add must not hold up the rest.
                 let directory = &desk.context().directory;
                 for mandate in &mut known {
@@ -108,12 +110,12 @@ impl Mandates {
                     Offset::MAX,
                 )
             })?;
-            match sent.and_then(|it| node.send(env, it.submission).map(|()| it.tag)) {
-                Ok(tag) => {
+            match prepared {
+                Ok(change) => {
                     env.tally.count(Group::Calls, "changes of mandates");
-                    if known == *grant {
-                        self.by_tag.insert(tag, index);
-                    }
+                    let whole = (known == *grant).then_some(index);
+                    self.calls.push((whole, Call::new(env, process, change)));
+                    self.advance(env, nodes)?;
                     patience = millis(1_000);
                 }
                 Err(problem) if env.is_too_early(&problem) => {}
@@ -124,10 +126,21 @@ impl Mandates {
         Ok(())
     }
 
-    pub fn came_back(&mut self, tag: OnceTag) {
-        if let Some(index) = self.by_tag.get(&tag) {
-            self.changes[*index].is_in_force = true;
+    /// Polls the calls that are waiting for their changes.
+    pub fn advance(&mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
+        for (change, mut call) in std::mem::take(&mut self.calls) {
+            let Some(node) = nodes.participant(call.process).filter(|_| call.is_alive(env)) else {
+                continue;
+            };
+            match if is_running(env, call.process) { call.poll(env, node)? } else { Ok(None) } {
+                Ok(None) => self.calls.push((change, call)),
+                Ok(Some(_)) => {
+                    change.into_iter().for_each(|it| self.changes[it].is_in_force = true)
+                }
+                Err(problem) => require!(problem.retryable(), "a mandate was refused: {problem}"),
+            }
         }
+        Ok(())
     }
 
     pub fn is_pending(&self) -> bool {

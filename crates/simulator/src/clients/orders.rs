@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledger::{Code, Coordination, Instruction, Problem, TradeState, TradeStatus};
-use participant::{Desk, DeskError, Errand};
+use participant::{Desk, DeskError, HandIn};
 use workload::check::{self, Answer, Request, Said};
 use workload::driver::names::outcome;
 use workload::trace::{Leg, PartyId, Trade, TradeIndex};
@@ -11,7 +11,7 @@ use workload::trace::{Leg, PartyId, Trade, TradeIndex};
 use super::{Clients, Deal, Event, is_running, pick_node};
 use crate::dice::{micros, millis};
 use crate::environment::{Checked, Environment, narrate, require};
-use crate::nodes::Nodes;
+use crate::nodes::{Nodes, calls};
 use crate::schedule::{Life, ProcessId, Step};
 use crate::tally::Group;
 
@@ -44,7 +44,7 @@ pub struct Call {
     deal: TradeIndex,
     life: Life,
     /// `None` until the node has taken the call.
-    errand: Option<Errand>,
+    pending: Option<calls::Call<HandIn>>,
     /// Whether it waits for the outcome, rather than return once the node has done what it can.
     waits: bool,
 }
@@ -169,9 +169,9 @@ impl Clients {
             said: Said::Lost,
         };
         self.answers.push((Some(order.terms), answer));
-        let waits = matches!(order.kind, Kind::Coordination(_)) || env.dice.chance(90);
+        let waits = env.dice.chance(90);
         let life = env.schedule.life(process);
-        self.calls.insert(id, Call { order: index, deal: order.deal, life, errand: None, waits });
+        self.calls.insert(id, Call { order: index, deal: order.deal, life, pending: None, waits });
         let delay = env.jitter(env.scenario.network_delay);
         env.schedule.step_after(delay, process, Step::Call(id));
     }
@@ -212,7 +212,8 @@ impl Clients {
         };
         match node.ask(begin)? {
             Ok(errand) => {
-                call.errand = Some(errand);
+                let command = HandIn::new(errand, call.waits);
+                call.pending = Some(calls::Call::new(env, call.life.process, command));
                 self.advance(env, nodes, id)
             }
             Err(problem) => self.answer(env, id, Err(problem)),
@@ -225,33 +226,43 @@ impl Clients {
         nodes: &mut Nodes,
         is_due: impl Fn(&Call) -> bool,
     ) -> Checked {
-        self.calls.retain(|_, call| env.schedule.is_alive(call.life));
+        self.calls.retain(|_, call| match &call.pending {
+            Some(pending) => pending.is_alive(env),
+            None => env.schedule.is_alive(call.life),
+        });
         let due =
             self.calls.iter().filter(|(_, it)| is_due(it) && is_running(env, it.life.process));
         let due: Vec<_> = due.map(|(id, _)| *id).collect();
         due.into_iter().try_for_each(|id| self.advance(env, nodes, id))
     }
 
-    /// What a node's shell does for a call that waits on the log.
+    /// Polls the coordinations that their nodes have answered, and now see through by themselves.
+    pub(super) fn advance_remainders(
+        &mut self,
+        env: &mut Environment,
+        nodes: &mut Nodes,
+    ) -> Checked {
+        for mut call in std::mem::take(&mut self.remainders) {
+            let Some(node) = nodes.participant(call.process).filter(|_| call.is_alive(env)) else {
+                continue;
+            };
+            if !is_running(env, call.process) || matches!(call.poll(env, node)?, Ok(None)) {
+                self.remainders.push(call);
+            }
+        }
+        Ok(())
+    }
+
     fn advance(&mut self, env: &mut Environment, nodes: &mut Nodes, id: CallId) -> Checked {
-        let Some(Call { life, errand: Some(errand), waits, .. }) = self.calls.get_mut(&id) else {
+        let Some(Call { life, pending, .. }) = self.calls.get_mut(&id) else { return Ok(()) };
+        let (Some(call), Some(node)) = (&mut *pending, nodes.participant(life.process)) else {
             return Ok(());
         };
-        let Some(node) = nodes.participant(life.process) else { return Ok(()) };
-        let status = node.ask(|desk| desk.advance(errand, &mut env.dice.0))?.and_then(|progress| {
-            let now = env.schedule.uptime(life.process);
-            if let Some(submission) = progress.send {
-                errand.admit(|work| node.admit(now, &submission, work), &mut env.dice.0)?;
-                node.send(env, submission)?;
-            } else if !progress.awaited.is_empty() {
-                errand.admit(|_| node.hears(now, &progress.awaited), &mut env.dice.0)?;
-            }
-            Ok(progress.status)
-        });
-        if *waits && status.as_ref().is_ok_and(|status| !status.state.is_final()) {
-            return Ok(());
+        let Some(answer) = call.poll(env, node)?.transpose() else { return Ok(()) };
+        if let (Ok(answer), Some(call)) = (&answer, pending.take()) {
+            self.remainders.extend(call.remainder(env, answer));
         }
-        self.answer(env, id, status)
+        self.answer(env, id, answer.map(|it| it.status))
     }
 
     fn answer(
@@ -266,7 +277,11 @@ impl Clients {
         let trade = &deal.terms[order.terms];
         answer.call.ended_us = now_us(env);
         answer.call.offset = result.as_ref().ok().map(|status| status.offset.0);
-        answer.said = result.as_ref().map_or(Said::TurnedAway, |status| said(&status.state));
+        answer.said = match &result {
+            Ok(status) => said(&status.state),
+            Err(problem) if problem.code == Code::Unavailable => Said::Lost,
+            Err(_) => Said::TurnedAway,
+        };
         narrate!(
             env,
             "{} of {}: {:?}",

@@ -148,23 +148,9 @@ impl ParticipantNode {
         reading.link.send(env, submission).map_err(|_| Code::Overloaded.into())
     }
 
-    pub fn admit(
-        &mut self,
-        now: Duration,
-        submission: &Submission,
-        work: stream::Work,
-    ) -> Result<(), stream::Shut> {
-        let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
-        reading.link.admit(now, submission, work)
-    }
-
-    pub fn hears(
-        &mut self,
-        now: Duration,
-        members: &[stream::MemberId],
-    ) -> Result<(), stream::Shut> {
-        let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
-        reading.link.hears(now, members)
+    pub(super) fn link(&mut self) -> Option<&mut Link> {
+        let Phase::Reading(reading) = &mut self.phase else { return None };
+        Some(&mut reading.link)
     }
 
     pub fn flush(&self) -> Checked {

@@ -8,7 +8,7 @@ use ledger::{
     Amount, Coordination, Instruction, InstructionStatus, Leg, LegKind, Mandate, MandateTerms,
     Offset, Outcome, Party, Problem, Revocation, Term, Trade, TradeKey, TradeState, Update,
 };
-use participant::{Cancelling, Desk, DeskError, Errand, Holdings};
+use participant::{Cancellation, Desk, DeskError, Errand, HandIn, Holdings, PendingCommand, Poll};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Stage, member};
@@ -106,11 +106,11 @@ impl Stage {
 
     /// Whether it is done, rather than on its way or waiting for an outcome.
     pub fn cancel(&mut self, asker: &str, name: &str) -> Result<bool, Problem> {
-        let ask = |desk: &Desk| desk.cancel(&party(asker), &key(name));
-        if let Cancelling::Send(submission) = self.ask(&party(asker), ask)? {
-            self.send(member(asker), submission);
-        }
-        Ok(matches!(self.ask(&party(asker), ask)?, Cancelling::Done(_)))
+        let cancellation = Cancellation::new(party(asker), key(name));
+        let mut call = PendingCommand::new(cancellation, Duration::ZERO);
+        self.poll(member(asker), &mut call)?;
+        self.run();
+        Ok(matches!(self.poll(member(asker), &mut call)?, Poll::Ready(_)))
     }
 
     /// A node that is paused counts as silent.
@@ -125,15 +125,14 @@ impl Stage {
         begin: impl FnOnce(&Desk, &mut ChaCha8Rng) -> Result<Errand, DeskError>,
     ) -> Result<TradeState, Problem> {
         let host = member(party.as_str());
-        let (errand, progress) = self.nodes[&host].ask(|desk| {
-            let mut errand = begin(desk, &mut self.rng)?;
-            let progress = desk.advance(&mut errand, &mut self.rng)?;
-            Ok((errand, progress))
-        })?;
-        self.errands.push((host, errand));
-        progress.send.and_then(|submission| self.sequence(host, submission));
+        let errand = self.nodes[&host].ask(|desk| begin(desk, &mut self.rng))?;
+        let mut call = PendingCommand::new(HandIn::new(errand, true), Duration::ZERO);
+        if let Poll::Ready(answer) = self.poll(host, &mut call)? {
+            return Ok(answer.status.state);
+        }
+        self.calls.push((host, call));
         self.run();
-        Ok(progress.status.state)
+        Ok(TradeState::Pending)
     }
 
     /// For every instrument, up to `limit` a trade, for ever.

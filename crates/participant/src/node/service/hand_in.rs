@@ -9,16 +9,15 @@ use seal::Sealed;
 
 use super::{Caller, Taken};
 use crate::desk::outline;
-use crate::node::calls::Until;
 use crate::node::shared::Shared;
-use crate::{Desk, Errand};
+use crate::{Desk, Errand, HandIn, PendingCommand};
 
 pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitRequest) -> Taken {
     caller.acting_for(&body.submitter)?;
-    let (until, given) = (until(body.wait, Until::Taken), body.expires_at);
+    let (waits, given) = (body.wait, body.expires_at);
     let trade = Trade::try_from(body)?;
     let errand = shared.ask(|desk| desk.submit(&trade, expiry(given, desk), &mut rand::rng()))?;
-    run(shared, errand, until).await
+    run(shared, caller, errand, waits).await
 }
 
 pub async fn submit_sealed(
@@ -30,16 +29,16 @@ pub async fn submit_sealed(
     let sealed = Sealed::decode(&body.sealed)?;
     shared.glance(|_| outline::of_sealed(&sealed))?;
     let errand = shared.ask(|desk| desk.submit_sealed(&submitter, sealed))?;
-    run(shared, errand, until(body.wait, Until::Taken)).await
+    run(shared, caller, errand, body.wait).await
 }
 
 pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRequest) -> Taken {
     caller.acting_for(&body.party)?;
-    let (until, given) = (until(body.wait, Until::Sequenced), (body.expires_at, body.settle_by));
+    let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
     let instruction = Instruction::try_from(body)?;
     shared.glance(|context| outline::of_instruction(&instruction, context))?;
     let errand = shared.ask(|desk| desk.instruct(instruction, term(given, desk)?))?;
-    run(shared, errand, until).await
+    run(shared, caller, errand, waits).await
 }
 
 pub async fn coordinate(
@@ -48,23 +47,24 @@ pub async fn coordinate(
     body: v1::CoordinateRequest,
 ) -> Taken {
     caller.acting_for(&body.coordinator)?;
-    let at_least = if body.settle_by == 0 { Until::Taken } else { Until::Sequenced };
-    let (until, given) = (until(body.wait, at_least), (body.expires_at, body.settle_by));
+    let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
     let coordination = Coordination::try_from(body)?;
-    let mut errand = shared.ask(|desk| desk.coordinate(coordination, term(given, desk)?))?;
-    let progress = shared.run_errand(&mut errand, until).await?;
-    if !progress.is_sequenced && !progress.status.state.is_final() {
+    let errand = shared.ask(|desk| desk.coordinate(coordination, term(given, desk)?))?;
+    run(shared, caller, errand, waits).await
+}
+
+async fn run(shared: &Arc<Shared>, caller: Caller, errand: Errand, waits: bool) -> Taken {
+    let mut command = PendingCommand::new(HandIn::new(errand, waits), shared.uptime());
+    let answer = shared.drive(&mut command).await?;
+    if let Some(mut remainder) = command.remainder(&answer, shared.uptime()) {
         let shared = shared.clone();
+        // The call keeps its permit until the node has done with it.
         tokio::spawn(async move {
-            shared.see_through(errand).await;
+            let _ = shared.drive(&mut remainder).await;
             drop(caller);
         });
     }
-    Ok(progress.status)
-}
-
-async fn run(shared: &Shared, mut errand: Errand, until: Until) -> Taken {
-    Ok(shared.run_errand(&mut errand, until).await?.status)
+    Ok(answer.status)
 }
 
 pub fn expiry(given: u64, desk: &Desk) -> Offset {
@@ -77,8 +77,4 @@ fn term(expiry_and_settle_by: (u64, u64), desk: &Desk) -> Result<Term, Problem> 
         (0, settle_by) => Ok(Term::SettleBy(Offset(settle_by))),
         _ => Err(Problem::new(Code::InvalidRequest, "Give `expires_at` or `settle_by`, not both")),
     }
-}
-
-fn until(wait: bool, otherwise: Until) -> Until {
-    if wait { Until::Final } else { otherwise }
 }

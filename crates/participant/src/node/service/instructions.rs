@@ -8,7 +8,7 @@ use ledger::{InstructionStatus, Offset, Problem, TradeKey};
 use super::Caller;
 use super::paging::{PageSizes, page_start, page_token};
 use crate::node::shared::Shared;
-use crate::{Desk, InstructionQuery};
+use crate::{Cancellation, Desk, InstructionQuery};
 
 const PAGE_SIZES: PageSizes = PageSizes { default: 100, most: 1000 };
 
@@ -53,5 +53,5 @@ pub async fn cancel_instruction(
     let party = caller.acting_for(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     caller.while_live(shared.reach(Offset(body.min_offset))).await?;
-    shared.cancel_instruction(&party, &key).await
+    shared.run(Cancellation::new(party, key)).await
 }

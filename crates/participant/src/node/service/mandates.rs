@@ -19,10 +19,10 @@ pub async fn set_mandates(
     let (revoke, grant) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
     let id = Some(body.change_id).filter(|id| !id.is_empty());
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
-    let prepare = |desk: &Desk| {
+    let change = shared.ask(|desk| {
         desk.change_mandates(&grantor, &revoke, &grant, &id, expiry(body.expires_at, desk))
-    };
-    let offset = shared.change_mandates(prepare).await?;
+    })?;
+    let offset = shared.run(change).await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })
 }
 

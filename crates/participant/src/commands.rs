@@ -1,0 +1,142 @@
+//! A state machine for each call that waits for the log: when it sends, when it answers, and what
+//! its errors may claim.
+//!
+//! **Invariant: `NOT_READY`, `OVERLOADED` and `NODE_SILENT` mean that nothing which the call sent
+//! can still be sequenced.** A client that is told so may take a new id. It holds because a command
+//! sends again only once its node has read past the expiry of its last send, and because a node that
+//! stops serving after a send says `UNAVAILABLE`, which promises nothing.
+//!
+//! The shell and the simulator both drive these. Each polls a command at first, whenever its topic
+//! is touched, and when the time that the last poll gave has passed.
+
+mod cancellation;
+mod hand_in;
+mod mandates;
+
+use std::time::Duration;
+
+use ledger::{Code, Offset, Problem};
+use rand::CryptoRng;
+use stream::{MemberId, Shut, Submission, Work};
+
+pub use self::cancellation::Cancellation;
+pub use self::hand_in::{HandIn, HandedIn};
+use crate::{Desk, DeskError, Topic};
+
+/// An expiry passes without touching any topic, so a waiting call also looks this often.
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
+/// Old calls look less often, since under overload thousands of coordinations wait for sides that
+/// have been turned away.
+const LOOK_AGAIN_WHEN_OLD: Duration = Duration::from_secs(1);
+/// A call that has waited this long on an offset that stands still is sent to try elsewhere.
+const MAX_STANDSTILL: Duration = Duration::from_secs(3);
+
+/// What a command needs of the node at which it runs.
+pub trait Node {
+    /// Asks a desk that reflects everything the node has read so far.
+    fn ask<T>(
+        &mut self,
+        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+    ) -> Result<T, Problem>;
+
+    /// Whether admission control lets this submission go out now.
+    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut>;
+
+    /// Whether none of these members is silent.
+    fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut>;
+
+    /// After an error, the submission has not gone out.
+    fn send(&mut self, submission: Submission) -> Result<(), Problem>;
+}
+
+/// One kind of call.
+pub trait Command {
+    type Answer;
+
+    /// What the core touches when the call may be able to go on.
+    fn topic(&self) -> Topic;
+
+    /// Whether something that it has sent is in the log, or may yet get there.
+    fn was_sent(&self) -> bool;
+
+    fn step(
+        &mut self,
+        node: &mut impl Node,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Step<Self::Answer>, Problem>;
+}
+
+pub enum Step<T> {
+    Done(T),
+    /// The node has read this far, and the command must wait for more.
+    WaitingAt(Offset),
+}
+
+pub enum Poll<T> {
+    Ready(T),
+    /// Poll again after this long at the latest.
+    Pending(Duration),
+}
+
+/// A command in progress. Its times are those of any one monotonic clock.
+pub struct PendingCommand<C> {
+    command: C,
+    began: Duration,
+    /// The highest offset that it has seen, and when it first saw that.
+    reached: (Offset, Duration),
+    /// Set once no client is listening: when it may next take a step.
+    retry_at: Option<Duration>,
+}
+
+impl<C: Command> PendingCommand<C> {
+    pub fn new(command: C, now: Duration) -> Self {
+        Self { command, began: now, reached: (Offset::ZERO, now), retry_at: None }
+    }
+
+    pub fn topic(&self) -> Topic {
+        self.command.topic()
+    }
+
+    pub fn poll(
+        &mut self,
+        node: &mut impl Node,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Poll<C::Answer>, Problem> {
+        let Some(retry_at) = self.retry_at else { return self.step(node, now, rng) };
+        if now < retry_at {
+            return Ok(Poll::Pending(retry_at - now));
+        }
+        match self.step(node, now, rng) {
+            Err(problem) if problem.retryable() => {
+                let delay = problem.retry_after.unwrap_or(LOOK_AGAIN);
+                self.retry_at = Some(now + delay);
+                Ok(Poll::Pending(delay))
+            }
+            polled => polled,
+        }
+    }
+
+    fn step(
+        &mut self,
+        node: &mut impl Node,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Poll<C::Answer>, Problem> {
+        let offset = match self.command.step(node, rng) {
+            Ok(Step::Done(answer)) => return Ok(Poll::Ready(answer)),
+            Ok(Step::WaitingAt(offset)) => offset,
+            Err(problem) if problem.code == Code::NotReady && self.command.was_sent() => {
+                let what = "The node stopped serving after this send had gone out";
+                return Err(Problem::new(Code::Unavailable, what));
+            }
+            Err(problem) => return Err(problem),
+        };
+        if offset > self.reached.0 {
+            self.reached = (offset, now);
+        } else if now - self.reached.1 > MAX_STANDSTILL {
+            return Err(Problem::new(Code::Unavailable, "The node is not hearing from the log"));
+        }
+        Ok(Poll::Pending(((now - self.began) / 4).clamp(LOOK_AGAIN, LOOK_AGAIN_WHEN_OLD)))
+    }
+}

@@ -1,0 +1,106 @@
+//! Drives a participant's pending commands as its shell does, and holds their errors to their word.
+
+use std::time::Duration;
+
+use ledger::{Code, Offset, Problem};
+use participant::{Command, Desk, DeskError, HandIn, HandedIn, Node, PendingCommand, Poll};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use stream::{MemberId, Shut, Submission, Work};
+
+use super::ParticipantNode;
+use crate::environment::{Breach, Checked, Environment, require};
+use crate::schedule::ProcessId;
+use crate::tally::Group;
+
+/// A command in progress at one process. It outlives a restore, but not a crash.
+pub struct Call<C> {
+    pub process: ProcessId,
+    started_at: Duration,
+    command: PendingCommand<C>,
+    /// The expiry of its last send, until its node has been seen to read past that.
+    on_its_way_until: Option<Offset>,
+}
+
+impl<C: Command> Call<C> {
+    pub fn new(env: &Environment, process: ProcessId, command: C) -> Self {
+        let uptime = env.schedule.uptime(process);
+        let command = PendingCommand::new(command, uptime);
+        Self { process, started_at: env.now() - uptime, command, on_its_way_until: None }
+    }
+
+    pub fn is_alive(&self, env: &Environment) -> bool {
+        env.schedule.is_up(self.process)
+            && env.now() - env.schedule.uptime(self.process) == self.started_at
+    }
+
+    /// The outer error is the node's failure. The answer is `None` while the call waits.
+    pub fn poll(
+        &mut self,
+        env: &mut Environment,
+        node: &mut ParticipantNode,
+    ) -> Checked<Result<Option<C::Answer>, Problem>> {
+        let (now, mut rng) =
+            (env.schedule.uptime(self.process), ChaCha8Rng::from_rng(&mut env.dice.0));
+        let on_its_way_until = &mut self.on_its_way_until;
+        let mut host = Host { env, node, now, on_its_way_until, failure: None };
+        let polled = self.command.poll(&mut host, now, &mut rng);
+        host.failure.map_or(Ok(()), Err)?;
+        if let (Err(problem), Some(until)) = (&polled, self.on_its_way_until) {
+            require!(
+                !matches!(problem.code, Code::NotReady | Code::Overloaded | Code::NodeSilent),
+                "a call whose send may be sequenced until {until} was told: {problem}"
+            );
+            let is_unavailable = problem.code == Code::Unavailable;
+            env.tally.add(Group::Calls, "left in doubt after a send", is_unavailable.into());
+        }
+        Ok(polled.map(|it| if let Poll::Ready(answer) = it { Some(answer) } else { None }))
+    }
+}
+
+impl Call<HandIn> {
+    /// What the node goes on with after this answer, if anything.
+    pub fn remainder(self, env: &Environment, answer: &HandedIn) -> Option<Self> {
+        let command = self.command.remainder(answer, env.schedule.uptime(self.process))?;
+        Some(Self { command, ..self })
+    }
+}
+
+struct Host<'a, 'e> {
+    env: &'a mut Environment<'e>,
+    node: &'a mut ParticipantNode,
+    now: Duration,
+    on_its_way_until: &'a mut Option<Offset>,
+    failure: Option<Breach>,
+}
+
+impl Node for Host<'_, '_> {
+    fn ask<T>(
+        &mut self,
+        question: impl FnOnce(&Desk) -> Result<T, DeskError>,
+    ) -> Result<T, Problem> {
+        let asked = self.node.ask(|desk| {
+            self.on_its_way_until.take_if(|until| *until <= desk.offset());
+            question(desk)
+        });
+        asked.unwrap_or_else(|breach| {
+            self.failure = Some(breach);
+            Err(Code::Internal.into())
+        })
+    }
+
+    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
+        self.node.link().map_or(Ok(()), |link| link.admit(self.now, submission, work))
+    }
+
+    fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut> {
+        self.node.link().map_or(Ok(()), |link| link.hears(self.now, members))
+    }
+
+    fn send(&mut self, submission: Submission) -> Result<(), Problem> {
+        let expires_at = submission.expires_at;
+        self.node.send(self.env, submission)?;
+        *self.on_its_way_until = Some(expires_at);
+        Ok(())
+    }
+}
