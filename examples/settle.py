@@ -24,7 +24,9 @@ for issuer, owner, instrument, amount in [
     (central_bank, buyer, "EUR", 9_950),
     (registrar, seller, "XS0001", 100),
 ]:
-    owner.grant(issuer.party, [instrument], limit=1_000_000, until=owner.offset(timedelta(days=1)))
+    until = owner.offset(timedelta(hours=1))
+    limits = {"limit": amount, "total_limit": amount}
+    owner.grant(issuer.party, [instrument], rights=["receive"], until=until, **limits)
     leg = Leg(issuer.party, owner.party, instrument, amount, kind="issue")
     if problem := issuer.submit(f"{trade_id}-funds", [leg]).problem:
         sys.exit(f"Nothing was issued: {problem}")

@@ -18,7 +18,9 @@ from .messages import (
     InstructionStatus,
     Json,
     Leg,
+    Mandate,
     Problem,
+    Right,
     TradeStatus,
     UpdateBatch,
     parse,
@@ -165,14 +167,40 @@ class Client:
         answer = self.call("/v1/reconciliation", party=self.party)
         return parse(list[Comparison], answer["comparisons"])
 
-    def grant(self, grantee: str, instruments: Sequence[str], *, limit: int, until: int) -> int:
-        """Lets `grantee` move up to `limit` in each trade. Returns the offset from which it may."""
-        terms = {"limit": limit, "expires_at": until}
+    def grant(
+        self,
+        grantee: str,
+        instruments: Sequence[str],
+        *,
+        limit: int,
+        until: int,
+        rights: Sequence[Right] = ("receive", "send"),
+        total_limit: int | None = None,
+    ) -> int:
+        """Gives `grantee` these rights, up to `limit` in each trade and `total_limit` in all.
+
+        Returns the offset from which it has them. If it replaces a mandate with the same `until`,
+        what has been used of the total stays used.
+        """
+        # The API would take either for "not given", and so grant more than was meant.
+        if not rights or total_limit == 0:
+            raise ValueError("A mandate needs a right, and a total limit cannot be 0")
+        terms = {
+            "rights": [f"RIGHT_{right.upper()}" for right in rights],
+            "limit": limit,
+            "total_limit": total_limit or 0,
+            "expires_at": until,
+        }
         return self._set_mandates(grant=[{"grantee": grantee, "instruments": instruments, **terms}])
 
     def revoke(self, grantee: str, instruments: Sequence[str] = ()) -> int:
         """Without `instruments`, for all. Returns the offset from which `grantee` may no longer."""
         return self._set_mandates(revoke=[{"grantee": grantee, "instruments": instruments}])
+
+    def mandates(self, grantee: str = "") -> list[Mandate]:
+        """What this party has granted, with what has been used of each total limit."""
+        answer = self.call("/v1/mandates", grantor=self.party, grantee=grantee)
+        return parse(list[Mandate], answer["mandates"])
 
     def follow(self, after: int) -> Generator[UpdateBatch, None, None]:
         """Every update after an offset, once and in order, through any outage.

@@ -10,6 +10,7 @@ from typing import Any, Literal, TypeVar, cast, get_args, get_origin
 
 Json = dict[str, Any]
 Status = Literal["unknown", "pending", "committed", "aborted", "refused"]
+Right = Literal["receive", "send", "issue", "redeem"]
 T = TypeVar("T")
 
 
@@ -41,6 +42,23 @@ class Leg:
 
     def to_json(self) -> Json:
         return asdict(self) | {"kind": f"KIND_{self.kind.upper()}"}
+
+
+@dataclass(frozen=True)
+class MandateUsage:
+    sent: int
+    received: int
+
+
+@dataclass(frozen=True)
+class Mandate:
+    grantee: str
+    instruments: list[str]
+    rights: list[Right]
+    limit: int
+    total_limit: int
+    used: MandateUsage | None
+    expires_at: int
 
 
 @dataclass(frozen=True, order=True)

@@ -48,10 +48,16 @@ def issue(
     trade_id: str, issuer: str, owner: str, instrument: str, amount: int, parts: int = 1
 ) -> int:
     holder = client(owner)
-    holder.grant(issuer, [instrument], limit=amount, until=holder.offset(HOUR))
+    until = holder.offset(HOUR)
+    holder.grant(
+        issuer, [instrument], rights=["receive"], limit=amount, total_limit=amount, until=until
+    )
     leg = Leg(issuer, owner, instrument, amount, "issue", contracts=parts)
     trade = client(issuer).submit(trade_id, [leg])
     assert trade.status == "committed", trade
+    holder.balances(at_least=trade.offset)
+    [mandate] = [it for it in holder.mandates(issuer) if instrument in it.instruments]
+    assert mandate.rights == ["receive"] and mandate.used and mandate.used.received == amount
     return trade.offset
 
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use harbourline_client::ledger::{
-    Amount, Leg, LegKind, Mandate, MandateTerms, Party, Problem, Trade, TradeId, TradeKey,
+    Amount, Leg, LegKind, Mandate, MandateTerms, Party, Problem, Right, Trade, TradeId, TradeKey,
 };
 use harbourline_client::{Client, Holdings, Profile, ReadAt};
 
@@ -32,13 +32,14 @@ pub async fn buy_a_bond(cluster: &Path) -> Result<(), Problem> {
         [("central-bank", &buyer, "EUR", 9_950), ("registrar", &seller, "XS0001", 100)]
     {
         let issuer = Member::connect(cluster, issuer).await?;
-        owner.trust(&issuer, &[instrument]).await?;
+        owner.allow(&issuer, Right::Receive, amount, instrument).await?;
         let leg = issuer.sends(amount, instrument, owner)?;
         issuer.settle(&id, vec![Leg { kind: LegKind::Issue { contracts: 1 }, ..leg }]).await?;
     }
 
     let start = seller.client.offset().await?;
-    seller.trust(&buyer, &["EUR", "XS0001"]).await?;
+    seller.allow(&buyer, Right::Receive, 9_950, "EUR").await?;
+    seller.allow(&buyer, Right::Send, 100, "XS0001").await?;
     let legs = vec![buyer.sends(9_950, "EUR", &seller)?, seller.sends(100, "XS0001", &buyer)?];
     buyer.settle(&id, legs).await?;
 
@@ -70,13 +71,20 @@ impl Member {
         Ok(Self { party: party.parse()?, client: Client::connect(&profile).await? })
     }
 
-    /// Lets `grantee` hand in trades in which this party sends or receives these instruments.
-    async fn trust(&self, grantee: &Self, instruments: &[&str]) -> Result<(), Problem> {
-        let tomorrow = self.client.offset().await?.plus(Duration::from_secs(24 * 3600));
+    /// Lets `grantee` hand in trades in which this party does just that, up to `amount` in all.
+    async fn allow(
+        &self,
+        grantee: &Self,
+        right: Right,
+        amount: u64,
+        instrument: &str,
+    ) -> Result<(), Problem> {
+        let (amount, in_an_hour) =
+            (Amount::new(amount)?, self.client.now().await?.plus(Duration::from_secs(3600)));
         let mandate = Mandate {
             grantee: grantee.party.clone(),
-            instruments: instruments.iter().map(|name| name.parse()).collect::<Result<_, _>>()?,
-            terms: MandateTerms { limit: Amount::new(1_000_000)?, expires_at: tomorrow },
+            instruments: vec![instrument.parse()?],
+            terms: MandateTerms::new(right, amount, in_an_hour).with_total_limit(amount),
         };
         self.client.set_mandates(&self.party, &[mandate], &[]).await.map(drop)
     }

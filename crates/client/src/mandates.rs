@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use api::{convert_all, try_convert_all, v1};
-use ledger::{Code, Mandate, Offset, Party, Problem, Revocation};
+use ledger::{Code, Mandate, MandateStatus, Offset, Party, Problem, Revocation};
 
 use crate::client::rpc;
 use crate::{AsOf, Client};
@@ -22,6 +22,10 @@ impl Client {
         grant: &[Mandate],
         revoke: &[Revocation],
     ) -> Result<Offset, Problem> {
+        // In the API, naming no rights stands for two of them.
+        if grant.iter().any(|mandate| mandate.terms.rights.is_empty()) {
+            return Err(Problem::new(Code::InvalidRequest, "A mandate needs at least one right"));
+        }
         let request = v1::SetMandatesRequest {
             grantor: grantor.to_string(),
             grant: convert_all(grant.iter().cloned()),
@@ -39,12 +43,12 @@ impl Client {
         }
     }
 
-    /// What `grantor` has granted to one party, or to all.
+    /// What `grantor` has granted to one party, or to all, with what has been used of each total limit.
     pub async fn mandates(
         &self,
         grantor: &Party,
         grantee: Option<&Party>,
-    ) -> Result<AsOf<Vec<Mandate>>, Problem> {
+    ) -> Result<AsOf<Vec<MandateStatus>>, Problem> {
         let grantee = grantee.map(Party::to_string).unwrap_or_default();
         let request = v1::ListMandatesRequest { grantor: grantor.to_string(), grantee };
         let answer = self.call(request, rpc!(list_mandates)).await?;

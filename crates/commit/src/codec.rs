@@ -43,9 +43,9 @@ pub fn decode_bounded<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed>
     T::deserialize(&mut postcard::Deserializer::from_flavor(rationed)).map_err(|_| Malformed)
 }
 
-/// Ten thousand mandates take the most: 20,000 names, and 220,000 bytes of lengths and numbers.
+/// Ten thousand mandates take the most: 20,000 names, and 330,000 bytes of lengths and numbers.
 const MAX_STRINGS: usize = 24_000;
-const MAX_OTHER_BYTES: usize = 256_000;
+const MAX_OTHER_BYTES: usize = 360_000;
 
 /// With how much of each it may still hand out.
 struct Rationed<'de> {

@@ -33,6 +33,7 @@ const FILES: &[File] = files![
     "pages/holdings.js",
     "pages/instruct.js",
     "pages/instructions.js",
+    "pages/mandates.js",
     "pages/overview.js",
     "pages/sign-in.js",
     "pages/trade.js",

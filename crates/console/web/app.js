@@ -5,6 +5,7 @@ import * as format from "./format.js";
 import { Holdings } from "./pages/holdings.js";
 import { Instruct } from "./pages/instruct.js";
 import { Instructions } from "./pages/instructions.js";
+import { Mandates } from "./pages/mandates.js";
 import { Overview } from "./pages/overview.js";
 import { Trade } from "./pages/trade.js";
 import { Trades } from "./pages/trades.js";
@@ -21,6 +22,7 @@ const PAGES = [
     Page: Instructions,
     Detail: (props) => html`<${Trade} ...${props} isInstruction />`,
   },
+  { path: "mandates", title: "Mandates", Page: Mandates },
   { path: "instruct", title: "New trade", Page: Instruct },
 ];
 

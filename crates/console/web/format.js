@@ -28,7 +28,7 @@ export function duration(ms) {
 
 /** `INSUFFICIENT_FUNDS` becomes "Insufficient funds", and `KIND_CASH` "Cash". */
 export function words(constant) {
-  const text = constant.replace(/^(KIND|STATUS|STATE)_/, "").replaceAll("_", " ");
+  const text = constant.replace(/^(KIND|RIGHT|STATUS|STATE)_/, "").replaceAll("_", " ");
   return text[0].toUpperCase() + text.slice(1).toLowerCase();
 }
 

@@ -18,7 +18,10 @@ pub use instruction::{
     Allegement, Attempt, Coordination, Instruction, InstructionState, InstructionStatus,
     MAX_ATTEMPTS, Obstacle, Term,
 };
-pub use mandate::{MAX_MANDATE_CHANGES, Mandate, MandateTerms, Revocation};
+pub use mandate::{
+    MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, MandateUsage, Revocation, Right,
+    Rights,
+};
 pub use names::{Instrument, InstrumentKind, LotLabel, Party, TradeId};
 pub use outcome::{Confirmer, InFlight, Outcome, TradeState, TradeStatus, Update};
 pub use problem::{Code, Problem};

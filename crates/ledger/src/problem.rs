@@ -65,13 +65,13 @@ codes! {
     Internal "INTERNAL" true "Try again under the same id. If it persists, tell the node's operator.",
     // The trade is over, and nothing moved.
     Expired "EXPIRED" false "The trade was not sequenced before its expiry. Submit it under a new id.",
-    NoMandate "NO_MANDATE" false "A sender or receiver has no mandate on file that lets the submitter move this much. Have it granted, then submit under a new id.",
+    NoMandate "NO_MANDATE" false "A sender or receiver has no mandate on file that gives the submitter the right to do this, or that has room for this much. Have it granted, then submit under a new id.",
     InstructionMismatch "INSTRUCTION_MISMATCH" false "The sides' instructions do not agree. Compare them, then instruct under a new id.",
     InsufficientFunds "INSUFFICIENT_FUNDS" false "A sender holds less than it must pay. Fund it, then submit under a new id.",
     UnknownLot "UNKNOWN_LOT" false "The sender does not hold a lot of that name and size. List its contracts, then submit under a new id.",
     LotLabelTaken "LOT_LABEL_TAKEN" false "This instrument has had a lot with that label. Choose another, and submit under a new id.",
     BalanceOverflow "BALANCE_OVERFLOW" false "A receiver's balance would reach 2^63. Move less, under a new id.",
-    Contended "CONTENDED" false "Earlier trades had reserved what this one needs, and stayed undecided for too long. Submit it under a new id.",
+    Contended "CONTENDED" false "Earlier trades that were still undecided had reserved the holdings that this one needs, or what was left of a mandate's total limit. Submit it under a new id.",
     TimedOut "TIMED_OUT" false "No verdict came within the decision timeout. Submit it under a new id, once all of its nodes are up.",
     Malformed "MALFORMED" false "A node could not verify its view of the trade. Seal it with a current registry, under a new id.",
 }

@@ -27,6 +27,7 @@ mod confirm;
 mod flights;
 mod fronts;
 mod instructions;
+mod mandates;
 mod needs;
 mod notices;
 mod queues;

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod instructions;
+mod mandates;
 mod trades;
 mod updates;
 
@@ -14,6 +15,7 @@ use stream::{MemberId, OnceTag, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Total, Undo};
 pub use self::instructions::{Alleged, Case, Claim, Coordinated, Instructed, Side};
+pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey};
 use crate::core::Flight;
@@ -59,7 +61,10 @@ pub const UNDO: Table<(Account, Offset), Undo> = Table::new(b'b');
 pub const LOT_LABELS: Table<(Instrument, LotLabel), ()> = Table::new(b'l');
 
 /// By grantor, grantee and instrument, at the grantor's node and the issuer's.
-pub const MANDATES: Table<(Party, Party, Instrument), MandateTerms> = Table::new(b'm');
+pub const MANDATES: Table<MandateKey, MandateTerms> = Table::new(b'm');
+/// What has been used of those that have a total limit. A row outlasts its mandate, until the next
+/// grant with a total limit replaces it.
+pub const BUDGETS: Table<MandateKey, Budget> = Table::new(b'B');
 /// When each change of mandates took effect, by its tag, at the grantor's node. None is ever
 /// pruned, since a change may be sent again with any expiry.
 pub const MANDATE_CHANGES: Table<OnceTag, Offset> = Table::new(b'r');

@@ -257,7 +257,8 @@ impl Play {
             [node, "lists", "mandates", "for"] => {
                 let grantor = party(node);
                 let mandates = stage.ask(&grantor, |desk| desk.mandates(&grantor, None));
-                let grantees = mandates.expect("it answers").into_iter().map(|it| it.grantee);
+                let grantees =
+                    mandates.expect("it answers").into_iter().map(|it| it.mandate.grantee);
                 assert_eq!(Vec::from_iter(grantees.map(|it| it.to_string())).join(", "), tail);
             }
             ["log", "has", "no", "verdict", "on", name] => {

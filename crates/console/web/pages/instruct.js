@@ -22,7 +22,7 @@ const WAYS = [
   ],
 ];
 /** Commas only between thousands, so that a decimal comma is refused rather than misread. */
-const AMOUNT_PATTERN = "[1-9][0-9]*|[1-9][0-9]{0,2}(,[0-9]{3})+";
+export const AMOUNT_PATTERN = "[1-9][0-9]*|[1-9][0-9]{0,2}(,[0-9]{3})+";
 
 const counterparty = (leg, party) => (leg.sender === party ? leg.receiver : leg.sender);
 
@@ -102,7 +102,7 @@ async function send(api, party, draft, term) {
   return link("instructions", coordinator, trade_id);
 }
 
-const Options = ({ names }) => html`
+export const Options = ({ names }) => html`
   <option value="">Choose…</option>
   ${names.map((name) => html`<option key=${name}>${name}</option>`)}
 `;

@@ -56,7 +56,9 @@ async fn a_first_trade_by_hand_shows_in_the_tables() {
     assert_shows(&run("updates --as bank-a", &[]), "Updates: 2,");
     assert_shows(&run("mandate list bank-a --as bank-b", &[]), "bank-a EUR XS0001 900 2");
     assert_shows(&run("registry --as bank-c", &[]), "pension-fund custodian");
+    run("mandate grant central-bank EUR --rights redeem --total-limit 450 --as bank-a", &[]);
     assert_shows(&run("redeem 400 EUR --from bank-a --as central-bank", &[]), "redeem 400 EUR");
+    assert_shows(&run("mandate list --as bank-a", &[]), "redeem 450 400 0");
 }
 
 #[tokio::test]

@@ -116,6 +116,12 @@ async fn a_redemption_destroys_the_amount_and_only_the_issuer_can_create_one() {
     let redeem = |amount| {
         vec![Leg { kind: LegKind::Redeem, ..leg("bank-a", "central-bank", "EUR", amount) }]
     };
+    let unasked = decided(settle(&bank, trade("central-bank", "r0", redeem(1))).await);
+    assert_eq!(unasked.outcome, Outcome::Aborted(Code::NoMandate));
+    let terms = ledger::MandateTerms::new(ledger::Right::Redeem, ledger::Amount::MAX, Offset::MAX);
+    let (grantee, instruments) = (party("central-bank"), vec!["EUR".parse().unwrap()]);
+    let mandate = ledger::Mandate { grantee, instruments, terms };
+    holder.set_mandates(&party("bank-a"), &[mandate], &[]).await.unwrap();
     let too_much = settle(&bank, trade("central-bank", "r1", redeem(10_001))).await;
     assert_eq!(aborted(too_much), Code::InsufficientFunds);
     committed(settle(&bank, trade("central-bank", "r2", redeem(4_000))).await);

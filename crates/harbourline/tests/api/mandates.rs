@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use client::Client;
-use ledger::{Amount, Mandate, MandateTerms, Revocation};
+use ledger::{Amount, Mandate, MandateStatus, MandateTerms, Revocation, Rights};
 
 use crate::helpers::*;
 
 fn mandate(limit: u64, expires_at: Offset) -> Mandate {
-    let terms = MandateTerms { limit: Amount::new(limit).unwrap(), expires_at };
+    let terms = MandateTerms::new(Rights::TRANSFER, Amount::new(limit).unwrap(), expires_at);
     Mandate { grantee: party("bank-c"), instruments: vec!["EUR".parse().unwrap()], terms }
 }
 
@@ -46,6 +46,31 @@ async fn a_mandate_covers_only_its_instruments_and_its_limit_for_each_trade() {
 }
 
 #[tokio::test]
+async fn many_trades_at_once_take_exactly_a_mandates_total() {
+    let test = market().await;
+    let (grantor, grantee) = (test.client("bank-a").await, test.client("bank-c").await);
+    let mut capped = mandate(100, Offset::MAX);
+    capped.terms.total_limit = Amount::new(70).ok();
+    grant(&grantor, capped.clone()).await;
+    let take = async |taker: usize| {
+        for attempt in 0.. {
+            match collect(&grantee, &format!("t{taker}-{attempt}"), &[10]).await {
+                Outcome::Aborted(Code::Contended | Code::TimedOut) => {}
+                outcome => return outcome,
+            }
+        }
+        unreachable!()
+    };
+    let mut outcomes = futures::future::join_all((0..30).map(take)).await;
+    outcomes.retain(|outcome| *outcome != DENIED);
+    assert_eq!(outcomes, [Outcome::Committed; 7]);
+    pass(&grantor, grantee.offset().await.unwrap()).await;
+    let listed = grantor.mandates(&party("bank-a"), Some(&party("bank-c"))).await.unwrap().value;
+    let used = Some(ledger::MandateUsage { sent: 70, received: 0 });
+    assert_eq!(listed, [MandateStatus { mandate: capped, used }]);
+}
+
+#[tokio::test]
 async fn a_mandate_ends_when_it_is_revoked_or_expires() {
     let test = market().await;
     let (grantor, grantee) = (test.client("bank-a").await, test.client("bank-c").await);
@@ -54,7 +79,8 @@ async fn a_mandate_ends_when_it_is_revoked_or_expires() {
 
     for (id, instruments) in [("named", vec!["EUR".parse().unwrap()]), ("all", Vec::new())] {
         grant(&grantor, mandate(100, Offset::MAX)).await;
-        assert_eq!(on_file().await, [mandate(100, Offset::MAX)]);
+        let listed = MandateStatus { mandate: mandate(100, Offset::MAX), used: None };
+        assert_eq!(on_file().await, [listed]);
         assert_eq!(collect(&grantee, &format!("before-{id}"), &[1]).await, Outcome::Committed);
         let revocation = Revocation { grantee: party("bank-c"), instruments };
         grantor.set_mandates(&party("bank-a"), &[], &[revocation]).await.unwrap();

@@ -194,6 +194,32 @@ async fn an_abort_says_why_and_an_instruction_can_be_cancelled() {
 }
 
 #[tokio::test]
+async fn a_mandate_is_granted_shown_as_it_is_used_and_revoked() {
+    let test = TestCluster::start().await;
+    let browser = signed_in(&test, "bank-a").await;
+    browser.press("Mandates").await;
+    let fields = [
+        ("grantee", "central-bank"),
+        ("instrument", "EUR"),
+        ("limit", "600"),
+        ("total_limit", "1,000"),
+    ];
+    for (name, value) in fields {
+        browser.fill(&format!("[name={name}]"), value).await;
+    }
+    browser.press("Grant").await;
+    browser.sees("[role=alert]", &["Choose at least one right"]).await;
+    browser.press("Receive").await;
+    browser.press("Grant").await;
+    browser.sees("Granted by bank-a", &["central-bank", "Receive", "0 of 1,000"]).await;
+    crate::support::trading::issue_one(test.cluster(), "bank-a", "EUR", 600).await;
+    let listed = browser.sees("Granted by bank-a", &["600 of 1,000"]).await;
+    assert!(!listed.contains("Send"), "{listed}");
+    browser.press("Revoke EUR from central-bank").await;
+    browser.sees("Granted by bank-a", &["No mandates"]).await;
+}
+
+#[tokio::test]
 async fn a_trade_in_flight_names_the_node_that_it_waits_for() {
     let test =
         TestCluster::start_with(&Consortium { decision_timeout_ms: 60_000, ..consortium(3) }).await;

@@ -2,7 +2,7 @@
 
 use commit::codec::encode;
 use commit::{BlindLeaf, BlindTree, Keyring, MAX_LEAVES, Message, TradeSecret};
-use ledger::{Amount, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Term};
+use ledger::{Amount, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Rights, Term};
 use participant::Notice;
 use stream::{Class, Event, MemberId, OnceTag, Submission, Timestamp};
 
@@ -79,7 +79,7 @@ async fn trades_commit_while_their_issuer_is_sent_mandates_by_the_million() {
     let mandate = Mandate {
         grantee: "bank-a".parse().unwrap(),
         instruments: vec!["EUR".parse().unwrap(); MAX_MANDATE_CHANGES],
-        terms: MandateTerms { limit: Amount::MAX, expires_at: Timestamp::MAX },
+        terms: MandateTerms::new(Rights::TRANSFER, Amount::MAX, Timestamp::MAX),
     };
     let (grantor, tag) = ("bank-c".parse().unwrap(), OnceTag([0; 16]));
     let notice = Notice::Mandates { grantor, revoke: Vec::new(), grant: vec![mandate], tag };

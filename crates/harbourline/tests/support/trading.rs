@@ -3,8 +3,8 @@
 use client::{Holdings, ReadAt};
 use cluster::Cluster;
 use ledger::{
-    Amount, Leg, LegKind, Mandate, MandateTerms, Offset, Outcome, Party, Problem, Trade, TradeKey,
-    TradeState, Update,
+    Amount, Leg, LegKind, Mandate, MandateTerms, Offset, Outcome, Party, Problem, Rights, Trade,
+    TradeKey, TradeState, Update,
 };
 use tokio::time::timeout;
 
@@ -41,7 +41,7 @@ pub async fn try_trust(
     let mandate = Mandate {
         grantee: party(grantee),
         instruments: instruments.iter().map(|name| name.parse().expect("a valid name")).collect(),
-        terms: MandateTerms { limit: Amount::MAX, expires_at: Offset::MAX },
+        terms: MandateTerms::new(Rights::TRANSFER, Amount::MAX, Offset::MAX),
     };
     let client = connect(cluster, grantor).await;
     client.set_mandates(&party(grantor), &[mandate], &[]).await

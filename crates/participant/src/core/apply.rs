@@ -36,6 +36,7 @@ impl Step<'_> {
             Some((root, secret)) => verdict.decision_on(*root, secret),
             None => Decision::Abort(Reason::Malformed),
         };
+        self.settle_draws(&flight, decision == Decision::Commit)?;
         let (requested_at, at) = (flight.requested_at, delivery.timestamp);
         match (decision, flight.trade.zip(flight.tree), flight.stance) {
             (Decision::Commit, Some((trade, (_, secret))), Stance::Approved) => {
@@ -59,7 +60,9 @@ impl Step<'_> {
         requested_at: Offset,
         deadline: Offset,
     ) -> Result<(), StoreError> {
-        let Some(trade) = self.land(requested_at).trade else { return Ok(()) };
+        let flight = self.land(requested_at);
+        self.settle_draws(&flight, false)?;
+        let Some(trade) = flight.trade else { return Ok(()) };
         self.abort(&trade, Code::TimedOut, requested_at, deadline)
     }
 

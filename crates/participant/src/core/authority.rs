@@ -4,63 +4,36 @@
 //! each sender, or any member could have it reserve a party's funds, and learn the balance by
 //! trying amounts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use commit::Reason;
-use ledger::{Instrument, Offset, Party, Term};
+use ledger::{Offset, Term};
 use seal::Authority;
 use store::Read;
 
+use super::Step;
 use super::allegements::Allegements;
-use super::cache::Cache;
 use super::confirm::Objection;
 use super::flights::LocalTrade;
+use super::mandates::Draw;
 use crate::Context;
 use crate::schema::{INSTRUCTIONS, Instructed};
 
-pub fn check(
-    trade: &LocalTrade,
-    at: Offset,
-    context: &Context,
-    db: &dyn Read,
-    cache: &mut Cache,
-    allegements: &Allegements,
-) -> Result<(), Objection> {
-    match trade.authority {
-        Authority::Mandates => check_mandates(trade, at, context, db, cache),
-        Authority::Instructions => check_instructions(trade, at, context, db, allegements),
-    }
-}
-
-fn check_mandates(
-    trade: &LocalTrade,
-    at: Offset,
-    context: &Context,
-    db: &dyn Read,
-    cache: &mut Cache,
-) -> Result<(), Objection> {
-    // Sent and received. The limit is per trade, so splitting a leg gains nothing.
-    let mut moved = BTreeMap::<(&Party, &Instrument), (u128, u128)>::new();
-    for leg in trade.legs() {
-        if context.stores(&leg.sender, &leg.instrument) {
-            moved.entry((&leg.sender, &leg.instrument)).or_default().0 += u128::from(leg.amount);
-        }
-        if context.hosts(&leg.receiver) {
-            moved.entry((&leg.receiver, &leg.instrument)).or_default().1 += u128::from(leg.amount);
+impl Step<'_> {
+    /// Returns what the trade must draw on mandates, if it is approved.
+    pub(super) fn check_authority(
+        &mut self,
+        trade: &LocalTrade,
+        at: Offset,
+    ) -> Result<Vec<Draw>, Objection> {
+        match trade.authority {
+            Authority::Mandates => self.check_mandates(trade, at),
+            Authority::Instructions => {
+                check_instructions(trade, at, self.context, &self.db, self.allegements)?;
+                Ok(Vec::new())
+            }
         }
     }
-    let submitter = &trade.key.submitter;
-    for ((party, instrument), (sent, received)) in moved {
-        if party == submitter {
-            continue;
-        }
-        let terms =
-            cache.mandates.get(db, &(party.clone(), submitter.clone(), instrument.clone()))?;
-        if !terms.is_some_and(|terms| terms.cover(sent.max(received), at)) {
-            return Err(Reason::NoMandate.into());
-        }
-    }
-    Ok(())
 }
 
 /// That each leg comes from its sender's host was proven when the view's parcels were opened. But a

@@ -7,13 +7,13 @@
 use std::hash::Hash;
 
 use hashbrown::HashMap;
-use ledger::{Instrument, MandateTerms, Offset, Party};
+use ledger::{MandateTerms, Offset, Party};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use store::{Read, StoreError, Transaction};
 
 use super::fronts::Fronts;
-use crate::schema::{Account, HOLDINGS, Holding, LATEST_UPDATES, MANDATES};
+use crate::schema::{Account, HOLDINGS, Holding, LATEST_UPDATES, MANDATES, MandateKey};
 use crate::table::{Key, Table};
 
 /// A table remembers at least this many of the rows in recent use, and at most twice as many.
@@ -21,7 +21,7 @@ const REMEMBERED: usize = 14_000;
 
 pub struct Cache {
     pub holdings: Cached<Account, Holding>,
-    pub mandates: Cached<(Party, Party, Instrument), MandateTerms>,
+    pub mandates: Cached<MandateKey, MandateTerms>,
     pub latest_updates: Cached<Party, (Offset, Offset)>,
     pub fronts: Fronts,
 }

@@ -10,7 +10,7 @@ use stream::Delivery;
 
 use super::flights::{LocalTrade, Stance};
 use super::needs::{Needs, needs};
-use super::{Flight, Step, authority};
+use super::{Flight, Step};
 use crate::schema::{FLIGHTS, TRADES, TradeRecord};
 
 /// Why a check did not pass.
@@ -42,6 +42,7 @@ impl Step<'_> {
             trade: None,
             stance: Stance::Waiting,
             needs: Needs::new(),
+            draws: Vec::new(),
         };
         flight.stance = match self.check(request, &mut flight) {
             Ok(stance) => stance,
@@ -67,14 +68,14 @@ impl Step<'_> {
         let trade = flight.trade.insert(trade);
         self.take_id(trade, request)?;
 
-        let at = request.timestamp;
-        authority::check(trade, at, self.context, &self.db, self.cache, self.allegements)?;
+        let draws = self.check_authority(trade, request.timestamp)?;
         if is_claimed {
             self.check_claims(trade)?;
         }
         let needs = needs(trade, self.context);
         let stance = self.reserve(request.timestamp, &needs)?;
-        flight.needs = needs;
+        self.draw(&draws)?;
+        (flight.needs, flight.draws) = (needs, draws);
         Ok(stance)
     }
 

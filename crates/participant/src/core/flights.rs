@@ -7,6 +7,7 @@ use ledger::{Leg, Offset, TradeKey};
 use seal::{Authority, TermsHash, TreeProof};
 use serde::{Deserialize, Serialize};
 
+use super::mandates::Draw;
 use super::needs::Needs;
 
 #[derive(Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub struct Flight {
     pub(super) stance: Stance,
     /// The queues that it stands in. A rejected flight stands in none.
     pub(super) needs: Needs,
+    /// What it has taken of mandates' total limits.
+    pub(super) draws: Vec<Draw>,
 }
 
 /// Only `Waiting` ever changes.

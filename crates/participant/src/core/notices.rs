@@ -1,7 +1,7 @@
 //! Files the mandates and instructions that come through the log. A member speaks only for the
 //! parties that it hosts.
 
-use ledger::{MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, Term, TradeKey};
+use ledger::{Offset, Term, TradeKey};
 use seal::Contribution;
 use store::StoreError;
 use stream::Delivery;
@@ -21,7 +21,7 @@ impl Step<'_> {
             let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
             match &notice {
                 Notice::Mandates { grantor, revoke, grant, tag } if speaks_for(grantor) => {
-                    self.file_mandates(grantor, revoke, grant);
+                    self.file_mandates(grantor, revoke, grant, delivery.timestamp)?;
                     if self.context.hosts(grantor) {
                         MANDATE_CHANGES.put(&mut self.db, tag, &delivery.timestamp);
                         self.effects.touched.push(Topic::Mandates(*tag));
@@ -67,25 +67,6 @@ impl Step<'_> {
             }
         }
         Ok(())
-    }
-
-    fn file_mandates(&mut self, grantor: &Party, revoke: &[Revocation], grant: &[Mandate]) {
-        if crate::notice::count_changes(revoke, grant) > MAX_MANDATE_CHANGES {
-            return;
-        }
-        let revoked = revoke.iter().map(|it| (&it.grantee, &it.instruments, None));
-        let granted = grant.iter().map(|it| (&it.grantee, &it.instruments, Some(it.terms)));
-        // Each change is one write to a key that the directory vouches for. Nothing here scans, or a
-        // stranger could leave tombstones and then have us walk over them again and again.
-        for (grantee, instruments, terms) in revoked.chain(granted) {
-            if self.context.directory.host(grantee).is_err() {
-                continue;
-            }
-            for instrument in instruments.iter().filter(|it| self.context.stores(grantor, it)) {
-                let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                self.cache.mandates.set(&mut self.db, &key, terms);
-            }
-        }
     }
 
     fn file_contribution(&mut self, side: &Contribution, now: Offset) -> Result<(), StoreError> {

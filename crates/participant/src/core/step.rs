@@ -2,9 +2,9 @@
 //!
 //! | what the log brings | where it goes |
 //! | --- | --- |
-//! | a request | `confirm.rs`, and from there `authority.rs`, `needs.rs` and `reserve.rs` |
+//! | a request | `confirm.rs`, and from there `authority.rs`, `mandates.rs`, `needs.rs` and `reserve.rs` |
 //! | a verdict, or a deadline without one | `apply.rs` |
-//! | a notice | `notices.rs`, and from there `instructions.rs` and `allegements.rs` |
+//! | a notice | `notices.rs`, and from there `mandates.rs`, `instructions.rs` and `allegements.rs` |
 //! | a roster or a directory | `registry.rs` |
 
 use std::collections::BTreeSet;

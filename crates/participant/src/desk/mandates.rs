@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{
-    Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Offset, Party, Problem,
-    Revocation,
+    Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateUsage, Offset, Party,
+    Problem, Revocation,
 };
 use stream::{MemberId, OnceTag, Submission};
 
 use super::{Answer, Desk};
 use crate::notice::{Notice, count_changes};
-use crate::schema::{MANDATE_CHANGES, MANDATES};
+use crate::schema::{Budget, Direction, MANDATE_CHANGES, MANDATES};
 
 pub struct MandateChange {
     pub submission: Submission,
@@ -55,8 +55,9 @@ impl Desk<'_> {
             }
         }
         for Mandate { grantee, instruments, terms } in grant {
-            if instruments.is_empty() || terms.expires_at <= self.offset {
-                let what = "A mandate needs at least one instrument, and an expiry in the future";
+            if instruments.is_empty() || terms.rights.is_empty() || terms.expires_at <= self.offset
+            {
+                let what = "A mandate needs a right, an instrument, and an expiry in the future";
                 return Err(Problem::new(Code::InvalidRequest, what).into());
             }
             for (host, instruments) in self.split_by_host(grantee, instruments)? {
@@ -78,7 +79,9 @@ impl Desk<'_> {
         let mut revocation = revocation.clone();
         if revocation.instruments.is_empty() {
             let on_file = self.mandates(grantor, Some(&revocation.grantee))?;
-            revocation.instruments.extend(on_file.into_iter().flat_map(|it| it.instruments));
+            revocation
+                .instruments
+                .extend(on_file.into_iter().flat_map(|it| it.mandate.instruments));
         }
         Ok(revocation)
     }
@@ -89,7 +92,7 @@ impl Desk<'_> {
     }
 
     /// Those that have not been revoked or expired.
-    pub fn mandates(&self, grantor: &Party, grantee: Option<&Party>) -> Answer<Vec<Mandate>> {
+    pub fn mandates(&self, grantor: &Party, grantee: Option<&Party>) -> Answer<Vec<MandateStatus>> {
         self.check_hosts(grantor)?;
         let rows: Vec<_> = match grantee {
             Some(grantee) => {
@@ -98,15 +101,24 @@ impl Desk<'_> {
             }
             None => MANDATES.with_prefix(self.db, grantor).collect(),
         };
-        let mut grouped = BTreeMap::<(Party, MandateTerms), Vec<Instrument>>::new();
+        let mut grouped = BTreeMap::<_, Vec<Instrument>>::new();
         for row in rows {
-            let ((_, grantee, instrument), terms) = row?;
+            let (key, terms) = row?;
             if terms.expires_at > self.offset {
-                grouped.entry((grantee, terms)).or_default().push(instrument);
+                let budget = terms.total_limit.map(|_| Budget::read(self.db, &key)).transpose()?;
+                let used = budget.map(|it| MandateUsage {
+                    sent: it.spent[Direction::Sent as usize].committed,
+                    received: it.spent[Direction::Received as usize].committed,
+                });
+                let (_, grantee, instrument) = key;
+                grouped.entry((grantee, terms, used)).or_default().push(instrument);
             }
         }
-        let mandate = |((grantee, terms), instruments)| Mandate { grantee, instruments, terms };
-        Ok(grouped.into_iter().map(mandate).collect())
+        let status = |((grantee, terms, used), instruments)| MandateStatus {
+            mandate: Mandate { grantee, instruments, terms },
+            used,
+        };
+        Ok(grouped.into_iter().map(status).collect())
     }
 
     /// The nodes that must know of a mandate for these instruments, and of which of them.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{Amount, Mandate, MandateTerms, Offset, Revocation};
+use ledger::{Amount, Mandate, MandateTerms, Offset, Revocation, Rights};
 use participant::MandateChange;
 use workload::trace::{PartyId, Trade};
 
@@ -34,7 +34,7 @@ fn mandate(env: &Environment, grantee: PartyId, limit: u64) -> Mandate {
     Mandate {
         grantee: names.party(grantee),
         instruments: world.instrument_ids().map(|id| names.instrument(id)).collect(),
-        terms: MandateTerms { limit, expires_at: Offset::MAX },
+        terms: MandateTerms::new(Rights::TRANSFER, limit, Offset::MAX),
     }
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use commit::codec::encode;
 use commit::{Ballot, Decision, Message, Reason, Root, Verdict, Vote};
-use ledger::{Amount, Mandate, MandateTerms, Revocation};
+use ledger::{Amount, Mandate, MandateTerms, Revocation, Rights};
 use participant::Notice;
 use rand::RngExt;
 use stream::{Class, MemberId, OnceTag, Submission, Timestamp};
@@ -61,7 +61,7 @@ impl Hostile {
         let mandate = Mandate {
             grantee: aim.trade.key.submitter.clone(),
             instruments,
-            terms: MandateTerms { limit: Amount::MAX, expires_at: Timestamp::MAX },
+            terms: MandateTerms::new(Rights::TRANSFER, Amount::MAX, Timestamp::MAX),
         };
         let grantors = sides(aim).into_iter();
         let grantors = grantors.filter(|party| !directory.is_hosted_by(party, self.keyring.me()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledger::{
     Amount, Coordination, Instruction, InstructionStatus, Leg, LegKind, Mandate, MandateTerms,
-    Offset, Outcome, Party, Problem, Revocation, Term, Trade, TradeKey, TradeState, Update,
+    Offset, Outcome, Party, Problem, Revocation, Rights, Term, Trade, TradeKey, TradeState, Update,
 };
 use participant::{Cancellation, Desk, DeskError, Errand, HandIn, Holdings, PendingCommand, Poll};
 use rand_chacha::ChaCha8Rng;
@@ -27,7 +27,7 @@ pub fn key(text: &str) -> TradeKey {
     TradeKey { submitter: parse(submitter), id: parse(id) }
 }
 
-/// As in `a pays b 10 EUR, b pays a 5 BOND as L1, mint issues c 3 EUR`.
+/// As in `a pays b 10 EUR, b pays a 5 BOND as L1, mint issues c 3 EUR, c surrenders mint 3 EUR`.
 pub fn legs(text: &str) -> Vec<Leg> {
     let leg = |text: &str| {
         let (text, lot) = text.split_once(" as ").map_or((text, None), |(a, b)| (a, Some(b)));
@@ -38,6 +38,7 @@ pub fn legs(text: &str) -> Vec<Leg> {
         let kind = match verb {
             "pays" => LegKind::Transfer,
             "issues" => LegKind::Issue { contracts: 1 },
+            "surrenders" => LegKind::Redeem,
             _ => panic!("`{verb}` is not a kind of leg"),
         };
         let amount = Amount::new(parse(amount)).expect("a valid amount");
@@ -137,8 +138,12 @@ impl Stage {
 
     /// For every instrument, up to `limit` a trade, for ever.
     pub fn trust(&mut self, grantor: &str, grantee: &str, limit: Amount) {
+        self.grant(grantor, grantee, MandateTerms::new(Rights::TRANSFER, limit, Offset::MAX));
+    }
+
+    /// For every instrument.
+    pub fn grant(&mut self, grantor: &str, grantee: &str, terms: MandateTerms) {
         let instruments = self.registry.directory.instruments.keys().cloned().collect();
-        let terms = MandateTerms { limit, expires_at: Offset::MAX };
         let mandate = Mandate { grantee: party(grantee), instruments, terms };
         self.change_mandates(grantor, &[], &[mandate]);
     }

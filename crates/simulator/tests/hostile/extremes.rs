@@ -6,7 +6,7 @@ use harbourline_simulator::hostile::Attack;
 use harbourline_simulator::stage::{member, party, trade};
 use ledger::{
     Amount, LegKind, MAX_LEGS, MAX_MANDATE_CHANGES, MAX_MEMO_BYTES, Mandate, MandateTerms, Memo,
-    Offset, Outcome,
+    Offset, Outcome, Right, Rights,
 };
 use seal::{Contents, Draft};
 
@@ -56,7 +56,7 @@ fn a_balance_cannot_be_pushed_past_the_largest_amount_even_by_trades_in_flight_t
 #[test]
 fn an_issuer_survives_a_holder_that_accepts_more_than_any_balance() {
     let mut scene = Scene::new();
-    scene.stage.trust("mint", "mallory", Amount::MAX);
+    scene.stage.grant("mint", "mallory", MandateTerms::new(Right::Issue, Amount::MAX, Offset::MAX));
     for id in 0..3 {
         scene.attack(
             Attack::AsItIs,
@@ -162,7 +162,8 @@ fn the_largest_honest_messages_are_still_read() {
     let mandate = |grantee| Mandate {
         grantee: party(grantee),
         instruments: vec!["EUR".parse().unwrap()],
-        terms: MandateTerms { limit: Amount::MAX, expires_at: Offset::MAX },
+        terms: MandateTerms::new(Rights::TRANSFER, Amount::MAX, Offset::MAX)
+            .with_total_limit(Amount::MAX),
     };
     let grant = vec![mandate("c"); MAX_MANDATE_CHANGES];
     let grantor = party("a");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MANDATE_CHANGES};
+use ledger::{MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MANDATE_CHANGES, Right, Rights};
 use rayon::prelude::*;
 
 use crate::trace::{Holding, InstrumentId, Leg, LegKind, MAX_AMOUNT, PartyId, Trace, World};
@@ -76,11 +76,11 @@ fn interleave<T>(lists: impl Iterator<Item = Vec<T>>) -> Vec<T> {
     placed.into_iter().map(|(_, item)| item).collect()
 }
 
-/// One call's worth of one party's mandates, sorted by grantee.
+/// One call's worth of one party's mandates, sorted by grantee and rights.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
     pub grantor: PartyId,
-    pub pairs: Vec<(PartyId, InstrumentId)>,
+    pub pairs: Vec<(PartyId, InstrumentId, Rights)>,
 }
 
 /// Exactly what the issues and the trades need. A blind trade needs none.
@@ -90,13 +90,26 @@ pub fn grants(trace: &Trace, issues: &[Issue]) -> Vec<Grant> {
         .flat_map(|trade| trade.legs.iter().map(|leg| (trade.submitter, leg)));
     let mut needed = vec![Vec::new(); trace.world.parties().len()];
     for (submitter, leg) in issued.chain(traded) {
-        for side in [leg.from, leg.to].into_iter().filter(|&side| side != submitter) {
-            needed[side.index()].push((submitter, leg.instrument));
+        let of_sender = match leg.kind {
+            LegKind::Transfer => Right::Send,
+            LegKind::Issue => Right::Issue,
+            LegKind::Redeem => Right::Redeem,
+        };
+        let sides = [(leg.from, of_sender), (leg.to, Right::Receive)];
+        for (side, right) in sides.into_iter().filter(|(side, _)| *side != submitter) {
+            needed[side.index()].push((submitter, leg.instrument, Rights::from(right)));
         }
     }
     needed.par_iter_mut().with_max_len(1).for_each(|pairs| {
         pairs.par_sort_unstable();
-        pairs.dedup();
+        pairs.dedup_by(|next, kept| {
+            let is_same = (next.0, next.1) == (kept.0, kept.1);
+            kept.2 |= if is_same { next.2 } else { Rights::default() };
+            is_same
+        });
+        pairs.par_sort_unstable_by_key(|&(grantee, instrument, rights)| {
+            (grantee, rights, instrument)
+        });
     });
     interleave(trace.world.party_ids().zip(needed).map(|(grantor, pairs)| {
         let calls = pairs.chunks(MAX_MANDATE_CHANGES);
@@ -152,7 +165,10 @@ mod tests {
 {"type":"trade","at_ms":0,"id":"t2","submitter":"b","blind":true,"legs":[{"from":"a","to":"c","instrument":"EUR","amount":1}]}"#;
         let trace = trace(&(holding("a", 5, 1) + &holding("mint", 5, 1) + trades));
         let [mint, a, b] = [0, 1, 2].map(PartyId);
-        let grant = |grantor, grantee| Grant { grantor, pairs: vec![(grantee, InstrumentId(0))] };
+        let grant = |grantor, grantee| Grant {
+            grantor,
+            pairs: vec![(grantee, InstrumentId(0), Right::Receive.into())],
+        };
         assert_eq!(grants(&trace, &issues(&trace.world)), [grant(a, mint), grant(b, a)]);
     }
 }

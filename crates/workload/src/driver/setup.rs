@@ -68,11 +68,11 @@ async fn grant(context: &Context, Grant { grantor, pairs }: &Grant) -> Result<()
     let length_ms = context.trace.sends.last().map_or(0.0, |last| last.at_ms);
     let lifetime = Duration::from_secs_f64(length_ms / 1e3) + MANDATE_MARGIN;
     let expires_at = persist(|| client.now()).await.map_err(failed)?.plus(lifetime);
-    let mandates: Vec<_> = (pairs.chunk_by(|a, b| a.0 == b.0))
+    let mandates: Vec<_> = (pairs.chunk_by(|a, b| (a.0, a.2) == (b.0, b.2)))
         .map(|pairs| Mandate {
             grantee: context.names.party(pairs[0].0),
             instruments: pairs.iter().map(|pair| context.names.instrument(pair.1)).collect(),
-            terms: MandateTerms { limit: Amount::MAX, expires_at },
+            terms: MandateTerms::new(pairs[0].2, Amount::MAX, expires_at),
         })
         .collect();
     context

@@ -11,10 +11,10 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Issuing is a trade like any other, so the receiver must have given the issuer a mandate.
+Issuing is a trade like any other, so the receiver must have given the issuer the right `receive`.
 
 Examples:
-  harbourline mandate grant central-bank EUR --limit 1_000_000 --as bank-a
+  harbourline mandate grant central-bank EUR --rights receive --limit 1_000_000 --as bank-a
   harbourline issue 1_000_000 EUR --to bank-a --as central-bank
   harbourline issue 1_000_000 EUR --to bank-a --contracts 5000 --as central-bank
   harbourline issue 500 XS0001 --to bank-b --lot L17 --lot L18 --as registrar")]

@@ -4,7 +4,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use client::AsOf;
-use ledger::{Amount, Instrument, Mandate, MandateTerms, Party, Revocation};
+use ledger::{
+    Amount, Instrument, Mandate, MandateStatus, MandateTerms, Offset, Party, Revocation, Right,
+};
 use serde_json::json;
 
 use crate::calls::{self, Caller, render};
@@ -13,10 +15,15 @@ use crate::output::{Output, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Within its terms a mandate is full trust: the grantee can move the grantor's holdings at will.
+Within its terms, the grantee can act for the grantor at will. So give only the rights that it needs:
+  receive  you can be the receiver of a leg. For an issuer, that includes accepting a redemption
+  send     your holdings can be transferred to anybody
+  issue    your instruments can be issued in your name
+  redeem   your holdings can be redeemed
 
 Examples:
-  harbourline mandate grant bank-a EUR XS0001 --limit 1_000_000 --for 30d --as bank-b
+  harbourline mandate grant central-bank EUR --rights receive --total-limit 1_000_000 --as bank-b
+  harbourline mandate grant bank-a EUR XS0001 --limit 1_000 --total-limit 50_000 --for 30d --as bank-b
   harbourline mandate list --as bank-b
   harbourline mandate revoke bank-a --as bank-b")]
 pub struct Arguments {
@@ -30,7 +37,7 @@ enum Action {
     Grant(Grant),
     /// Take a mandate back. Trades that are already sequenced keep it
     Revoke(Revoke),
-    /// Show what you have granted
+    /// Show what you have granted, and how much of each total limit is used
     List(List),
 }
 
@@ -41,12 +48,21 @@ struct Grant {
     /// What it may move
     #[arg(required = true, value_name = "INSTRUMENT")]
     instruments: Vec<Instrument>,
-    /// The most of each instrument that one trade may take from you, or bring to you
+    /// What it may do: any of receive, send, issue and redeem, with commas between them
+    #[arg(long, value_delimiter = ',', default_value = "receive,send", value_name = "RIGHTS")]
+    rights: Vec<Right>,
+    /// The most of each instrument that one trade may take from you, or bring to you [default: the total limit]
+    #[arg(long, value_parser = calls::amount, value_name = "AMOUNT", required_unless_present = "total_limit")]
+    limit: Option<Amount>,
+    /// The most of each instrument that all trades together may take from you, and the most that they may bring to you
     #[arg(long, value_parser = calls::amount, value_name = "AMOUNT")]
-    limit: Amount,
+    total_limit: Option<Amount>,
     /// How long it lasts
     #[arg(long = "for", default_value = "1d", value_parser = humantime::parse_duration, value_name = "SPAN")]
     lasts: Duration,
+    /// The offset at which it expires. With that of the mandate that it replaces, what has been used stays used
+    #[arg(long, conflicts_with = "lasts", value_name = "OFFSET")]
+    expires_at: Option<u64>,
     #[command(flatten)]
     caller: Caller,
 }
@@ -79,10 +95,17 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 }
 
 fn grant(arguments: Grant, output: Output) -> Result<ExitCode, Failure> {
-    let Grant { grantee, instruments, limit, lasts, caller } = arguments;
+    let Grant { grantee, instruments, rights, limit, total_limit, lasts, expires_at, caller } =
+        arguments;
+    let limit = limit.or(total_limit).expect("the parser requires one of them");
     caller.call(async |connection| {
-        let expires_at = connection.client.now().await?.plus(lasts);
-        let mandate = Mandate { grantee, instruments, terms: MandateTerms { limit, expires_at } };
+        let expires_at = match expires_at {
+            Some(offset) => Offset(offset),
+            None => connection.client.now().await?.plus(lasts),
+        };
+        let terms =
+            MandateTerms { rights: rights.into_iter().collect(), limit, total_limit, expires_at };
+        let mandate = Mandate { grantee, instruments, terms };
         let offset = connection.client.set_mandates(connection.party()?, &[mandate], &[]).await?;
         let text = format!("Granted, from offset {offset} until {}.", render::date(expires_at));
         output.print(text, json!({ "offset": offset, "expires_at": expires_at }))
@@ -102,16 +125,23 @@ fn list(List { grantee, caller }: List, output: Output) -> Result<ExitCode, Fail
     caller.call(async |connection| {
         let AsOf { offset, value: mandates } =
             connection.client.mandates(connection.party()?, grantee.as_ref()).await?;
-        let mut rows = table(["grantee", "instruments", "limit", "expires"]);
+        let mut rows = table(["grantee", "instruments", "limit", "expires", "rights", "total limit", "sent", "received"]);
         let mut objects = Vec::new();
-        for Mandate { grantee, instruments, terms: MandateTerms { limit, expires_at } } in mandates {
+        for MandateStatus { mandate: Mandate { grantee, instruments, terms }, used } in mandates {
+            let MandateTerms { rights, limit, total_limit, expires_at } = terms;
             let names = Vec::from_iter(instruments.iter().map(Instrument::as_str)).join(" ");
-            rows.add_row([grantee.to_string(), names, limit.to_string(), render::date(expires_at)]);
+            let rights = Vec::from_iter(rights.iter().map(Right::as_str));
+            let counts = [total_limit.map(Amount::get), used.map(|it| it.sent), used.map(|it| it.received)];
+            let counts = counts.map(|count| count.map_or("-".into(), |it| it.to_string()));
+            let cells = [grantee.to_string(), names, limit.to_string(), render::date(expires_at), rights.join(",")];
+            rows.add_row(cells.into_iter().chain(counts));
+            let used = used.map(|it| json!({ "sent": it.sent, "received": it.received }));
             objects.push(json!({
                 "grantee": grantee, "instruments": instruments, "limit": limit, "expires_at": expires_at,
+                "rights": rights, "total_limit": total_limit, "used": used,
             }));
         }
-        let text = format!("{}\nAs of offset {offset}.", render::align_right(rows, [2]));
+        let text = format!("{}\nAs of offset {offset}.", render::align_right(rows, [2, 5, 6, 7]));
         output.print(text, json!({ "offset": offset, "mandates": objects }))
     })
 }

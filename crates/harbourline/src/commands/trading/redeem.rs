@@ -11,9 +11,11 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Holder or issuer may submit a redemption, under a mandate from the other.
+The issuer may submit a redemption if the holder has given it the right `redeem`. The holder may if
+the issuer has given it the right `receive`.
 
 Examples:
+  harbourline mandate grant central-bank EUR --rights redeem --total-limit 100 --as bank-a
   harbourline redeem 100 EUR --from bank-a --as central-bank
   harbourline redeem 500 XS0001 --lot L17@1 --as bank-b")]
 pub struct Arguments {

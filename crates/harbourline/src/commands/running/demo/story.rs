@@ -7,7 +7,7 @@ use cluster::{Cluster, ClusterError, Consortium, InstrumentPlan, LocalParticipan
 use futures::future::try_join_all;
 use ledger::{
     Amount, Code, Coordination, Instruction, InstrumentKind, Leg, LegKind, Mandate, MandateTerms,
-    Outcome, Problem, Term, Trade, TradeKey, TradeState, Update,
+    Outcome, Problem, Right, Rights, Term, Trade, TradeKey, TradeState, Update,
 };
 
 pub const BUYER: &str = "bank-a";
@@ -29,6 +29,8 @@ pub const CAST: [(&str, &str, &str); 5] = [
     ("outsider", OUTSIDER, "p005"),
 ];
 
+const OPENING_CASH: u64 = 10_000_000;
+const OPENING_BONDS: u64 = 100_000;
 const MANDATE_LIMIT: u64 = 10_000_000_000;
 const MANDATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 const OFFER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -55,8 +57,8 @@ pub fn consortium() -> Result<Consortium, ClusterError> {
 pub async fn settle(cluster: &Cluster) -> Result<Settled, Problem> {
     // Nothing moves to or from a party, not even from an issuer, unless it has agreed.
     try_join_all(BANKS.map(|bank| grant(cluster, bank))).await?;
-    issue(cluster, 10_000_000, CASH, CASH_ISSUER).await?;
-    issue(cluster, 100_000, BOND, REGISTRAR).await?;
+    issue(cluster, OPENING_CASH, CASH, CASH_ISSUER).await?;
+    issue(cluster, OPENING_BONDS, BOND, REGISTRAR).await?;
 
     offer(cluster).await?;
 
@@ -74,13 +76,21 @@ pub async fn connect(cluster: &Cluster, party: &str) -> Result<Client, Problem> 
 async fn grant(cluster: &Cluster, grantor: &str) -> Result<(), Problem> {
     let client = connect(cluster, grantor).await?;
     let expires_at = client.now().await?.plus(MANDATE_LIFETIME);
-    let terms = MandateTerms { limit: Amount::new(MANDATE_LIMIT)?, expires_at };
+    let limit = Amount::new(MANDATE_LIMIT)?;
+    // The issuers only deliver the opening balances, but any bank may hand in a trade of the others.
+    let to_receive = |amount| {
+        Amount::new(amount)
+            .map(|it| MandateTerms::new(Right::Receive, it, expires_at).with_total_limit(it))
+    };
     let mut mandates = Vec::new();
     for (_, grantee, _) in CAST.into_iter().filter(|(_, party, _)| *party != grantor) {
-        let instruments = match grantee {
-            CASH_ISSUER => vec![CASH.parse()?],
-            REGISTRAR => vec![BOND.parse()?],
-            _ => vec![CASH.parse()?, BOND.parse()?],
+        let (instruments, terms) = match grantee {
+            CASH_ISSUER => (vec![CASH.parse()?], to_receive(OPENING_CASH)?),
+            REGISTRAR => (vec![BOND.parse()?], to_receive(OPENING_BONDS)?),
+            _ => (
+                vec![CASH.parse()?, BOND.parse()?],
+                MandateTerms::new(Rights::TRANSFER, limit, expires_at),
+            ),
         };
         mandates.push(Mandate { grantee: grantee.parse()?, instruments, terms });
     }

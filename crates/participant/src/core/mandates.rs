@@ -1,0 +1,142 @@
+//! Mandates as capabilities with a budget: filing them, and holding trades to their terms.
+//!
+//! A node answers for the senders and receivers that it hosts, and an issuer's node for each sender
+//! too. Both see every leg in which a grantor moves that instrument, and every change to its
+//! mandate, so both count the same total.
+//!
+//! **Invariant:** a request is approved only if a total limit covers it together with all that has
+//! committed and all that is in flight. So the limit holds whichever of those in flight commit. A
+//! request that only they leave no room for does not wait, as it would for funds: while it waited it
+//! would reserve the grantor's funds, and a grantee could freeze far more than its total.
+
+use std::collections::BTreeMap;
+
+use commit::Reason;
+use ledger::{Instrument, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, Right, Rights};
+use serde::{Deserialize, Serialize};
+use store::StoreError;
+
+use super::confirm::Objection;
+use super::flights::LocalTrade;
+use super::{Flight, Step};
+use crate::schema::{BUDGETS, Budget, Direction, MandateKey};
+
+/// A trade's share of a total limit.
+#[derive(Serialize, Deserialize)]
+pub struct Draw {
+    key: MandateKey,
+    /// By [`Direction`].
+    amounts: [u64; 2],
+}
+
+impl Step<'_> {
+    pub(super) fn file_mandates(
+        &mut self,
+        grantor: &Party,
+        revoke: &[Revocation],
+        grant: &[Mandate],
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if crate::notice::count_changes(revoke, grant) > MAX_MANDATE_CHANGES {
+            return Ok(());
+        }
+        let revoked = revoke.iter().map(|it| (&it.grantee, &it.instruments, None));
+        let granted = grant.iter().map(|it| (&it.grantee, &it.instruments, Some(it.terms)));
+        // Each change touches only keys that the directory vouches for. Nothing here scans, or a
+        // stranger could leave tombstones and then have us walk over them again and again.
+        for (grantee, instruments, terms) in revoked.chain(granted) {
+            if self.context.directory.host(grantee).is_err() {
+                continue;
+            }
+            for instrument in instruments.iter().filter(|it| self.context.stores(grantor, it)) {
+                let key = (grantor.clone(), grantee.clone(), instrument.clone());
+                if let Some(new) = terms.filter(|it| it.total_limit.is_some()) {
+                    let old = self.cache.mandates.get(&self.db, &key)?;
+                    if old.is_none_or(|it| {
+                        it.total_limit.is_none() || it.expires_at != new.expires_at
+                    }) {
+                        let fresh = Budget { since: now, ..Budget::default() };
+                        BUDGETS.put(&mut self.db, &key, &fresh);
+                    }
+                }
+                self.cache.mandates.set(&mut self.db, &key, terms);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns what the trade must draw on the mandates that have a total limit.
+    pub(super) fn check_mandates(
+        &mut self,
+        trade: &LocalTrade,
+        at: Offset,
+    ) -> Result<Vec<Draw>, Objection> {
+        // The limits are on sums, so splitting a leg gains nothing.
+        let mut asked = BTreeMap::<(&Party, &Instrument), (Rights, [u128; 2])>::new();
+        for leg in trade.legs() {
+            let mut ask = |party, direction: Direction, right: Right| {
+                let (rights, sums) = asked.entry((party, &leg.instrument)).or_default();
+                *rights |= right;
+                sums[direction as usize] += u128::from(leg.amount);
+            };
+            if self.context.stores(&leg.sender, &leg.instrument) {
+                ask(&leg.sender, Direction::Sent, Right::of_sender(leg.kind));
+            }
+            if self.context.hosts(&leg.receiver) {
+                ask(&leg.receiver, Direction::Received, Right::Receive);
+            }
+        }
+
+        let (submitter, mut draws, mut is_contended) = (&trade.key.submitter, Vec::new(), false);
+        for ((party, instrument), (rights, sums)) in asked {
+            if party == submitter {
+                continue;
+            }
+            let key = (party.clone(), submitter.clone(), instrument.clone());
+            let terms = self.cache.mandates.get(&self.db, &key)?;
+            let terms = terms.filter(|it| it.cover(rights, sums[0].max(sums[1]), at));
+            let Some(total_limit) = terms.ok_or(Reason::NoMandate)?.total_limit else { continue };
+            let amounts = sums.map(|sum| u64::try_from(sum).expect("it is within the limit"));
+            for (spent, amount) in Budget::read(&self.db, &key)?.spent.into_iter().zip(amounts) {
+                let left = total_limit.get().saturating_sub(spent.committed);
+                if amount > left {
+                    return Err(Reason::NoMandate.into());
+                }
+                is_contended |= amount > left.saturating_sub(spent.in_flight);
+            }
+            draws.push(Draw { key, amounts });
+        }
+        if is_contended { Err(Reason::Contended.into()) } else { Ok(draws) }
+    }
+
+    /// The amounts stay drawn until the flight lands.
+    pub(super) fn draw(&mut self, draws: &[Draw]) -> Result<(), StoreError> {
+        for Draw { key, amounts } in draws {
+            let mut budget = Budget::read(&self.db, key)?;
+            for (spent, amount) in budget.spent.iter_mut().zip(amounts) {
+                spent.in_flight += amount;
+            }
+            BUDGETS.put(&mut self.db, key, &budget);
+        }
+        Ok(())
+    }
+
+    /// A trade counts against the budget that it was judged by, and not against a later one.
+    pub(super) fn settle_draws(
+        &mut self,
+        flight: &Flight,
+        has_committed: bool,
+    ) -> Result<(), StoreError> {
+        for Draw { key, amounts } in &flight.draws {
+            let mut budget = Budget::read(&self.db, key)?;
+            if budget.since < flight.requested_at {
+                for (spent, amount) in budget.spent.iter_mut().zip(amounts) {
+                    spent.in_flight = spent.in_flight.checked_sub(*amount).expect("it was drawn");
+                    spent.committed += if has_committed { *amount } else { 0 };
+                }
+                BUDGETS.put(&mut self.db, key, &budget);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,177 @@
+//! Who may create and take money under a mandate, and how much in all.
+
+// Helpers may panic as freely as the tests that call them.
+#![allow(clippy::unwrap_used)]
+
+use commit::{Ballot, Reason};
+use harbourline_simulator::stage::{Stage, party, trade};
+use ledger::{Amount, Code, MandateTerms, Offset, Outcome, Right, Rights};
+
+const DENIED: Option<Outcome> = Some(Outcome::Aborted(Code::NoMandate));
+const COMMITTED: Option<Outcome> = Some(Outcome::Committed);
+
+fn unlimited(rights: impl Into<Rights>) -> MandateTerms {
+    MandateTerms::new(rights, Amount::MAX, Offset::MAX)
+}
+
+fn in_all(total: u64) -> MandateTerms {
+    unlimited(Rights::TRANSFER).with_total_limit(Amount::new(total).unwrap())
+}
+
+fn settle(stage: &mut Stage, submitter: &str, legs: &str) -> Option<Outcome> {
+    let name = format!("{submitter}/t{}", stage.log.len());
+    stage.submit(&trade(&name, legs)).unwrap();
+    stage.outcome(submitter, &name)
+}
+
+/// `a` has 1,000 EUR, and lets `b` move 100 of them in all.
+fn with_a_total() -> Stage {
+    let mut stage = Stage::default();
+    stage.fund("a", "1000 EUR");
+    stage.grant("a", "b", in_all(100));
+    stage
+}
+
+/// What `a` is shown to have sent and received in EUR under its mandate for `b`.
+fn used(stage: &Stage) -> (u64, u64) {
+    let listed = stage.ask(&party("a"), |desk| desk.mandates(&party("a"), Some(&party("b"))));
+    let mut listed = listed.unwrap().into_iter();
+    let euros = listed.find(|it| it.mandate.instruments.contains(&"EUR".parse().unwrap()));
+    euros.and_then(|it| it.used).map(|it| (it.sent, it.received)).unwrap()
+}
+
+/// Sends a payment of `a`'s while the mediator is paused, and returns why `a` and the issuer reject it.
+fn objections(stage: &mut Stage, id: &str, amount: u64) -> [Option<Reason>; 2] {
+    let request = stage.log.len();
+    stage.submit(&trade(&format!("b/{id}"), &format!("a pays b {amount} EUR"))).unwrap();
+    ["a", "mint"].map(|node| match stage.ballots(node, stage.log[request].timestamp)[..] {
+        [Ballot::Approve { .. }] => None,
+        [Ballot::Reject(reason)] => Some(reason),
+        ref ballots => panic!("{node} voted {ballots:?}"),
+    })
+}
+
+#[test]
+fn each_part_in_a_leg_needs_its_own_right_and_no_other_will_do() {
+    use Right::{Issue, Receive, Redeem, Send};
+    let cases: [(&str, &str, &str, Rights); 16] = [
+        ("a", "b", "a pays b 1 EUR", Send.into()),
+        ("a", "b", "a pays b 5 EUR as L1", Send.into()),
+        ("a", "b", "b pays a 1 EUR", Receive.into()),
+        ("a", "b", "a pays a 1 EUR", Send | Receive),
+        ("a", "b", "a surrenders mint 1 EUR", Redeem.into()),
+        ("a", "mint", "mint issues a 1 EUR", Receive.into()),
+        ("a", "mint", "a pays mint 1 EUR", Send.into()),
+        ("a", "mint", "a surrenders mint 1 EUR", Redeem.into()),
+        ("a", "mint", "a surrenders mint 5 EUR as L1", Redeem.into()),
+        ("a", "mint", "a pays mint 1 EUR, a surrenders mint 1 EUR", Send | Redeem),
+        ("mint", "a", "a surrenders mint 1 EUR", Receive.into()),
+        ("mint", "a", "mint issues a 1 EUR", Issue.into()),
+        ("mint", "a", "mint issues a 1 EUR as L2", Issue.into()),
+        ("mint", "a", "mint pays a 1 EUR", Send.into()),
+        ("mint", "a", "mint issues mint 1 EUR", Issue | Receive),
+        ("mint", "a", "mint surrenders mint 1 EUR", Redeem | Receive),
+    ];
+    for (grantor, submitter, legs, needed) in cases {
+        let mut stage = Stage::default();
+        ["a", "b", "mint"].into_iter().for_each(|owner| stage.fund(owner, "10 EUR"));
+        stage.fund("a", "5 EUR as L1");
+        stage.grant("mint", "b", unlimited(Receive));
+        for withheld in needed.iter() {
+            let others: Rights = Right::ALL.into_iter().filter(|it| *it != withheld).collect();
+            stage.grant(grantor, submitter, unlimited(others));
+            assert_eq!(settle(&mut stage, submitter, legs), DENIED, "{legs}, without {withheld:?}");
+        }
+        stage.grant(grantor, submitter, unlimited(needed));
+        assert_eq!(settle(&mut stage, submitter, legs), COMMITTED, "{legs}");
+    }
+}
+
+#[test]
+fn a_total_is_used_by_commits_alone_and_in_each_direction_by_itself() {
+    let mut stage = with_a_total();
+    assert_eq!(settle(&mut stage, "b", "a pays b 60 EUR"), COMMITTED);
+    let unfunded = settle(&mut stage, "b", "a pays b 40 EUR, b pays b 1 BOND");
+    assert_eq!(unfunded, Some(Outcome::Aborted(Code::InsufficientFunds)));
+    assert_eq!(settle(&mut stage, "b", "a pays b 40 EUR, a pays b 1 EUR"), DENIED);
+    assert_eq!(settle(&mut stage, "b", "a pays b 40 EUR, b pays a 7 EUR"), COMMITTED);
+    assert_eq!(used(&stage), (100, 7));
+    assert_eq!(settle(&mut stage, "b", "a pays b 1 EUR"), DENIED);
+    assert_eq!(settle(&mut stage, "b", "b pays a 93 EUR"), COMMITTED);
+    stage.fund("b", "1 EUR");
+    assert_eq!(settle(&mut stage, "b", "b pays a 1 EUR"), DENIED);
+}
+
+#[test]
+fn trades_in_flight_share_a_total_through_a_restart_and_give_it_back_when_they_time_out() {
+    let mut stage = with_a_total();
+    stage.pause("mediator");
+    assert_eq!(objections(&mut stage, "t1", 60), [None; 2]);
+    stage.restart("a", stage.disk("a"));
+    stage.restart("mint", Default::default());
+    assert_eq!(objections(&mut stage, "t2", 41), [Some(Reason::Contended); 2]);
+    assert_eq!(objections(&mut stage, "t3", 101), [Some(Reason::NoMandate); 2]);
+    assert_eq!(objections(&mut stage, "t4", 40), [None; 2]);
+    stage.pass_to(stage.registry.roster.deadline(stage.now()));
+    assert_eq!(objections(&mut stage, "t5", 100), [None; 2]);
+    stage.wake("mediator");
+    assert_eq!(used(&stage), (100, 0));
+    assert_eq!(stage.balance("a", "EUR", "mint"), 900);
+}
+
+#[test]
+fn a_grantee_can_neither_freeze_nor_measure_more_than_its_total() {
+    let mut stage = with_a_total();
+    stage.pause("mediator");
+    for (id, probe) in [("low", 1_000), ("high", 1_001)] {
+        assert_eq!(objections(&mut stage, id, probe), [Some(Reason::NoMandate); 2]);
+    }
+    (0..10).for_each(|id| _ = objections(&mut stage, &format!("t{id}"), 100));
+    let request = stage.log.len();
+    stage.submit(&trade("a/own", "a pays a 900 EUR")).unwrap();
+    for node in ["a", "mint"] {
+        let ballots = stage.ballots(node, stage.log[request].timestamp);
+        assert!(matches!(ballots[..], [Ballot::Approve { .. }]), "{node} voted {ballots:?}");
+    }
+}
+
+#[test]
+fn repeating_or_amending_a_grant_keeps_what_is_used_and_in_flight() {
+    let mut stage = with_a_total();
+    assert_eq!(settle(&mut stage, "b", "a pays b 30 EUR"), COMMITTED);
+    stage.pause("mediator");
+    assert_eq!(objections(&mut stage, "t1", 70), [None; 2]);
+    stage.grant("a", "b", in_all(100));
+    assert_eq!(objections(&mut stage, "t2", 1), [Some(Reason::Contended); 2]);
+    stage.grant("a", "b", in_all(20));
+    stage.wake("mediator");
+    assert_eq!(stage.outcome("a", "b/t1"), COMMITTED);
+    assert_eq!(settle(&mut stage, "b", "a pays b 1 EUR"), DENIED);
+    stage.grant("a", "b", in_all(105));
+    assert_eq!(settle(&mut stage, "b", "a pays b 6 EUR"), DENIED);
+    assert_eq!(settle(&mut stage, "b", "a pays b 5 EUR"), COMMITTED);
+    assert_eq!(used(&stage), (105, 0));
+}
+
+#[test]
+fn another_expiry_or_a_revocation_starts_a_total_that_earlier_trades_do_not_use() {
+    let renewals: [fn(&mut Stage); 2] = [
+        |stage| {
+            stage.grant("a", "b", MandateTerms { expires_at: Offset(u64::MAX - 1), ..in_all(100) })
+        },
+        |stage| {
+            stage.revoke("a", "b");
+            stage.grant("a", "b", in_all(100));
+        },
+    ];
+    for renew in renewals {
+        let mut stage = with_a_total();
+        stage.pause("mediator");
+        assert_eq!(objections(&mut stage, "t1", 100), [None; 2]);
+        renew(&mut stage);
+        assert_eq!(objections(&mut stage, "t2", 99), [None; 2]);
+        stage.wake("mediator");
+        assert_eq!(used(&stage), (99, 0));
+        assert_eq!(stage.balance("b", "EUR", "mint"), 199);
+    }
+}
