@@ -166,6 +166,9 @@ fn a_small_bench_measures_all_that_it_promises() {
         "/committed_wait_ms/p50",
         "/cpu_ms_per_trade",
         "/sequenced_bytes_per_trade",
+        "/disk_left_bytes_per_trade",
+        "/disk_left_bytes_per_trade_by_place/participants",
+        "/driver/rss_mib_max",
         "/rss_mib_max/p001",
         "/rss_mib_max/sequencer-2",
         "/wait_ms_by_class/blind/trades",
@@ -175,6 +178,11 @@ fn a_small_bench_measures_all_that_it_promises() {
         assert!(number(path) > 0.0, "{path}");
     }
     assert_eq!(number("/trades/unknown"), 0.0);
+    // Three sequencers keep the log. A folder in memory takes no writes to a disk.
+    let logged = 3.0 * number("/sequenced_bytes_per_trade");
+    let is_on_disk = nix::sys::statfs::statfs(dir.path()).unwrap().filesystem_type()
+        != nix::sys::statfs::TMPFS_MAGIC;
+    assert_eq!(number("/disk_written_bytes_per_trade_by_role/sequencers") >= logged, is_on_disk);
     let p99 = report["wait_ms"]["p99"].as_f64().unwrap_or(f64::INFINITY);
     assert_eq!(last_line, format!("goodput {:.0}/s, p99 {p99:.1} ms", number("/goodput_per_s")));
 }

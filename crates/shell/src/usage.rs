@@ -15,6 +15,9 @@ pub struct Usage {
     pub cpu_ms: u64,
     pub rss_kib: u64,
     pub rss_kib_max: u64,
+    /// Sent to a disk since the process started, in whole pages. A file in memory counts for nothing.
+    #[serde(default)]
+    pub written_bytes: u64,
 }
 
 impl Usage {
@@ -22,8 +25,15 @@ impl Usage {
     pub fn of(pid: u32) -> Option<Self> {
         let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
         let (cpu_ms, status) = (cpu_ms(&read("stat")?)?, read("status")?);
-        let kib = |field| kib(&status, field).unwrap_or(0);
-        Some(Self { pid, cpu_ms, rss_kib: kib("VmRSS:"), rss_kib_max: kib("VmHWM:") })
+        let kib = |field| number(&status, field).unwrap_or(0);
+        let written_bytes = read("io").and_then(|io| number(&io, "write_bytes:")).unwrap_or(0);
+        Some(Self {
+            pid,
+            cpu_ms,
+            rss_kib: kib("VmRSS:"),
+            rss_kib_max: kib("VmHWM:"),
+            written_bytes,
+        })
     }
 }
 
@@ -50,8 +60,8 @@ fn cpu_ms(stat: &str) -> Option<u64> {
     Some((ticks()? + ticks()?) * TICK_MS)
 }
 
-fn kib(status: &str, field: &str) -> Option<u64> {
-    let line = status.lines().find_map(|line| line.strip_prefix(field))?;
+fn number(text: &str, field: &str) -> Option<u64> {
+    let line = text.lines().find_map(|line| line.strip_prefix(field))?;
     line.split_whitespace().next()?.parse().ok()
 }
 
@@ -63,6 +73,6 @@ mod tests {
     fn user_and_system_time_are_found_whatever_the_process_is_called() {
         let stat = "7 (a) b) S 1 7 7 0 -1 4194304 90 0 0 0 31 12 5 5 20 0 1 0 100";
         assert_eq!(cpu_ms(stat), Some(430));
-        assert_eq!(kib("VmPeak:\t 9 kB\nVmHWM:\t  2048 kB\n", "VmHWM:"), Some(2048));
+        assert_eq!(number("VmPeak:\t 9 kB\nVmHWM:\t  2048 kB\n", "VmHWM:"), Some(2048));
     }
 }

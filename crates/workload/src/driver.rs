@@ -11,6 +11,7 @@ mod context;
 mod earlier;
 mod error;
 mod follow;
+mod meters;
 pub mod names;
 mod opening;
 mod pile;
@@ -28,7 +29,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use cluster::{Cluster, Role};
+use cluster::Cluster;
 use ledger::Offset;
 use smol_str::SmolStr;
 use tokio_util::task::AbortOnDropHandle;
@@ -37,14 +38,15 @@ use self::context::{Context, Host, persist};
 use self::earlier::Earlier;
 pub use self::error::ReplayError;
 use self::follow::Followers;
+use self::meters::{Disks, Meters};
 use self::play::Start;
 use self::testbed::Testbed;
 pub use self::testbed::consortium;
 use self::usage::Usage;
 use crate::audit::{self, Audit, Source};
 use crate::check::{self, Answer, Call, Canaries, Read, Record, Request, Said, Stream};
-use crate::faults::Faults;
-use crate::report::{Costs, Fates, Report, Run, Spent, Status, Timed};
+use crate::faults::{Faults, Struck};
+use crate::report::{Fates, Report, Run, Status, Timed};
 use crate::trace::{Trace, Trade, TradeIndex};
 
 const MEMORY_SAMPLES: u32 = 60;
@@ -136,7 +138,8 @@ pub async fn replay(
     let not_ready = |message| ReplayError::new("NOT_READY", message);
     testbed.all_catch_up(context.head().0).await.map_err(not_ready)?;
     followers.reach(context.head()).await.map_err(not_ready)?;
-    let (before, offset) = (Meters::read(&testbed).await, now(&context).await?);
+    let disks = Disks::read(&testbed).await;
+    let (before, offset) = ((Meters::read(&testbed).await, disks), now(&context).await?);
     drop(settling);
 
     let start = Start { moment: Instant::now(), offset };
@@ -238,55 +241,6 @@ pub(crate) fn own_usage() -> Usage {
     usage
 }
 
-/// What has been spent up to one moment.
-struct Meters {
-    nodes_cpu_ms: Vec<Option<u64>>,
-    driver_cpu_ms: Option<u64>,
-    sequenced_bytes: Option<u64>,
-}
-
-impl Meters {
-    async fn read(testbed: &Testbed) -> Self {
-        testbed.ask_for_usage().await;
-        let nodes = 0..testbed.cluster.nodes.len();
-        Self {
-            nodes_cpu_ms: nodes.map(|node| testbed.sample_usage(node).cpu_ms()).collect(),
-            driver_cpu_ms: own_usage().cpu_ms(),
-            sequenced_bytes: testbed.sequenced_bytes().await,
-        }
-    }
-
-    async fn since(self, before: &Self, testbed: &Testbed, rss_kib: Vec<Vec<u64>>) -> Costs {
-        let spent = |after: Option<u64>, before: Option<u64>| after?.checked_sub(before?);
-        // If every sequencer was down at the end, what has been sequenced since is little.
-        let sequenced_bytes = match spent(self.sequenced_bytes, before.sequenced_bytes) {
-            None => spent(testbed.sequenced_bytes().await, before.sequenced_bytes),
-            known => known,
-        };
-        let spent_by = |(node, rss_kib): (usize, _)| Spent {
-            name: testbed.name(node).to_owned(),
-            role: match testbed.cluster.nodes[node].role {
-                Role::Sequencer => "sequencers",
-                Role::Mediator => "mediators",
-                Role::Objects => "object servers",
-                Role::Participant => "participants",
-            },
-            cpu_ms: spent(self.nodes_cpu_ms[node], before.nodes_cpu_ms[node]),
-            rss_kib,
-        };
-        let nodes: Vec<_> = rss_kib.into_iter().enumerate().map(spent_by).collect();
-        let rss_kib =
-            |node| (testbed.name(node).to_owned(), testbed.sample_usage(node).rss_kib_max);
-        Costs {
-            nodes_cpu_ms: nodes.iter().map(|node| node.cpu_ms).sum(),
-            nodes,
-            driver_cpu_ms: spent(self.driver_cpu_ms, before.driver_cpu_ms),
-            sequenced_bytes,
-            rss_kib_max: (0..testbed.cluster.nodes.len()).map(rss_kib).collect(),
-        }
-    }
-}
-
 impl Replayed {
     /// Runs the checker and the canary search, and writes the replay's files.
     /// `seed` is only noted in the report.
@@ -324,6 +278,7 @@ impl Replayed {
             Err(error) => failures.push(error.message),
         }
         findings.merge(tally.findings);
+        findings.merge(self.timed.faults.iter().map(Struck::findings).collect());
 
         let run = Run {
             seed,

@@ -30,12 +30,13 @@ use self::probes::Probes;
 use self::relay::{Cable, Relays};
 use self::roles::Roles;
 use crate::audit::Wiretap;
+use crate::check::{Breach, Findings};
 use crate::driver::ReplayError;
 use crate::driver::testbed::{NodeIndex, Testbed};
 use crate::trace::{Action, Fault, Trace};
 
 /// What a fault turned out to be, and how long its nodes took to get over it.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Struck {
     pub at_ms: f64,
     #[serde(rename = "do")]
@@ -57,9 +58,22 @@ pub struct Struck {
     /// From the fault's end until all of them were ready, and had read something sequenced
     /// since. `None` if that never happened.
     pub ready_after_ms: Option<f64>,
+    /// Why each node that did not come back was given up.
+    #[serde(skip)]
+    pub given_up: Vec<String>,
 }
 
 impl Struck {
+    /// A node that was given up fails the run, even if it turns up later for the closing reads.
+    pub fn findings(&self) -> Findings {
+        let (mut findings, Self { action, node, at_ms, .. }) = (Findings::default(), self);
+        for why in &self.given_up {
+            let message = format_args!("after the {action} of {node} at {at_ms} ms: {why}");
+            findings.add(Breach::NeverRecovered, message);
+        }
+        findings
+    }
+
     /// On the trace's clock.
     pub fn lasted_ms(&self) -> Range<f64> {
         self.began_ms..self.began_ms + self.for_ms
@@ -253,6 +267,7 @@ impl<'a> Faults<'a> {
         let (ended, head) = (Instant::now(), self.roles.head());
         nodes.iter().try_for_each(|&node| self.release(fault.action, node))?;
         let recovered = join_all(nodes.iter().map(|&node| self.recovery(node, head))).await;
+        let given_up: Vec<_> = recovered.into_iter().filter_map(Result::err).collect();
         let ready_after_ms = (ended.elapsed().as_secs_f64() * 1e4).round() / 10.0;
         Ok(Struck {
             at_ms: fault.at_ms,
@@ -265,7 +280,8 @@ impl<'a> Faults<'a> {
             trades_in_flight: 0,
             lost_bytes,
             health,
-            ready_after_ms: recovered.into_iter().all(|ready| ready).then_some(ready_after_ms),
+            ready_after_ms: given_up.is_empty().then_some(ready_after_ms),
+            given_up,
         })
     }
 
@@ -318,19 +334,17 @@ impl<'a> Faults<'a> {
         Ok(())
     }
 
-    /// Whether the node came back. Standing still is excused while another fault may be the cause.
-    async fn recovery(&self, node: NodeIndex, head: u64) -> bool {
+    /// Waits for the node to come back. Standing still is excused while another fault may be the cause.
+    async fn recovery(&self, node: NodeIndex, head: u64) -> Result<(), String> {
         // A node that has just been woken still says what it said before, so it must also move.
         let head = head.max(self.testbed.health(node).await.unwrap_or_default().offset);
         let any_struck = || (0..self.cables.len()).any(|node| self.is_struck(node));
         loop {
             let since = Instant::now();
-            if self.testbed.catch_up(node, head).await.is_ok() {
-                return true;
-            }
+            let caught_up = self.testbed.catch_up(node, head).await;
             let excused = any_struck() || *self.last_release.lock() > Some(since);
-            if self.testbed.crash().is_some() || !excused {
-                return false;
+            if caught_up.is_ok() || self.testbed.crash().is_some() || !excused {
+                return caught_up;
             }
         }
     }
@@ -375,4 +389,24 @@ impl Drop for Faults<'_> {
 
 fn sequencer_addresses(testbed: &Testbed) -> Vec<String> {
     testbed.cluster.nodes_with(Role::Sequencer).filter_map(|node| node.address.clone()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_was_given_up_fails_the_run() {
+        let wipe = |given_up: &[&str]| Struck {
+            action: "wipe",
+            node: "p001/1".into(),
+            given_up: given_up.iter().map(ToString::to_string).collect(),
+            ..Struck::default()
+        };
+        assert!(wipe(&[]).findings().is_clean());
+        assert_eq!(
+            wipe(&["p001-1 has stood still."]).findings().to_string(),
+            "NeverRecovered: after the wipe of p001/1 at 0 ms: p001-1 has stood still.\n"
+        );
+    }
 }

@@ -75,6 +75,13 @@ pub struct Report {
     pub cpu_ms_per_trade_by_role: BTreeMap<&'static str, f64>,
     /// Per trade offered, over the same time.
     pub sequenced_bytes_per_trade: Option<f64>,
+    /// By all nodes and per trade offered, from the start of the clock until the books were closed.
+    pub disk_written_bytes_per_trade: Option<f64>,
+    pub disk_written_bytes_per_trade_by_role: BTreeMap<&'static str, f64>,
+    /// How much the nodes' disks and the object store grew over the same time.
+    pub disk_left_bytes_per_trade: Option<f64>,
+    /// By role on one machine, and by machine on several.
+    pub disk_left_bytes_per_trade_by_place: BTreeMap<String, f64>,
     /// Set-up included.
     pub rss_mib_max: BTreeMap<String, u64>,
     pub driver: Driver,
@@ -159,6 +166,8 @@ pub(crate) struct Costs {
     pub nodes_cpu_ms: Option<u64>,
     pub driver_cpu_ms: Option<u64>,
     pub sequenced_bytes: Option<u64>,
+    /// By place.
+    pub left_bytes: Option<BTreeMap<String, i64>>,
     pub rss_kib_max: Vec<(String, u64)>,
     pub nodes: Vec<Spent>,
 }

@@ -42,6 +42,8 @@ pub enum Breach {
     /// The search did not find a memo where it must be, or could not read something, so
     /// it may have missed leaks too.
     CanaryNotFound,
+    /// A node that a fault had struck was given up before it was ready again.
+    NeverRecovered,
     /// The record lacks a stream or a closing balance, so it cannot show that all was well.
     IncompleteRecord,
 }

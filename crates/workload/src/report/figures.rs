@@ -69,8 +69,23 @@ pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
         cpu_ms_per_trade: per_offered(costs.nodes_cpu_ms),
         cpu_ms_per_committed_trade: (costs.nodes_cpu_ms)
             .and_then(|cpu_ms| ratio(cpu_ms as f64, trades.committed)),
-        cpu_ms_per_trade_by_role: footprint::cpu_by_role(&costs.nodes, trades.offered),
+        cpu_ms_per_trade_by_role: footprint::by_role(&costs.nodes, trades.offered, |it| it.cpu_ms),
         sequenced_bytes_per_trade: per_offered(costs.sequenced_bytes),
+        disk_written_bytes_per_trade: per_offered(
+            costs.nodes.iter().map(|it| it.written_bytes).sum(),
+        ),
+        disk_written_bytes_per_trade_by_role: footprint::by_role(
+            &costs.nodes,
+            trades.offered,
+            |it| it.written_bytes,
+        ),
+        disk_left_bytes_per_trade: (costs.left_bytes.as_ref())
+            .and_then(|places| ratio(places.values().sum::<i64>() as f64, trades.offered)),
+        disk_left_bytes_per_trade_by_place: (costs.left_bytes.iter().flatten())
+            .filter_map(|(place, &bytes)| {
+                Some((place.clone(), ratio(bytes as f64, trades.offered)?))
+            })
+            .collect(),
         rss_mib_max: (costs.rss_kib_max.iter().filter(|(_, rss_kib)| *rss_kib > 0))
             .map(|(node, rss_kib)| (node.clone(), rss_kib.div_ceil(1024)))
             .collect(),

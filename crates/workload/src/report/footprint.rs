@@ -1,4 +1,4 @@
-//! Which nodes spent the CPU, and whether their memory grew.
+//! Which nodes spent the CPU and wrote to the disks, and whether their memory grew.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +9,7 @@ pub(crate) struct Spent {
     pub name: String,
     pub role: &'static str,
     pub cpu_ms: Option<u64>,
+    pub written_bytes: Option<u64>,
     /// At even intervals, and 0 while it was not running.
     pub rss_kib: Vec<u64>,
 }
@@ -16,16 +17,18 @@ pub(crate) struct Spent {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Footprint {
     pub cpu_ms_per_trade: Option<f64>,
+    pub disk_written_bytes_per_trade: Option<f64>,
     /// The mean of the samples in that part of the run.
     pub rss_mib_first_third: Option<u64>,
     pub rss_mib_last_third: Option<u64>,
 }
 
 pub fn by_node(nodes: &[Spent], trades: usize) -> BTreeMap<String, Footprint> {
-    let footprint = |Spent { cpu_ms, rss_kib, .. }: &Spent| {
+    let footprint = |Spent { cpu_ms, written_bytes, rss_kib, .. }: &Spent| {
         let third = rss_kib.len() / 3;
         Footprint {
             cpu_ms_per_trade: cpu_ms.and_then(|cpu_ms| per_trade(cpu_ms, trades)),
+            disk_written_bytes_per_trade: written_bytes.and_then(|bytes| per_trade(bytes, trades)),
             rss_mib_first_third: mean_mib(&rss_kib[..third]),
             rss_mib_last_third: mean_mib(&rss_kib[rss_kib.len() - third..]),
         }
@@ -34,17 +37,20 @@ pub fn by_node(nodes: &[Spent], trades: usize) -> BTreeMap<String, Footprint> {
 }
 
 /// A role is left out unless all of its nodes were measured.
-pub fn cpu_by_role(nodes: &[Spent], trades: usize) -> BTreeMap<&'static str, f64> {
+pub fn by_role(
+    nodes: &[Spent],
+    trades: usize,
+    spent: fn(&Spent) -> Option<u64>,
+) -> BTreeMap<&'static str, f64> {
     let of_role = |role| {
-        let cpu_ms: Option<u64> =
-            nodes.iter().filter(|it| it.role == role).map(|it| it.cpu_ms).sum();
-        Some((role, per_trade(cpu_ms?, trades)?))
+        let total: Option<u64> = nodes.iter().filter(|it| it.role == role).map(spent).sum();
+        Some((role, per_trade(total?, trades)?))
     };
     nodes.iter().filter_map(|node| of_role(node.role)).collect()
 }
 
-fn per_trade(cpu_ms: u64, trades: usize) -> Option<f64> {
-    super::rows::ratio(cpu_ms as f64, trades)
+fn per_trade(total: u64, trades: usize) -> Option<f64> {
+    super::rows::ratio(total as f64, trades)
 }
 
 fn mean_mib(samples_kib: &[u64]) -> Option<u64> {
@@ -59,7 +65,13 @@ mod tests {
     #[test]
     fn memory_is_compared_between_the_ends_of_the_run_and_not_while_the_node_was_down() {
         let rss_kib = [1, 3, 90, 90, 0, 8].map(|mib| mib << 10).into();
-        let node = Spent { name: "p".into(), role: "participant", cpu_ms: None, rss_kib };
+        let node = Spent {
+            name: "p".into(),
+            role: "participant",
+            cpu_ms: None,
+            written_bytes: None,
+            rss_kib,
+        };
         let found = by_node(&[node], 1)["p"];
         assert_eq!((found.rss_mib_first_third, found.rss_mib_last_third), (Some(2), Some(8)));
     }

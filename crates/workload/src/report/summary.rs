@@ -33,6 +33,12 @@ impl fmt::Display for Report {
             writeln!(f, "per trade offered: {cpu_ms:.2} ms of CPU, {bytes:.0} bytes sequenced")?;
         }
         self.describe_nodes(f)?;
+        if let Some((written, left)) =
+            self.disk_written_bytes_per_trade.zip(self.disk_left_bytes_per_trade)
+        {
+            writeln!(f, "on disk per trade offered: {written:.0} bytes written, {left:.0} left")?;
+        }
+        writeln!(f, "the driver's own memory: at most {} MiB", self.driver.rss_mib_max)?;
         self.describe_load(f)?;
         self.faults.iter().try_for_each(|fault| write!(f, "{fault}"))?;
         if self.audit.contains_key(&Source::Health) {
