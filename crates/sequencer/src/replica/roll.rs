@@ -12,6 +12,9 @@ use stream::{Attendance, MemberId};
 
 /// Three reports missed, and the fourth due.
 const UNHEARD_LIMIT: Duration = Duration::from_millis(400);
+/// A member on a starved machine reports less often. So it may also go unheard for twice its longest
+/// recent gap between reports, up to [`FAR_BEHIND`]. A gap counts for half after this long.
+const GAP_HALF_LIFE: Duration = Duration::from_secs(2);
 /// Also bounds how often members can make the leader tell everybody.
 const CALL_EVERY: Duration = Duration::from_millis(50);
 /// Room for a bulk issue or a move to another replica, and half of the default decision timeout.
@@ -23,10 +26,27 @@ const HELD_UP: Duration = Duration::from_millis(200);
 /// For members to give up on the replica that they had, and to find this one.
 const GRACE: Duration = Duration::from_secs(2);
 
+/// What is known of the reports of a member that is present.
+struct Reports {
+    latest_at: Duration,
+    longest_gap: Duration,
+}
+
+impl Reports {
+    fn add(&mut self, now: Duration) {
+        let gap = now - std::mem::replace(&mut self.latest_at, now);
+        let decay = 0.5_f64.powf(gap.div_duration_f64(GAP_HALF_LIFE));
+        self.longest_gap = self.longest_gap.mul_f64(decay).max(gap.min(FAR_BEHIND / 2));
+    }
+
+    fn is_overdue(&self, now: Duration) -> bool {
+        now >= self.latest_at + UNHEARD_LIMIT.max(2 * self.longest_gap)
+    }
+}
+
 #[derive(Default)]
 pub struct Roll {
-    /// Of those present.
-    heard_at: BTreeMap<MemberId, Duration>,
+    present: BTreeMap<MemberId, Reports>,
     called_at: Option<Duration>,
     lenient_until: Duration,
     /// `None` until every member has had time to report.
@@ -37,9 +57,10 @@ pub struct Roll {
 impl Roll {
     /// One of `member`'s replicas has applied its stream to within `lag` of the head.
     pub fn hear(&mut self, now: Duration, member: MemberId, lag: Duration) {
-        let limit = if self.heard_at.contains_key(&member) { FAR_BEHIND } else { CAUGHT_UP };
+        let limit = if self.present.contains_key(&member) { FAR_BEHIND } else { CAUGHT_UP };
         if lag <= limit {
-            self.heard_at.insert(member, now);
+            let first = Reports { latest_at: now, longest_gap: Duration::ZERO };
+            self.present.entry(member).or_insert(first).add(now);
         }
     }
 
@@ -52,11 +73,11 @@ impl Roll {
         }
         self.called_at = Some(now);
         if now >= self.lenient_until {
-            self.heard_at.retain(|_, heard_at| now < *heard_at + UNHEARD_LIMIT);
+            self.present.retain(|_, reports| !reports.is_overdue(now));
         } else if self.attendance.is_none() {
             return;
         }
-        let attendance = Some(self.heard_at.keys().copied().collect());
+        let attendance = Some(self.present.keys().copied().collect());
         if attendance != self.attendance {
             (self.attendance, self.edition) = (attendance, self.edition + 1);
         }

@@ -9,6 +9,10 @@
 //! Votes have an allowance of their own, so that neither kind can hold up the other. There an
 //! envelope counts by its size, as it may hold many. Of either kind, a sender that has
 //! [`MAX_UNREAD_BYTES`] there gets no more in, since one envelope can be as large as thousands.
+//!
+//! On a slow machine, a full allowance of requests is more work than a reader can do before it passes
+//! for silent. So that allowance is a delay-based congestion window: it shrinks for a sender that
+//! uses it while the reader lags, and grows back once the reader has caught up.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -33,6 +37,10 @@ const MAX_VOTE_UNITS: usize = 17;
 /// in one, a reader could be busy with it for so long that it passed for silent.
 const MAX_REQUESTS_PER_ENTRY: u16 = 128;
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A window is halved while its reader is this far behind, which is further than it gets when senders
+/// keep to their paces. It grows while the reader is less than half as far behind.
+const SLOW_LAG: Duration = Duration::from_millis(400);
+const MIN_WINDOW: u16 = 16;
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -81,6 +89,32 @@ struct Reader {
     lines: [Line; 2],
     through: Timestamp,
     gauge: Gauge,
+    /// For the senders whose allowance of requests is less than [`MAX_UNREAD`]. Its order is never used.
+    windows: FxHashMap<MemberId, u16>,
+}
+
+impl Reader {
+    fn allowance(&self, kind: Kind, sender: MemberId) -> u16 {
+        let window = self.windows.get(&sender).filter(|_| matches!(kind, Kind::Request));
+        window.copied().unwrap_or(MAX_UNREAD[kind as usize])
+    }
+
+    /// The reader has just reported, and its furthest replica is `lag` behind the head.
+    fn resize_windows(&mut self, lag: Duration) {
+        if lag >= SLOW_LAG {
+            for (sender, share) in &self.lines[Kind::Request as usize].by_sender {
+                let half = self.allowance(Kind::Request, *sender) / 2;
+                if share.count > half {
+                    self.windows.insert(*sender, half.max(MIN_WINDOW));
+                }
+            }
+        } else if lag < SLOW_LAG / 2 {
+            self.windows.retain(|_, window| {
+                *window += *window / 4;
+                *window < MAX_UNREAD[Kind::Request as usize]
+            });
+        }
+    }
 }
 
 #[derive(Default)]
@@ -125,7 +159,9 @@ impl Unread {
         reader: MemberId,
         through: Timestamp,
     ) {
-        let Reader { lines: [requests, votes], through: furthest, gauge } = self.reader(reader);
+        let reader = self.reader(reader);
+        reader.resize_windows(head.since(through.max(reader.through)));
+        let Reader { lines: [requests, votes], through: furthest, gauge, .. } = reader;
         gauge.has_moved |= through > *furthest;
         *furthest = through.max(*furthest);
         votes.forget_through(through);
@@ -183,9 +219,11 @@ impl Unread {
                 line.oldest_first.shrink_to(2 * line.oldest_first.len() + 8);
             }
         }
-        let (allowance, units) = (MAX_UNREAD[kind as usize], units(kind, submission));
+        let units = units(kind, submission);
         for (recipient, _) in &submission.parts {
-            let line = &mut self.reader(*recipient).lines[kind as usize];
+            let reader = self.reader(*recipient);
+            let allowance = reader.allowance(kind, sender);
+            let line = &mut reader.lines[kind as usize];
             line.forget_through(horizon);
             let is_full = |it: &Share| it.count >= allowance || it.bytes >= MAX_UNREAD_BYTES;
             if line.by_sender.get(&sender).is_some_and(is_full) {

@@ -221,6 +221,25 @@ fn a_sender_that_ignores_its_pace_starves_nobody() {
 }
 
 #[test]
+fn a_flood_does_not_silence_a_reader_however_slow_its_machine() {
+    for reads_per_s in [100, 250, 400] {
+        let mut market = Market::new();
+        let flooder = market.world.join_from_the_beginning(100, 0);
+        market.world.members[BUSY].reads_per_s = Some(reads_per_s);
+        // The first allowance is handed out before anything is known of the reader's speed.
+        let settled_ms = 2000 + 1_024_000 / reads_per_s;
+        market.offer(100, settled_ms..settled_ms + 10_000, SENDERS, true);
+        for step in 1..=settled_ms / 100 + 120 {
+            let outbox = &mut market.world.members[flooder].outbox;
+            (0..500).for_each(|_| _ = outbox.send(submission(Class::Starts, "", &[2])));
+            market.run_until(step * 100);
+        }
+        assert_eq!(market.silences, 0, "at {reads_per_s} a second");
+        assert!(market.longest_admitted_ms() < 1000, "at {reads_per_s} a second");
+    }
+}
+
+#[test]
 fn work_that_others_have_prepared_goes_before_new_work_and_that_before_retries() {
     let mut market = Market::new();
     market.offer(2 * CAPACITY_PER_S * 3, 0..3000, SENDERS, true);

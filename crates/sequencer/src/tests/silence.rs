@@ -48,6 +48,20 @@ fn a_frozen_member_is_silent_within_half_a_second_and_back_once_it_has_caught_up
 }
 
 #[test]
+fn a_member_whose_reports_grow_rarer_is_given_longer_until_they_are_regular_again() {
+    let mut world = idle(3, 1);
+    for frozen_ms in [200, 300, 450, 450, 550, 450] {
+        for (is_frozen, span_ms) in [(true, frozen_ms), (false, 100)] {
+            world.members[1].is_frozen = is_frozen;
+            stays_present(&mut world, span_ms);
+        }
+    }
+    stays_present(&mut world, 5000);
+    world.members[1].is_frozen = true;
+    assert!(world.until("it is silent", |world| is_silent(world, 3)) <= PROMISED);
+}
+
+#[test]
 fn a_member_is_silent_only_when_all_of_its_replicas_are() {
     let mut world = idle(3, 2);
     world.members[1].is_digesting = true;
