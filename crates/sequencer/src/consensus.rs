@@ -50,6 +50,7 @@ fn raft_id(replica: u8) -> u64 {
 struct Unsynced {
     write: u64,
     bytes: usize,
+    term: u64,
     last: LogId,
     /// The last of Raft's own numbers that this write covers.
     ready: u64,
@@ -274,6 +275,9 @@ impl Consensus {
         self.disk_problem = None;
         let done = self.unsynced.iter().take_while(|write| write.write <= number).count();
         for write in self.unsynced.drain(..done) {
+            if write.term == self.written_term {
+                self.pace.end_term_sync(now.monotonic);
+            }
             self.synced = write.last;
             self.restart.synced(write.last);
             self.node.on_persist_ready(write.ready);
@@ -310,12 +314,11 @@ impl Consensus {
         let raft = &mut self.node.raft;
         if is_leader && is_stuck {
             raft.become_follower(raft.term, INVALID_ID);
-        } else if is_leader
-            || may_campaign
-            || raft.election_elapsed + 1 < raft.randomized_election_timeout()
-        {
+        } else if is_leader || may_campaign || raft.election_elapsed + 1 < ELECTION_TICKS {
             raft.tick();
         } else {
+            // Its clock stops short of the first replica's timeout, and not of its own. Otherwise
+            // replicas whose disks finish together would campaign together, and split the vote.
             raft.leader_id = INVALID_ID;
         }
     }
@@ -351,7 +354,7 @@ impl Consensus {
             received: entries.last().filter(|_| self.leading().is_none()).cloned(),
             heads: ready.read_states().iter().filter_map(|state| self.head_in(state)).collect(),
         };
-        self.write(snapshot, entries);
+        self.write(now, snapshot, entries);
 
         let mut messages = ready.take_messages();
         messages.append(&mut ready.take_persisted_messages());
@@ -387,10 +390,12 @@ impl Consensus {
         progress
     }
 
-    fn write(&mut self, snapshot: Option<Base>, entries: Vec<Entry>) {
+    fn write(&mut self, now: Now, snapshot: Option<Base>, entries: Vec<Entry>) {
         let term = self.node.raft.term;
         let term = (std::mem::replace(&mut self.written_term, term) != term).then_some(term);
-        if term.is_none() && snapshot.is_none() && entries.is_empty() {
+        if term.is_some() {
+            self.pace.begin_term_sync(now.monotonic);
+        } else if snapshot.is_none() && entries.is_empty() {
             return;
         }
         let store = self.node.mut_store();
@@ -400,6 +405,7 @@ impl Consensus {
         self.unsynced.push_back(Unsynced {
             write: self.writes,
             bytes: entries.iter().map(|entry| entry.data.len()).sum(),
+            term: self.written_term,
             last: store.last(),
             ready: 0,
             held: Vec::new(),

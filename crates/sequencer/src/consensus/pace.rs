@@ -3,12 +3,17 @@
 //! Short timeouts replace a frozen leader quickly, but on an overloaded machine they would replace
 //! every leader before it had done anything. So elections that come in a row stretch the timeouts,
 //! and a quiet spell restores them.
+//!
+//! An election waits for two syncs in turn: the candidate's, and then its voters'. If the clock ran
+//! meanwhile, slow disks would make each round time out just before it was won. So in an election the
+//! clock stands still while this replica syncs its term, and for as long again.
 
 use std::time::Duration;
 
 use crate::TICK;
 
 const MAX_STRETCH: u32 = 10;
+const MAX_SYNC_ALLOWED_FOR: Duration = Duration::from_secs(1);
 const QUIET_SPELL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -17,6 +22,9 @@ pub struct Pace {
     term: u64,
     terms_in_a_row: u32,
     troubled_at: Duration,
+    /// When this replica began to sync a new term, until that is done.
+    syncing_since: Option<Duration>,
+    others_synced_at: Duration,
 }
 
 impl Pace {
@@ -40,7 +48,18 @@ impl Pace {
         }
         let period = TICK * self.stretch();
         self.tick_at = (self.tick_at + period).max(now + period / 2);
-        true
+        has_leader || (self.syncing_since.is_none() && now >= self.others_synced_at)
+    }
+
+    pub fn begin_term_sync(&mut self, now: Duration) {
+        self.syncing_since = Some(now);
+    }
+
+    /// This replica's own disk is its best guess at the others'.
+    pub fn end_term_sync(&mut self, now: Duration) {
+        if let Some(since) = self.syncing_since.take() {
+            self.others_synced_at = now + (now - since).min(MAX_SYNC_ALLOWED_FOR);
+        }
     }
 
     /// Catching up with the present term is not an election.

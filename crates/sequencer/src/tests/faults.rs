@@ -87,6 +87,26 @@ fn a_machine_too_slow_for_the_usual_timeouts_still_elects_and_orders() {
     (0..10).for_each(|number| world.say(member, &format!("{number}")));
 }
 
+/// It takes three syncs: of what the old leader sent, of the new term, and of the first entry.
+#[test]
+fn slow_disks_cost_an_election_their_syncs_and_no_further_rounds() {
+    for sync_ms in [0, 100, 200, 300, 400, 500, 600, 800] {
+        let mut longest = Duration::ZERO;
+        for cut_off in 1..5 {
+            let (mut world, _, old) = running(5);
+            world.machines.iter_mut().for_each(|machine| machine.sync_ms = sync_ms);
+            world.run_ms(5000);
+            world.lose_power(old);
+            world.machines[(old + cut_off) % 5].is_cut_off = true;
+            let began = world.now;
+            world.leader();
+            longest = longest.max(world.now - began);
+        }
+        println!("syncs of {sync_ms} ms: a leader after {longest:?}");
+        assert!(longest < Duration::from_millis(500 + 3 * sync_ms));
+    }
+}
+
 #[test]
 fn a_deposed_leader_gives_no_head() {
     let (mut world, member, old) = running(3);
