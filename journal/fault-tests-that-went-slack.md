@@ -103,3 +103,4 @@ The other changes to fault tests since `4c51ed4` are renames, shared helpers wit
 
 **Two failures are still only recorded**: the floods on 2 busy cores, and the slow election of five sequencers (`f5a3217`).
 Neither test was loosened, and neither cause was mended. That they passed on a quieter machine does not explain them.
+Both causes were [found and mended later](starved-machines.md).
