@@ -82,6 +82,7 @@ tests:
       - { series: 'harbourline_backup_age_seconds{instance="a"}', values: 800+15x40 }
       - { series: 'harbourline_alarm{instance="a", code="BOOKS_DIFFER"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="IDENTITY_PROVIDER_FAILING"}', values: 1x40 }
+      - { series: 'harbourline_alarm{instance="a", code="VERSION_MISMATCH"}', values: 1x40 }
       - { series: 'harbourline_start_seconds{instance="a"}', values: 0+15x40 }
       - { series: 'harbourline_decision_seconds_bucket{instance="a", le="1.0"}', values: 0+90x40 }
       - { series: 'harbourline_decision_seconds_bucket{instance="a", le="+Inf"}', values: 0+100x40 }
@@ -100,6 +101,7 @@ tests:
           - { labels: '{alertname="BACKUP_FAILING", instance="stuck"}', value: 1 }
           - { labels: '{alertname="BACKUP_FAILING", instance="a"}', value: 1 }
           - { labels: '{alertname="BOOKS_DIFFER", instance="a"}', value: 1 }
+          - { labels: '{alertname="VERSION_MISMATCH", instance="a"}', value: 1 }
           - { labels: '{alertname="NODE_RESTARTING", instance="a"}', value: 1 }
           - { labels: '{alertname="TRADES_SLOW", instance="a"}', value: 1 }
           - { labels: '{alertname="CALLS_REFUSED", instance="a"}', value: 1 }

@@ -59,6 +59,14 @@ groups:
           summary: "{{ $labels.instance }} and another node disagree about contracts that they share."
           runbook: docs/runbook.md#books_differ
 
+      - alert: VERSION_MISMATCH
+        expr: harbourline_alarm{code="VERSION_MISMATCH"} == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has refused a link or data of another format version."
+          runbook: docs/runbook.md#version_mismatch
+
       - alert: NODE_DOWN
         expr: up{job="harbourline"} == 0
         for: 30s

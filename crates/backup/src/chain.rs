@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use hex::FromHex;
 use serde::{Deserialize, Serialize};
+use shell::version::Version;
 use stream::Timestamp;
 
 /// Of a piece's ciphertext, which in turn authenticates the rest of its name.
@@ -12,7 +13,7 @@ pub type Hash = [u8; 20];
 /// The parent of a chain's first piece.
 pub const NO_PARENT: Hash = [0; 20];
 
-/// `replica-R/OFFSET-HASH-PARENT.backup`, or `.part` for a piece at which a restore cannot stop.
+/// `replica-R/OFFSET-HASH-PARENT.vVERSION.backup`, or `.part` for a piece at which a restore cannot stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Name {
     pub replica: u8,
@@ -27,19 +28,32 @@ impl Name {
     pub fn to_path(self) -> String {
         let (hash, parent) = (hex::encode(self.hash), hex::encode(self.parent));
         let kind = if self.is_backup { "backup" } else { "part" };
-        format!("replica-{}/{:020}-{hash}-{parent}.{kind}", self.replica, self.offset.0)
+        let (replica, offset, version) = (self.replica, self.offset.0, Version::CURRENT.0);
+        format!("replica-{replica}/{offset:020}-{hash}-{parent}.v{version}.{kind}")
     }
 
     pub fn from_path(path: &str) -> Option<Self> {
-        let mut fields = path.split(['-', '/', '.']).skip(1);
+        let mut fields = path.strip_prefix("replica-")?.split(['-', '/', '.']);
         let name = Self {
             replica: fields.next()?.parse().ok()?,
             offset: Timestamp(fields.next()?.parse().ok()?),
             hash: Hash::from_hex(fields.next()?).ok()?,
             parent: Hash::from_hex(fields.next()?).ok()?,
-            is_backup: fields.next()? == "backup",
+            is_backup: fields.next_back()? == "backup",
         };
         (name.to_path() == path).then_some(name)
+    }
+}
+
+/// `None` if the object is no piece. Whatever else changes, a piece's name ends in `.vVERSION.KIND`.
+pub fn version_of(path: &str) -> Option<Version> {
+    let (stem, kind) = path.rsplit_once('/')?.1.rsplit_once('.')?;
+    match stem.rsplit_once(".v") {
+        Some((_, number)) => number.parse().ok().map(Version),
+        None => {
+            let has_old_form = stem.split('-').map(str::len).eq([20, 40, 40]);
+            (has_old_form && ["backup", "part"].contains(&kind)).then_some(Version::UNMARKED)
+        }
     }
 }
 

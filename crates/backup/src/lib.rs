@@ -40,4 +40,8 @@ pub enum BackupError {
     Store(#[from] store::StoreError),
     #[error(transparent)]
     Objects(#[from] object_store::Error),
+    /// The member's folder holds a piece of another version. It may be the only copy of what the log
+    /// has pruned, so nothing is restored past it, and nothing is written or deleted beside it.
+    #[error(transparent)]
+    Version(#[from] shell::version::Mismatch),
 }

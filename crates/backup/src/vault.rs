@@ -6,9 +6,11 @@ use envelope::{Keychain, Purpose, SecretKeys, SymmetricKey};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
+use shell::version;
 use stream::{MemberId, Timestamp};
 
-use crate::chain::{Hash, Listing, Name, Piece};
+use crate::BackupError;
+use crate::chain::{self, Hash, Listing, Name, Piece};
 
 const KEY: Purpose = "harbourline backup";
 const CODE: &str = "BACKUP_DAMAGED";
@@ -58,7 +60,7 @@ impl Vault {
     pub async fn for_each_piece(
         &self,
         mut visit: impl FnMut(Result<Vec<u8>, Damage>),
-    ) -> Result<(), Error> {
+    ) -> Result<(), BackupError> {
         for name in self.list().await?.names().filter(|name| name.replica == self.replica) {
             match self.get(&name).await? {
                 // The replica has made a better chain meanwhile.
@@ -70,12 +72,15 @@ impl Vault {
     }
 
     /// Objects with other names are none of ours, and are left alone.
-    pub(crate) async fn list(&self) -> Result<Listing, Error> {
+    pub(crate) async fn list(&self) -> Result<Listing, BackupError> {
         let (folder, mut listing) = (format!("{}/", self.member), Listing::default());
         let mut objects = self.objects.list(Some(&folder.as_str().into()));
         while let Some(object) = objects.try_next().await? {
-            let name = object.location.as_ref().strip_prefix(&folder).and_then(Name::from_path);
-            if let Some(name) = name {
+            let Some(path) = object.location.as_ref().strip_prefix(&folder) else { continue };
+            if let Some(version) = chain::version_of(path) {
+                version.check(format_args!("a backup in {folder}"))?;
+            }
+            if let Some(name) = Name::from_path(path) {
                 listing.insert(Piece { name, bytes: object.size });
             }
         }
@@ -134,7 +139,7 @@ impl Vault {
     /// So a piece that is renamed, or moved to another chain, does not open.
     fn context(&self, name: &Name) -> Vec<u8> {
         let context = (self.member, name.replica, name.offset, name.parent, name.is_backup);
-        postcard::to_stdvec(&context).expect("a name is plain data")
+        version::marked(&postcard::to_stdvec(&context).expect("a name is plain data"))
     }
 }
 

@@ -74,7 +74,7 @@ impl Writer {
         store: &dyn Store,
     ) -> Result<Advanced, BackupError> {
         let advanced = self.try_to_advance(vault, store).await;
-        if let Err(BackupError::Objects(_)) = advanced {
+        if let Err(BackupError::Objects(_) | BackupError::Version(_)) = advanced {
             self.wait(store)?;
         }
         advanced
@@ -225,8 +225,9 @@ async fn survey(
     vault: &Vault,
     tip: Option<Name>,
 ) -> Result<Result<Vec<Piece>, Damage>, BackupError> {
-    let Some(tip) = tip else { return Ok(Ok(Vec::new())) };
+    // Also before a new chain, which must not begin beside one of another version.
     let mut listing = vault.list().await?;
+    let Some(tip) = tip else { return Ok(Ok(Vec::new())) };
     let is_own = |name: &Name| name.replica == vault.replica;
     let reach = listing.names().filter(|name| is_own(name) && name.is_backup);
     let reach = reach.map(|name| name.offset).max();

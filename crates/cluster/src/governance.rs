@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 
 use envelope::SecretKeys;
 use ledger::{Instrument, InstrumentKind, Offset, Party};
-use seal::{Change, Governor, Listing, Standing};
+use seal::{Change, Governor, Listing, Standing, Unreadable};
+use shell::version::{self, Mismatch};
 use shell::{DataDir, TlsFiles};
 use stream::Event;
 
@@ -150,14 +151,22 @@ impl Governance {
         match tokio::time::timeout_at(deadline.into(), self.events.recv()).await {
             Ok(Some(Event::Head(head))) => self.governor.on_head(head),
             Ok(Some(Event::Batch(batch))) => {
-                self.governor.on_batch(&batch).map_err(|error| {
-                    ClusterError::new("NOT_GOVERNANCE", format!("{error}. Use this ledger's own."))
+                self.governor.on_batch(&batch).map_err(|error| match error {
+                    Unreadable::Version(mismatch) => shell::NodeError::from(mismatch).into(),
+                    Unreadable::WrongKey => ClusterError::new(
+                        "NOT_GOVERNANCE",
+                        format!("{error}. Use this ledger's own."),
+                    ),
                 })?;
                 self.link.has_read(&batch);
             }
             Ok(Some(Event::Broken(error))) => return Err(shell::NodeError::from(error).into()),
             Ok(Some(Event::Disconnected)) if Instant::now() < deadline => {}
             _ => {
+                if let Some(refusals) = version::alarm() {
+                    let message = format!("{refusals}. Use a build of the sequencers' version.");
+                    return Err(ClusterError::new(Mismatch::CODE, message));
+                }
                 let message = "the sequencer is not ordering, or does not know this governance \
                                folder's certificate. Look at `harbourline status`, and make the same change again.";
                 return Err(ClusterError::new("NOT_READY", message).retryable());

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use shell::metrics::{self, Gauge};
+use shell::version::{Mismatch, Version};
 use shell::{Health, health};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -61,17 +62,28 @@ async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), Clu
     tokio::spawn(health::serve(shell::listen(&node.health)?, reports, node.role.data_dir()));
     pid_file.map(PidFile::announce).transpose()?;
     let (name, pid, version) = (node.name, std::process::id(), env!("CARGO_PKG_VERSION"));
-    tracing::info!(name, pid, version, "starting");
+    tracing::info!(name, pid, version, format_version = Version::CURRENT.0, "starting");
     let started = metrics::Labelled::<Gauge>::new("start_seconds", "When it started", "version");
     started.of(version).set(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs() as i64));
 
     let stop = CancellationToken::new();
     let role = async {
-        match node.role {
+        let last_report = report.clone();
+        let ended = match node.role {
             RoleConfig::Sequencer(config) => sequencer::run(config, report, stop.clone()).await,
             RoleConfig::Mediator(config) => mediator::run(config, report, stop.clone()).await,
             RoleConfig::Participant(config) => participant::run(config, report, stop.clone()).await,
             RoleConfig::Objects(config) => objects::run(config, report, stop.clone()).await,
+        };
+        match ended {
+            // No restart can help, and a node that had ended could not say why in `status`.
+            Err(error) if error.code == Mismatch::CODE => {
+                tracing::error!(code = error.code, what = error.message, "cannot go on");
+                last_report.send_replace(Health::stopped_at_mismatch(&error));
+                stop.cancelled().await;
+                Ok(())
+            }
+            ended => ended,
         }
     };
     let told_to_stop = async {

@@ -39,7 +39,8 @@ pub enum Message {
     Verdict(SealedVerdict),
     /// Each part is something that one participant tells another, such as a mandate.
     Notice,
-    /// A new [`Roster`], signed by governance.
+    /// A new [`Roster`], signed by governance. It gives the log's version, so this variant's place,
+    /// its fields and its kind of signature never change.
     Roster { roster: Bytes, signature: Signature },
     /// The parties and instruments, signed by governance. Each participant's part is the key.
     Directory { ciphertext: Bytes, signature: Signature },

@@ -1,4 +1,8 @@
 //! The half of the registry that everybody may see: members, their keys, and the timeout.
+//!
+//! A roster also gives the format version of the log from there on, and it is the first thing that
+//! any member reads. No other message has a version of its own, so only governance can stop a reader
+//! with one: what a member sends in another format is passed over, like anything else that makes no sense.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -7,10 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use envelope::{PublicKeys, Purpose, SecretKeys, Signature};
 use serde::{Deserialize, Serialize};
+use shell::version::{self, Mismatch};
 use stream::{Class, MemberId, PassHashes, Submission, Timestamp};
 
 use crate::Message;
-use crate::codec::{Malformed, decode, encode};
+use crate::codec::{decode, encode};
 
 const PURPOSE: Purpose = "harbourline roster";
 
@@ -103,7 +108,7 @@ impl Roster {
     }
 
     pub fn publish(&self, governance: &SecretKeys) -> Submission {
-        let roster = Bytes::from(encode(self));
+        let roster = Bytes::from(version::marked(&encode(self)));
         let signature = governance.sign(PURPOSE, &roster);
         let readers = [MemberId::GOVERNANCE].into_iter().chain(self.members.keys().copied());
         let passes = (!self.passes.is_empty()).then(|| encode(&self.passes).into());
@@ -117,15 +122,20 @@ impl Roster {
         }
     }
 
+    /// `None` unless governance sent and signed it, and it makes sense. A reader must stop at an error.
+    ///
     /// The sender matters as well as the signature, or any member could show a newcomer an old roster.
     pub fn open(
         sender: MemberId,
         roster: &[u8],
         signature: &Signature,
         governance: &PublicKeys,
-    ) -> Result<Self, Malformed> {
-        crate::codec::require(sender == MemberId::GOVERNANCE)?;
-        governance.verifier().verify(PURPOSE, roster, signature)?;
-        decode(roster)
+    ) -> Result<Option<Self>, Mismatch> {
+        if sender != MemberId::GOVERNANCE
+            || governance.verifier().verify(PURPOSE, roster, signature).is_err()
+        {
+            return Ok(None);
+        }
+        Ok(decode(version::unmarked(roster, "the log")?).ok())
     }
 }

@@ -68,6 +68,7 @@ pub mod backups {
     use object_store::memory::InMemory;
     use object_store::path::Path;
     use object_store::{ObjectStore, ObjectStoreExt};
+    use shell::version::{self, Version};
     use simulator::stage::{keys, member};
     use stream::Timestamp;
 
@@ -82,13 +83,13 @@ pub mod backups {
 
     /// Of the first piece of a chain.
     fn context(offset: u64) -> Vec<u8> {
-        encode(&(member("a"), 0u8, Timestamp(offset), [0u8; 20], true))
+        version::marked(&encode(&(member("a"), 0u8, Timestamp(offset), [0u8; 20], true)))
     }
 
     pub fn run(input: &[u8]) -> bool {
         let ciphertext = keys(member("a")).own_key(KEY).encrypt(&context(1), input);
         let hash = hex::encode(&blake3::hash(&ciphertext).as_bytes()[..20]);
-        let name = format!("replica-0/{:020}-{hash}-{:040}.backup", 1, 0);
+        let name = format!("replica-0/{:020}-{hash}-{:040}.v{}.backup", 1, 0, Version::CURRENT.0);
         let (objects, vault) = vault();
         for name in [name, String::from_utf8_lossy(input).into()] {
             let path = Path::from(format!("{}/{name}", member("a")));

@@ -9,8 +9,10 @@ mod output;
 mod process;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
+use shell::version::Version;
 
 use crate::commands::Command;
 use crate::failure::Failure;
@@ -19,9 +21,13 @@ use crate::output::Output;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+static VERSIONS: LazyLock<String> = LazyLock::new(|| {
+    format!("{} (format version {})", env!("CARGO_PKG_VERSION"), Version::CURRENT.0)
+});
+
 /// A settlement ledger in which each party sees only its own part of a trade.
 #[derive(Parser)]
-#[command(name = "harbourline", version, help_template = commands::help_template())]
+#[command(name = "harbourline", version = VERSIONS.as_str(), help_template = commands::help_template())]
 struct Arguments {
     /// Print JSON for scripts, rather than text for people
     #[arg(long, global = true, help_heading = "Output")]

@@ -115,7 +115,8 @@ async fn leak_as(cluster: &Cluster, node: &str, in_clear: &'static str, encrypte
                 continue;
             };
             let roster = Roster::open(delivery.sender, &roster, &signature, &config.governance);
-            let keyring = keyring.with_roster(roster.expect("a roster")).expect("our keys");
+            let keyring =
+                keyring.with_roster(roster.ok().flatten().expect("a roster")).expect("our keys");
             let vote =
                 keyring.encrypt_for(MemberId::MEDIATOR, "harbourline vote", encrypted.as_bytes());
             let to_mediator = (MemberId::MEDIATOR, vote.expect("a mediator").into());

@@ -56,6 +56,7 @@ codes! {
     TooLate "TOO_LATE" false "Read the instruction's status to see how it ends.",
     Cancelled "CANCELLED" false "Instruct under a new id.",
     InvalidProfile "INVALID_PROFILE" false "Correct the client's profile, or ask the node's operator for a new one.",
+    VersionMismatch "VERSION_MISMATCH" false "Use a build of the same format version. `harbourline --version` shows it.",
     // This send did not go out, or its fate is not known.
     NotReady "NOT_READY" true "Try again after the delay given.",
     Overloaded "OVERLOADED" true "Send it again under the same id, after the delay given.",

@@ -14,6 +14,7 @@ use commit::{
     Vote, Vouched,
 };
 use envelope::{Keychain, PublicKeys};
+use shell::NodeError;
 use stream::{Batch, Delivery, MemberId, Start, Submission, Timestamp};
 
 use crate::tally::Tally;
@@ -120,7 +121,7 @@ impl Mediator {
     }
 
     /// Returns the verdicts to send.
-    pub fn on_batch(&mut self, batch: &Batch) -> Result<Vec<Submission>, MissingKey> {
+    pub fn on_batch(&mut self, batch: &Batch) -> Result<Vec<Submission>, NodeError> {
         self.on_log_time(batch.through.offset);
         for delivery in &batch.deliveries {
             self.read(delivery)?;
@@ -131,7 +132,7 @@ impl Mediator {
     }
 
     /// Any member can address anything to the mediator. What makes no sense is passed over.
-    fn read(&mut self, delivery: &Delivery) -> Result<(), MissingKey> {
+    fn read(&mut self, delivery: &Delivery) -> Result<(), NodeError> {
         if let Some(keyring) = self.keyring.lapsed_by(delivery.timestamp) {
             self.keyring = keyring;
         }
@@ -143,8 +144,8 @@ impl Mediator {
                 }
             }
             Ok(Message::Roster { roster, signature }) => {
-                let roster = Roster::open(delivery.sender, &roster, &signature, &self.governance);
-                if let Ok(roster) = roster
+                let roster = Roster::open(delivery.sender, &roster, &signature, &self.governance)?;
+                if let Some(roster) = roster
                     && roster.follows(self.roster())
                 {
                     self.keyring = self.keyring.with_roster(roster)?;

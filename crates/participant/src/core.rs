@@ -44,6 +44,7 @@ use commit::{Keyring, MissingKey, Vote};
 use envelope::{Keychain, PublicKeys};
 use ledger::{Offset, Outcome, Party, TradeKey};
 use rand::CryptoRng;
+use shell::version::Mismatch;
 use store::{Store, StoreError, Transaction};
 use stream::{Batch, MemberId, OnceTag, Position, Submission, Work};
 
@@ -64,6 +65,8 @@ pub enum Fault {
     Store(#[from] StoreError),
     #[error(transparent)]
     MissingKey(#[from] MissingKey),
+    #[error(transparent)]
+    Version(#[from] Mismatch),
     #[error("this data directory belongs to {0}; give this node its own")]
     AnotherMembersStore(MemberId),
     #[error(

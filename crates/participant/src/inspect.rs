@@ -6,13 +6,14 @@ use std::path::Path;
 use ledger::{Contract, Offset, Party, Update};
 use store::{RocksStore, Row, Store, StoreError};
 
+use crate::node::{STORE_DIRECTORY, store_version};
 use crate::schema::{CONTRACTS, HOLDINGS, LOTS, POSITION, PRUNED_THROUGH, UPDATES};
 
 /// The store as it was when [`inspect`] opened it. Its node may be running.
 pub struct Inspection(RocksStore);
 
 pub fn inspect(data_dir: &Path) -> Result<Inspection, StoreError> {
-    RocksStore::open_read_only(&data_dir.join(crate::node::STORE_DIRECTORY)).map(Inspection)
+    store_version::open_read_only(&data_dir.join(STORE_DIRECTORY)).map(Inspection)
 }
 
 impl Inspection {

@@ -24,6 +24,7 @@ mod server;
 mod service;
 mod shared;
 mod signals;
+pub(crate) mod store_version;
 mod sweeper;
 mod threads;
 

@@ -21,8 +21,11 @@ pub use self::updates::{Move, StoredUpdate, UpdateKey};
 use crate::core::Flight;
 use crate::table::Table;
 
+/// The store's format version, as raw bytes. Its key never changes, and every store that was written
+/// before versions has a row there too.
+pub const VERSION: Table<(), ()> = Table::new(b'P');
 /// Whose store this is, and how far into that member's stream the rest of it reflects.
-pub const POSITION: Table<(), (MemberId, Position)> = Table::new(b'P');
+pub const POSITION: Table<(), (MemberId, Position)> = Table::new(b'@');
 /// Even an envelope that changed nothing else stays in the log until a backup has passed it.
 pub const LAST_DELIVERY: Table<(), Offset> = Table::new(b'T');
 pub const ROSTER: Table<(), Roster> = Table::new(b'R');

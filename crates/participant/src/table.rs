@@ -112,7 +112,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
 /// The least key that is greater than every key that begins with `prefix`.
 fn just_after(mut prefix: Vec<u8>) -> Vec<u8> {
     while prefix.pop_if(|byte| *byte == u8::MAX).is_some() {}
-    *prefix.last_mut().expect("a table's tag is a letter") += 1;
+    *prefix.last_mut().expect("a table's tag is ASCII") += 1;
     prefix
 }
 

@@ -13,6 +13,7 @@ use commit::{Announcement, Member, Message, Retired, Roster};
 use envelope::{PublicKeys, SecretKeys};
 use ledger::{Code, Instrument, Party, Problem};
 use rand::CryptoRng;
+use shell::version::Mismatch;
 use stream::{Batch, MemberId, ONCE_WINDOW, OnceTag, Start, Submission, Timestamp};
 
 use crate::{Directory, Listing, Registry};
@@ -34,9 +35,14 @@ impl Change {
         *Roster::DECISION_TIMEOUTS.end()..=Duration::from_secs(30 * 24 * 3600);
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the log's registry was not signed with this governance key")]
-pub struct WrongKey;
+/// Why governance cannot read the log's registry.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreadable {
+    #[error("the log's registry was not signed with this governance key")]
+    WrongKey,
+    #[error(transparent)]
+    Version(#[from] Mismatch),
+}
 
 pub struct Governor {
     keys: SecretKeys,
@@ -76,14 +82,14 @@ impl Governor {
         self.head = Some(head);
     }
 
-    pub fn on_batch(&mut self, batch: &Batch) -> Result<(), WrongKey> {
+    pub fn on_batch(&mut self, batch: &Batch) -> Result<(), Unreadable> {
         let (public, Registry { roster, directory }) = (self.keys.public(), &mut self.registry);
         for delivery in batch.deliveries.iter().filter(|it| it.sender == MemberId::GOVERNANCE) {
             match decode(&delivery.common) {
                 Ok(Message::Roster { roster: signed, signature }) => {
-                    match Roster::open(delivery.sender, &signed, &signature, &public) {
-                        Ok(next) if next.follows(roster) => *roster = next,
-                        Err(_) if self.changes_read == 0 => return Err(WrongKey),
+                    match Roster::open(delivery.sender, &signed, &signature, &public)? {
+                        Some(next) if next.follows(roster) => *roster = next,
+                        None if self.changes_read == 0 => return Err(Unreadable::WrongKey),
                         _ => {}
                     }
                 }

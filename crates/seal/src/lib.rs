@@ -19,7 +19,7 @@ mod view;
 
 pub use envelope::Channels;
 pub use eras::{ConsortiumKeys, Era};
-pub use governor::{Change, Governor, Standing, WrongKey};
+pub use governor::{Change, Governor, Standing, Unreadable};
 pub use indexed::Indexed;
 pub use instructed::{Contribution, assemble, check_counts, coordination_terms};
 pub use receipt::{Excerpt, Finality, Receipt};
@@ -28,3 +28,9 @@ pub use sealed::{Draft, Sealed, SealingKey, seal};
 pub use view::{
     Authority, Contents, Header, Opened, PlacedParcel, Salted, TermsHash, TreeProof, View, open,
 };
+
+/// Fails unless this build reads `what`, which a client has handed in.
+pub fn check_version(version: shell::version::Version, what: &str) -> Result<(), ledger::Problem> {
+    let checked = version.check(what);
+    checked.map_err(|it| ledger::Problem::new(ledger::Code::VersionMismatch, it.sentence()))
+}

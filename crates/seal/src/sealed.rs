@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use commit::codec::{decode, encode};
+use commit::codec::{decode, encode, require};
 use commit::{BlindLeaf, BlindTree, LeafSet, Roster, TradeSecret};
 use envelope::{Channels, Seed};
 use ledger::{Code, Offset, Problem, Trade};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
+use shell::version::{self, Version};
 use stream::MemberId;
 use tree::Blinding;
 
@@ -137,15 +138,24 @@ pub struct Sealed {
 
 impl Sealed {
     pub fn encode(&self) -> Vec<u8> {
-        encode(self)
+        version::marked(&encode(self))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Problem> {
-        decode(bytes).map_err(|_| {
+        let not_sealed = |_| {
             Problem::new(
                 Code::InvalidRequest,
                 "These bytes are not a trade that the library sealed",
             )
-        })
+        };
+        let (version, rest) = Version::split(bytes);
+        if version == Version::UNMARKED {
+            // Only bytes in the form that a trade had before versions are named as one.
+            let old = decode::<(u64, usize, BTreeMap<MemberId, Bytes>)>(rest);
+            old.and_then(|(.., parts)| require(parts.contains_key(&MemberId::MEDIATOR)))
+                .map_err(not_sealed)?;
+        }
+        crate::check_version(version, "The sealed trade")?;
+        decode(rest).map_err(not_sealed)
     }
 }

@@ -20,11 +20,13 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shell::version::Mismatch;
 use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
 use crate::segment::Segment;
 use crate::{ConnectionId, checked};
 
+const ARCHIVE: &str = "the archive";
 const SEGMENTS: &str = "segments";
 const PRUNED: &str = "pruned";
 const MAX_PRUNED_AT_ONCE: usize = 256;
@@ -114,7 +116,10 @@ pub async fn perform(store: &dyn ObjectStore, directories: &Directories, job: &J
         }
     };
     outcome.unwrap_or_else(|error| {
-        tracing::warn!(%error, "the archive is not working");
+        match &error {
+            Error::Version(mismatch) => mismatch.raise_alarm(),
+            _ => tracing::warn!(%error, "the archive is not working"),
+        }
         job.failed(error.to_string())
     })
 }
@@ -123,6 +128,8 @@ pub async fn perform(store: &dyn ObjectStore, directories: &Directories, job: &J
 enum Error {
     #[error(transparent)]
     Store(#[from] object_store::Error),
+    #[error(transparent)]
+    Version(#[from] Mismatch),
     #[error("{0} is damaged")]
     Damaged(Path),
     #[error("no segment follows {0}; check that all replicas share one archive")]
@@ -348,7 +355,7 @@ impl Archive<'_> {
         let Some(&latest) = self.list(PRUNED).await?.last() else { return Ok(Pruned::default()) };
         let path = path(PRUNED, latest);
         let mut bytes = self.store.get(&path).await?.bytes().await?;
-        checked::take_value(&mut bytes).ok_or(Error::Damaged(path))
+        checked::take_value(&mut bytes, ARCHIVE)?.ok_or(Error::Damaged(path))
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Timestamp>, Error> {
@@ -394,7 +401,7 @@ impl Archive<'_> {
 
     async fn value<T: DeserializeOwned>(&self, path: &Path, range: Range<u64>) -> Result<T, Error> {
         let mut bytes = self.store.get_range(path, range).await?;
-        checked::take_value(&mut bytes).ok_or_else(|| Error::Damaged(path.clone()))
+        checked::take_value(&mut bytes, ARCHIVE)?.ok_or_else(|| Error::Damaged(path.clone()))
     }
 }
 

@@ -1,8 +1,11 @@
 //! Checksummed records, for everything that is stored: a length, a CRC-32, then the bytes.
 
+use std::fmt::Display;
+
 use bytes::{Buf, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shell::version::{self, Mismatch, Version};
 
 pub const HEADER_BYTES: usize = 8;
 
@@ -15,8 +18,10 @@ pub fn put(buffer: &mut Vec<u8>, pieces: &[&[u8]]) {
     pieces.iter().for_each(|piece| buffer.extend_from_slice(piece));
 }
 
+/// Appends one record that holds the mark of this build's version, and then `value`.
 pub fn put_value<T: Serialize>(buffer: &mut Vec<u8>, value: &T) {
-    put(buffer, &[&postcard::to_stdvec(value).expect("our records serialise")]);
+    let value = postcard::to_stdvec(value).expect("our records serialise");
+    put(buffer, &[&Version::CURRENT.mark(), &value]);
 }
 
 /// The size, header included, of the record that `bytes` begin with.
@@ -37,8 +42,14 @@ pub fn take(bytes: &mut Bytes) -> Option<Bytes> {
     Some(payload)
 }
 
-pub fn take_value<T: DeserializeOwned>(bytes: &mut Bytes) -> Option<T> {
-    postcard::from_bytes(&take(bytes)?).ok()
+/// `None` if it is torn or damaged. The error is for an intact record of another version, which is
+/// part of `what`.
+pub fn take_value<T: DeserializeOwned>(
+    bytes: &mut Bytes,
+    what: impl Display,
+) -> Result<Option<T>, Mismatch> {
+    let Some(record) = take(bytes) else { return Ok(None) };
+    Ok(postcard::from_bytes(version::unmarked(&record, what)?).ok())
 }
 
 /// It covers the length, so that a run of zeros is not a valid empty record.

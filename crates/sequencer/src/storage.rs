@@ -47,7 +47,7 @@ pub struct Sequenced {
 /// Every submission in a data directory, oldest first. It changes nothing, so the replica may be
 /// running; the newest may then not be committed yet.
 pub fn inspect(data_dir: impl AsRef<Path>) -> Result<Vec<Sequenced>, NodeError> {
-    let contents = files::read(&mut Directory::new(data_dir.as_ref())).map_err(log::unusable)?;
+    let contents = files::read(&mut Directory::new(data_dir.as_ref()))?;
     let mut held = Vec::new();
     for change in contents.base.registry {
         let (timestamp, sender) = (change.position.offset, MemberId::GOVERNANCE);

@@ -12,24 +12,28 @@ pub enum Alarm {
     BooksDiffer,
     IdentityProviderFailing,
     NoMediator,
+    /// The node has refused a link or some data of another format version.
+    VersionMismatch,
 }
 
 impl Alarm {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::ArchiveFailing,
         Self::BackupFailing,
         Self::BooksDiffer,
         Self::IdentityProviderFailing,
         Self::NoMediator,
+        Self::VersionMismatch,
     ];
 
-    pub fn code(self) -> &'static str {
+    pub const fn code(self) -> &'static str {
         match self {
             Self::ArchiveFailing => "ARCHIVE_FAILING",
             Self::BackupFailing => "BACKUP_FAILING",
             Self::BooksDiffer => "BOOKS_DIFFER",
             Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",
             Self::NoMediator => "NO_MEDIATOR",
+            Self::VersionMismatch => "VERSION_MISMATCH",
         }
     }
 }

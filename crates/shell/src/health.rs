@@ -17,8 +17,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use crate::{Disk, Reception, Usage, metrics};
+use crate::version::{self, Mismatch, Version};
+use crate::{Disk, NodeError, Reception, Usage, metrics};
 
+const ANOTHER_BUILD: &str = "a build that reads its data";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONNECTIONS: usize = 128;
 const MAX_RESPONSE_BYTES: u64 = 1 << 20;
@@ -56,11 +58,26 @@ pub struct Health {
     pub backup_age_ms: Option<u64>,
     pub usage: Option<Usage>,
     pub disk: Option<Disk>,
+    /// The one that the node's build writes and reads. Zero for a build from before versions.
+    pub format_version: u32,
 }
 
 impl Health {
     pub fn waiting(what_for: impl Into<String>) -> Self {
         Self { waiting_for: Some(what_for.into()), ..Self::default() }
+    }
+
+    /// Of a node that has stopped at data of another version, and stays up only to say so.
+    pub fn stopped_at_mismatch(error: &NodeError) -> Self {
+        let alarms = [(Mismatch::CODE.to_owned(), error.message.clone())].into();
+        Self { alarms, ..Self::waiting(ANOTHER_BUILD) }
+    }
+
+    /// The message of [such a node](Self::stopped_at_mismatch).
+    pub fn fatal_mismatch(&self) -> Option<&String> {
+        self.alarms
+            .get(Mismatch::CODE)
+            .filter(|_| self.waiting_for.as_deref() == Some(ANOTHER_BUILD))
     }
 
     /// Logs a change in what the node waits for, and returns whether there was one.
@@ -83,8 +100,12 @@ struct Source {
 
 impl Source {
     fn read(&self) -> Health {
-        let health = self.health.borrow().clone();
+        let mut health = self.health.borrow().clone();
+        if let Some(refusals) = version::alarm() {
+            health.alarms.entry(Mismatch::CODE.to_owned()).or_insert(refusals);
+        }
         Health {
+            format_version: Version::CURRENT.0,
             warning: health.alarms.values().cloned().reduce(|all, next| format!("{all}; {next}")),
             backup_age_ms: health.backed_up_at.map(|at| at.elapsed().as_millis() as u64),
             usage: Usage::of(std::process::id()),
@@ -152,7 +173,9 @@ mod tests {
         tokio::spawn(serve(listener, health, None));
         let answer = probe(&address).await.unwrap();
         assert!(answer.usage.is_some_and(|usage| usage.rss_kib > 0));
-        assert_eq!(Health { usage: None, ..answer }, Health::waiting("a leader"));
+        assert_eq!(answer.format_version, Version::CURRENT.0);
+        let answer = Health { usage: None, format_version: 0, ..answer };
+        assert_eq!(answer, Health::waiting("a leader"));
         node.send_replace(Health { ready: true, ..Health::default() });
         assert!(probe(&address).await.unwrap().ready);
     }

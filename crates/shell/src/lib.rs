@@ -13,6 +13,7 @@ mod objects;
 mod reception;
 pub mod tls;
 mod usage;
+pub mod version;
 
 pub use alarm::Alarm;
 pub use api_tls::ApiTls;

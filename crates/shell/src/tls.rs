@@ -1,4 +1,8 @@
 //! Mutual TLS 1.3 between members and sequencer replicas.
+//!
+//! Both ends agree on the format version in the handshake, by ALPN, so it costs no round trip. Each
+//! offers `harbourline/N` and then plain `harbourline`. Ends that have only the second in common
+//! write their marks to each other, and hang up. A build from before versions offers neither.
 
 use std::fmt::Display;
 use std::io;
@@ -11,10 +15,14 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::version::Version;
 use crate::{Identity, NodeError};
+
+const ANY_VERSION: &str = "harbourline";
 
 pub type Connection = tokio_rustls::TlsStream<TcpStream>;
 
@@ -31,12 +39,18 @@ pub struct TlsFiles {
 #[derive(Clone)]
 pub struct Tls {
     identity: Identity,
+    version: Version,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
 
 impl Tls {
     pub fn load(files: &TlsFiles) -> Result<Self, NodeError> {
+        Self::load_as(files, Version::CURRENT)
+    }
+
+    /// Speaks as a build of another version would, which only a test has reason to do.
+    pub fn load_as(files: &TlsFiles, version: Version) -> Result<Self, NodeError> {
         let TlsFiles { authority, certificate, key } = files;
         let mut roots = RootCertStore::empty();
         let root = CertificateDer::from_pem_file(authority).map_err(unusable(authority))?;
@@ -50,7 +64,7 @@ impl Tls {
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = verifier.build().map_err(unusable(authority))?;
-        let client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
             .and_then(|builder| {
                 let builder = builder.with_root_certificates(roots);
@@ -65,27 +79,52 @@ impl Tls {
             .map_err(unusable(key))?;
         // Without resumption, every connection proves its certificate afresh.
         server.send_tls13_tickets = 0;
-        Ok(Self { identity, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        if version != Version::UNMARKED {
+            client.alpn_protocols =
+                vec![format!("{ANY_VERSION}/{}", version.0).into(), ANY_VERSION.into()];
+            server.alpn_protocols = client.alpn_protocols.clone();
+        }
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Self { identity, version, connector, acceptor })
     }
 
     pub fn identity(&self) -> Identity {
         self.identity
     }
 
-    /// Fails unless whoever answers at `address` proves to be `peer`.
+    /// Fails unless whoever answers at `address` proves to be `peer`, and has this version.
     pub async fn connect(&self, address: &str, peer: Identity) -> io::Result<Connection> {
         let socket = crate::net::connect(address).await?;
         let name = ServerName::try_from(peer.dns_name()).map_err(io::Error::other)?;
-        Ok(self.connector.connect(name, socket).await?.into())
+        self.agree(peer, self.connector.connect(name, socket).await?.into()).await
     }
 
-    /// Fails unless the caller proves an identity that the authority issued.
+    /// Fails unless the caller proves an identity that the authority issued, and has this version.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Identity, Connection)> {
         socket.set_nodelay(true)?;
         let connection = self.acceptor.accept(socket).await?;
         let certificate = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let identity = certificate.and_then(identity_in).ok_or(io::ErrorKind::PermissionDenied)?;
-        Ok((identity, connection.into()))
+        Ok((identity, self.agree(identity, connection.into()).await?))
+    }
+
+    /// It comes after the certificates, so that no stranger can raise the alarm.
+    async fn agree(&self, peer: Identity, mut connection: Connection) -> io::Result<Connection> {
+        let theirs = match connection.get_ref().1.alpn_protocol() {
+            None => Version::UNMARKED,
+            Some(protocol) if protocol != ANY_VERSION.as_bytes() => return Ok(connection),
+            Some(_) => {
+                let mut mark = self.version.mark();
+                connection.write_all(&mark).await?;
+                connection.flush().await?;
+                connection.read_exact(&mut mark).await?;
+                Version::split(&mark).0
+            }
+        };
+        if let Err(mismatch) = theirs.check(format_args!("the link with {peer}")) {
+            mismatch.raise_alarm();
+        }
+        Err(io::Error::other("the other end has another format version"))
     }
 }
 

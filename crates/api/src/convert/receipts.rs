@@ -8,6 +8,7 @@ use prost::bytes::Bytes;
 use seal::{Authority, ConsortiumKeys, Era, Excerpt, Finality, Header, Receipt, Salted};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shell::version::Version;
 use tree::Blinding;
 
 use super::registry::{key, member_id, read_directory, write_directory};
@@ -43,6 +44,7 @@ impl From<Receipt> for v1::Receipt {
             root: bytes(&root),
             mediator_signature: bytes(&mediator_signature),
             host_signature: bytes(&host_signature),
+            version: Version::CURRENT.0,
         }
     }
 }
@@ -52,6 +54,10 @@ impl TryFrom<v1::Receipt> for Receipt {
 
     /// It must be just what would be written for the result, so that nothing in it goes unchecked.
     fn try_from(message: v1::Receipt) -> Result<Self, Problem> {
+        // Something with neither a version nor a root was never a receipt.
+        if message.version > 0 || !message.root.is_empty() {
+            seal::check_version(Version(message.version), "The receipt")?;
+        }
         let receipt = read(&message).filter(|it| v1::Receipt::from(it.clone()) == message);
         receipt.ok_or_else(|| Problem::new(Code::InvalidReceipt, "The receipt is not well formed"))
     }

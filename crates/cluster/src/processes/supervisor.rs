@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use shell::health;
+use shell::version::Mismatch;
 
 use super::child::{Launcher, Lifetime, Process};
 use super::{POLL_INTERVAL, START_PATIENCE, STOP_PATIENCE, pid_file};
@@ -121,7 +122,13 @@ impl Supervisor {
         }
         Ok(match health::probe(&node.health).await {
             Ok(health) if health.ready => None,
-            Ok(health) => Some(health.waiting_for.unwrap_or_else(|| "an unnamed cause".to_owned())),
+            Ok(health) => {
+                if let Some(message) = health.fatal_mismatch() {
+                    let message = format!("{}: {message}", node.name);
+                    return Err(ClusterError::new(Mismatch::CODE, message));
+                }
+                Some(health.waiting_for.unwrap_or_else(|| "an unnamed cause".to_owned()))
+            }
             Err(error) => Some(format!("{} to answer ({error})", node.health)),
         })
     }

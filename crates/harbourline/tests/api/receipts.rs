@@ -95,8 +95,14 @@ async fn a_receipt_verifies_offline_shows_no_other_leg_and_fails_if_anything_in_
     assert!(tampered.len() > 30);
     for tampered in tampered {
         let (code, _) = failure(&mut verify(&test, &tampered, &keys));
-        assert_eq!(code, "INVALID_RECEIPT", "{tampered}");
+        let is_other_version = tampered["version"] != receipt["version"];
+        let wanted = if is_other_version { "VERSION_MISMATCH" } else { "INVALID_RECEIPT" };
+        assert_eq!(code, wanted, "{tampered}");
     }
+    let mut old = receipt.clone();
+    old.as_object_mut().unwrap().remove("version");
+    let (code, message) = failure(&mut verify(&test, &old, &keys));
+    assert!(code == "VERSION_MISMATCH" && message.contains("before format versions"), "{message}");
     let mut others = keys.clone();
     others["eras"][0]["signing_keys"][0]["key"] = keys["eras"][0]["signing_keys"][1]["key"].clone();
     assert_eq!(failure(&mut verify(&test, &receipt, &others)).0, "INVALID_RECEIPT");

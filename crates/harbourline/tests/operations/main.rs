@@ -10,4 +10,5 @@ mod support;
 mod faults;
 mod metrics;
 mod operator;
+mod versions;
 mod waiting;

@@ -1,11 +1,11 @@
 //! Takes in what governance publishes, if governance signed it and it follows what the node has.
 
-use commit::{MissingKey, Roster};
+use commit::Roster;
 use envelope::{PublicKeys, Signature};
 use seal::{Directory, Era};
 use stream::Delivery;
 
-use super::Step;
+use super::{Fault, Step};
 use crate::schema::{DIRECTORY, ERAS, ROSTER};
 
 impl Step<'_> {
@@ -15,8 +15,8 @@ impl Step<'_> {
         roster: &[u8],
         signature: &Signature,
         governance: &PublicKeys,
-    ) -> Result<(), MissingKey> {
-        if let Ok(roster) = Roster::open(delivery.sender, roster, signature, governance)
+    ) -> Result<(), Fault> {
+        if let Some(roster) = Roster::open(delivery.sender, roster, signature, governance)?
             && roster.follows(self.context.keyring.roster())
         {
             let era = Era::between(self.context.keyring.roster(), &roster);

@@ -120,6 +120,10 @@ impl Taker<'_> {
         match self.writer.advance(vault, store).await {
             Ok(advanced) => Ok(Ok(advanced)),
             Err(BackupError::Objects(error)) => Ok(Err(error.to_string())),
+            Err(BackupError::Version(mismatch)) => {
+                mismatch.raise_alarm();
+                Ok(Err(mismatch.to_string()))
+            }
             Err(BackupError::Store(error)) => Err(error),
         }
     }

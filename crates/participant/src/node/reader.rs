@@ -11,6 +11,7 @@ use envelope::Keychain;
 use ledger::Offset;
 use parking_lot::RwLock;
 use shell::NodeError;
+use shell::version::Mismatch;
 use store::{Store, StoreError};
 use stream::{Home, Start};
 use tokio::runtime::{Builder, Handle};
@@ -181,6 +182,12 @@ impl From<NodeError> for Stop {
     }
 }
 
+impl From<Mismatch> for Stop {
+    fn from(mismatch: Mismatch) -> Self {
+        Self::Node(mismatch.into())
+    }
+}
+
 impl From<StoreError> for Stop {
     fn from(error: StoreError) -> Self {
         Self::Store(error)
@@ -192,6 +199,7 @@ impl From<Fault> for Stop {
         let code = match fault {
             Fault::Store(error) => return Self::Store(error),
             Fault::MissingKey(error) => return Self::Node(error.into()),
+            Fault::Version(mismatch) => return mismatch.into(),
             Fault::AnotherMembersStore(_) => "WRONG_DATA_DIR",
             Fault::UnapprovedCommit(_) => "UNAPPROVED_COMMIT",
         };

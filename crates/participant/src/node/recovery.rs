@@ -19,7 +19,7 @@ use super::backups::open_vault;
 use super::reader::Stop;
 use super::shared::Shared;
 use super::threads::block_until;
-use super::{Config, STORE_DIRECTORY};
+use super::{Config, STORE_DIRECTORY, store_version};
 
 const RESTORING_DIRECTORY: &str = "restoring";
 const OUTDATED_DIRECTORY: &str = "outdated";
@@ -63,7 +63,7 @@ pub fn open_store(
     for leftover in [RESTORING_DIRECTORY, OUTDATED_DIRECTORY] {
         remove(&config.data_dir.join(leftover))?;
     }
-    Ok(Some(RocksStore::open(&directory)?))
+    store_version::open(&directory).map(Some)
 }
 
 /// Without a backup it leaves the disk as it is, which will do if the whole log is still there.
@@ -84,6 +84,7 @@ async fn restore(
     let Restored { backup, damage } = match backup::restore(&vault, at_least, empty_store).await {
         Ok(restored) => restored,
         Err(BackupError::Objects(error)) => return Err(away(error.to_string())),
+        Err(BackupError::Version(mismatch)) => return Err(mismatch.into()),
         Err(BackupError::Store(error)) => return Err(bad_disk(error)),
     };
     for damage in &damage {

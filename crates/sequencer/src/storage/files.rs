@@ -5,8 +5,11 @@ use std::io;
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shell::NodeError;
+use shell::version::Mismatch;
 
 use super::Disk;
+use super::log::unusable;
 use crate::entry::{Base, Checkpoint, Entry, LogId};
 use crate::{Seat, checked};
 
@@ -14,7 +17,7 @@ pub const TERM: &str = "term";
 pub const BASE: &str = "base";
 /// Where either of the two is written before it is renamed into place.
 pub const DRAFT: &str = "draft";
-pub const FORMAT: u32 = 1;
+const WHAT: &str = "the sequencer's data directory";
 
 pub fn segment_name(after_index: u64) -> String {
     format!("{after_index:020}.log")
@@ -26,9 +29,17 @@ pub fn segment_index(name: &str) -> Option<u64> {
 
 #[derive(Serialize, Deserialize)]
 pub struct Header {
-    pub format: u32,
+    /// A build from before versions takes the mark for another format. It refuses the file only if
+    /// this follows, which it reads as a checkpoint at the file's index, and would otherwise delete it.
+    old_checkpoint: (u8, u64, [u8; 20]),
     pub seat: Seat,
     pub after: Checkpoint,
+}
+
+impl Header {
+    pub fn new(seat: Seat, after: Checkpoint) -> Self {
+        Self { old_checkpoint: (0, after.id.index, [0; 20]), seat, after }
+    }
 }
 
 pub fn put_entry(buffer: &mut Vec<u8>, entry: &Entry) {
@@ -52,9 +63,11 @@ pub struct SegmentFile {
 }
 
 impl SegmentFile {
-    fn parse(mut bytes: Bytes) -> Option<Self> {
+    fn parse(mut bytes: Bytes) -> Result<Option<Self>, Mismatch> {
         let length = bytes.len() as u64;
-        let header: Header = checked::take_value(&mut bytes)?;
+        let Some(header) = checked::take_value::<Header>(&mut bytes, WHAT)? else {
+            return Ok(None);
+        };
         let (mut entries, mut ends) = (Vec::new(), vec![length - bytes.len() as u64]);
         let mut previous = header.after.id;
         while let Some(entry) = take_entry(&mut bytes)
@@ -65,7 +78,7 @@ impl SegmentFile {
             entries.push(entry);
             ends.push(length - bytes.len() as u64);
         }
-        Some(Self { bad_bytes: length - ends[entries.len()], header, entries, ends })
+        Ok(Some(Self { bad_bytes: length - ends[entries.len()], header, entries, ends }))
     }
 
     /// Where the next segment begins, if this one is complete.
@@ -84,31 +97,37 @@ pub struct Contents {
     pub segments: Vec<SegmentFile>,
 }
 
-pub fn read(disk: &mut impl Disk) -> io::Result<Contents> {
+/// Fails if any file has another version, even one that would not be kept.
+pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     let term = read_value(disk, TERM)?;
     let base: Base = read_value(disk, BASE)?;
-    let mut indices: Vec<u64> = disk.list()?.iter().filter_map(|n| segment_index(n)).collect();
+    let names = disk.list().map_err(unusable)?;
+    let mut indices: Vec<u64> = names.iter().filter_map(|n| segment_index(n)).collect();
     indices.sort_unstable();
     let mut segments = Vec::new();
-    for index in indices.into_iter().filter(|index| *index >= base.checkpoint.id.index) {
-        let segment = read_if_present(disk, &segment_name(index))?.and_then(SegmentFile::parse);
+    for index in indices {
+        let Some(bytes) = read_if_present(disk, &segment_name(index))? else { continue };
+        let segment = SegmentFile::parse(bytes)?.filter(|_| index >= base.checkpoint.id.index);
         segments.extend(segment.filter(|segment| segment.header.after.id.index == index));
     }
     Ok(Contents { term, base, segments })
 }
 
-fn read_value<T: DeserializeOwned + Default>(disk: &mut impl Disk, name: &str) -> io::Result<T> {
+fn read_value<T: DeserializeOwned + Default>(
+    disk: &mut impl Disk,
+    name: &str,
+) -> Result<T, NodeError> {
     let Some(mut bytes) = read_if_present(disk, name)? else { return Ok(T::default()) };
-    Ok(checked::take_value(&mut bytes).unwrap_or_else(|| {
+    Ok(checked::take_value(&mut bytes, WHAT)?.unwrap_or_else(|| {
         tracing::warn!(name, "ignoring a damaged file");
         T::default()
     }))
 }
 
-fn read_if_present(disk: &mut impl Disk, name: &str) -> io::Result<Option<Bytes>> {
+fn read_if_present(disk: &mut impl Disk, name: &str) -> Result<Option<Bytes>, NodeError> {
     match disk.read(name) {
         Ok(bytes) => Ok(Some(bytes.into())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error),
+        Err(error) => Err(unusable(error)),
     }
 }

@@ -16,7 +16,7 @@ use shell::NodeError;
 use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
-use super::files::{self, BASE, DRAFT, FORMAT, Header, SegmentFile, TERM, segment_name};
+use super::files::{self, BASE, DRAFT, Header, SegmentFile, TERM, segment_name};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
 use crate::{Seat, checked};
 
@@ -124,14 +124,13 @@ impl<D: Disk> Log<D> {
 
     /// Keeps what is intact, and removes the rest for the other replicas to supply again.
     pub fn open(mut disk: D, seat: Seat) -> Result<(Self, Recovered), NodeError> {
-        let files::Contents { term, mut base, mut segments } =
-            files::read(&mut disk).map_err(unusable)?;
-        let is_foreign = |header: &&Header| header.format != FORMAT || header.seat != seat;
-        if let Some(header) = segments.iter().map(|segment| &segment.header).find(is_foreign) {
-            let Header { format, seat: Seat { replica, replica_count }, .. } = header;
+        let files::Contents { term, mut base, mut segments } = files::read(&mut disk)?;
+        let mut seats = segments.iter().map(|segment| segment.header.seat);
+        if let Some(Seat { replica, replica_count }) = seats.find(|written_by| *written_by != seat)
+        {
             let message = format!(
-                "the data directory was written by replica {replica} of {replica_count} in format \
-                 {format}; give this node its own directory, or an empty one"
+                "the data directory was written by replica {replica} of {replica_count}; give this \
+                 node its own directory, or an empty one"
             );
             return Err(NodeError::permanent("DATA_DIR_MISMATCH", message));
         }
@@ -235,7 +234,7 @@ impl<D: Disk> Log<D> {
 
     fn begin_segment(&mut self, after: Checkpoint) -> io::Result<()> {
         let (name, mut buffer) = (segment_name(after.id.index), Vec::new());
-        checked::put_value(&mut buffer, &Header { format: FORMAT, seat: self.seat, after });
+        checked::put_value(&mut buffer, &Header::new(self.seat, after));
         let ends = vec![buffer.len() as u64];
         self.segments.push_back(OpenSegment { after_index: after.id.index, ends });
         self.disk.append(&name, &buffer)?;

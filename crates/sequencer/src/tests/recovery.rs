@@ -1,14 +1,20 @@
 //! The log's files under a failure at every step, and decoders under arbitrary bytes.
 
+use futures::executor::block_on;
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
 use proptest::prelude::{any, proptest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use shell::version::Version;
 use stream::{Class, MemberId, Timestamp};
 
 use super::disk::FakeDisk;
 use super::submission;
+use crate::archive::{self, Job, Outcome};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
-use crate::{Disk, Log, PeerMessage, Seat, Write, checked};
+use crate::segment::Segment;
+use crate::{ConnectionId, Disk, Log, PeerMessage, Seat, Write, checked};
 
 const SEAT: Seat = Seat { replica: 0, replica_count: 3 };
 
@@ -129,6 +135,72 @@ fn a_directory_is_founded_once_and_serves_only_its_own_replica() {
     }
 }
 
+/// As `version` would have written it, under a good checksum.
+fn record_of(version: Version, value: &[u8]) -> Vec<u8> {
+    let (mut record, mark) = (Vec::new(), version.mark());
+    checked::put(&mut record, &[if version == Version::UNMARKED { &[] } else { &mark }, value]);
+    record
+}
+
+const OTHER_VERSIONS: [Version; 2] = [Version::UNMARKED, Version(Version::CURRENT.0 + 1)];
+
+#[test]
+fn one_file_of_another_version_is_refused_by_name_and_no_file_is_changed() {
+    let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+    script()[..4].iter().for_each(|(write, _)| log.write(write).unwrap());
+    // The last is older than the base, and would be removed if it were this build's.
+    let names = [log.disk().list().unwrap(), vec![format!("{:020}.log", 0)]].concat();
+    for (name, version) in names.iter().flat_map(|name| OTHER_VERSIONS.map(|it| (name, it))) {
+        let mut disk = log.disk().copy();
+        disk.remove(name).unwrap();
+        disk.append(name, &record_of(version, &[1])).unwrap();
+        // Any attempt at a change would fail with another code.
+        disk.0.borrow_mut().fails_after = Some(0);
+        let wanted = version.check("the sequencer's data directory").unwrap_err();
+        assert_eq!(Log::open(disk, SEAT).err(), Some(wanted.into()), "{name}");
+    }
+}
+
+/// Such a build deletes a segment whose header it cannot read, or whose index differs from its name.
+#[test]
+fn a_build_from_before_versions_reads_a_header_as_one_of_another_format() {
+    type OldCheckpoint = ((u64, u64), (u64, [u8; 16]), u64, u64, bool);
+    let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+    log.write(&script()[0].0).unwrap();
+    let mut file = log.disk().read(&format!("{:020}.log", 9)).unwrap().into();
+    let (format, _seat, ((_, index), ..)): (u32, (u8, u8), OldCheckpoint) =
+        postcard::from_bytes(&checked::take(&mut file).unwrap()).unwrap();
+    assert_eq!((format, index), (65535, 9));
+}
+
+#[test]
+fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
+    let jobs = [
+        Job::Store(Segment::new(Checkpoint::default()).into()),
+        Job::Read {
+            connection: ConnectionId(0),
+            member: MemberId(2),
+            from: Timestamp::ZERO,
+            check: None,
+        },
+        Job::Prune { backups: Default::default(), older_than: Timestamp::MAX },
+    ];
+    for (folder, version) in ["segments", "pruned"].into_iter().zip(OTHER_VERSIONS) {
+        let (store, record) = (InMemory::new(), record_of(version, &[1]));
+        let path = format!("{folder}/{:020}", 0).into();
+        block_on(store.put(&path, record.clone().into())).unwrap();
+        let wanted = version.check("the archive").unwrap_err().to_string();
+        for job in &jobs {
+            match block_on(archive::perform(&store, &Default::default(), job)) {
+                Outcome::Stored(result) => assert_eq!(result.unwrap_err(), wanted),
+                Outcome::Read(_, result) => assert_eq!(result.err().unwrap(), wanted),
+                Outcome::Pruned => {}
+            }
+        }
+        assert_eq!(block_on(block_on(store.get(&path)).unwrap().bytes()).unwrap(), record);
+    }
+}
+
 #[test]
 fn too_many_recipients_do_not_even_decode() {
     for (count, decodes) in [(stream::MAX_RECIPIENTS, true), (stream::MAX_RECIPIENTS + 1, false)] {
@@ -145,7 +217,7 @@ proptest! {
         let _ = postcard::from_bytes::<stream::wire::Reply>(&bytes);
         let _ = Entry { id: LogId::default(), data: bytes.clone().into() }.records();
         let mut record = Vec::new();
-        checked::put(&mut record, &[&bytes]);
+        checked::put(&mut record, &[&Version::CURRENT.mark(), &bytes]);
         for name in ["term", "base", "00000000000000000000.log"] {
             let mut disk = FakeDisk::default();
             disk.append(name, &record).unwrap();

@@ -1,6 +1,7 @@
 //! One replica of the mediator.
 
 use mediator::Mediator;
+use shell::NodeError;
 use stream::{Event, MemberId, StreamError, Timestamp};
 
 use super::link::Link;
@@ -24,10 +25,11 @@ impl MediatorNode {
         match link.next_event(env) {
             Some(Event::Head(head)) => core.on_head(head),
             Some(Event::Batch(batch)) => {
-                let halt = |error| Breach(format!("a mediator halted: {error}"));
+                let halt = |error: NodeError| Breach(format!("a mediator halted: {error}"));
                 core.on_log_time(link.log_time());
                 if batch.is_governed() {
-                    core.on_keys(env.seed_files[&MemberId::MEDIATOR].clone()).map_err(halt)?;
+                    core.on_keys(env.seed_files[&MemberId::MEDIATOR].clone())
+                        .map_err(|it| halt(it.into()))?;
                 }
                 for verdict in core.on_batch(&batch).map_err(halt)? {
                     require!(

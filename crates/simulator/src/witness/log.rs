@@ -12,6 +12,7 @@ use commit::codec::decode;
 use commit::{Message, Roster};
 use ledger::{Code, Outcome, Update};
 use sequencer::{Entry, Sequenced};
+use shell::version::Version;
 use stream::{MemberId, ONCE_WINDOW, OnceTag, PassHash, PassHashes, Position, Timestamp};
 
 use crate::disk::SimulatedDisk;
@@ -178,7 +179,8 @@ impl TrueLog {
                     self.verdicts.entry(verdict.requested_at).or_insert(timestamp);
                 }
                 (MemberId::GOVERNANCE, Ok(Message::Roster { roster, .. })) => {
-                    let roster: Roster = decode(&roster).expect("governance is honest");
+                    let (_, roster) = Version::split(&roster);
+                    let roster: Roster = decode(roster).expect("governance is honest");
                     self.decision_timeouts.insert(timestamp, roster.decision_timeout);
                     self.passes.insert(timestamp, roster.passes.clone());
                     require!(

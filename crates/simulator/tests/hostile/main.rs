@@ -12,6 +12,7 @@ mod ids;
 mod instructions;
 mod tags;
 mod trees;
+mod versions;
 
 use commit::Ballot;
 use harbourline_simulator::hostile::{Aim, Attack};

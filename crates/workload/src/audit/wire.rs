@@ -122,7 +122,8 @@ impl Wiretap {
 impl MediatorKeys {
     fn learn_roster(&self, delivery: &Delivery) {
         if let Ok(Message::Roster { roster, signature }) = decode(&delivery.common)
-            && let Ok(roster) = Roster::open(delivery.sender, &roster, &signature, &self.governance)
+            && let Ok(Some(roster)) =
+                Roster::open(delivery.sender, &roster, &signature, &self.governance)
         {
             let keyring = self.keyring.read().with_roster(roster);
             keyring.into_iter().for_each(|keyring| *self.keyring.write() = keyring);
