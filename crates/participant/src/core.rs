@@ -27,6 +27,7 @@ mod confirm;
 mod flights;
 mod fronts;
 mod instructions;
+mod invariants;
 mod mandates;
 mod needs;
 mod notices;

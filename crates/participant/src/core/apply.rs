@@ -9,6 +9,7 @@ use store::StoreError;
 use stream::Delivery;
 
 use super::flights::{Flight, LocalTrade, Stance};
+use super::invariants::{NetChange, assert_sound};
 use super::needs::{Movement, Resource, labels, movements};
 use super::{Fault, Step, Topic};
 use crate::pool::Taken;
@@ -80,7 +81,7 @@ impl Step<'_> {
         requested_at: Offset,
         at: Offset,
     ) -> Result<(), StoreError> {
-        let mut moves = Moves::new();
+        let (mut moves, mut change) = (Moves::new(), NetChange::default());
         for (account, movement) in movements(trade, self.context) {
             let before = self.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
                 HOLDERS.put(&mut self.db, &(account.1.clone(), account.0.clone()), &());
@@ -95,9 +96,12 @@ impl Step<'_> {
                 let undo = Undo { front: before.front, lots: before.lots, consumed_lots };
                 UNDO.put(&mut self.db, &(account.clone(), at), &undo);
             }
+            change.add(&account.1, &before, &holding);
             let resources = [Resource::Funds(account.clone()), Resource::Room(account)];
+            assert_sound(&before, &holding, self.queues.granted(&resources[0]));
             self.changed.extend(resources.into_iter().filter(|it| self.queues.has_waiters(it)));
         }
+        change.assert_conserves(trade, self.context);
         for label in labels(trade, self.context) {
             LOT_LABELS.put(&mut self.db, &label, &());
         }

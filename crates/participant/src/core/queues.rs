@@ -60,6 +60,11 @@ impl Queues {
         self.blocked_from(resource).is_none_or(|blocked| flight < blocked)
     }
 
+    /// The sum of the needs that are granted.
+    pub fn granted(&self, resource: &Resource) -> u128 {
+        self.0.get(resource).map_or(0, |queue| queue.granted)
+    }
+
     pub fn has_waiters(&self, resource: &Resource) -> bool {
         self.blocked_from(resource).is_some()
     }

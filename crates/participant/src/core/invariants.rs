@@ -1,0 +1,49 @@
+//! Assertions on every commit. A node whose own books would be wrong stops before it writes them.
+//!
+//! No member's input can trip one: each follows from what this node itself checked before it approved.
+
+use std::collections::BTreeMap;
+
+use ledger::{Instrument, LegKind};
+
+use super::flights::LocalTrade;
+use crate::Context;
+use crate::schema::Holding;
+
+/// By how much one commit has changed all that this node stores of each instrument.
+#[derive(Default)]
+pub struct NetChange(BTreeMap<Instrument, i128>);
+
+impl NetChange {
+    pub fn add(&mut self, instrument: &Instrument, before: &Holding, after: &Holding) {
+        let held = |it: &Holding| (it.pooled.amount + it.lots.amount).cast_signed();
+        *self.0.entry(instrument.clone()).or_default() += held(after) - held(before);
+    }
+
+    /// An issuer's node stores every account, so there the change must be what was issued less what
+    /// was redeemed. Elsewhere it also counts transfers to and from other nodes' parties.
+    pub fn assert_conserves(mut self, trade: &LocalTrade, context: &Context) {
+        for leg in trade.legs() {
+            let stored = |owner| i128::from(context.stores(owner, &leg.instrument));
+            let sign = match leg.kind {
+                LegKind::Transfer => stored(&leg.receiver) - stored(&leg.sender),
+                LegKind::Issue { .. } => stored(&leg.receiver),
+                LegKind::Redeem => -stored(&leg.sender),
+            };
+            *self.0.entry(leg.instrument.clone()).or_default() -=
+                sign * i128::from(leg.amount.get());
+        }
+        assert!(self.0.values().all(|rest| *rest == 0), "a commit conserves every instrument");
+    }
+}
+
+/// `reserved` is what the flights that are still undecided have been granted of the account's funds.
+pub fn assert_sound(before: &Holding, after: &Holding, reserved: u128) {
+    assert!(before.changed_at <= after.changed_at, "commits are applied in the log's order");
+    assert!(reserved <= after.pooled.amount, "reservations never exceed a holding");
+    for total in [after.pooled, after.lots] {
+        let is_possible = u128::from(total.contracts) <= total.amount
+            && (total.contracts > 0 || total.amount == 0);
+        assert!(is_possible, "a holding is the sum of its contracts, and none of those is empty");
+    }
+}
