@@ -44,8 +44,8 @@ pub mod api_messages {
 
         let grant = Vec::from_iter(read::<v1::Mandate, Mandate>(input));
         let revoke = Vec::from_iter(read::<v1::Revocation, Revocation>(input));
-        let _ = stage
-            .ask(&host, |desk| desk.change_mandates(&host, &revoke, &grant, "c1", Offset::MAX));
+        let change = stage.mandate_change("a", revoke.clone(), grant.clone());
+        let _ = stage.ask(&host, |desk| desk.change_mandates(&change));
         let _ = read::<v1::Problem, Problem>(input);
         let receipt = read::<v1::Receipt, Receipt>(input);
         let keys = stage.ask(&host, |desk| desk.public_keys()).expect("it answers");

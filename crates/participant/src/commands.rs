@@ -3,8 +3,8 @@
 //!
 //! **Invariant: `NOT_READY`, `OVERLOADED` and `NODE_SILENT` mean that nothing which the call sent
 //! can still be sequenced.** A client that is told so may take a new id. It holds because a command
-//! sends again only once its node has read past the expiry of its last send, and because a node that
-//! stops serving after a send says `UNAVAILABLE`, which promises nothing.
+//! sends a trade again only once its node has read past the expiry of its last send, and because a
+//! node that cannot go on after a send says `UNAVAILABLE`, which promises nothing.
 //!
 //! The shell and the simulator both drive these. Each polls a command at first, whenever its topic
 //! is touched, and when the time that the last poll gave has passed.
@@ -21,6 +21,7 @@ use stream::{MemberId, Shut, Submission, Work};
 
 pub use self::cancellation::Cancellation;
 pub use self::hand_in::{HandIn, HandedIn};
+pub use self::mandates::ChangeMandates;
 use crate::{Desk, DeskError, Topic};
 
 /// An expiry passes without touching any topic, so a waiting call also looks this often.
@@ -126,8 +127,11 @@ impl<C: Command> PendingCommand<C> {
         let offset = match self.command.step(node, rng) {
             Ok(Step::Done(answer)) => return Ok(Poll::Ready(answer)),
             Ok(Step::WaitingAt(offset)) => offset,
-            Err(problem) if problem.code == Code::NotReady && self.command.was_sent() => {
-                let what = "The node stopped serving after this send had gone out";
+            Err(problem)
+                if matches!(problem.code, Code::NotReady | Code::Overloaded)
+                    && self.command.was_sent() =>
+            {
+                let what = "The node could not go on after this send had gone out";
                 return Err(Problem::new(Code::Unavailable, what));
             }
             Err(problem) => return Err(problem),

@@ -47,7 +47,7 @@ use ledger::{Offset, Outcome, Party, TradeKey};
 use rand::CryptoRng;
 use shell::version::Mismatch;
 use store::{Store, StoreError, Transaction};
-use stream::{Batch, MemberId, OnceTag, Position, Submission, Work};
+use stream::{Batch, MemberId, Position, Submission, Work};
 
 use self::allegements::Allegements;
 use self::cache::Cache;
@@ -82,7 +82,8 @@ pub enum Fault {
 pub enum Topic {
     Trade(TradeKey),
     Updates(Party),
-    Mandates(OnceTag),
+    /// Of this grantor.
+    Mandates(Party),
 }
 
 /// What a batch leaves for the shell to do.

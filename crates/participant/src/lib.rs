@@ -27,7 +27,9 @@ mod state;
 mod sweep;
 mod table;
 
-pub use commands::{Cancellation, Command, HandIn, HandedIn, Node, PendingCommand, Poll, Step};
+pub use commands::{
+    Cancellation, ChangeMandates, Command, HandIn, HandedIn, Node, PendingCommand, Poll, Step,
+};
 pub use context::Context;
 pub use desk::{
     Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, Page, Progress,

@@ -6,7 +6,7 @@ mod mandates;
 mod trades;
 mod updates;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use commit::Roster;
 use ledger::{Instrument, LotLabel, LotName, MandateTerms, Offset, Party, TradeKey};
@@ -71,6 +71,10 @@ pub const BUDGETS: Table<MandateKey, Budget> = Table::new(b'B');
 /// When each change of mandates took effect, by its tag, at the grantor's node. None is ever
 /// pruned, since a change may be sent again with any expiry.
 pub const MANDATE_CHANGES: Table<OnceTag, Offset> = Table::new(b'r');
+/// The offset of each grantor's latest, at its own node.
+pub const LAST_MANDATE_CHANGE: Table<Party, Offset> = Table::new(b'M');
+/// The nonces of the latest read barriers that this node has sent itself, oldest first.
+pub const BARRIERS: Table<(), VecDeque<u64>> = Table::new(b'W');
 
 /// At the instructing party's node, until a commit consumes them. One with a settle-by time is never
 /// consumed itself: each of its attempts gets a row of its own.

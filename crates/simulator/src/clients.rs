@@ -14,11 +14,11 @@ use envelope::Seed;
 use ledger::TradeKey;
 use participant::{HandIn, Topic};
 use workload::check::{self, Answer, Findings, Read, Record, Stream};
-use workload::trace::{PartyId, Trade, TradeIndex};
+use workload::trace::{InstrumentId, PartyId, Trade, TradeIndex};
 
 use self::back_offices::BackOffices;
 use self::mandates::Mandates;
-use self::market::Market;
+use self::market::{Market, any_instrument, any_party};
 pub use self::orders::CallId;
 use self::orders::{Call, Order};
 use crate::dice::millis;
@@ -27,6 +27,7 @@ use crate::faults::WARM_UP;
 use crate::nodes::{Nodes, calls};
 use crate::schedule::{self, ProcessId, State};
 use crate::tally::Group;
+use crate::witness::mandates::Decided;
 use crate::witness::search_for_canaries;
 
 /// How often the waiting calls look again, and somebody reads.
@@ -43,7 +44,18 @@ pub enum Event {
     /// An instruction with a settle-by time, or a few.
     Plan,
     Chore(usize),
-    ChangeMandate,
+    ChangeMandate {
+        grantor: PartyId,
+        grantee: PartyId,
+        instrument: InstrumentId,
+    },
+    /// This many trades at once under that mandate.
+    UseMandate {
+        grantor: PartyId,
+        grantee: PartyId,
+        instrument: InstrumentId,
+        count: usize,
+    },
     AttemptMandate(usize),
     Look,
 }
@@ -65,9 +77,11 @@ struct Deal {
     expires_at: ledger::Offset,
     /// Which of the terms took the id, and what became of them.
     outcome: Option<(usize, ledger::Outcome)>,
+    /// When its request was sequenced, and when its outcome took effect.
+    offsets: (ledger::Offset, ledger::Offset),
     /// Which of the terms were told that the id was taken.
     beaten: Option<usize>,
-    /// Whether some party never agreed to it.
+    /// Whether some side never instructed it.
     is_forbidden: bool,
 }
 
@@ -125,7 +139,13 @@ impl Clients {
         }
         for _ in 0..env.dice.below(4) {
             let time = env.dice.up_to(scenario.calm_at);
-            Event::ChangeMandate.at(env, time);
+            let (grantor, grantee, instrument) =
+                (any_party(env), any_party(env), any_instrument(env));
+            Event::ChangeMandate { grantor, grantee, instrument }.at(env, time);
+        }
+        for _ in 0..if scenario.restricts_mandates { env.dice.between(1, 4) } else { 0 } {
+            let time = some_time(env);
+            mandates::plan_changes(env, time, round_trip);
         }
         Event::Fund.at(env, WARM_UP - millis(250));
         Event::Look.after(env, LOOK_EVERY);
@@ -164,7 +184,15 @@ impl Clients {
             Event::Repeat(order) => self.repeat(env, nodes, order),
             Event::Plan => self.plan_something(env),
             Event::Chore(chore) => self.do_chore(env, nodes, chore)?,
-            Event::ChangeMandate => self.mandates.change_one(env),
+            Event::ChangeMandate { grantor, grantee, instrument } => {
+                self.mandates.change(env, grantor, grantee, instrument)
+            }
+            Event::UseMandate { grantor, grantee, instrument, count } => {
+                for _ in 0..count {
+                    let trade = self.market.under_mandate(env, grantor, grantee, instrument);
+                    self.place(env, trade, false);
+                }
+            }
             Event::AttemptMandate(change) => self.mandates.attempt(env, nodes, change)?,
             Event::Look => {
                 Event::Look.after(env, LOOK_EVERY);
@@ -217,9 +245,20 @@ impl Clients {
         self.deals[trade.index()].is_committed()
     }
 
+    fn decided_under_mandates(&self) -> Vec<Decided<'_>> {
+        let decided = (0..).map(TradeIndex).zip(&self.deals).filter_map(|(index, deal)| {
+            let ((terms, outcome), (requested_at, decided_at)) = (deal.outcome?, deal.offsets);
+            let (trade, may_be_instructed) = (&deal.terms[terms], deal.terms[terms].blind);
+            let decided = Decided { trade, outcome, requested_at, decided_at, may_be_instructed };
+            (!trade.blind || self.back_offices.is_also_submitted(index)).then_some(decided)
+        });
+        decided.collect()
+    }
+
     /// Judges the run. Every node must be ready, and past the last outcome.
     pub fn close(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
         self.judge_plans(env, nodes)?;
+        self.mandates.judge(env, nodes, self.decided_under_mandates())?;
         let closing = self.read_everything(env, nodes)?;
         for deal in &self.deals {
             let id = &deal.terms[0].id;

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use backup::Limits;
+use ledger::Right;
 use sequencer::Retention;
 
 use crate::dice::{Dice, micros, millis};
@@ -52,6 +53,10 @@ pub struct Scenario {
     pub reconcile_interval: Option<Duration>,
     pub relays: bool,
     pub mixes_ways_in: bool,
+    /// Whether mandates have only some rights, total limits and expiries, and change often.
+    pub restricts_mandates: bool,
+    /// The one right that the hostile member attacks with, and that nobody gives it.
+    pub withheld_right: Right,
 
     /// The least that a packet, a sync and a turn of the processor take.
     pub network_delay: Duration,
@@ -134,6 +139,8 @@ impl Scenario {
                 .then(|| millis(dice.pick(&[150, 1_000]))),
             relays: seed >= FIRST_RELAYING_SEED,
             mixes_ways_in: seed >= FIRST_MIXING_SEED,
+            restricts_mandates: seed % 3 == 1,
+            withheld_right: [Right::Send, Right::Issue, Right::Redeem][(seed / 3 % 3) as usize],
             network_delay: dice.span(micros(40), millis(6)),
             disk_delay: dice.span(micros(100), millis(12)),
             work_delay: dice.span(micros(10), millis(2)),

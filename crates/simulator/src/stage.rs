@@ -21,7 +21,9 @@ use commit::{Announcement, Ballot, Keyring, Member, Message, Roster, Vote};
 use envelope::{Keychain, SecretKeys, Seed};
 use ledger::{Code, InstrumentKind, Party, Problem};
 use mediator::Mediator;
-use participant::{Command, Desk, DeskError, Fault, HandIn, Participant, PendingCommand, Poll};
+use participant::{
+    ChangeMandates, Command, Desk, DeskError, Fault, HandIn, Participant, PendingCommand, Poll,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use seal::{Change, Directory, Governor, Listing, Registry, Standing};
@@ -82,6 +84,7 @@ pub struct Stage {
     delayed: BTreeMap<MemberId, Vec<Submission>>,
     /// Calls that a node sees through, until it restarts.
     calls: Vec<(MemberId, PendingCommand<HandIn>)>,
+    mandate_calls: Vec<(MemberId, PendingCommand<ChangeMandates>)>,
     /// Once it has taken over, it votes in place of `mallory`'s core.
     hostile: Option<Hostile>,
 }
@@ -120,6 +123,7 @@ impl Stage {
             paused: Vec::new(),
             delayed: BTreeMap::new(),
             calls: Vec::new(),
+            mandate_calls: Vec::new(),
             hostile: None,
         }
     }
@@ -250,6 +254,7 @@ impl Stage {
         node.core.iter_mut().for_each(|core| core.on_head(self.now));
         self.nodes.insert(member, node);
         self.calls.retain(|(owner, _)| *owner != member);
+        self.mandate_calls.retain(|(owner, _)| *owner != member);
     }
 
     pub fn halted(&self, name: &str) -> Option<&Fault> {
@@ -343,11 +348,11 @@ impl Stage {
     }
 
     fn poll_calls(&mut self) {
-        for (owner, mut call) in std::mem::take(&mut self.calls) {
-            if let Ok(Poll::Pending(_)) = self.poll(owner, &mut call) {
-                self.calls.push((owner, call));
-            }
-        }
+        let (mut calls, mut changes) =
+            (std::mem::take(&mut self.calls), std::mem::take(&mut self.mandate_calls));
+        calls.retain_mut(|(owner, call)| matches!(self.poll(*owner, call), Ok(Poll::Pending(_))));
+        changes.retain_mut(|(owner, call)| matches!(self.poll(*owner, call), Ok(Poll::Pending(_))));
+        (self.calls, self.mandate_calls) = (calls, changes);
     }
 
     /// The node's own clock stands still, so that no call runs out of patience.

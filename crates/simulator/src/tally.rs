@@ -11,6 +11,8 @@ pub enum Group {
     Calls,
     Outcomes,
     Instructions,
+    /// What trades under mandates were found to lack.
+    Mandates,
     Checked,
 }
 

@@ -3,6 +3,7 @@
 mod ballots;
 mod canaries;
 mod log;
+pub mod mandates;
 mod reader;
 pub mod stores;
 

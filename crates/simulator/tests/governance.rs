@@ -119,17 +119,13 @@ fn a_trade_sealed_for_retired_keys_is_not_sent_but_still_gets_its_outcome() {
 #[test]
 fn a_change_of_mandates_that_is_sent_again_after_a_rotation_is_known_for_the_same() {
     let mut stage = Stage::default();
-    let change = |stage: &Stage| {
-        let all = [Revocation { grantee: party("b"), instruments: Vec::new() }];
-        stage.ask(&party("a"), |desk| {
-            desk.change_mandates(&party("a"), &all, &[], "m1", Offset::MAX)
-        })
-    };
-    let sequenced_at = stage.send(member("a"), change(&stage).unwrap().submission).unwrap();
+    let all = Revocation { grantee: party("b"), instruments: Vec::new() };
+    let change = stage.mandate_change("a", vec![all], Vec::new());
+    let submission = stage.ask(&party("a"), |desk| desk.change_mandates(&change)).unwrap();
+    let sequenced_at = stage.send(member("a"), submission).unwrap();
     stage.rotate_keys("a");
-    let tag = change(&stage).unwrap().tag;
     assert_eq!(
-        stage.ask(&party("a"), |desk| desk.mandates_changed_at(tag)),
+        stage.ask(&party("a"), |desk| desk.mandates_changed_at(&change)),
         Ok(Some(sequenced_at))
     );
 }

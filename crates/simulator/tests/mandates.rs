@@ -175,3 +175,15 @@ fn another_expiry_or_a_revocation_starts_a_total_that_earlier_trades_do_not_use(
         assert_eq!(stage.balance("b", "EUR", "mint"), 199);
     }
 }
+
+#[test]
+fn a_change_that_a_replica_would_refuse_as_lapsed_cannot_still_be_sequenced() {
+    let mut stage = Stage::default();
+    let expires_at = stage.now().plus(std::time::Duration::from_secs(1));
+    stage.delay("a");
+    stage.grant("a", "b", MandateTerms { expires_at, ..unlimited(Right::Receive) });
+    stage.pass_to(Offset(expires_at.0 + 1));
+    let sequenced = stage.log.len();
+    stage.let_through("a");
+    assert_eq!(stage.log.len(), sequenced);
+}

@@ -49,6 +49,7 @@ transcripts! {
     instructions_that_differ,
     allegement,
     mismatched_instructions,
+    cancelled_before_it_is_read,
     cancelled_before_the_request,
     cancelled_after_the_request,
     cancelled_during_an_attempt,

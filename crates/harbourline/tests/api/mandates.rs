@@ -71,6 +71,22 @@ async fn many_trades_at_once_take_exactly_a_mandates_total() {
 }
 
 #[tokio::test]
+async fn changes_that_one_grantor_makes_at_once_each_take_effect_once() {
+    let test = market().await;
+    let (client, grantor) = (test.client("bank-a").await, party("bank-a"));
+    let change = async |limit| {
+        let offset = client.set_mandates(&grantor, &[mandate(limit, Offset::MAX)], &[]).await;
+        (offset.unwrap(), limit)
+    };
+    let changes = std::collections::BTreeMap::from_iter(
+        futures::future::join_all((1..=20).map(change)).await,
+    );
+    assert_eq!(changes.len(), 20);
+    let listed = client.mandates(&grantor, Some(&party("bank-c"))).await.unwrap().value;
+    assert_eq!(listed[0].mandate, mandate(*changes.last_key_value().unwrap().1, Offset::MAX));
+}
+
+#[tokio::test]
 async fn a_mandate_ends_when_it_is_revoked_or_expires() {
     let test = market().await;
     let (grantor, grantee) = (test.client("bank-a").await, test.client("bank-c").await);

@@ -1,22 +1,27 @@
 //! Cancelling an instruction, and waiting until the log has decided whether that was in time.
+//!
+//! A replica that lags may not have read the instruction yet. So before it says that there is none,
+//! it sends itself a read barrier through the log, and waits for that.
 
-use ledger::{InstructionStatus, Offset, Party, Problem, TradeKey};
+use ledger::{Code, InstructionStatus, Offset, Party, Problem, TradeKey};
 use rand::CryptoRng;
 
 use super::{Command, Node, Step};
-use crate::Topic;
 use crate::desk::Cancelling;
+use crate::{DeskError, Topic};
 
 pub struct Cancellation {
     party: Party,
     key: TradeKey,
     /// Until the node has read past this, what was last sent may yet be sequenced.
     sent_until: Option<Offset>,
+    /// The nonce of its last read barrier, and that barrier's expiry.
+    barrier: Option<(u64, Offset)>,
 }
 
 impl Cancellation {
     pub fn new(party: Party, key: TradeKey) -> Self {
-        Self { party, key, sent_until: None }
+        Self { party, key, sent_until: None, barrier: None }
     }
 }
 
@@ -28,16 +33,36 @@ impl Command for Cancellation {
     }
 
     fn was_sent(&self) -> bool {
-        self.sent_until.is_some()
+        self.sent_until.is_some() || self.barrier.is_some()
     }
 
     fn step(
         &mut self,
         node: &mut impl Node,
-        _: &mut impl CryptoRng,
+        rng: &mut impl CryptoRng,
     ) -> Result<Step<InstructionStatus>, Problem> {
-        let (cancelling, offset) =
-            node.ask(|desk| Ok((desk.cancel(&self.party, &self.key)?, desk.offset())))?;
+        let (cancelling, offset) = node.ask(|desk| {
+            let has_caught_up =
+                || self.barrier.map_or(Ok(false), |it| desk.has_passed_barrier(it.0));
+            match desk.cancel(&self.party, &self.key) {
+                Err(DeskError::Problem(it))
+                    if it.code == Code::UnknownInstruction && !has_caught_up()? =>
+                {
+                    Ok((None, desk.offset()))
+                }
+                cancelling => Ok((Some(cancelling?), desk.offset())),
+            }
+        })?;
+        let Some(cancelling) = cancelling else {
+            if self.barrier.is_none_or(|(_, expires_at)| expires_at <= offset) {
+                let nonce = rng.next_u64();
+                let barrier = node.ask(|desk| desk.barrier(nonce, &self.key))?;
+                let expires_at = barrier.expires_at;
+                node.send(barrier)?;
+                self.barrier = Some((nonce, expires_at));
+            }
+            return Ok(Step::WaitingAt(offset));
+        };
         match cancelling {
             Cancelling::Done(status) => return Ok(Step::Done(*status)),
             Cancelling::Send(submission) if self.sent_until.is_none_or(|it| it <= offset) => {

@@ -1,4 +1,4 @@
-//! Changing mandates, and waiting for the change to come back from the log.
+//! Changing mandates by compare-and-set: a change that another overtakes is made again.
 
 use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
@@ -6,16 +6,33 @@ use rand::CryptoRng;
 use super::{Command, Node, Step};
 use crate::{MandateChange, Topic};
 
-impl Command for MandateChange {
+pub struct ChangeMandates {
+    change: MandateChange,
+    sent: Option<Sent>,
+}
+
+/// The last send. It can be sequenced only directly after one change, and only until its expiry.
+struct Sent {
+    follows: Offset,
+    expires_at: Offset,
+}
+
+impl ChangeMandates {
+    pub fn new(change: MandateChange) -> Self {
+        Self { change, sent: None }
+    }
+}
+
+impl Command for ChangeMandates {
     /// The offset at which the change took effect, in this call or an earlier one.
     type Answer = Offset;
 
     fn topic(&self) -> Topic {
-        Topic::Mandates(self.tag)
+        Topic::Mandates(self.change.grantor.clone())
     }
 
     fn was_sent(&self) -> bool {
-        self.is_sent
+        self.sent.is_some()
     }
 
     fn step(
@@ -23,26 +40,32 @@ impl Command for MandateChange {
         node: &mut impl Node,
         _: &mut impl CryptoRng,
     ) -> Result<Step<Offset>, Problem> {
-        let (changed_at, offset) =
-            node.ask(|desk| Ok((desk.mandates_changed_at(self.tag)?, desk.offset())))?;
-        if let Some(changed_at) = changed_at {
-            return Ok(Step::Done(changed_at));
-        }
-        match (self.is_sent, offset < self.submission.expires_at) {
-            (true, true) => {}
-            (false, true) => {
-                node.send(self.submission.clone())?;
-                self.is_sent = true;
+        let (step, send) = node.ask(|desk| {
+            if let Some(changed_at) = desk.mandates_changed_at(&self.change)? {
+                return Ok((Step::Done(changed_at), None));
             }
-            (true, false) => {
+            let (offset, follows) =
+                (desk.offset(), desk.last_mandate_change(&self.change.grantor)?);
+            if offset >= self.change.expires_at && self.was_sent() {
+                // A replica that lags gives a call without an expiry one that has nearly passed.
                 let what = "The change did not come back in time";
-                return Err(Problem::new(Code::Unavailable, what));
-            }
-            (false, false) => {
+                return Err(Problem::new(Code::Unavailable, what).into());
+            } else if offset >= self.change.expires_at {
                 let message = "The change was not sequenced before its expiry. Make it afresh.";
-                return Err(Problem { message: message.into(), ..Code::Expired.into() });
+                return Err(Problem { message: message.into(), ..Code::Expired.into() }.into());
             }
+            let is_on_its_way = |it: &Sent| it.follows == follows && offset < it.expires_at;
+            let send = match self.sent.as_ref().is_some_and(is_on_its_way) {
+                true => None,
+                false => Some((follows, desk.change_mandates(&self.change)?)),
+            };
+            Ok((Step::WaitingAt(offset), send))
+        })?;
+        if let Some((follows, submission)) = send {
+            let expires_at = submission.expires_at;
+            node.send(submission)?;
+            self.sent = Some(Sent { follows, expires_at });
         }
-        Ok(Step::WaitingAt(offset))
+        Ok(step)
     }
 }

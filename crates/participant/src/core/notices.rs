@@ -8,11 +8,15 @@ use stream::Delivery;
 
 use super::{Step, Topic};
 use crate::Notice;
-use crate::schema::{CONTRIBUTIONS, CONTRIBUTORS, MANDATE_CHANGES, TRADES};
+use crate::schema::{
+    BARRIERS, CONTRIBUTIONS, CONTRIBUTORS, LAST_MANDATE_CHANGE, MANDATE_CHANGES, TRADES,
+};
 use crate::table::Table;
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
 const MAX_NOTICES: usize = 2;
+/// A call whose barrier is forgotten before it looks sends another.
+const REMEMBERED_BARRIERS: usize = 256;
 
 impl Step<'_> {
     pub(super) fn on_notices(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
@@ -24,7 +28,8 @@ impl Step<'_> {
                     self.file_mandates(grantor, revoke, grant, delivery.timestamp)?;
                     if self.context.hosts(grantor) {
                         MANDATE_CHANGES.put(&mut self.db, tag, &delivery.timestamp);
-                        self.effects.touched.push(Topic::Mandates(*tag));
+                        LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &delivery.timestamp);
+                        self.effects.touched.push(Topic::Mandates(grantor.clone()));
                     }
                 }
                 Notice::Instruction { instruction, expires_at }
@@ -62,6 +67,13 @@ impl Step<'_> {
                 // One about the future would wait in the reconciler's queue, and hold up the rest.
                 Notice::Statement(statement) if statement.at < delivery.timestamp => {
                     self.effects.statements.push((delivery.sender, statement.clone()));
+                }
+                Notice::Barrier { nonce, key } if delivery.sender == self.context.me() => {
+                    let mut nonces = BARRIERS.get(&self.db, &())?.unwrap_or_default();
+                    nonces.push_back(*nonce);
+                    nonces.drain(..nonces.len().saturating_sub(REMEMBERED_BARRIERS));
+                    BARRIERS.put(&mut self.db, &(), &nonces);
+                    self.effects.touched.push(Topic::Trade(key.clone()));
                 }
                 _ => {}
             }

@@ -9,6 +9,7 @@ use super::dossier::Dossier;
 use super::instructions::unknown;
 use super::{Answer, Desk};
 use crate::Notice;
+use crate::schema::BARRIERS;
 
 pub enum Cancelling {
     /// The instruction can never settle.
@@ -48,6 +49,15 @@ impl Desk<'_> {
             (None, Some(term)) => Cancelling::Send(self.cancellation(&dossier, term)?),
             (None, None) => return Err(unknown(party, key).into()),
         })
+    }
+
+    pub(crate) fn barrier(&self, nonce: u64, key: &TradeKey) -> Answer<Submission> {
+        let notice = Notice::Barrier { nonce, key: key.clone() };
+        Ok(self.note_to_self(notice, &("barrier", nonce), Offset::MAX)?)
+    }
+
+    pub(crate) fn has_passed_barrier(&self, nonce: u64) -> Answer<bool> {
+        Ok(BARRIERS.get(self.db, &())?.is_some_and(|nonces| nonces.contains(&nonce)))
     }
 
     fn cancellation(&self, dossier: &Dossier, term: Term) -> Answer<Submission> {

@@ -1,4 +1,9 @@
-//! Granting, revoking and listing mandates.
+//! Granting, revoking and listing mandates, by optimistic concurrency control.
+//!
+//! **Invariant:** a change is sequenced only if it was made from a snapshot that has all of its
+//! grantor's earlier changes. Its once-tag names the last change in the snapshot, and of all that
+//! name the same, the sequencer takes one. So "revoke all", which is spelt out here to go to just
+//! the issuers concerned, means all that are on file at its own place in the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,29 +15,24 @@ use stream::{MemberId, OnceTag, Submission};
 
 use super::{Answer, Desk};
 use crate::notice::{Notice, count_changes};
-use crate::schema::{Budget, Direction, MANDATE_CHANGES, MANDATES};
+use crate::schema::{Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES};
 
+/// One call's changes. The revocations apply first.
 pub struct MandateChange {
-    pub submission: Submission,
-    /// What [`Desk::mandates_changed_at`] knows the change by.
-    pub tag: OnceTag,
-    pub(crate) is_sent: bool,
+    pub grantor: Party,
+    pub revoke: Vec<Revocation>,
+    pub grant: Vec<Mandate>,
+    /// The same changes under the same id take effect once.
+    pub id: String,
+    pub expires_at: Offset,
 }
 
 impl Desk<'_> {
+    /// Send it only if [`Desk::mandates_changed_at`] does not have the change yet, at the same desk.
     /// Each issuer's node is told of the changes to its own instruments, and of no others.
-    pub fn change_mandates(
-        &self,
-        grantor: &Party,
-        revoke: &[Revocation],
-        grant: &[Mandate],
-        change_id: &str,
-        expires_at: Offset,
-    ) -> Answer<MandateChange> {
+    pub fn change_mandates(&self, change: &MandateChange) -> Answer<Submission> {
+        let MandateChange { grantor, revoke, grant, expires_at, .. } = change;
         self.check_hosts(grantor)?;
-        // Sequenced at most once, so that a stray copy of a change cannot undo a later one.
-        let subject = ("mandates", grantor, change_id, revoke, grant);
-        let tag = self.once_tag(&subject);
         let (mut spelt_out, mut changes) = (Vec::new(), count_changes(&[], grant));
         for revocation in revoke {
             let revocation = self.spell_out(grantor, revocation)?;
@@ -66,15 +66,16 @@ impl Desk<'_> {
             }
         }
 
+        let tag = self.receipt_tag(change);
         let notices = shares.into_iter().map(|(host, (revoke, grant))| {
             (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, tag })
         });
-        let submission = self.notices(notices, &subject, expires_at)?;
-        Ok(MandateChange { submission, tag, is_sent: false })
+        let subject = ("mandates after", grantor, self.last_mandate_change(grantor)?);
+        // A replica refuses a grant that has lapsed, and then no copy from its twin may take effect.
+        let expires_at = grant.iter().map(|it| it.terms.expires_at).fold(*expires_at, Offset::min);
+        Ok(self.notices(notices, &subject, expires_at)?)
     }
 
-    /// "All" means those on file now. If it also meant a grant that is still on its way, that would
-    /// vanish here and stay at its issuer's node, which is not told of this revocation.
     fn spell_out(&self, grantor: &Party, revocation: &Revocation) -> Answer<Revocation> {
         let mut revocation = revocation.clone();
         if revocation.instruments.is_empty() {
@@ -86,9 +87,20 @@ impl Desk<'_> {
         Ok(revocation)
     }
 
-    /// When the change with this tag took effect, if it has.
-    pub fn mandates_changed_at(&self, tag: OnceTag) -> Answer<Option<Offset>> {
-        Ok(MANDATE_CHANGES.get(self.db, &tag)?)
+    /// When the change took effect, if it has.
+    pub fn mandates_changed_at(&self, change: &MandateChange) -> Answer<Option<Offset>> {
+        Ok(MANDATE_CHANGES.get(self.db, &self.receipt_tag(change))?)
+    }
+
+    pub(crate) fn last_mandate_change(&self, grantor: &Party) -> Answer<Offset> {
+        Ok(LAST_MANDATE_CHANGE.get(self.db, grantor)?.unwrap_or_default())
+    }
+
+    fn receipt_tag(
+        &self,
+        MandateChange { grantor, revoke, grant, id, .. }: &MandateChange,
+    ) -> OnceTag {
+        self.once_tag(&("mandates", grantor, id, revoke, grant))
     }
 
     /// Those that have not been revoked or expired.

@@ -2,6 +2,7 @@
 //! the nodes have settled by themselves. Some are wrong, some are cancelled, and some cannot be paid
 //! until another has brought the funds. Some ids are also handed in by the other ways.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::{
@@ -45,6 +46,8 @@ struct Plan {
     /// If it is also handed in by other ways: until when. Then it need not settle at all.
     mixed_until: Option<Offset>,
     attempts: Vec<TradeIndex>,
+    /// The parties that have been told that their instruction is in the log, and since when.
+    instructed: BTreeMap<PartyId, Duration>,
 }
 
 struct Chore {
@@ -58,7 +61,8 @@ struct Chore {
 
 enum ChoreCall {
     HandIn(Call<HandIn>),
-    Cancel(Call<Cancellation>),
+    /// With the time at which it began.
+    Cancel(Call<Cancellation>, Duration),
 }
 
 #[derive(Clone)]
@@ -75,15 +79,23 @@ impl ChoreCall {
     fn process(&self) -> ProcessId {
         match self {
             Self::HandIn(call) => call.process,
-            Self::Cancel(call) => call.process,
+            Self::Cancel(call, _) => call.process,
         }
     }
 
     fn is_alive(&self, env: &Environment) -> bool {
         match self {
             Self::HandIn(call) => call.is_alive(env),
-            Self::Cancel(call) => call.is_alive(env),
+            Self::Cancel(call, _) => call.is_alive(env),
         }
+    }
+}
+
+impl BackOffices {
+    /// Whether a planned trade is also handed in under mandates.
+    pub fn is_also_submitted(&self, deal: TradeIndex) -> bool {
+        let mut chores = self.chores.iter().filter(|chore| self.plans[chore.plan].deal == deal);
+        chores.any(|chore| matches!(chore.task, Task::Submit(..)))
     }
 }
 
@@ -158,6 +170,7 @@ impl Clients {
             is_over: false,
             mixed_until,
             attempts,
+            instructed: BTreeMap::new(),
         });
         for (after, party, task) in mixed {
             Event::Chore(self.back_offices.chores.len()).after(env, delay + after);
@@ -180,7 +193,14 @@ impl Clients {
         let index = TradeIndex(self.deals.len() as u32);
         self.by_key.insert(key.clone(), index);
         let (terms, expires_at) = (vec![trade], Offset::MAX);
-        self.deals.push(Deal { terms, expires_at, outcome: None, beaten: None, is_forbidden });
+        self.deals.push(Deal {
+            terms,
+            expires_at,
+            outcome: None,
+            offsets: Default::default(),
+            beaten: None,
+            is_forbidden,
+        });
         index
     }
 
@@ -231,7 +251,10 @@ impl Clients {
                     }
                     Task::Cancel => {
                         let command = Cancellation::new(party.clone(), plan.key.clone());
-                        return Ok(Some(ChoreCall::Cancel(Call::new(env, process, command))));
+                        return Ok(Some(ChoreCall::Cancel(
+                            Call::new(env, process, command),
+                            env.now(),
+                        )));
                     }
                 };
                 Ok(Some(ChoreCall::HandIn(Call::new(env, process, HandIn::new(errand, false)))))
@@ -239,10 +262,25 @@ impl Clients {
             let mut call = if waiting.is_some() { Ok(waiting) } else { node.ask(begin)? };
             let asked = match &mut call {
                 Ok(Some(ChoreCall::HandIn(call))) => {
-                    call.poll(env, node)?.map(|answer| answer.map(|it| it.is_complete))
-                }
-                Ok(Some(ChoreCall::Cancel(call))) => {
                     let answer = call.poll(env, node)?;
+                    if let (Task::Instruct(..), Ok(Some(it))) = (&chore.task, &answer)
+                        && it.is_complete
+                        && it.status.state == TradeState::Pending
+                    {
+                        plan.instructed.entry(chore.party).or_insert(env.now());
+                    }
+                    answer.map(|answer| answer.map(|it| it.is_complete))
+                }
+                Ok(Some(ChoreCall::Cancel(call, began))) => {
+                    let answer = call.poll(env, node)?;
+                    require!(
+                        !answer.as_ref().is_err_and(|it| it.code == Code::UnknownInstruction)
+                            || plan.instructed.get(&chore.party).is_none_or(|at| at >= began)
+                            || plan.mixed_until.is_some()
+                            || plan.settle_by < env.witness.log.head().offset,
+                        "{} cannot be cancelled, as a replica does not know of it",
+                        plan.key.id
+                    );
                     plan.is_cancelled |= matches!(answer, Ok(Some(_)));
                     answer.map(|answer| answer.map(|_| true))
                 }
@@ -254,7 +292,7 @@ impl Clients {
                 Ok(None) => chore.call = call.ok().flatten(),
                 Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. })
                     if env.scenario.grows => {}
-                // This twin has yet to read the instruction, unless that has expired and been pruned.
+                // The instruction has yet to be given, unless it has expired and been pruned.
                 Err(problem) if problem.code == Code::UnknownInstruction => {
                     let last_chance = plan.mixed_until.unwrap_or(plan.settle_by);
                     chore.is_done = matches!(chore.task, Task::Look)
@@ -351,6 +389,7 @@ impl Clients {
                     answer(node.expect("it has one"), status)?.state
                 {
                     deal.outcome = Some((0, update.outcome));
+                    deal.offsets = (update.requested_at, update.offset);
                     // No client handed it in, but the checker wants to see that somebody did.
                     let call = check::Call { node: None, began_us: 0, ended_us: 0, offset: None };
                     let (party, request, said) =

@@ -23,11 +23,11 @@ pub struct Market {
     lot_percent: u32,
 }
 
-fn any_party(env: &mut Environment) -> PartyId {
+pub fn any_party(env: &mut Environment) -> PartyId {
     PartyId(env.dice.below(env.scenario.parties) as u32)
 }
 
-fn any_instrument(env: &mut Environment) -> InstrumentId {
+pub fn any_instrument(env: &mut Environment) -> InstrumentId {
     InstrumentId(env.dice.below(env.scenario.instruments) as u32)
 }
 
@@ -98,6 +98,28 @@ impl Market {
             self.trade(submitter, env.dice.chance(self.instructed_percent), legs)
         };
         (0..count).map(trade).collect()
+    }
+
+    /// A trade of one leg that the grantee submits, and that needs one right or another of the grantor's.
+    pub fn under_mandate(
+        &mut self,
+        env: &mut Environment,
+        grantor: PartyId,
+        grantee: PartyId,
+        instrument: InstrumentId,
+    ) -> Trade {
+        let (issuer, amount) =
+            (env.consortium.world[instrument].issuer, env.dice.pick(&[25, 50, 100]));
+        let leg = match env.dice.below(6) {
+            0 => transfer(env, (grantee, grantor), instrument, amount),
+            1 => Leg {
+                kind: LegKind::Redeem,
+                ..transfer(env, (grantor, issuer), instrument, amount)
+            },
+            2 if grantor == issuer => issue(env, grantee, instrument, amount),
+            _ => transfer(env, (grantor, grantee), instrument, amount),
+        };
+        self.trade(grantee, false, vec![leg])
     }
 
     /// A trade whose first sender is far short, and an issue that would make that good.

@@ -89,7 +89,8 @@ impl Clients {
             if may_go_wrong { &[40, 500, 2_000, 5_000, 5_000, 13_000][..] } else { &[5_000] };
         let now = env.witness.log.head().offset.max(crate::nodes::EPOCH);
         let mut deal = Deal {
-            is_forbidden: self.mandates.forbid(&trade),
+            is_forbidden: false,
+            offsets: Default::default(),
             terms: vec![trade.clone()],
             expires_at: now.plus(millis(env.dice.pick(lifetimes))),
             outcome: None,
@@ -300,6 +301,7 @@ impl Clients {
                 if deal.outcome.is_none() && update.outcome == ledger::Outcome::Committed {
                     self.market.committed(trade);
                 }
+                deal.offsets = (update.requested_at, update.offset);
                 let (first, _) = *deal.outcome.get_or_insert(outcome);
                 require!(first == order.terms, "{} has an outcome for two sets of terms", trade.id);
             }

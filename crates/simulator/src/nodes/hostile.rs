@@ -1,14 +1,19 @@
 //! A member that attacks at random until the faults stop.
 //!
-//! Its one party holds nothing and has nobody's mandate. So none of its trades may commit, or be
-//! told anything about funds, and the honest trades around them are judged as in any other run.
+//! Its one party holds nothing, and has either no mandates or every right but the one that its trades
+//! need. So none of them may commit, or be told anything about funds, and the honest trades around
+//! them are judged as in any other run.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledger::{Amount, Code, Leg, Outcome, Party, Trade, TradeKey, Update};
+use ledger::{
+    Amount, Code, Instrument, Leg, LegKind, Mandate, MandateTerms, Outcome, Party, Right, Rights,
+    Trade, TradeKey, Update,
+};
 use rand::RngExt;
 use stream::{Class, MemberId, Start, Submission, Timestamp};
-use workload::trace::PartyId;
+use workload::trace::{InstrumentId, PartyId};
 
 use super::link::Link;
 use super::{Loss, Process};
@@ -45,6 +50,16 @@ impl HostileNode {
         let hostile = Hostile::new(Self::MEMBER, keys, registry.clone(), env.dice.0.random());
         let floods_at = env.scenario.has_flood.then(|| env.dice.up_to(env.scenario.calm_at));
         Self { process, hostile, link: None, seen: 0, floods_at }
+    }
+
+    /// What each honest party grants it at the start, if anything.
+    pub fn mandate(env: &Environment, instruments: BTreeSet<Instrument>) -> Option<Mandate> {
+        let rights: Rights =
+            Right::ALL.into_iter().filter(|it| *it != env.scenario.withheld_right).collect();
+        let terms = MandateTerms::new(rights, Amount::MAX, Timestamp::MAX);
+        let mandate =
+            Mandate { grantee: Self::party(), instruments: Vec::from_iter(instruments), terms };
+        (env.scenario.has_hostile_member() && env.scenario.restricts_mandates).then_some(mandate)
     }
 
     /// Judges what an honest party shows of one of its trades.
@@ -105,15 +120,30 @@ fn flood(env: &mut Environment, now: Timestamp) -> Vec<Submission> {
     vec![junk; FLOOD_BYTES.div_ceil(bytes)]
 }
 
-/// Two payments by one party, under an id that an honest client is apt to use too.
+/// Two legs that take from one party, or issue in its name, under an id that an honest client is apt to use too.
 fn aim(env: &mut Environment, now: Timestamp) -> Aim {
     let consortium = env.consortium;
-    let victim = PartyId(env.dice.below(env.scenario.parties) as u32);
-    let instruments = Vec::from_iter(consortium.registry.directory.instruments.keys().cloned());
-    let legs = [(); 2].map(|()| {
+    let (names, world) = (&consortium.names, &consortium.world);
+    let instruments =
+        [(); 2].map(|()| InstrumentId(env.dice.below(env.scenario.instruments) as u32));
+    let victim = match env.scenario.withheld_right {
+        Right::Issue => world[instruments[0]].issuer,
+        _ => PartyId(env.dice.below(env.scenario.parties) as u32),
+    };
+    let legs = instruments.map(|instrument| {
         let amount = Amount::new(env.dice.pick(&[1, 100, Amount::MAX.get()])).expect("in range");
-        let (payer, instrument) = (consortium.names.party(victim), env.dice.pick(&instruments));
-        Leg::transfer(payer, HostileNode::party(), instrument, amount)
+        let issuer = names.party(world[instrument].issuer);
+        let leg = Leg::transfer(
+            names.party(victim),
+            HostileNode::party(),
+            names.instrument(instrument),
+            amount,
+        );
+        match env.scenario.withheld_right {
+            Right::Issue => Leg { kind: LegKind::Issue { contracts: 1 }, sender: issuer, ..leg },
+            Right::Redeem => Leg { kind: LegKind::Redeem, receiver: issuer, ..leg },
+            Right::Send | Right::Receive => leg,
+        }
     });
     let id = format!("t{}", env.dice.below(2 * env.scenario.trade_count));
     let key = TradeKey { submitter: HostileNode::party(), id: id.parse().expect("a valid id") };

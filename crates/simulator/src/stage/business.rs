@@ -8,7 +8,11 @@ use ledger::{
     Amount, Coordination, Instruction, InstructionStatus, Leg, LegKind, Mandate, MandateTerms,
     Offset, Outcome, Party, Problem, Revocation, Rights, Term, Trade, TradeKey, TradeState, Update,
 };
-use participant::{Cancellation, Desk, DeskError, Errand, HandIn, Holdings, PendingCommand, Poll};
+use participant::{
+    Cancellation, ChangeMandates, Desk, DeskError, Errand, HandIn, Holdings, MandateChange,
+    PendingCommand, Poll,
+};
+use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Stage, member};
@@ -145,25 +149,31 @@ impl Stage {
     pub fn grant(&mut self, grantor: &str, grantee: &str, terms: MandateTerms) {
         let instruments = self.registry.directory.instruments.keys().cloned().collect();
         let mandate = Mandate { grantee: party(grantee), instruments, terms };
-        self.change_mandates(grantor, &[], &[mandate]);
+        self.change_mandates(grantor, Vec::new(), vec![mandate]);
     }
 
     pub fn revoke(&mut self, grantor: &str, grantee: &str) {
         let all = Revocation { grantee: party(grantee), instruments: Vec::new() };
-        self.change_mandates(grantor, &[all], &[]);
+        self.change_mandates(grantor, vec![all], Vec::new());
     }
 
-    fn change_mandates(&mut self, grantor: &str, revoke: &[Revocation], grant: &[Mandate]) {
-        let change = self.nodes[&member(grantor)].ask(|desk| {
-            desk.change_mandates(
-                &party(grantor),
-                revoke,
-                grant,
-                &desk.offset().to_string(),
-                Offset::MAX,
-            )
-        });
-        self.send(member(grantor), change.expect("the node takes the change").submission);
+    fn change_mandates(&mut self, grantor: &str, revoke: Vec<Revocation>, grant: Vec<Mandate>) {
+        let change = ChangeMandates::new(self.mandate_change(grantor, revoke, grant));
+        let mut call = PendingCommand::new(change, Duration::ZERO);
+        self.poll(member(grantor), &mut call).expect("the node takes the change");
+        self.mandate_calls.push((member(grantor), call));
+        self.run();
+    }
+
+    /// Under a new id, and with no expiry.
+    pub fn mandate_change(
+        &mut self,
+        grantor: &str,
+        revoke: Vec<Revocation>,
+        grant: Vec<Mandate>,
+    ) -> MandateChange {
+        let id = self.rng.random::<u64>().to_string();
+        MandateChange { grantor: party(grantor), revoke, grant, id, expires_at: Offset::MAX }
     }
 
     /// Issues `what`, as in `100 EUR` or `5 BOND as L1`. The owner trusts the issuer from then on.

@@ -42,6 +42,10 @@ impl Ballots {
         Ok(())
     }
 
+    pub fn cast_by(&self, voter: MemberId, requested_at: Timestamp) -> Option<Ballot> {
+        self.votes.get(&(voter, requested_at)).copied()
+    }
+
     pub fn verdict(&mut self, submission: &Submission) -> Checked {
         let Ok(Message::Verdict(verdict)) = decode(&submission.common) else {
             return Err(Breach("the mediator sent something other than a verdict".into()));

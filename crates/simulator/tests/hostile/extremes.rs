@@ -166,10 +166,9 @@ fn the_largest_honest_messages_are_still_read() {
             .with_total_limit(Amount::MAX),
     };
     let grant = vec![mandate("c"); MAX_MANDATE_CHANGES];
-    let grantor = party("a");
-    let change =
-        stage.ask(&grantor, |desk| desk.change_mandates(&grantor, &[], &grant, "all", Offset::MAX));
-    stage.send(member("a"), change.unwrap().submission).unwrap();
+    let change = stage.mandate_change("a", Vec::new(), grant);
+    let submission = stage.ask(&party("a"), |desk| desk.change_mandates(&change));
+    stage.send(member("a"), submission.unwrap()).unwrap();
     stage.trust("b", "c", Amount::MAX);
 
     let mut largest = trade("c/t1", &["a pays b 1 EUR"; MAX_LEGS].join(", "));

@@ -7,8 +7,8 @@ use ledger::Problem;
 
 use super::Caller;
 use super::hand_in::expiry;
-use crate::Desk;
 use crate::node::shared::Shared;
+use crate::{ChangeMandates, Desk, MandateChange};
 
 pub async fn set_mandates(
     shared: &Arc<Shared>,
@@ -19,10 +19,9 @@ pub async fn set_mandates(
     let (revoke, grant) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
     let id = Some(body.change_id).filter(|id| !id.is_empty());
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
-    let change = shared.ask(|desk| {
-        desk.change_mandates(&grantor, &revoke, &grant, &id, expiry(body.expires_at, desk))
-    })?;
-    let offset = shared.run(change).await?;
+    let expires_at = shared.ask(|desk| Ok(expiry(body.expires_at, desk)))?;
+    let change = MandateChange { grantor, revoke, grant, id, expires_at };
+    let offset = shared.run(ChangeMandates::new(change)).await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })
 }
 
