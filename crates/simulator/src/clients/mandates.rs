@@ -51,7 +51,7 @@ fn any_terms(env: &mut Environment) -> Terms {
         total_limit: env.dice.pick(&[None, Some(100), Some(150), Some(400)]),
         expires_at: env.dice.pick(&[
             soon,
-            Offset(u64::MAX / 4),
+            crate::nodes::EPOCH.plus(millis(3_600_000)),
             Offset::MAX,
             Offset::MAX,
             Offset::MAX,
