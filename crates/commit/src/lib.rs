@@ -23,7 +23,7 @@ pub use keys::{Announcement, passes, passes_in, read_keys};
 pub use request::{
     BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, Root, TradeSecret, Vouched,
 };
-pub use roster::{Member, Retired, Roster};
+pub use roster::{Member, Retired, Roster, changed};
 use serde::{Deserialize, Serialize};
 pub use verdict::{Decision, SealedVerdict, Verdict};
 pub use vote::{Ballot, Reason, Vote};
@@ -39,9 +39,10 @@ pub enum Message {
     Verdict(SealedVerdict),
     /// Each part is something that one participant tells another, such as a mandate.
     Notice,
-    /// A new [`Roster`], signed by governance. It gives the log's version, so this variant's place,
-    /// its fields and its kind of signature never change.
+    /// What has changed in the [`Roster`], signed by governance. The part of each participant that it
+    /// admits is the key to the directory. It gives the log's version, so this variant's place, its
+    /// fields and its kind of signature never change.
     Roster { roster: Bytes, signature: Signature },
-    /// The parties and instruments, signed by governance. Each participant's part is the key.
+    /// New parties and instruments, encrypted and signed by governance.
     Directory { ciphertext: Bytes, signature: Signature },
 }

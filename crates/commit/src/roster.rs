@@ -3,6 +3,8 @@
 //! A roster also gives the format version of the log from there on, and it is the first thing that
 //! any member reads. No other message has a version of its own, so only governance can stop a reader
 //! with one: what a member sends in another format is passed over, like anything else that makes no sense.
+//!
+//! A roster is delta encoded: the log holds only what each edition changed, and every reader adds that up.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -97,45 +99,68 @@ impl Roster {
         MemberId(last.0.saturating_add(1))
     }
 
-    /// Whether a reader that has `earlier` takes this. An old roster is still signed, and is not taken.
-    pub fn follows(&self, earlier: &Self) -> bool {
-        self.edition > earlier.edition || earlier.members.is_empty()
-    }
-
     /// The last timestamp that a verdict on this request can have.
     pub fn deadline(&self, requested_at: Timestamp) -> Timestamp {
         requested_at.plus(self.decision_timeout)
     }
 
-    pub fn publish(&self, governance: &SecretKeys) -> Submission {
-        let roster = Bytes::from(version::marked(&encode(self)));
+    /// The submission that takes a reader from `earlier` to this.
+    pub fn publish_since(&self, earlier: &Self, governance: &SecretKeys) -> Submission {
+        let retired = self.retired.iter().filter(|it| !earlier.retired.contains(it));
+        let delta = Self {
+            edition: self.edition,
+            decision_timeout: self.decision_timeout,
+            members: changed(&self.members, &earlier.members),
+            retired: retired.cloned().collect(),
+            passes: changed(&self.passes, &earlier.passes),
+            moved_sequencers: changed(&self.moved_sequencers, &earlier.moved_sequencers),
+        };
+        let roster = Bytes::from(version::marked(&encode(&delta)));
         let signature = governance.sign(PURPOSE, &roster);
-        let readers = [MemberId::GOVERNANCE].into_iter().chain(self.members.keys().copied());
-        let passes = (!self.passes.is_empty()).then(|| encode(&self.passes).into());
-        let passes = passes.map(|part| (MemberId::SEQUENCER, part));
+        let passes = (!delta.passes.is_empty()).then(|| encode(&delta.passes).into());
         Submission {
             class: Class::Registry,
             expires_at: Timestamp::MAX,
             once: None,
             common: encode(&Message::Roster { roster, signature }).into(),
-            parts: readers.map(|member| (member, Bytes::new())).chain(passes).collect(),
+            parts: Vec::from_iter(passes.map(|part| (MemberId::SEQUENCER, part))),
         }
     }
 
-    /// `None` unless governance sent and signed it, and it makes sense. A reader must stop at an error.
+    /// This roster with a published change made to it. `None` unless governance sent and signed it, and
+    /// it is of a later edition. A reader must stop at an error.
     ///
-    /// The sender matters as well as the signature, or any member could show a newcomer an old roster.
-    pub fn open(
+    /// The sender matters as well as the signature, or any member could show a reader a change early.
+    pub fn amended(
+        &self,
         sender: MemberId,
-        roster: &[u8],
+        delta: &[u8],
         signature: &Signature,
         governance: &PublicKeys,
     ) -> Result<Option<Self>, Mismatch> {
         if sender != MemberId::GOVERNANCE
-            || governance.verifier().verify(PURPOSE, roster, signature).is_err()
+            || governance.verifier().verify(PURPOSE, delta, signature).is_err()
         {
             return Ok(None);
         }
-        Ok(decode(version::unmarked(roster, "the log")?).ok())
+        let delta = decode::<Self>(version::unmarked(delta, "the log")?).ok();
+        let is_later = |delta: &Self| delta.edition > self.edition || self.members.is_empty();
+        let Some(delta) = delta.filter(is_later) else { return Ok(None) };
+        let mut next = self.clone();
+        (next.edition, next.decision_timeout) = (delta.edition, delta.decision_timeout);
+        next.members.extend(delta.members);
+        next.retired.extend(delta.retired.into_iter().filter(|it| !self.retired.contains(it)));
+        next.passes.extend(delta.passes);
+        next.moved_sequencers.extend(delta.moved_sequencers);
+        Ok(Some(next))
     }
+}
+
+/// The entries of `now` that `earlier` lacks, or has otherwise.
+pub fn changed<K: Clone + Ord, V: Clone + PartialEq, C: FromIterator<(K, V)>>(
+    now: &BTreeMap<K, V>,
+    earlier: &BTreeMap<K, V>,
+) -> C {
+    let changed = now.iter().filter(|(key, value)| earlier.get(key) != Some(value));
+    changed.map(|(key, value)| (key.clone(), value.clone())).collect()
 }

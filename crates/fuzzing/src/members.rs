@@ -109,7 +109,8 @@ pub mod messages {
 
     pub fn samples() -> Vec<Vec<u8>> {
         let log = stage().log.into_iter().map(|it| it.submission).take(8);
-        log.map(|it| encode(&(&it.common, &it.parts[0].1))).collect()
+        let part = |it: &Submission| it.parts.first().map(|(_, part)| part.clone());
+        log.map(|it| encode(&(&it.common, part(&it).unwrap_or_default()))).collect()
     }
 }
 

@@ -114,7 +114,8 @@ async fn leak_as(cluster: &Cluster, node: &str, in_clear: &'static str, encrypte
             let Ok(Message::Roster { roster, signature }) = decode(&delivery.common) else {
                 continue;
             };
-            let roster = Roster::open(delivery.sender, &roster, &signature, &config.governance);
+            let roster =
+                Roster::default().amended(delivery.sender, &roster, &signature, &config.governance);
             let keyring =
                 keyring.with_roster(roster.ok().flatten().expect("a roster")).expect("our keys");
             let vote =

@@ -144,9 +144,9 @@ impl Mediator {
                 }
             }
             Ok(Message::Roster { roster, signature }) => {
-                let roster = Roster::open(delivery.sender, &roster, &signature, &self.governance)?;
-                if let Some(roster) = roster
-                    && roster.follows(self.roster())
+                let (sender, governance) = (delivery.sender, &self.governance);
+                if let Some(roster) =
+                    self.roster().amended(sender, &roster, &signature, governance)?
                 {
                     self.keyring = self.keyring.with_roster(roster)?;
                 }

@@ -128,7 +128,7 @@ impl Participant {
             return Err(Fault::AnotherMembersStore(owner));
         }
         let mut keyring = Keyring::new(me, keys);
-        if let Some(roster) = ROSTER.get(&*db, &())? {
+        if let Some(roster) = ROSTER.get(&*db, &())?.filter(|it| it.members.contains_key(&me)) {
             keyring = keyring.with_roster(roster)?;
         }
         let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();

@@ -8,9 +8,10 @@ mod updates;
 
 use std::collections::{BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use commit::Roster;
 use ledger::{Instrument, LotLabel, LotName, MandateTerms, Offset, Party, TradeKey};
-use seal::{Contribution, Directory, Era};
+use seal::{Contribution, Directory, DirectoryKey, Era};
 use stream::{MemberId, OnceTag, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Total, Undo};
@@ -32,6 +33,10 @@ pub const ROSTER: Table<(), Roster> = Table::new(b'R');
 /// What each roster changed, so that old receipts can be verified. None is ever pruned.
 pub const ERAS: Table<Offset, Era> = Table::new(b'E');
 pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
+/// From when this node was admitted.
+pub const DIRECTORY_KEY: Table<(), DirectoryKey> = Table::new(b'Y');
+/// The changes to the directory from before then, by their offset, until it has that key.
+pub const SEALED_DIRECTORY: Table<Offset, Bytes> = Table::new(b'y');
 
 /// Undecided requests, by their timestamp.
 pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');

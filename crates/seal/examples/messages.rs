@@ -110,7 +110,8 @@ impl World {
             meter: Meter::default(),
         };
         world.mediator.on_head(world.now);
-        world.sequence("roster", MemberId::GOVERNANCE, world.registry.roster.publish(&governance));
+        let roster = world.registry.roster.publish_since(&Roster::default(), &governance);
+        world.sequence("roster", MemberId::GOVERNANCE, roster);
         world.mediate();
         world.unread.clear();
         world

@@ -16,7 +16,7 @@ use rand::CryptoRng;
 use shell::version::Mismatch;
 use stream::{Batch, MemberId, ONCE_WINDOW, OnceTag, Start, Submission, Timestamp};
 
-use crate::{Directory, Listing, Registry};
+use crate::{Directory, DirectoryKey, Listing, Registry};
 
 /// Each only adds to the registry, or sets what a request reads once, at its own timestamp.
 #[derive(Clone, Debug)]
@@ -86,18 +86,20 @@ impl Governor {
         let (public, Registry { roster, directory }) = (self.keys.public(), &mut self.registry);
         for delivery in batch.deliveries.iter().filter(|it| it.sender == MemberId::GOVERNANCE) {
             match decode(&delivery.common) {
-                Ok(Message::Roster { roster: signed, signature }) => {
-                    match Roster::open(delivery.sender, &signed, &signature, &public)? {
-                        Some(next) if next.follows(roster) => *roster = next,
+                Ok(Message::Roster { roster: delta, signature }) => {
+                    match roster.amended(delivery.sender, &delta, &signature, &public)? {
+                        Some(next) => *roster = next,
                         None if self.changes_read == 0 => return Err(Unreadable::WrongKey),
-                        _ => {}
+                        None => {}
                     }
                 }
                 Ok(Message::Directory { ciphertext, signature }) => {
-                    match Directory::open(delivery, &ciphertext, &signature, &public, &self.keys) {
-                        Ok(next) if next.follows(directory) => *directory = next,
-                        _ => {}
-                    }
+                    // What the nodes pass over, governance does too.
+                    let _ =
+                        Directory::authenticate(delivery.sender, &ciphertext, &signature, &public)
+                            .and_then(|()| {
+                                directory.amend(&ciphertext, &DirectoryKey::of(&self.keys))
+                            });
                 }
                 _ => {}
             }
@@ -120,11 +122,14 @@ impl Governor {
         }
         let mut wanted = self.wanted(change)?;
         // The roster goes first, so that nobody meets a party whose host has no keys.
-        let submission = if wanted.roster != self.registry.roster {
+        let Registry { roster, directory } = &self.registry;
+        let submission = if wanted.roster != *roster {
             wanted.roster.edition += 1;
-            wanted.roster.publish(&self.keys)
-        } else if wanted.directory != self.registry.directory {
-            wanted.publish_directory(&self.keys, rng).map_err(refused)?
+            wanted.publish_roster(roster, &self.keys, rng).map_err(refused)?
+        } else if let Some(first) =
+            wanted.directory.publish_since(directory, &self.keys).into_iter().next()
+        {
+            first
         } else {
             return Ok(Standing::Done(self.changed_at));
         };
@@ -210,7 +215,7 @@ fn rotate(
     Ok(())
 }
 
-/// Keys that nobody can seal for would stop every later change to the directory.
+/// Keys that nobody can seal for would leave their member without the directory, and without its views.
 fn check_new(roster: &Roster, keys: &PublicKeys) -> Result<(), Problem> {
     if roster.members.keys().flat_map(|member| roster.keys_ever(*member)).any(|it| it == keys) {
         return Err(refused("Those keys have been announced before"));

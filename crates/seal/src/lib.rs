@@ -23,7 +23,7 @@ pub use governor::{Change, Governor, Standing, Unreadable};
 pub use indexed::Indexed;
 pub use instructed::{Contribution, assemble, check_counts, coordination_terms};
 pub use receipt::{Excerpt, Finality, Receipt};
-pub use registry::{Directory, Listing, Registry};
+pub use registry::{Directory, DirectoryKey, Listing, Registry};
 pub use sealed::{Draft, Sealed, SealingKey, seal};
 pub use view::{
     Authority, Contents, Header, Opened, PlacedParcel, Salted, TermsHash, TreeProof, View, open,

@@ -1,18 +1,26 @@
 //! Who is who. Only the governance key changes it, and only through the log.
+//!
+//! The log keeps every change for ever, so a change holds only what is new (delta encoding). Every
+//! reader receives all of them, from the first. Those of the directory are under one
+//! [`DirectoryKey`], which a participant is given as it is admitted.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use commit::codec::{Malformed, decode, encode, require};
-use commit::{Confirmers, Message, Roster};
-use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, Seed, Signature};
+use commit::{Confirmers, Keyring, Message, Roster, changed};
+use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, Signature, SymmetricKey};
 use ledger::{Code, Instrument, InstrumentKind, Leg, Party, Problem};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use stream::{Class, Delivery, MemberId, Submission, Timestamp};
+use stream::{Class, MemberId, Submission, Timestamp};
 
 use crate::Indexed;
 
 const SIGNATURE: Purpose = "harbourline directory";
 const KEY: Purpose = "harbourline directory key";
+/// Keeps one change to the directory far below the size of the largest submission.
+const ENTRIES_PER_CHANGE: usize = 10_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Registry {
@@ -34,6 +42,25 @@ pub struct Listing {
     pub issuer: Party,
 }
 
+/// What the directory's changes are encrypted under. Governance derives it, and it never changes.
+#[derive(Serialize, Deserialize)]
+pub struct DirectoryKey([u8; 32]);
+
+impl DirectoryKey {
+    pub(crate) fn of(governance: &SecretKeys) -> Self {
+        Self(governance.own_key(KEY).fingerprint(&[]))
+    }
+
+    /// From a participant's part of the change to the roster that admits it.
+    pub fn open(part: &[u8], reader: &Keyring) -> Result<Self, Malformed> {
+        decode(&reader.open(|keys| keys.open(KEY, part))?)
+    }
+
+    fn cipher(&self) -> SymmetricKey {
+        SymmetricKey::derive(KEY, &self.0)
+    }
+}
+
 impl Registry {
     /// The submissions that make this the registry. The first in a log are these.
     pub fn publish(
@@ -41,56 +68,77 @@ impl Registry {
         governance: &SecretKeys,
         rng: &mut impl CryptoRng,
     ) -> Result<Vec<Submission>, CryptoError> {
-        Ok(vec![self.roster.publish(governance), self.publish_directory(governance, rng)?])
+        let roster = self.publish_roster(&Roster::default(), governance, rng)?;
+        let directory = self.directory.publish_since(&Directory::default(), governance);
+        Ok([roster].into_iter().chain(directory).collect())
     }
 
-    /// Governance reads it too, since it makes the next from this one.
-    pub(crate) fn publish_directory(
+    pub(crate) fn publish_roster(
         &self,
+        earlier: &Roster,
         governance: &SecretKeys,
         rng: &mut impl CryptoRng,
     ) -> Result<Submission, CryptoError> {
-        let seed = Seed::random(rng);
-        let ciphertext = Bytes::from(seed.key(KEY).encrypt(&[], &encode(&self.directory)));
-        let signature = governance.sign(SIGNATURE, &ciphertext);
+        let (key, channels) = (encode(&DirectoryKey::of(governance)), Channels::default());
         let participants = self.roster.members.range(MemberId::FIRST_PARTICIPANT..);
-        let channels = Channels::default();
-        let readers = participants.map(|(id, member)| (*id, member.keys));
-        let parts = [(MemberId::GOVERNANCE, governance.public())]
-            .into_iter()
-            .chain(readers)
-            .map(|(id, keys)| Ok((id, channels.seal(&keys, KEY, &encode(&seed), rng)?.into())))
-            .collect::<Result<_, _>>()?;
-        Ok(Submission {
-            class: Class::Registry,
-            expires_at: Timestamp::MAX,
-            once: None,
-            common: encode(&Message::Directory { ciphertext, signature }).into(),
-            parts,
-        })
+        let mut parts = participants
+            .filter(|(id, _)| !earlier.members.contains_key(id))
+            .map(|(id, member)| Ok((*id, channels.seal(&member.keys, KEY, &key, rng)?.into())))
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut submission = self.roster.publish_since(earlier, governance);
+        parts.append(&mut submission.parts);
+        Ok(Submission { parts, ..submission })
     }
 }
 
 impl Directory {
-    pub fn open(
-        delivery: &Delivery,
+    /// The submissions that take a reader from `earlier` to this. Parties go before instruments, so
+    /// that nobody meets an instrument without its issuer.
+    pub(crate) fn publish_since(&self, earlier: &Self, governance: &SecretKeys) -> Vec<Submission> {
+        let parties: Vec<_> = changed(&self.parties, &earlier.parties);
+        let instruments: Vec<_> = changed(&self.instruments, &earlier.instruments);
+        let (mut parties, mut instruments) = (parties.into_iter(), instruments.into_iter());
+        let deltas = std::iter::from_fn(|| {
+            let parties = Indexed::from_iter(parties.by_ref().take(ENTRIES_PER_CHANGE));
+            let room = ENTRIES_PER_CHANGE - parties.len();
+            let delta = Self { parties, instruments: instruments.by_ref().take(room).collect() };
+            (delta.size() > 0).then_some(delta)
+        });
+        let cipher = DirectoryKey::of(governance).cipher();
+        let submissions = deltas.map(|delta| {
+            let ciphertext = Bytes::from(cipher.encrypt(&[], &encode(&delta)));
+            let signature = governance.sign(SIGNATURE, &ciphertext);
+            Submission {
+                class: Class::Registry,
+                expires_at: Timestamp::MAX,
+                once: None,
+                common: encode(&Message::Directory { ciphertext, signature }).into(),
+                parts: Vec::new(),
+            }
+        });
+        submissions.collect()
+    }
+
+    /// Whether governance sent and signed this change. It takes no key to tell.
+    pub fn authenticate(
+        sender: MemberId,
         ciphertext: &[u8],
         signature: &Signature,
         governance: &PublicKeys,
-        reader: &SecretKeys,
-    ) -> Result<Self, Malformed> {
-        require(delivery.sender == MemberId::GOVERNANCE)?;
-        governance.verifier().verify(SIGNATURE, ciphertext, signature)?;
-        let seed: Seed = decode(&reader.open(KEY, &delivery.part)?)?;
-        decode(&seed.key(KEY).decrypt(&[], ciphertext)?)
+    ) -> Result<(), Malformed> {
+        require(sender == MemberId::GOVERNANCE)?;
+        Ok(governance.verifier().verify(SIGNATURE, ciphertext, signature)?)
     }
 
-    /// Whether a reader that has `earlier` takes this: only if it changes no answer that `earlier`
-    /// gave. So a trade's stakeholders and their hosts are the same at its commit as at its request,
-    /// and an old directory cannot be brought back.
-    pub fn follows(&self, earlier: &Self) -> bool {
-        earlier.parties.iter().all(|(party, host)| self.parties.get(party) == Some(host))
-            && earlier.instruments.iter().all(|(name, it)| self.instruments.get(name) == Some(it))
+    /// Makes an authentic change, but only if it alters no answer that the directory has given. So a
+    /// trade's stakeholders and their hosts are the same at its commit as at its request.
+    pub fn amend(&mut self, ciphertext: &[u8], key: &DirectoryKey) -> Result<(), Malformed> {
+        let mut delta: Self = decode(&key.cipher().decrypt(&[], ciphertext)?)?;
+        require(agree(&self.parties, &delta.parties))?;
+        require(agree(&self.instruments, &delta.instruments))?;
+        self.parties.extend(std::mem::take(&mut *delta.parties));
+        self.instruments.extend(std::mem::take(&mut *delta.instruments));
+        Ok(())
     }
 
     /// A directory only grows, so of two, the larger is the later.
@@ -130,4 +178,8 @@ impl Directory {
         leg.check(issuer)?;
         Ok(hosts.into())
     }
+}
+
+fn agree<K: Ord, V: PartialEq>(known: &BTreeMap<K, V>, new: &BTreeMap<K, V>) -> bool {
+    new.iter().all(|(key, value)| known.get(key).is_none_or(|known| known == value))
 }

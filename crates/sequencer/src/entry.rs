@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stream::{Class, MemberId, OnceTag, Position, Submission, Timestamp};
+use stream::{Class, Delivery, MemberId, OnceTag, Position, Submission, Timestamp};
 
 /// What an entry costs to keep even when it is empty.
 pub const ENTRY_WEIGHT: usize = 192;
@@ -59,11 +59,11 @@ pub struct Record<'a> {
 }
 
 impl Record<'_> {
-    /// `data` is the entry that this was read from.
-    pub fn submission(&self, data: &Bytes) -> Submission {
+    /// A copy, so that keeping it does not keep the rest of its entry.
+    pub fn submission(&self) -> Submission {
         let Self { class, expires_at, once, .. } = *self;
-        let parts = self.parts.iter().map(|(member, part)| (*member, data.slice_ref(part)));
-        let common = data.slice_ref(self.common);
+        let parts = self.parts.iter().map(|(member, part)| (*member, Bytes::copy_from_slice(part)));
+        let common = Bytes::copy_from_slice(self.common);
         Submission { class, expires_at, once, common, parts: parts.collect() }
     }
 }
@@ -169,6 +169,14 @@ pub struct RegistryChange {
     pub submission: Submission,
 }
 
+impl RegistryChange {
+    pub fn delivery_to(&self, reader: MemberId) -> Delivery {
+        let delivery =
+            self.submission.delivery_to(reader, MemberId::GOVERNANCE, self.position.offset);
+        delivery.expect("a change to the registry is for every reader")
+    }
+}
+
 /// A tag that the log holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tagged {
@@ -189,6 +197,7 @@ pub struct Reached {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Base {
     pub checkpoint: Checkpoint,
+    /// It has no bound, so on a disk or a connection each change is a record of its own.
     pub registry: Vec<RegistryChange>,
     /// Those that were still within their window when this was made.
     pub tags: Vec<Tagged>,

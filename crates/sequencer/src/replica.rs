@@ -312,6 +312,7 @@ impl Replica {
             self.passes = self.history.passes();
             self.connections.close_those_without_pass(&self.passes);
             self.forget_closed();
+            self.readers.wake_all();
         }
         self.readers.wake(addressed.into_iter().flat_map(|member| self.connections.of(member)));
         for (question, index) in progress.heads {

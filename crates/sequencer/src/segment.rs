@@ -1,7 +1,8 @@
 //! A stretch of the committed log in memory, indexed by recipient.
 //!
 //! The index is a few flat vectors of offsets into the entries' own bytes, so that building it
-//! copies nothing and dropping it frees next to nothing.
+//! copies nothing and dropping it frees next to nothing. Changes to the registry are not in the index,
+//! and so not in the archive: they are for every reader, and each replica keeps them all.
 
 use std::ops::Range;
 
@@ -36,7 +37,6 @@ struct Slot {
 struct Located {
     timestamp: Timestamp,
     sender: MemberId,
-    class: Class,
     entry: u32,
     common: Range<u32>,
     parts: Range<u32>,
@@ -71,7 +71,7 @@ impl Segment {
             let start = (bytes.as_ptr().addr() - data.as_ptr().addr()) as u32;
             start..start + bytes.len() as u32
         };
-        for record in records {
+        for record in records.iter().filter(|record| record.class != Class::Registry) {
             let first_part = self.parts.len() as u32;
             let mut payload_bytes = record.common.len();
             for (recipient, part) in &record.parts {
@@ -94,7 +94,6 @@ impl Segment {
             self.submissions.push(Located {
                 timestamp: record.timestamp,
                 sender: record.origin.sender,
-                class: record.class,
                 entry: self.entries.len() as u32,
                 common: locate(record.common),
                 parts: first_part..self.parts.len() as u32,
@@ -126,15 +125,10 @@ impl Segment {
         found.map_or(self.after.stamp.position, |index| self.entries[index].0) == position
     }
 
-    /// Each recipient, with the time of its last envelope that is not a change to the registry.
+    /// Each recipient, with the time of its last envelope.
     pub(crate) fn recipients(&self) -> impl Iterator<Item = (MemberId, Timestamp)> {
         let members = (0..=u16::MAX).map(MemberId).zip(&self.by_recipient);
-        members.filter(|(_, slots)| !slots.is_empty()).map(|(recipient, slots)| {
-            let mut submissions =
-                slots.iter().map(|slot| &self.submissions[slot.submission as usize]);
-            let last = submissions.rfind(|submission| submission.class != Class::Registry);
-            (recipient, last.map_or(Timestamp::ZERO, |submission| submission.timestamp))
-        })
+        members.filter_map(|(recipient, slots)| Some((recipient, slots.last()?.timestamp)))
     }
 
     /// The common parts that are too large, for too many, to store once for each recipient.

@@ -57,7 +57,7 @@ pub fn inspect(data_dir: impl AsRef<Path>) -> Result<Vec<Sequenced>, NodeError> 
         held.extend(entry.records().unwrap_or_default().iter().map(|record| Sequenced {
             timestamp: record.timestamp,
             sender: record.origin.sender,
-            submission: record.submission(&entry.data),
+            submission: record.submission(),
         }));
     }
     Ok(held)

@@ -51,7 +51,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
         network: Network::new(process_count),
         objects: Objects::default(),
         witness: Witness {
-            log: TrueLog::new(scenario.sequencers),
+            log: TrueLog::new(scenario.sequencers, consortium.governance.public()),
             ballots: Ballots::new(consortium.keys(MemberId::MEDIATOR).clone()),
             promises: Default::default(),
         },

@@ -1,13 +1,16 @@
 //! What governance can and cannot do to the registry, on the [`Stage`].
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use commit::codec::encode;
+use commit::{Announcement, Member};
 use harbourline_simulator::stage::{Stage, keys, member, party, trade};
 use ledger::{Amount, Code, InstrumentKind, Offset, Outcome, Revocation};
-use participant::Desk;
+use participant::{Desk, Participant};
 use seal::{Change, Listing, Registry, Sealed, SealingKey, Standing};
-use store::Store;
-use stream::{MemberId, Submission};
+use store::{MemoryStore, Store};
+use stream::{Batch, MemberId, Position, Submission};
 
 fn add_party(name: &str, host: &str) -> Change {
     Change::AddParty { party: party(name), host: host.into() }
@@ -88,7 +91,7 @@ fn keys_are_announced_once_and_only_if_they_can_be_used() {
     let mut unusable = keys(MemberId(99)).public();
     unusable.sealing = [0; 32];
     for keys in [keys(member("a")).public(), keys(member("b")).public(), unusable] {
-        let to = commit::Announcement { keys, pass: stream::PassHash([0; 32]) };
+        let to = Announcement { keys, pass: stream::PassHash([0; 32]) };
         let change = Change::RotateKeys { name: "a".into(), to, overlap: Duration::ZERO };
         assert_eq!(stage.govern(&change).unwrap_err().code, Code::InvalidRequest);
     }
@@ -140,4 +143,65 @@ fn the_registry_that_a_client_reads_is_that_of_the_offset_beside_it() {
     let disk = stage.disk("a");
     let snapshot = disk.snapshot();
     assert_eq!(Desk::new(&*snapshot, &before).unwrap().registry().unwrap(), stage.registry);
+}
+
+/// 150 members and 5,000 instruments. Run it with `--nocapture` for the bytes.
+#[test]
+fn what_the_log_keeps_of_a_change_does_not_grow_with_the_registry() {
+    let mut stage = Stage::default();
+    let listing = Listing { kind: InstrumentKind::Cash, issuer: party("registrar") };
+    for member in (8..152).map(MemberId) {
+        let listed = Member { name: member.to_string(), keys: keys(member).public() };
+        stage.registry.roster.members.insert(member, listed);
+    }
+    let instruments = (0..5_000).map(|n| (format!("XS{n:010}").parse().unwrap(), listing.clone()));
+    stage.registry.directory.instruments.extend(instruments);
+    stage.publish_registry();
+
+    let (name, newcomer) = ("d".to_owned(), keys(MemberId(152)).public());
+    let (to, overlap) = (Announcement::from(&keys(MemberId(153))), Duration::ZERO);
+    let changes = [
+        ("add-instrument", Change::AddInstrument { instrument: "USD".parse().unwrap(), listing }),
+        ("add-party", add_party("e", "a")),
+        ("admit", Change::Admit { name: name.clone(), keys: newcomer, parties: vec![party("d")] }),
+        ("rotate-keys", Change::RotateKeys { name, to, overlap }),
+        ("set-timeout", Change::DecisionTimeout(Duration::from_secs(7))),
+    ];
+    let kept = changes.map(|(command, change)| {
+        let before = stage.log.len();
+        stage.govern(&change).unwrap();
+        (command, stage.log[before..].iter().map(|it| encode(&it.submission).len()).sum::<usize>())
+    });
+    println!("{kept:?}");
+    assert!(kept.iter().all(|(_, bytes)| *bytes < 1_000), "{kept:?}");
+    assert_eq!(registry_at(&stage, "b"), stage.registry);
+}
+
+#[test]
+fn a_newcomer_learns_a_directory_that_no_one_submission_could_hold() {
+    let mut stage = Stage::default();
+    let listing = Listing { kind: InstrumentKind::Cash, issuer: party("registrar") };
+    let instruments = (0..110_000).map(|n| (format!("X{n:030}").parse().unwrap(), listing.clone()));
+    stage.registry.directory.instruments.extend(instruments);
+    assert!(encode(&stage.registry.directory).len() > stream::MAX_SUBMISSION_BYTES);
+    stage.publish_registry();
+    stage.rotate_keys("a");
+
+    let me = stage.registry.roster.next_member();
+    let (name, parties) = ("d".to_owned(), vec![party("d")]);
+    stage.govern(&Change::Admit { name, keys: keys(me).public(), parties }).unwrap();
+    assert_eq!(stage.registry.directory.instruments.len(), 110_003);
+
+    // It restarts after each change, so all that it knows must be on its disk.
+    let disk = Arc::new(MemoryStore::default());
+    let open =
+        || Participant::open(me, keys(me), keys(MemberId::GOVERNANCE).public(), disk.clone());
+    for it in &stage.log {
+        let deliveries = Vec::from_iter(it.submission.delivery_to(me, it.sender, it.timestamp));
+        let through = Position { offset: it.timestamp, ..Position::default() };
+        let mut core = open().unwrap();
+        core.on_batch(&Batch { deliveries, through }).unwrap();
+        core.state().flush().unwrap();
+    }
+    assert!(open().unwrap().context().registry() == stage.registry);
 }

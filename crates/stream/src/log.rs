@@ -81,7 +81,8 @@ pub enum Class {
     Starts,
     /// Votes and verdicts, which release locks.
     Finishes,
-    /// A change to the registry. Only governance may send one, and it is never pruned.
+    /// A change to the registry. Only governance may send one, and it is never pruned. Every reader
+    /// receives it, whether or not it has a part for that reader, and however late the reader joins.
     Registry,
 }
 
@@ -145,7 +146,9 @@ impl Submission {
     pub fn check(&self, sender: MemberId) -> Result<(), Refusal> {
         if self.payload_bytes() > MAX_SUBMISSION_BYTES || self.parts.len() > MAX_RECIPIENTS {
             Err(Refusal::TooLarge)
-        } else if self.parts.is_empty() || !self.parts.is_sorted_by(|a, b| a.0 < b.0) {
+        } else if (self.parts.is_empty() && self.class != Class::Registry)
+            || !self.parts.is_sorted_by(|a, b| a.0 < b.0)
+        {
             Err(Refusal::BadRecipients)
         } else if self.class == Class::Registry && sender != MemberId::GOVERNANCE {
             Err(Refusal::NotGovernance)
@@ -161,12 +164,17 @@ impl Submission {
         sender: MemberId,
         timestamp: Timestamp,
     ) -> Option<Delivery> {
-        let index = self.parts.binary_search_by_key(&reader, |(member, _)| *member).ok()?;
+        let index = self.parts.binary_search_by_key(&reader, |(member, _)| *member);
+        let part = match index {
+            Ok(index) => self.parts[index].1.clone(),
+            Err(_) if self.class == Class::Registry => Bytes::new(),
+            Err(_) => return None,
+        };
         let recipients = match reader {
             MemberId::MEDIATOR => self.parts.iter().map(|(member, _)| *member).collect(),
             _ => Vec::new(),
         };
-        let (common, part) = (self.common.clone(), self.parts[index].1.clone());
+        let common = self.common.clone();
         Some(Delivery { timestamp, sender, common, part, recipients })
     }
 }

@@ -1,28 +1,46 @@
-//! Takes in what governance publishes, if governance signed it and it follows what the node has.
+//! Adds up the changes that governance publishes, if governance signed them.
+//!
+//! A node reads the registry from the founding, also if it was admitted later. Until then it is no
+//! member in its own eyes, and sets the directory's changes aside, since it cannot yet read them.
 
-use commit::Roster;
+use std::sync::Arc;
+
+use bytes::Bytes;
 use envelope::{PublicKeys, Signature};
-use seal::{Directory, Era};
-use stream::Delivery;
+use seal::{Directory, DirectoryKey, Era};
+use store::StoreError;
+use stream::{Delivery, MemberId};
 
 use super::{Fault, Step};
-use crate::schema::{DIRECTORY, ERAS, ROSTER};
+use crate::schema::{DIRECTORY, DIRECTORY_KEY, ERAS, ROSTER, SEALED_DIRECTORY};
 
 impl Step<'_> {
     pub(super) fn on_roster(
         &mut self,
         delivery: &Delivery,
-        roster: &[u8],
+        delta: &[u8],
         signature: &Signature,
         governance: &PublicKeys,
     ) -> Result<(), Fault> {
-        if let Some(roster) = Roster::open(delivery.sender, roster, signature, governance)?
-            && roster.follows(self.context.keyring.roster())
-        {
-            let era = Era::between(self.context.keyring.roster(), &roster);
-            ERAS.put(&mut self.db, &delivery.timestamp, &era);
-            ROSTER.put(&mut self.db, &(), &roster);
+        // Any member can send this heading, and must not cost the node a look at its roster.
+        if delivery.sender != MemberId::GOVERNANCE {
+            return Ok(());
+        }
+        let earlier = ROSTER.get(&self.db, &())?.unwrap_or_default();
+        let Some(roster) = earlier.amended(delivery.sender, delta, signature, governance)? else {
+            return Ok(());
+        };
+        ERAS.put(&mut self.db, &delivery.timestamp, &Era::between(&earlier, &roster));
+        ROSTER.put(&mut self.db, &(), &roster);
+        if roster.members.contains_key(&self.context.me()) {
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
+        }
+        if let Ok(key) = DirectoryKey::open(&delivery.part, &self.context.keyring) {
+            DIRECTORY_KEY.put(&mut self.db, &(), &key);
+            let sealed = SEALED_DIRECTORY.with_prefix(&self.db, &());
+            let (offsets, changes): (Vec<_>, Vec<_>) = sealed.collect::<Result<_, _>>()?;
+            offsets.iter().for_each(|offset| SEALED_DIRECTORY.delete(&mut self.db, offset));
+            self.amend_directory(&changes, &key);
         }
         Ok(())
     }
@@ -30,16 +48,25 @@ impl Step<'_> {
     pub(super) fn on_directory(
         &mut self,
         delivery: &Delivery,
-        ciphertext: &[u8],
+        ciphertext: Bytes,
         signature: &Signature,
         governance: &PublicKeys,
-    ) {
-        let keys = self.context.keyring.secret();
-        if let Ok(directory) = Directory::open(delivery, ciphertext, signature, governance, keys)
-            && directory.follows(&self.context.directory)
-        {
-            DIRECTORY.put(&mut self.db, &(), &directory);
-            self.context.directory = directory.into();
+    ) -> Result<(), StoreError> {
+        if Directory::authenticate(delivery.sender, &ciphertext, signature, governance).is_ok() {
+            match DIRECTORY_KEY.get(&self.db, &())? {
+                Some(key) => self.amend_directory(&[ciphertext], &key),
+                None => SEALED_DIRECTORY.put(&mut self.db, &delivery.timestamp, &ciphertext),
+            }
         }
+        Ok(())
+    }
+
+    fn amend_directory(&mut self, changes: &[Bytes], key: &DirectoryKey) {
+        let directory = Arc::make_mut(&mut self.context.directory);
+        for change in changes {
+            // One that would alter an answer is passed over, by every node alike.
+            let _ = directory.amend(change, key);
+        }
+        DIRECTORY.put(&mut self.db, &(), directory);
     }
 }

@@ -75,7 +75,7 @@ impl Step<'_> {
                 self.on_roster(delivery, &roster, &signature, governance)?;
             }
             Ok(Message::Directory { ciphertext, signature }) => {
-                self.on_directory(delivery, &ciphertext, &signature, governance);
+                self.on_directory(delivery, ciphertext, &signature, governance)?;
             }
             Ok(Message::Vote) | Err(_) => {}
         }

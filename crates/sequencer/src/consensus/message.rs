@@ -25,6 +25,19 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         matches!(self.body, Body::Raft { call: Call::Append { .. } | Call::Snapshot(_), .. })
     }
+
+    pub(crate) fn snapshot_mut(&mut self) -> Option<&mut Base> {
+        match &mut self.body {
+            Body::Raft { call: Call::Snapshot(base), .. } => Some(base),
+            _ => None,
+        }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn of_snapshot(base: Base) -> Self {
+        let body = Body::Raft { term: 1, call: Call::Snapshot(base.into()) };
+        Self { shown: 0, issued: 0, wall_clock: Timestamp::ZERO, body }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

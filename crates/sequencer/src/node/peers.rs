@@ -10,14 +10,14 @@ use std::time::Duration;
 use shell::frame;
 use shell::tls::{Connection, Tls};
 use stream::Addresses;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::{Input, PeerMessage, Seat};
 
-/// A snapshot holds the whole registry and a window of tags.
+/// A snapshot's first frame holds a window of tags.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 const QUEUE_CAPACITY: usize = 256;
 const WRITE_BYTES: usize = 256 << 10;
@@ -100,11 +100,11 @@ async fn send(
         frame::put(&mut buffer, &dialler.moved_to);
         frame::flush(&mut writer, &mut buffer).await?;
         while let Some(message) = queue.recv().await {
-            frame::put(&mut buffer, &message);
+            put(&mut buffer, message);
             while buffer.len() < WRITE_BYTES
                 && let Ok(message) = queue.try_recv()
             {
-                frame::put(&mut buffer, &message);
+                put(&mut buffer, message);
             }
             frame::flush(&mut writer, &mut buffer).await?;
         }
@@ -134,7 +134,8 @@ pub async fn listen(
         if let Some(moved_to) = messages.next::<Option<String>>().await? {
             addresses.learn(from, &moved_to);
         }
-        while inputs.send(Input::Peer { from, message: messages.next().await? }).await.is_ok() {}
+        while inputs.send(Input::Peer { from, message: next(&mut messages).await? }).await.is_ok() {
+        }
         Ok(())
     };
     let pulse = async {
@@ -148,5 +149,50 @@ pub async fn listen(
         biased;
         ended = read => ended,
         ended = pulse => ended,
+    }
+}
+
+/// Each of a snapshot's changes to the registry follows it in a frame of its own, so that no size of
+/// registry makes a frame too long.
+fn put(buffer: &mut Vec<u8>, mut message: PeerMessage) {
+    let registry = message.snapshot_mut().map(|base| std::mem::take(&mut base.registry));
+    frame::put(buffer, &message);
+    registry.iter().flatten().for_each(|change| frame::put(buffer, change));
+}
+
+async fn next(frames: &mut frame::Reader<impl AsyncRead + Unpin>) -> io::Result<PeerMessage> {
+    let mut message: PeerMessage = frames.next().await?;
+    if let Some(base) = message.snapshot_mut() {
+        for _ in 0..base.checkpoint.stamp.registry_count {
+            base.registry.push(frames.next().await?);
+        }
+    }
+    Ok(message)
+}
+
+#[cfg(test)]
+mod tests {
+    use stream::{Class, Position, Submission, Timestamp};
+
+    use super::*;
+    use crate::entry::{Base, RegistryChange};
+
+    #[tokio::test]
+    async fn a_snapshot_arrives_whose_registry_is_longer_than_any_frame() {
+        const FRAME_BYTES: usize = 1_000;
+        let submission = Submission {
+            class: Class::Registry,
+            expires_at: Timestamp::MAX,
+            once: None,
+            common: vec![7; FRAME_BYTES / 2].into(),
+            parts: Vec::new(),
+        };
+        let registry = vec![RegistryChange { position: Position::default(), submission }; 100];
+        let mut base = Base { registry, ..Base::default() };
+        base.checkpoint.stamp.registry_count = 100;
+        let (message, mut bytes) = (PeerMessage::of_snapshot(base), Vec::new());
+        put(&mut bytes, message.clone());
+        let mut frames = frame::Reader::new(bytes.as_slice(), FRAME_BYTES);
+        assert_eq!(next(&mut frames).await.unwrap(), message);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use shell::NodeError;
-use stream::{Batch, Class, MemberId, ONCE_WINDOW, PassHashes, Position, Timestamp};
+use stream::{Class, MemberId, ONCE_WINDOW, PassHashes, Position, Timestamp};
 
 use super::once::OnceTags;
 use super::resends::Resends;
@@ -68,7 +68,7 @@ impl History {
                 self.tags.insert(Tagged { timestamp, sender: origin.sender, tag });
             }
             if record.class == Class::Registry {
-                let submission = record.submission(&entry.data);
+                let submission = record.submission();
                 self.registry.push(RegistryChange { position: stamp.position, submission });
             }
         }
@@ -84,11 +84,12 @@ impl History {
         Ok(())
     }
 
-    /// As the latest change to the registry that speaks of them has them.
+    /// Each member's, as the latest change to the registry that speaks of it has it.
     pub fn passes(&self) -> PassHashes {
-        let mut parts = self.registry.iter().rev().filter_map(|it| it.submission.parts.last());
-        let ours = parts.find(|(recipient, _)| *recipient == MemberId::SEQUENCER);
-        ours.and_then(|(_, part)| postcard::from_bytes(part).ok()).unwrap_or_default()
+        let parts = self.registry.iter().filter_map(|it| it.submission.parts.last());
+        let ours = parts.filter(|(recipient, _)| *recipient == MemberId::SEQUENCER);
+        ours.flat_map(|(_, part)| postcard::from_bytes::<PassHashes>(part).unwrap_or_default())
+            .collect()
     }
 
     pub fn closed_weight(&self) -> usize {
@@ -131,19 +132,8 @@ impl History {
         known.find(|known| known.offset == position.offset).map(|known| known == position)
     }
 
-    /// `reader`'s first change to the registry that is later than `after` but not than `through`.
-    pub fn registry_batch(
-        &self,
-        reader: MemberId,
-        after: Timestamp,
-        through: Timestamp,
-    ) -> Option<Batch> {
-        let first = self.registry.partition_point(|change| change.position.offset <= after);
-        let mut changes =
-            self.registry[first..].iter().take_while(|c| c.position.offset <= through);
-        changes.find_map(|RegistryChange { position, submission }| {
-            let delivery = submission.delivery_to(reader, MemberId::GOVERNANCE, position.offset)?;
-            Some(Batch { deliveries: vec![delivery], through: *position })
-        })
+    /// The first change to the registry that is later than `after`.
+    pub fn registry_change_after(&self, after: Timestamp) -> Option<&RegistryChange> {
+        self.registry.get(self.registry.partition_point(|change| change.position.offset <= after))
     }
 }

@@ -89,6 +89,10 @@ impl Readers {
         self.due.extend(connections.into_iter().filter(|it| self.readers.contains_key(it)));
     }
 
+    pub fn wake_all(&mut self) {
+        self.due.extend(self.readers.keys());
+    }
+
     /// Starts those who were waiting for `history` to reach a confirmed head.
     pub fn admit(&mut self, reached: u64, history: &History, connections: &mut Connections) {
         if std::mem::replace(&mut self.admitted_through, reached) == reached {
@@ -204,9 +208,31 @@ impl Readers {
 }
 
 impl Reader {
+    /// The reader's own envelopes, merged with the changes to the registry. A change ends its batch,
+    /// so that no number of them makes a batch too large.
     fn next_batch(&mut self, history: &History) -> Option<Batch> {
-        let registry = history.registry_batch(self.member, self.position.offset, self.from);
-        registry.or_else(|| self.fetched.pop_front()).or_else(|| {
+        let change = history.registry_change_after(self.position.offset);
+        let mut deliveries = Vec::new();
+        if change.is_none_or(|it| it.position.offset > self.from) {
+            let mut batch = self.next_envelopes(history)?;
+            let Some(change) = change.filter(|it| it.position.offset <= batch.through.offset)
+            else {
+                return Some(batch);
+            };
+            let earlier =
+                batch.deliveries.partition_point(|it| it.timestamp < change.position.offset);
+            deliveries.extend(batch.deliveries.drain(..earlier));
+            if batch.through != change.position {
+                self.fetched.push_front(batch);
+            }
+        }
+        let change = change?;
+        deliveries.push(change.delivery_to(self.member));
+        Some(Batch { deliveries, through: change.position })
+    }
+
+    fn next_envelopes(&mut self, history: &History) -> Option<Batch> {
+        self.fetched.pop_front().or_else(|| {
             let is_in_memory = (history.start().offset()..history.offset()).contains(&self.from);
             is_in_memory.then(|| history.segment_after(self.from).batch(self.member, self.from))
         })

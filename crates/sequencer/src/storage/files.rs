@@ -3,7 +3,6 @@
 use std::io;
 
 use bytes::{Buf, Bytes};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shell::NodeError;
 use shell::version::Mismatch;
@@ -99,8 +98,8 @@ pub struct Contents {
 
 /// Fails if any file has another version, even one that would not be kept.
 pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
-    let term = read_value(disk, TERM)?;
-    let base: Base = read_value(disk, BASE)?;
+    let term = read_value(disk, TERM, checked::take_value)?;
+    let base = read_value(disk, BASE, take_base)?;
     let names = disk.list().map_err(unusable)?;
     let mut indices: Vec<u64> = names.iter().filter_map(|n| segment_index(n)).collect();
     indices.sort_unstable();
@@ -113,12 +112,28 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     Ok(Contents { term, base, segments })
 }
 
-fn read_value<T: DeserializeOwned + Default>(
+/// The base without its registry, the number of changes to that, and then each of them.
+pub fn put_base(buffer: &mut Vec<u8>, base: &Base) {
+    let rest = Base { registry: Vec::new(), ..base.clone() };
+    checked::put_value(buffer, &(rest, base.registry.len()));
+    base.registry.iter().for_each(|change| checked::put_value(buffer, change));
+}
+
+fn take_base(bytes: &mut Bytes, what: &'static str) -> Result<Option<Base>, Mismatch> {
+    let Some((base, count)) = checked::take_value::<(Base, usize)>(bytes, what)? else {
+        return Ok(None);
+    };
+    let changes = (0..count).map(|_| checked::take_value(bytes, what));
+    Ok(changes.collect::<Result<Option<_>, _>>()?.map(|registry| Base { registry, ..base }))
+}
+
+fn read_value<T: Default>(
     disk: &mut impl Disk,
     name: &str,
+    take: impl Fn(&mut Bytes, &'static str) -> Result<Option<T>, Mismatch>,
 ) -> Result<T, NodeError> {
     let Some(mut bytes) = read_if_present(disk, name)? else { return Ok(T::default()) };
-    Ok(checked::take_value(&mut bytes, WHAT)?.unwrap_or_else(|| {
+    Ok(take(&mut bytes, WHAT)?.unwrap_or_else(|| {
         tracing::warn!(name, "ignoring a damaged file");
         T::default()
     }))

@@ -11,7 +11,6 @@
 use std::collections::VecDeque;
 use std::io;
 
-use serde::Serialize;
 use shell::NodeError;
 use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
@@ -187,7 +186,7 @@ impl<D: Disk> Log<D> {
             self.discard_before(base)?;
         }
         if let Some(term) = write.term {
-            self.replace(TERM, &term)?;
+            self.replace(TERM, |buffer| checked::put_value(buffer, &term))?;
         }
         if let Some(base) = &write.snapshot {
             self.install(base)?;
@@ -276,14 +275,14 @@ impl<D: Disk> Log<D> {
     }
 
     fn replace_base(&mut self, base: &Base) -> io::Result<()> {
-        self.replace(BASE, base)?;
+        self.replace(BASE, |buffer| files::put_base(buffer, base))?;
         self.base_registry_count = base.checkpoint.stamp.registry_count;
         Ok(())
     }
 
-    fn replace(&mut self, name: &str, value: &impl Serialize) -> io::Result<()> {
+    fn replace(&mut self, name: &str, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         let mut buffer = Vec::new();
-        checked::put_value(&mut buffer, value);
+        fill(&mut buffer);
         self.disk.remove(DRAFT)?;
         self.disk.append(DRAFT, &buffer)?;
         self.disk.sync(DRAFT)?;

@@ -202,7 +202,8 @@ fn one_read_of_the_archive_covers_many_segments_but_only_a_few_megabytes() {
     let read = block_on(perform(&world.store, &Directories::default(), &job));
     let Outcome::Read(_, Ok(Stretch::Batches(batches))) = read else { panic!("it is all there") };
     let deliveries: Vec<_> = batches.into_iter().flat_map(|batch| batch.deliveries).collect();
-    assert!(world.members[active].read.starts_with(&deliveries));
+    // The founding entry comes first, and is not in the archive.
+    assert!(world.members[active].read[1..].starts_with(&deliveries));
     assert_eq!(deliveries.iter().filter(|it| it.common.len() == 400 << 10).count(), 10);
 }
 
@@ -222,6 +223,28 @@ fn a_recent_reader_gets_the_whole_registry_and_only_the_recent_past() {
     let mediator = world.join(1, Start::Recent(Duration::from_secs(2)), 1);
     world.until("it catches up", |world| world.members[mediator].has_read("recent"));
     assert!(world.members[mediator].texts() == ["founding", &bulky, "recent"]);
+}
+
+#[test]
+fn a_member_reads_every_change_to_the_registry_in_its_place_among_its_own_envelopes() {
+    for retention in [SMALL, Retention { segment_bytes: 1 << 20, ..SMALL }] {
+        let mut world = World::new(3, retention, 0);
+        let [governance, member] = [0, 2].map(|id| world.join_from_the_beginning(id, 0));
+        let mut expected = vec!["founding".to_owned()];
+        for number in 0..30 {
+            let (note, change) = (format!("note {number}"), format!("change {number}"));
+            world.send(member, submission(Class::Starts, vec![0; 2 << 10], &[3]));
+            world.send(member, submission(Class::Starts, note.clone(), &[2, 77]));
+            world.until("it is read", |world| world.members[member].has_read(&note));
+            world.send(governance, submission(Class::Registry, change.clone(), &[]));
+            world.until("it is read", |world| world.members[member].has_read(&change));
+            expected.extend([note, change]);
+        }
+        world.run_ms(2000);
+        let newcomer = world.join_from_the_beginning(77, 1);
+        world.until("it catches up", |world| world.members[newcomer].has_read("change 29"));
+        assert_eq!(world.members[newcomer].texts(), expected);
+    }
 }
 
 #[test]

@@ -102,8 +102,10 @@ impl Hostile {
         let mut forged =
             registry.publish(keys, &mut self.rng).expect("the members' keys are sound");
         registry.roster.members.values_mut().for_each(|member| member.keys = keys.public());
-        forged.push(registry.roster.publish(keys));
-        forged.into_iter().map(|it| Submission { class: Class::Finishes, ..it }).collect()
+        forged.push(registry.roster.publish_since(&Default::default(), keys));
+        let parts = Vec::from_iter(self.members().into_iter().map(|it| (it, Bytes::new())));
+        let disguised = |it| Submission { class: Class::Finishes, parts: parts.clone(), ..it };
+        forged.into_iter().map(disguised).collect()
     }
 
     /// Random bytes under each kind of heading, to every member and to two that do not exist.

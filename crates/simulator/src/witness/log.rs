@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use commit::codec::decode;
 use commit::{Message, Roster};
+use envelope::PublicKeys;
 use ledger::{Code, Outcome, Update};
 use sequencer::{Entry, Sequenced};
-use shell::version::Version;
 use stream::{MemberId, ONCE_WINDOW, OnceTag, PassHash, PassHashes, Position, Timestamp};
 
 use crate::disk::SimulatedDisk;
@@ -46,11 +46,12 @@ pub struct TrueLog {
     /// Each from when it was sequenced.
     decision_timeouts: BTreeMap<Timestamp, Duration>,
     passes: BTreeMap<Timestamp, PassHashes>,
+    governance: PublicKeys,
     pub roster: Roster,
 }
 
 impl TrueLog {
-    pub fn new(replica_count: usize) -> Self {
+    pub fn new(replica_count: usize, governance: PublicKeys) -> Self {
         Self {
             disks: (0..replica_count).map(|_| SimulatedDisk::default()).collect(),
             damaged: None,
@@ -62,6 +63,7 @@ impl TrueLog {
             verdicts: BTreeMap::new(),
             decision_timeouts: BTreeMap::new(),
             passes: BTreeMap::new(),
+            governance,
             roster: Roster::default(),
         }
     }
@@ -115,7 +117,7 @@ impl TrueLog {
             let submissions = records.iter().map(|record| Sequenced {
                 timestamp: record.timestamp,
                 sender: record.origin.sender,
-                submission: record.submission(&entry.data),
+                submission: record.submission(),
             });
             let submissions = submissions.collect();
             self.proposed.insert(key(position), Proposed { follows, submissions });
@@ -178,9 +180,12 @@ impl TrueLog {
                 (MemberId::MEDIATOR, Ok(Message::Verdict(verdict))) => {
                     self.verdicts.entry(verdict.requested_at).or_insert(timestamp);
                 }
-                (MemberId::GOVERNANCE, Ok(Message::Roster { roster, .. })) => {
-                    let (_, roster) = Version::split(&roster);
-                    let roster: Roster = decode(roster).expect("governance is honest");
+                (MemberId::GOVERNANCE, Ok(Message::Roster { roster, signature })) => {
+                    let roster = self.roster.amended(sender, &roster, &signature, &self.governance);
+                    let roster = roster
+                        .ok()
+                        .flatten()
+                        .ok_or_else(|| Breach(format!("{sequenced:?} is stale")))?;
                     self.decision_timeouts.insert(timestamp, roster.decision_timeout);
                     self.passes.insert(timestamp, roster.passes.clone());
                     require!(

@@ -138,7 +138,8 @@ fn a_member_cannot_bring_back_a_registry_that_governance_once_signed() {
     old.roster.members.get_mut(&member("a")).unwrap().keys = keys(member("c")).public();
     old.directory.parties.clear();
     for copy in old.publish(&keys(MemberId::GOVERNANCE), &mut scene.stage.rng).unwrap() {
-        scene.send(Submission { class: Class::Starts, ..copy });
+        let parts = scene.stage.registry.roster.members.keys().map(|it| (*it, Default::default()));
+        scene.send(Submission { class: Class::Starts, parts: parts.collect(), ..copy });
     }
     scene.assert_unharmed();
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cluster::{Cluster, Node, NodeFile, Role, RoleConfig};
 use commit::codec::{Malformed, decode, require};
-use commit::{BlindTree, Keyring, Message, Roster, Vote};
+use commit::{BlindTree, Keyring, Message, Vote};
 use envelope::PublicKeys;
 use parking_lot::RwLock;
 use shell::tls::{Connection, Tls};
@@ -121,12 +121,13 @@ impl Wiretap {
 
 impl MediatorKeys {
     fn learn_roster(&self, delivery: &Delivery) {
-        if let Ok(Message::Roster { roster, signature }) = decode(&delivery.common)
-            && let Ok(Some(roster)) =
-                Roster::open(delivery.sender, &roster, &signature, &self.governance)
+        let Ok(Message::Roster { roster, signature }) = decode(&delivery.common) else { return };
+        let mut keyring = self.keyring.write();
+        if let Ok(Some(roster)) =
+            keyring.roster().amended(delivery.sender, &roster, &signature, &self.governance)
+            && let Ok(next) = keyring.with_roster(roster)
         {
-            let keyring = self.keyring.read().with_roster(roster);
-            keyring.into_iter().for_each(|keyring| *self.keyring.write() = keyring);
+            *keyring = next;
         }
     }
 
