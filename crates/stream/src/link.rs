@@ -284,6 +284,7 @@ impl Link {
     async fn keep_reading(self: Arc<Self>, mut core: Subscription, events: mpsc::Sender<Event>) {
         while !events.is_closed() && !core.is_broken() {
             if let Some((replica, request)) = core.dial(self.now()) {
+                core.shows(&(self.passes)());
                 let ended = self.read_from(replica, request, &mut core, &events).await;
                 tracing::debug!(replica, ?ended, "stopped reading");
                 core.route().close(self.now());

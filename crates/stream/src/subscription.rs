@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::wire::{Reply, Request};
-use crate::{Batch, Position, Route, Start, StreamError, Timestamp};
+use crate::{Batch, Pass, Position, Route, Start, StreamError, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -31,9 +31,10 @@ pub struct Subscription {
     /// As given on the current connection.
     head: Option<Timestamp>,
     broken: bool,
-    /// A member that is told once that its keys are retired may have dialled just before it was
-    /// given the new ones. The second time, it has looked for them.
+    /// A member that is told that its keys are retired may have dialled just before it was given the
+    /// new ones. It stops only when it is told again, and has been given none in between.
     was_refused: bool,
+    newest_pass: Option<Pass>,
 }
 
 impl Subscription {
@@ -42,7 +43,15 @@ impl Subscription {
             Start::After(position) => (position, None),
             Start::Recent(span) => (Position::default(), Some(span)),
         };
-        Self { route, position, recent, head: None, broken: false, was_refused: false }
+        Self {
+            route,
+            position,
+            recent,
+            head: None,
+            broken: false,
+            was_refused: false,
+            newest_pass: None,
+        }
     }
 
     /// Goes back to this replica whenever a [scout](Self::scout) finds it well.
@@ -88,6 +97,12 @@ impl Subscription {
         }
         let request = Request::Subscribe { after: self.position, recent: self.recent };
         Some((self.route.dial(now)?, request))
+    }
+
+    /// Call it with the passes, newest first, that each new connection is about to show.
+    pub fn shows(&mut self, passes: &[Pass]) {
+        let newest = passes.first().copied();
+        self.was_refused &= std::mem::replace(&mut self.newest_pass, newest) == newest;
     }
 
     pub fn receive(&mut self, now: Duration, reply: Reply) -> Option<Event> {
@@ -185,6 +200,17 @@ mod tests {
         assert_eq!(subscription.dial(SCOUT_EVERY), Some((3, request)));
         subscription.receive(SCOUT_EVERY, Reply::Head(Timestamp(9)));
         assert_eq!(subscription.scout(3 * SCOUT_EVERY), None);
+    }
+
+    #[test]
+    fn a_member_stops_for_retired_keys_only_once_it_has_no_newer_pass_to_show() {
+        let mut subscription = Subscription::new(Route::new(5, 0), Start::After(at(0)));
+        let events = [1, 2, 3, 3].map(|pass| {
+            subscription.dial(NOW).unwrap();
+            subscription.shows(&[Pass([pass; 32])]);
+            subscription.receive(NOW, Reply::Broken(StreamError::KeysRetired))
+        });
+        assert_eq!(events, [None, None, None, Some(Event::Broken(StreamError::KeysRetired))]);
     }
 
     #[test]

@@ -169,9 +169,13 @@ impl Link {
         env.schedule.step_after(delay, self.process, Step::Work);
     }
 
+    fn passes(&self, env: &Environment) -> Vec<stream::Pass> {
+        env.seed_files.get(&self.member).map(commit::passes).unwrap_or_default()
+    }
+
     fn dial(&self, env: &mut Environment, replica: u8) -> ConnectionId {
         let connection = env.dial(self.process, self.member, replica);
-        let passes = env.seed_files.get(&self.member).map(commit::passes).unwrap_or_default();
+        let passes = self.passes(env);
         if !passes.is_empty() {
             env.send(connection, End::Member, Packet::Request(Request::Show(passes)));
         }
@@ -198,6 +202,7 @@ impl Link {
             self.hand_on(env, event);
         }
         if let Some((replica, request)) = self.subscription.dial(now) {
+            self.subscription.shows(&self.passes(env));
             let connection = self.dial(env, replica);
             env.send(connection, End::Member, Packet::Request(request));
             (self.reading, self.unacknowledged_weight[1]) = (Some(connection), 0);
