@@ -89,12 +89,17 @@ class Client:
         trade_id: str,
         legs: Sequence[Leg],
         *,
+        sides: Sequence[str] = (),
+        sides_secret: str = "",
         expires_at: int = 0,
         settle_by: int = 0,
     ) -> TradeStatus:
         """Gives this party's side of a trade, and returns once that is in the log.
 
         With `settle_by`, the trade waits until then for funds or a node that are missing.
+
+        With `sides`, which lists every party that sends or receives in the whole trade, it commits
+        only if exactly those have instructed it, each with the same `sides` and `sides_secret`.
         """
         answer = self.call(
             "/v1/instruct",
@@ -102,6 +107,8 @@ class Client:
             coordinator=coordinator,
             trade_id=trade_id,
             legs=[leg.to_json() for leg in legs],
+            sides=list(sides),
+            sides_secret=sides_secret,
             **self._deadline(expires_at, settle_by),
         )
         return parse(TradeStatus, answer)

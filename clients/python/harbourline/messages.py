@@ -138,6 +138,7 @@ class Allegement:
     expires_at: int
     settle_by: int
     withdrawn: bool
+    names_sides: bool
 
 
 @dataclass(frozen=True)

@@ -197,6 +197,17 @@ class ClientTest(unittest.TestCase):
         verify = [os.environ["HARBOURLINE_BINARY"], "verify", str(receipt), "--keys", str(keys)]
         subprocess.run(verify, check=True, stdout=subprocess.DEVNULL)
 
+    def test_an_instruction_names_its_sides(self) -> None:
+        sender, sides = client("bank-c"), ["bank-a", "bank-b", "bank-c"]
+        legs = [Leg("bank-c", "bank-b", "EUR", 1)]
+        sender.instruct("bank-c", "bound", legs, sides=sides, sides_secret="one")
+        self.assertEqual(sender.instruction("bank-c", "bound").sides, sides)
+        self.assert_fails(
+            "ID_CONFLICT",
+            lambda: sender.instruct("bank-c", "bound", legs, sides=sides, sides_secret="another"),
+        )
+        sender.cancel("bank-c", "bound")
+
     def test_an_instruction_can_be_cancelled(self) -> None:
         sender = client("bank-c")
         sender.instruct("bank-c", "mistake", [Leg("bank-c", "bank-b", "EUR", 1)])

@@ -183,11 +183,14 @@ impl Client {
         // A leg that is not the party's own must not reach its node, even to be refused there.
         instruction.check()?;
         let (expires_at, settle_by) = term_fields(term.into());
+        let sides = instruction.sides.as_ref();
         let request = v1::InstructRequest {
             party: instruction.party.to_string(),
             coordinator: instruction.key.submitter.to_string(),
             trade_id: instruction.key.id.to_string(),
             legs: convert_all(instruction.legs.iter().cloned()),
+            sides: sides.iter().flat_map(|it| &it.parties).map(Party::to_string).collect(),
+            sides_secret: sides.map(|it| it.secret.as_str().into()).unwrap_or_default(),
             expires_at,
             settle_by,
             wait: wait == Wait::ForOutcome,

@@ -43,6 +43,8 @@ struct Pair {
     current: PairKeys,
     /// For each other combination of the two members' keys that still counts.
     earlier: Box<[PairKeys]>,
+    /// From the first keys of both, for what must come out the same before a rotation and after it.
+    first: OnceLock<PairKeys>,
 }
 
 impl Keyring {
@@ -181,6 +183,19 @@ impl Keyring {
         self.pair(sender)?.read(|keys| keys.tags.check(purpose, direction, &digest.0, tag))
     }
 
+    /// A keyed hash that only this member and `other` can work out. It comes out the same for both,
+    /// whatever keys have been rotated, and so it authenticates nothing.
+    pub fn shared_hash(
+        &self,
+        other: MemberId,
+        purpose: Purpose,
+        digest: &Hash,
+    ) -> Result<Tag, Malformed> {
+        let theirs = self.roster.keys_ever(other).next().ok_or(Malformed)?;
+        let keys = self.pair(other)?.first.get_or_init(|| self.first_secret().pair_with(theirs));
+        Ok(keys.tags.tag(purpose, direction(self.me.min(other), self.me.max(other)), &digest.0))
+    }
+
     fn pair(&self, member: MemberId) -> Result<&Pair, Malformed> {
         let slot = self.pairs.get(usize::from(member.0)).ok_or(Malformed)?;
         if let Some(known) = slot.get() {
@@ -190,7 +205,7 @@ impl Keyring {
             self.roster.keys_at(member, self.time).map(|theirs| ours.pair_with(theirs))
         });
         let current = all.next().ok_or(Malformed)?;
-        Ok(slot.get_or_init(|| Pair { current, earlier: all.collect() }))
+        Ok(slot.get_or_init(|| Pair { current, earlier: all.collect(), first: OnceLock::new() }))
     }
 }
 

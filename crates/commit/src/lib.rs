@@ -21,7 +21,8 @@ use envelope::Signature;
 pub use keyring::{Keyring, MissingKey};
 pub use keys::{Announcement, passes, passes_in, read_keys};
 pub use request::{
-    BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, Root, TradeSecret, Vouched,
+    BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, MAX_SIDE_LEAVES, Root, TradeSecret,
+    Vouched,
 };
 pub use roster::{Member, Retired, Roster, changed};
 use serde::{Deserialize, Serialize};

@@ -14,8 +14,10 @@ use crate::codec::{Malformed, decode, encode, require};
 
 /// The header, and 64 legs.
 pub const MAX_LEAVES: usize = 65;
-/// Room for that many leaves of three confirmers each, sealed and vouched for.
-const MAX_TREE_PART_BYTES: usize = 4096;
+/// A sender and a receiver for each leg.
+pub const MAX_SIDE_LEAVES: usize = 2 * (MAX_LEAVES - 1);
+/// Room for that many leaves of three confirmers each and side leaves of one, sealed and vouched for.
+const MAX_TREE_PART_BYTES: usize = 8192;
 
 const VOUCH: Purpose = "harbourline request";
 const BLIND_TREE: Purpose = "harbourline blind tree";
@@ -39,8 +41,12 @@ impl TradeSecret {
 pub struct Root(pub Hash);
 
 impl Root {
-    pub fn new(top: Hash, secret: &TradeSecret) -> Self {
-        Self(tree::root(top, &secret.0))
+    /// `sides` is the top of the [side leaves](BlindTree::sides), if the trade has any.
+    pub fn new(top: Hash, sides: Option<Hash>, secret: &TradeSecret) -> Self {
+        Self(match sides {
+            None => tree::root(top, &secret.0),
+            Some(sides) => tree::root(top, [secret.0, sides.0].as_flattened()),
+        })
     }
 
     /// Makes `recipient`'s part of a request. The submitter's host does this once it has matched the
@@ -78,7 +84,7 @@ impl<'a> Vouched<'a> {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlindLeaf {
-    /// The salted hash of a header or a leg.
+    /// The salted hash of a header, a leg or a side's name.
     pub content: Hash,
     pub confirmers: Confirmers,
 }
@@ -94,6 +100,8 @@ impl BlindLeaf {
 pub struct BlindTree {
     pub secret: TradeSecret,
     pub leaves: Vec<BlindLeaf>,
+    /// If the instructions name the trade's sides, one leaf for each, which its host must confirm.
+    pub sides: Vec<BlindLeaf>,
 }
 
 impl BlindTree {
@@ -102,19 +110,22 @@ impl BlindTree {
     }
 
     pub fn root(&self) -> Root {
-        Root::new(tree::top(&self.hashes()), &self.secret)
+        let tags = Vec::from_iter(self.sides.iter().map(BlindLeaf::hash));
+        let sides = (!tags.is_empty()).then(|| tree::top(&tags));
+        Root::new(tree::top(&self.hashes()), sides, &self.secret)
     }
 
     /// Every participant that confirms a leaf.
     pub fn confirmers(&self) -> Confirmers {
-        self.leaves.iter().flat_map(|leaf| &leaf.confirmers).copied().collect()
+        self.leaves.iter().chain(&self.sides).flat_map(|leaf| &leaf.confirmers).copied().collect()
     }
 
-    /// The leaves that `member` must be shown: the header, and those that it confirms.
+    /// The leaves that `member` must be shown and approve: the header, and those that it confirms.
     pub fn leaves_of(&self, member: MemberId) -> LeafSet {
         let is_shown =
             |index: &usize| *index == 0 || self.leaves[*index].confirmers.contains(&member);
-        (0..self.leaves.len()).filter(is_shown).collect()
+        let hosts_sides = self.sides.iter().any(|leaf| leaf.confirmers.contains(&member));
+        LeafSet::from_iter((0..self.leaves.len()).filter(is_shown)).with_own_sides(hosts_sides)
     }
 
     pub fn seal(
@@ -136,17 +147,23 @@ impl BlindTree {
         require(part.len() <= MAX_TREE_PART_BYTES)?;
         let tree: Self = decode(&Self::decrypt(part, mediator)?)?;
         require((2..=MAX_LEAVES).contains(&tree.leaves.len()))?;
+        require(tree.sides.len() <= MAX_SIDE_LEAVES)?;
         Ok(tree)
     }
 }
 
-/// Some of a tree's leaves, by index.
+/// Some of a tree's leaves, by index, and perhaps all side leaves that one member confirms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeafSet(u128);
 
 impl LeafSet {
     pub fn contains(self, index: usize) -> bool {
         index < MAX_LEAVES && self.0 & (1 << index) != 0
+    }
+
+    /// A member approves all of its side leaves or none, so one bit stands for them.
+    pub fn with_own_sides(self, is_included: bool) -> Self {
+        Self(self.0 | u128::from(is_included) << MAX_LEAVES)
     }
 }
 

@@ -135,8 +135,8 @@ mod tests {
     #[test]
     fn an_envelopes_size_reveals_no_ballot() {
         let [voter, _] = keyrings();
-        let largest =
-            Ballot::Approve { root: Root(Hash([255; 32])), leaves: (0..MAX_LEAVES).collect() };
+        let leaves = LeafSet::from_iter(0..MAX_LEAVES).with_own_sides(true);
+        let largest = Ballot::Approve { root: Root(Hash([255; 32])), leaves };
         let sizes = [[REJECT, REJECT], [largest, REJECT], [largest, largest]].map(|ballots| {
             let votes = ballots
                 .map(|ballot| (Vote { requested_at: Timestamp::MAX, ballot }, Timestamp::MAX));

@@ -138,7 +138,7 @@ pub mod parcels {
 
     fn side(stage: &mut Stage) -> Contribution {
         let ledger::Trade { key, legs } = trade("mallory/t1", LEGS);
-        let instruction = Instruction { party: party("mallory"), key, legs };
+        let instruction = Instruction { party: party("mallory"), key, legs, sides: None };
         let (host, directory) = (stage.keyring(member("mallory")), &stage.registry.directory);
         let side = Contribution::new(&instruction, Offset::MAX, &host, directory, &mut stage.rng);
         Contribution { receives: 2, ..side.expect("the legs are valid") }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,9 @@ use crate::{Code, Instrument, Leg, MAX_LEGS, Offset, Outcome, Party, Problem, Tr
 
 /// After this many aborted trades, an instruction with a settle-by time has failed.
 pub const MAX_ATTEMPTS: u8 = 100;
+/// A sender and a receiver for each leg.
+pub const MAX_SIDES: usize = 2 * MAX_LEGS;
+const MAX_SECRET_BYTES: usize = 256;
 
 /// One party's side of a trade that nobody knows as a whole.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +22,59 @@ pub struct Instruction {
     pub key: TradeKey,
     /// Every leg that the party sends or receives, in any order.
     pub legs: Vec<Leg>,
+    /// With these, it commits only in a trade of exactly those sides, all of which name the same.
+    pub sides: Option<Sides>,
+}
+
+/// Who is in a whole trade, as one of its sides understands it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sides {
+    /// Every party that sends or receives.
+    pub parties: BTreeSet<Party>,
+    pub secret: SidesSecret,
+}
+
+/// The sides, with no secret.
+impl FromIterator<Party> for Sides {
+    fn from_iter<I: IntoIterator<Item = Party>>(parties: I) -> Self {
+        Self { parties: parties.into_iter().collect(), secret: SidesSecret::default() }
+    }
+}
+
+/// Text that all sides give alike, and that may be empty. It keeps a coordinator from confirming a
+/// guess at their names. Its `Debug` hides it, so that it cannot slip into a log.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SidesSecret(String);
+
+impl SidesSecret {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for SidesSecret {
+    type Err = Problem;
+
+    fn from_str(text: &str) -> Result<Self, Problem> {
+        if text.len() > MAX_SECRET_BYTES {
+            return Err(Problem::new(Code::TooLarge, "The sides' secret has at most 256 bytes"));
+        }
+        Ok(Self(text.into()))
+    }
+}
+
+impl fmt::Debug for SidesSecret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SidesSecret({} bytes)", self.0.len())
+    }
+}
+
+fn check_side_count(sides: &BTreeSet<Party>) -> Result<(), Problem> {
+    match sides.len() {
+        0 => Err(Problem::new(Code::InvalidRequest, "There must be at least one side")),
+        1..=MAX_SIDES => Ok(()),
+        _ => Err(Problem::new(Code::TooLarge, "A trade has at most 128 sides")),
+    }
 }
 
 impl Instruction {
@@ -25,6 +82,14 @@ impl Instruction {
         if !self.legs.iter().all(|leg| leg.has_side(&self.party)) {
             let rule = "An instruction holds only legs that its party sends or receives";
             return Err(Problem::new(Code::InvalidRequest, rule));
+        }
+        if let Some(Sides { parties, .. }) = &self.sides {
+            let mut own = self.legs.iter().flat_map(|leg| [&leg.sender, &leg.receiver]);
+            if let Some(missing) = own.find(|side| !parties.contains(side)) {
+                let what = format!("The sides leave out {missing}, which sends or receives a leg");
+                return Err(Problem::new(Code::InvalidRequest, what));
+            }
+            check_side_count(parties)?;
         }
         check_legs(&self.legs)
     }
@@ -49,6 +114,11 @@ impl Instruction {
         theirs.sort();
         ours == theirs
     }
+
+    /// Whether the two have the same legs, and name the same sides.
+    pub fn has_terms_of(&self, other: &Self) -> bool {
+        self.sides == other.sides && self.matches(other.legs.iter())
+    }
 }
 
 /// All that the coordinator of an instructed trade knows of it.
@@ -61,13 +131,7 @@ pub struct Coordination {
 
 impl Coordination {
     pub fn check(&self) -> Result<(), Problem> {
-        match self.sides.len() {
-            0 => Err(Problem::new(Code::InvalidRequest, "There must be at least one side")),
-            sides if sides > 2 * MAX_LEGS => {
-                Err(Problem::new(Code::TooLarge, "A trade has at most 128 sides"))
-            }
-            _ => Ok(()),
-        }
+        check_side_count(&self.sides)
     }
 }
 
@@ -184,6 +248,8 @@ pub struct Allegement {
     /// None for a mere coordinator, and none once it is withdrawn.
     pub legs: Vec<Leg>,
     pub term: Term,
+    /// Its instruction names the trade's sides. Which they are is not told.
+    pub names_sides: bool,
     pub is_withdrawn: bool,
 }
 
@@ -206,7 +272,7 @@ pub struct InstructionStatus {
     pub state: InstructionState,
     /// The party's own, unless they are older than the node's history.
     pub legs: Vec<Leg>,
-    /// If the party coordinates with a settle-by time.
+    /// Those that the party coordinates with a settle-by time, or else those that its instruction names.
     pub sides: BTreeSet<Party>,
     /// The party's own, while the node remembers it.
     pub term: Option<Term>,

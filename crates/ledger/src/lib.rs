@@ -16,7 +16,7 @@ pub use amount::Amount;
 pub use contract::{Balance, Comparison, Contract, ContractId, ContractRun, LotName};
 pub use instruction::{
     Allegement, Attempt, Coordination, Instruction, InstructionState, InstructionStatus,
-    MAX_ATTEMPTS, Obstacle, Term,
+    MAX_ATTEMPTS, MAX_SIDES, Obstacle, Sides, SidesSecret, Term,
 };
 pub use mandate::{
     MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, MandateUsage, Revocation, Right,

@@ -44,6 +44,8 @@ pub enum Notice {
 pub struct SharedLegs {
     /// Those between the two.
     pub legs: Vec<Leg>,
+    /// The instruction names the sides of the whole trade.
+    pub names_sides: bool,
     /// The sender has not heard from that party, perhaps because it had no room at the time.
     pub asks: bool,
 }

@@ -266,7 +266,8 @@ fn drop_instruction(db: &mut Transaction, key: &Case, horizon: Offset) -> Result
     match record.map(|record| record.decided) {
         Some(None) => return Ok(()),
         Some(Some((Outcome::Aborted(_), _))) if !filed.term.retries() => {
-            SIDES.put(db, key, &Side::of(&filed.instruction.legs));
+            let digest = seal::SidesDigest::of(&filed.instruction);
+            SIDES.put(db, key, &Side::of(&filed.instruction.legs, digest));
         }
         Some(Some(_)) | None => {}
     }
@@ -315,7 +316,8 @@ mod tests {
         let file = |db: &mut Transaction, id: &str, expires_at| {
             let party: Party = "a".parse().unwrap();
             let key = TradeKey { submitter: party.clone(), id: id.parse().unwrap() };
-            let instruction = Instruction { party: party.clone(), key: key.clone(), legs: vec![] };
+            let instruction =
+                Instruction { party: party.clone(), key: key.clone(), legs: vec![], sides: None };
             let instructed = Instructed::new(instruction, Offset(expires_at).into(), Offset::ZERO);
             INSTRUCTIONS.put(db, &(party, key), &instructed);
         };

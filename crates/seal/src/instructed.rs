@@ -15,11 +15,14 @@ use ledger::{Code, Coordination, Instruction, Leg, MAX_LEGS, Offset, Party, Prob
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
+use tree::Hash;
 
+use crate::sides::{Link, are_connected};
 use crate::view::{Authority, Contents, Header, PlacedParcel, Salted, TermsHash};
-use crate::{Directory, Draft};
+use crate::{Directory, Draft, SideLeaves, SidesDigest};
 
 const PURPOSE: Purpose = "harbourline parcel";
+const LINK: Purpose = "harbourline link";
 
 /// The legs that one party sends and one participant confirms.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +45,46 @@ pub struct Contribution {
     pub leaves: Vec<BlindLeaf>,
     /// For each confirmer, the legs that it confirms, in the order of `leaves`.
     pub parcels: BTreeMap<MemberId, Bytes>,
+    pub ties: Ties,
+}
+
+/// What holds one side and the rest of its trade together.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Ties {
+    /// Its legs alone. There is one link for each counterparty.
+    Legs(BTreeSet<Link>),
+    /// It names the sides.
+    Sides {
+        digest: SidesDigest,
+        count: usize,
+        /// The confirmers of its legs, which see its name there.
+        known_to: Confirmers,
+    },
+}
+
+impl Ties {
+    fn of(
+        instruction: &Instruction,
+        known_to: Confirmers,
+        host: &Keyring,
+        directory: &Directory,
+    ) -> Result<Self, Problem> {
+        let Instruction { party, key, sides, .. } = instruction;
+        if let Some((sides, digest)) = sides.as_ref().zip(SidesDigest::of(instruction)) {
+            return Ok(Self::Sides { digest, count: sides.parties.len(), known_to });
+        }
+        let link = |other: &Party| {
+            let pair = blake3::hash(&encode(&(key, party.min(other), party.max(other))));
+            let member = directory.host(other)?;
+            let hash = host.shared_hash(member, LINK, &Hash(pair.into()));
+            Ok(*hash.map_err(|_| no_key(member))?.first_chunk().expect("it has 16 bytes"))
+        };
+        instruction.counterparties().into_iter().map(link).collect::<Result<_, _>>().map(Self::Legs)
+    }
+}
+
+fn no_key(member: MemberId) -> Problem {
+    Problem::new(Code::InvalidRequest, format!("The registry has no key for {member}"))
 }
 
 impl Contribution {
@@ -53,10 +96,12 @@ impl Contribution {
         rng: &mut impl CryptoRng,
     ) -> Result<Self, Problem> {
         instruction.check()?;
-        let Instruction { party, key, legs } = instruction;
+        let Instruction { party, key, legs, .. } = instruction;
         let (mut sent, mut receives) = (Vec::<(Salted<Leg>, Confirmers)>::new(), 0);
+        let mut known_to = Confirmers::new();
         for leg in legs {
             let confirmers = directory.confirmers(leg)?;
+            known_to.extend(&confirmers);
             receives += u8::from(leg.receiver == *party);
             if leg.sender == *party {
                 sent.push((Salted::new(leg.clone(), rng), confirmers));
@@ -68,17 +113,13 @@ impl Contribution {
             let confirmed = sent.iter().filter(|(_, confirmers)| confirmers.contains(member));
             let legs = confirmed.map(|(leg, _)| leg.clone()).collect();
             let parcel = Parcel { sender: party.clone(), key: key.clone(), expires_at, legs };
-            let ciphertext =
-                host.encrypt_for(*member, PURPOSE, &encode(&parcel)).map_err(|_| {
-                    Problem::new(
-                        Code::InvalidRequest,
-                        format!("The registry has no key for {member}"),
-                    )
-                })?;
-            parcels.insert(*member, ciphertext.into());
+            let ciphertext = host.encrypt_for(*member, PURPOSE, &encode(&parcel));
+            parcels.insert(*member, ciphertext.map_err(|_| no_key(*member))?.into());
         }
         let leaves = sent.into_iter().map(|(leg, confirmers)| leg.blind(confirmers)).collect();
-        Ok(Self { party: party.clone(), key: key.clone(), expires_at, receives, leaves, parcels })
+        let ties = Ties::of(instruction, known_to, host, directory)?;
+        let (party, key) = (party.clone(), key.clone());
+        Ok(Self { party, key, expires_at, receives, leaves, parcels, ties })
     }
 
     /// All that a coordinator can check, and enough to bound the work of assembling it.
@@ -86,6 +127,10 @@ impl Contribution {
         self.leaves.len() <= MAX_LEGS
             && self.leaves.iter().all(|leaf| (1..=3).contains(&leaf.confirmers.len()))
             && self.parcels.len() <= 3 * self.leaves.len()
+            && match &self.ties {
+                Ties::Legs(links) => links.len() <= MAX_LEGS,
+                Ties::Sides { known_to, .. } => known_to.len() <= 3 * MAX_LEGS,
+            }
     }
 }
 
@@ -94,13 +139,48 @@ pub fn coordination_terms(coordination: &Coordination) -> TermsHash {
     TermsHash(blake3::derive_key("harbourline coordination terms", &encode(coordination)))
 }
 
+/// Whether one contribution of each side that the coordinator names makes a whole trade. This spares
+/// the id of a trade that the sides' nodes would reject, and stops one that nothing holds together.
+pub fn check_contributions(contributions: &[Contribution]) -> Result<(), Problem> {
+    check_counts(contributions)?;
+    let (mut linked, mut named) = (Vec::new(), Vec::new());
+    for side in contributions {
+        match &side.ties {
+            Ties::Legs(links) => linked.push(links),
+            Ties::Sides { digest, count, .. } => named.push((digest, *count)),
+        }
+    }
+    // Each side's list includes that side, so a common list of the right length is the coordinator's.
+    let broken = match named.first() {
+        None if are_connected(linked.clone()) => return Ok(()),
+        None => "The sides fall into groups that share no leg, so each of them must give `sides`",
+        Some(_) if !linked.is_empty() => "Only some of the sides have given `sides`",
+        Some(first) if named.iter().any(|other| other != first) => {
+            "The sides have given different `sides`, or different secrets"
+        }
+        Some((_, count)) if *count != named.len() => {
+            "The sides name more sides than the coordinator"
+        }
+        Some(_) => return Ok(()),
+    };
+    Err(mismatch(broken))
+}
+
+/// The code's usual advice, to take a new id, would pay twice if these instructions settled after all.
+fn mismatch(what: &str) -> Problem {
+    let message = format!(
+        "{what}. No trade was made, and the instructions can still settle. Coordinate again with \
+         the right sides, or have every side cancel its instruction before it takes a new id."
+    );
+    Problem { message, ..Code::InstructionMismatch.into() }
+}
+
 /// A side that waits for a leg which nobody sends might be no recipient, and so could not object.
-pub fn check_counts(contributions: &[Contribution]) -> Result<(), Problem> {
+fn check_counts(contributions: &[Contribution]) -> Result<(), Problem> {
     let sends: usize = contributions.iter().map(|side| side.leaves.len()).sum();
     let receives: usize = contributions.iter().map(|side| usize::from(side.receives)).sum();
     if sends == 0 || sends != receives {
-        let counts = format!("The sides send {sends} legs, and expect {receives}");
-        return Err(Problem::new(Code::InstructionMismatch, counts));
+        return Err(mismatch(&format!("The sides send {sends} legs, and expect {receives}")));
     }
     if sends > MAX_LEGS {
         return Err(Problem::new(Code::TooLarge, "A trade has at most 64 legs"));
@@ -110,6 +190,27 @@ pub fn check_counts(contributions: &[Contribution]) -> Result<(), Problem> {
 
 /// Builds the request from one contribution of each side.
 pub fn assemble(
+    coordination: &Coordination,
+    contributions: &[Contribution],
+    expires_at: Offset,
+    directory: &Directory,
+    rng: &mut impl CryptoRng,
+) -> Result<Draft, Problem> {
+    let (mut agreed, mut sides) = (None, BTreeMap::new());
+    for side in contributions {
+        if let Ties::Sides { digest, known_to, .. } = &side.ties {
+            agreed = Some(*digest);
+            sides.insert(side.party.clone(), known_to.clone());
+        }
+    }
+    let sides = agreed.map(|digest| SideLeaves::new(sides, Salted::new(digest, rng), directory));
+    let sides = sides.transpose()?;
+    assemble_with(sides.as_ref(), coordination, contributions, expires_at, directory, rng)
+}
+
+/// The same with side leaves of the caller's choice, as a hostile coordinator is free to make it.
+pub fn assemble_with(
+    sides: Option<&SideLeaves>,
     coordination: &Coordination,
     contributions: &[Contribution],
     expires_at: Offset,
@@ -134,9 +235,15 @@ pub fn assemble(
     let key = coordination.key.clone();
     let host = directory.host(&key.submitter)?;
     let header = Header { key, expires_at, authority: Authority::Instructions };
-    Ok(Draft::new(header, host, leaves, coordination_terms(coordination), rng, |member, _| {
-        Contents::Parcels(parcels.get(&member).cloned().unwrap_or_default())
-    }))
+    Ok(Draft::new(
+        header,
+        host,
+        leaves,
+        sides,
+        coordination_terms(coordination),
+        rng,
+        |member, _| Contents::Parcels(parcels.get(&member).cloned().unwrap_or_default()),
+    ))
 }
 
 type PlacedLegs = Vec<(u8, Salted<Leg>)>;

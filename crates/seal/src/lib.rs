@@ -3,6 +3,7 @@
 //! No node is ever handed a leg that does not concern it. A whole trade is split by [`seal`], in
 //! the client or, if every leg concerns it, in the node. An instructed trade is never whole: each
 //! sender's node makes a [`Contribution`], and the coordinator's node [`assemble`]s them unread.
+//! If the instructions name the sides, [`SideTags`] keep it from leaving one out or adding one.
 //! Either way, a recipient gets a [`View`], which it [`open`]s. Once the trade has committed, a
 //! party can show its own part of that view to anybody, as a [`Receipt`].
 //!
@@ -15,16 +16,20 @@ mod instructed;
 mod receipt;
 mod registry;
 mod sealed;
+mod sides;
 mod view;
 
 pub use envelope::Channels;
 pub use eras::{ConsortiumKeys, Era};
 pub use governor::{Change, Governor, Standing, Unreadable};
 pub use indexed::Indexed;
-pub use instructed::{Contribution, assemble, check_counts, coordination_terms};
+pub use instructed::{
+    Contribution, Ties, assemble, assemble_with, check_contributions, coordination_terms,
+};
 pub use receipt::{Excerpt, Finality, Receipt};
 pub use registry::{Directory, DirectoryKey, Listing, Registry};
 pub use sealed::{Draft, Sealed, SealingKey, seal};
+pub use sides::{SideLeaves, SideTags, SidesDigest};
 pub use view::{
     Authority, Contents, Header, Opened, PlacedParcel, Salted, TermsHash, TreeProof, View, open,
 };

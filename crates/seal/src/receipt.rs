@@ -30,13 +30,15 @@ pub struct Excerpt {
     /// Each with its index in the tree, ascending.
     pub legs: Vec<(u8, Salted<Leg>)>,
     pub blinding: Blinding,
+    /// The top of the side leaves, if the instructions named the sides.
+    pub sides: Option<Hash>,
     pub secret: TradeSecret,
 }
 
 impl Excerpt {
     /// `None` unless it holds together.
     pub fn root(&self, directory: &Directory) -> Option<Root> {
-        Some(Root::new(self.blinding.top(&self.leaves(directory)?)?, &self.secret))
+        Some(Root::new(self.blinding.top(&self.leaves(directory)?)?, self.sides, &self.secret))
     }
 
     /// Hides every leg of which `party` is no stakeholder.

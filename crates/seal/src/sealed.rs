@@ -14,7 +14,7 @@ use stream::MemberId;
 use tree::Blinding;
 
 use crate::view::{self, Authority, Contents, Header, Salted, TermsHash, View};
-use crate::{Directory, Registry};
+use crate::{Directory, Registry, SideLeaves};
 
 /// A client's own secret, which its node never has. With it, the node can tell a retry that was
 /// sealed afresh from other terms under the same id, yet cannot test a guess at the legs that it
@@ -67,7 +67,7 @@ impl Draft {
         });
 
         let header = Header { key: trade.key.clone(), expires_at, authority: Authority::Mandates };
-        Ok(Self::new(header, host, leaves, terms, rng, |_, shown| {
+        Ok(Self::new(header, host, leaves, None, terms, rng, |_, shown| {
             let placed = (1..).zip(&legs).filter(|(index, _)| shown.contains(usize::from(*index)));
             Contents::Legs(placed.map(|(index, leg)| (index, leg.clone())).collect())
         }))
@@ -78,13 +78,15 @@ impl Draft {
         header: Header,
         host: MemberId,
         mut leaves: Vec<BlindLeaf>,
+        sides: Option<&SideLeaves>,
         terms: TermsHash,
         rng: &mut impl CryptoRng,
         contents: impl Fn(MemberId, LeafSet) -> Contents,
     ) -> Self {
         let header = Salted::new(header, rng);
         leaves.insert(0, header.blind([host].into()));
-        let tree = BlindTree { secret: TradeSecret::random(rng), leaves };
+        let side_leaves = sides.map(|sides| sides.leaves.clone()).unwrap_or_default();
+        let tree = BlindTree { secret: TradeSecret::random(rng), leaves, sides: side_leaves };
         let hashes = tree.hashes();
         let view = |member| {
             let shown = tree.leaves_of(member);
@@ -93,6 +95,7 @@ impl Draft {
                 header: header.clone(),
                 contents: contents(member, shown),
                 blinding: Blinding::new(&hashes, |index| shown.contains(index)),
+                sides: sides.map(|sides| sides.view_for(member)),
                 terms: (member == host).then_some(terms),
             }
         };

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use commit::codec::{Malformed, decode_bounded, encode, require};
-use commit::{BlindLeaf, Confirmers, Keyring, MAX_LEAVES, Root, TradeSecret};
+use commit::{BlindLeaf, Confirmers, Keyring, MAX_LEAVES, MAX_SIDE_LEAVES, Root, TradeSecret};
 use envelope::Purpose;
 use ledger::{Leg, Offset, TradeKey};
 use rand::{CryptoRng, RngExt};
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::{Blinding, Hash, Salt};
 
-use crate::Directory;
 use crate::instructed::open_parcels;
+use crate::{Directory, SideTags};
 
 pub(crate) const PURPOSE: Purpose = "harbourline view";
 
@@ -57,6 +57,8 @@ pub struct View {
     pub header: Salted<Header>,
     pub contents: Contents,
     pub blinding: Blinding,
+    /// If the instructions name the trade's sides.
+    pub sides: Option<SideTags>,
     /// For the submitter's host alone, which answers retries.
     pub terms: Option<TermsHash>,
 }
@@ -85,13 +87,14 @@ pub struct Opened {
     pub header: Header,
     /// Each with its index in the tree, ascending. Every one concerns the reader.
     pub legs: Vec<(u8, Leg)>,
+    pub sides: Option<SideTags>,
     pub terms: Option<TermsHash>,
     /// The header's expiry, or that of a sender's instruction if it is earlier.
     pub expires_at: Offset,
     pub tree_proof: TreeProof,
 }
 
-/// What it takes, beside a reader's legs and the trade's name, to rebuild the top of the tree.
+/// What it takes, beside a reader's legs and the trade's name, to rebuild the root.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TreeProof {
     /// As the header has it.
@@ -100,6 +103,8 @@ pub struct TreeProof {
     /// In the order of the legs.
     pub leg_salts: Vec<Salt>,
     pub blinding: Blinding,
+    /// The top of the side leaves, if there are any.
+    pub sides: Option<Hash>,
 }
 
 /// Decrypts what was sealed for a participant, and rebuilds the root from it.
@@ -110,7 +115,9 @@ pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Op
     let view: View = decode_bounded(&reader.open(|keys| keys.open(PURPOSE, sealed))?)?;
     let header = &view.header.value;
     let (legs, expires_at) = match (header.authority, view.contents) {
-        (Authority::Mandates, Contents::Legs(legs)) => (legs, header.expires_at),
+        (Authority::Mandates, Contents::Legs(legs)) if view.sides.is_none() => {
+            (legs, header.expires_at)
+        }
         (Authority::Instructions, Contents::Parcels(parcels)) => {
             open_parcels(&parcels, header, reader, directory)?
         }
@@ -128,17 +135,22 @@ pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Op
         require(confirmers.contains(&reader.me()))?;
         shown.push((usize::from(*index), leg.blind(confirmers).hash()));
     }
+    let tags = view.sides.as_ref().map(|sides| &sides.tags[..]);
+    require(tags.is_none_or(|tags| (1..=MAX_SIDE_LEAVES).contains(&tags.len())))?;
+    let sides = tags.map(tree::top);
     Ok(Opened {
-        root: Root::new(view.blinding.top(&shown).ok_or(Malformed)?, &view.secret),
+        root: Root::new(view.blinding.top(&shown).ok_or(Malformed)?, sides, &view.secret),
         secret: view.secret,
         tree_proof: TreeProof {
             expires_at: header.expires_at,
             header_salt: view.header.salt,
             leg_salts: legs.iter().map(|(_, leg)| leg.salt).collect(),
             blinding: view.blinding,
+            sides,
         },
         header: view.header.value,
         legs: legs.into_iter().map(|(index, leg)| (index, leg.value)).collect(),
+        sides: view.sides,
         terms: view.terms,
         expires_at,
     })

@@ -2,6 +2,7 @@
 //! and read, and keep a record of it all for the checker.
 
 mod back_offices;
+mod intentions;
 mod mandates;
 mod market;
 mod orders;
@@ -56,6 +57,9 @@ pub enum Event {
         instrument: InstrumentId,
         count: usize,
     },
+    /// Thinks of a trade with this number for the hostile member to coordinate.
+    TrustTheHostile(usize),
+    InstructOnce(PartyId, Box<ledger::Instruction>, ledger::Term),
     AttemptMandate(usize),
     Look,
 }
@@ -81,7 +85,7 @@ struct Deal {
     offsets: (ledger::Offset, ledger::Offset),
     /// Which of the terms were told that the id was taken.
     beaten: Option<usize>,
-    /// Whether some side never instructed it.
+    /// Whether some side never instructed it, or meant the whole trade to be another.
     is_forbidden: bool,
 }
 
@@ -129,6 +133,10 @@ impl Clients {
         for _ in 0..scenario.plan_count {
             let time = some_time(env).saturating_sub(env.dice.up_to(2 * round_trip));
             Event::Plan.at(env, time.min(scenario.calm_at));
+        }
+        for number in 0..if scenario.binds_sides && scenario.has_hostile_member() { 8 } else { 0 } {
+            let time = WARM_UP + env.dice.up_to(scenario.calm_at - WARM_UP);
+            Event::TrustTheHostile(number).at(env, time);
         }
         let mut left = scenario.trade_count;
         while left > 0 {
@@ -192,6 +200,12 @@ impl Clients {
                     let trade = self.market.under_mandate(env, grantor, grantee, instrument);
                     self.place(env, trade, false);
                 }
+            }
+            Event::TrustTheHostile(number) => {
+                intentions::trust_the_hostile_coordinator(env, number)
+            }
+            Event::InstructOnce(side, instruction, term) => {
+                intentions::instruct_once(env, nodes, side, *instruction, term)?;
             }
             Event::AttemptMandate(change) => self.mandates.attempt(env, nodes, change)?,
             Event::Look => {

@@ -4,6 +4,7 @@
 //! It approves every request that it can, its own above all, so that an attack fails only if an
 //! honest node stops it.
 
+mod coordinator;
 mod forgeries;
 mod requests;
 
@@ -18,6 +19,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use seal::{Draft, Registry};
 use stream::{Class, Delivery, MemberId, Submission, Timestamp};
+
+pub use self::coordinator::Cover;
 
 /// How many of the requests that it has met it keeps.
 const MEMORY: usize = 8;
@@ -168,7 +171,9 @@ impl Hostile {
     fn open(&self, request: &Delivery) -> Option<(Ballot, TradeSecret)> {
         let sealed = Vouched::split(&request.part).ok()?.sealed;
         let view = seal::open(sealed, &self.keyring, &self.registry.directory).ok()?;
-        let leaves = view.legs.iter().map(|(index, _)| usize::from(*index)).chain([0]).collect();
+        let legs = view.legs.iter().map(|(index, _)| usize::from(*index));
+        let hosts_sides = view.sides.is_some_and(|sides| sides.seed.is_some());
+        let leaves = LeafSet::from_iter(legs.chain([0])).with_own_sides(hosts_sides);
         Some((Ballot::Approve { root: view.root, leaves }, view.secret))
     }
 

@@ -36,8 +36,8 @@ mod witness;
 
 pub use faults::Fault;
 pub use scenario::{
-    FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED,
-    FIRST_SETTLE_BY_SEED,
+    FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED,
+    FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED,
 };
 pub use sweep::{Failure, Sweep, running_seed, sweep};
 pub use tally::{Group, Tally};

@@ -26,6 +26,8 @@ pub const FIRST_SETTLE_BY_SEED: u64 = 3_000_000_000;
 pub const FIRST_RELAYING_SEED: u64 = 4_000_000_000;
 /// From this seed on, back offices also hand an id in by the other ways, and again long afterwards.
 pub const FIRST_MIXING_SEED: u64 = 5_000_000_000;
+/// From this seed on, sides and coordinators slip in naming the sides, and the hostile member coordinates.
+pub const FIRST_BINDING_SEED: u64 = 12_000_000_000;
 
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
@@ -57,6 +59,7 @@ pub struct Scenario {
     pub restricts_mandates: bool,
     /// The one right that the hostile member attacks with, and that nobody gives it.
     pub withheld_right: Right,
+    pub binds_sides: bool,
 
     /// The least that a packet, a sync and a turn of the processor take.
     pub network_delay: Duration,
@@ -141,6 +144,7 @@ impl Scenario {
             mixes_ways_in: seed >= FIRST_MIXING_SEED,
             restricts_mandates: seed % 3 == 1,
             withheld_right: [Right::Send, Right::Issue, Right::Redeem][(seed / 3 % 3) as usize],
+            binds_sides: seed >= FIRST_BINDING_SEED,
             network_delay: dice.span(micros(40), millis(6)),
             disk_delay: dice.span(micros(100), millis(12)),
             work_delay: dice.span(micros(10), millis(2)),

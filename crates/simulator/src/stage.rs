@@ -1,7 +1,7 @@
 //! The production cores over an ideal log that a test steps by hand.
 //!
 //! Nothing is lost, and nothing happens by itself: each submission takes the next microsecond, and
-//! time passes only when the test says so. Each node hosts one party, of the node's own name.
+//! time passes only when the test says so. Each node hosts a party of the node's own name.
 //!
 //! | node | issues |
 //! | --- | --- |
@@ -211,6 +211,12 @@ impl Stage {
             .get_or_insert_with(|| Hostile::new(mallory, keys(mallory), registry.clone(), 0))
     }
 
+    /// Gives the hostile member the registry as it is now. It forgets what it has seen.
+    pub fn brief_the_hostile(&mut self) {
+        self.hostile = None;
+        self.hostile();
+    }
+
     pub fn pause(&mut self, name: &str) {
         self.paused.push(member(name));
     }
@@ -283,7 +289,7 @@ impl Stage {
         party: &Party,
         question: impl FnOnce(&Desk) -> Result<T, DeskError>,
     ) -> Result<T, Problem> {
-        self.nodes[&member(party.as_str())].ask(question)
+        self.nodes[&self.registry.directory.host(party)?].ask(question)
     }
 
     fn sequence(&mut self, sender: MemberId, submission: Submission) -> Option<Timestamp> {

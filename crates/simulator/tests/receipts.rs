@@ -98,13 +98,13 @@ fn mallorys(stage: &mut Stage, confirmers: &[&str], decision: Decision) -> Recei
         header.blind([member("mallory")].into()),
         leg.blind(confirmers.iter().map(|name| member(name)).collect()),
     ];
-    let tree = BlindTree { secret: TradeSecret::random(&mut stage.rng), leaves };
+    let tree = BlindTree { secret: TradeSecret::random(&mut stage.rng), leaves, sides: Vec::new() };
     let (root, requested_at, secret) = (tree.root(), stage.now(), tree.secret);
     let verdict = Verdict { requested_at, root, decision };
     let blinding = Blinding::new(&tree.hashes(), |_| true);
     let finality = Finality {
         party: party("mallory"),
-        trade: Excerpt { header, legs: vec![(1, leg)], blinding, secret },
+        trade: Excerpt { header, legs: vec![(1, leg)], blinding, sides: None, secret },
         root,
         requested_at,
         committed_at: Offset(requested_at.0 + 1),

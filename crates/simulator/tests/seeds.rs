@@ -3,8 +3,8 @@
 use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
-    FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED,
-    FIRST_SETTLE_BY_SEED, Fault, Group, Sweep, sweep,
+    FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED,
+    FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, Fault, Group, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -96,6 +96,24 @@ fn an_id_has_one_outcome_by_whatever_ways_it_is_handed_in() {
     let tally = passing((FIRST_MIXING_SEED..).take(200), 4).tally;
     for name in ["ID_CONFLICT", "CANCELLED", "settled under the id itself", "seen to be over"] {
         assert!(tally.get(Group::Instructions, name) > 0, "no run exercised: {name}");
+    }
+}
+
+#[test]
+fn a_trade_commits_only_as_the_whole_that_every_side_meant() {
+    let tally = passing((FIRST_BINDING_SEED..).take(120), 4).tally;
+    for (group, name) in [
+        (Group::Instructions, "a coordinator names only one group"),
+        (Group::Instructions, "groups that share no leg name no sides"),
+        (Group::Instructions, "a side names one side too many"),
+        (Group::Instructions, "a side gives another secret"),
+        (Group::Instructions, "only some sides name the sides"),
+        (Group::Instructions, "settled"),
+        (Group::Calls, "coordinations that make no whole trade"),
+        (Group::Attacks, "named sides left out"),
+        (Group::Attacks, "a side added that nobody named"),
+    ] {
+        assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
 }
 

@@ -140,6 +140,7 @@ impl From<Allegement> for v1::Allegement {
             legs: convert_all(allegement.legs),
             expires_at,
             settle_by,
+            names_sides: allegement.names_sides,
             withdrawn: allegement.is_withdrawn,
         }
     }
@@ -156,6 +157,7 @@ impl TryFrom<v1::Allegement> for Allegement {
             legs: try_convert_all(allegement.legs)?,
             term: term(allegement.expires_at, allegement.settle_by)
                 .ok_or_else(|| garbled("expiry"))?,
+            names_sides: allegement.names_sides,
             is_withdrawn: allegement.withdrawn,
         })
     }

@@ -45,6 +45,7 @@ impl From<Receipt> for v1::Receipt {
             mediator_signature: bytes(&mediator_signature),
             host_signature: bytes(&host_signature),
             version: Version::CURRENT.0,
+            sides_hash: trade.sides.as_ref().map(bytes).unwrap_or_default(),
         }
     }
 }
@@ -82,6 +83,7 @@ fn read(message: &v1::Receipt) -> Option<Receipt> {
             header: Salted { salt: value(&message.header_salt)?, value: header },
             legs: legs.collect::<Option<_>>()?,
             blinding: Blinding::from_hashes(leaf_count, hidden),
+            sides: value(&message.sides_hash),
             secret: value(&message.secret)?,
         },
         root: value(&message.root)?,

@@ -2,7 +2,7 @@
 
 use ledger::{
     Amount, Code, Confirmer, Coordination, InFlight, Instruction, Leg, LegKind, Offset, Outcome,
-    Problem, Trade, TradeKey, TradeState, TradeStatus, Update,
+    Problem, Sides, Trade, TradeKey, TradeState, TradeStatus, Update,
 };
 use stream::MemberId;
 
@@ -71,10 +71,16 @@ impl TryFrom<v1::InstructRequest> for Instruction {
     type Error = Problem;
 
     fn try_from(request: v1::InstructRequest) -> Result<Self, Problem> {
+        let sides = Sides {
+            parties: request.sides.iter().map(|side| side.parse()).collect::<Result<_, _>>()?,
+            secret: request.sides_secret.parse()?,
+        };
+        let is_named = !(request.sides.is_empty() && request.sides_secret.is_empty());
         let instruction = Self {
             party: request.party.parse()?,
             key: key(&request.coordinator, &request.trade_id)?,
             legs: try_convert_all(request.legs)?,
+            sides: is_named.then_some(sides),
         };
         instruction.check().map(|()| instruction)
     }

@@ -44,6 +44,8 @@ function blankDraft(party) {
     way: "instructions",
     coordinator: party,
     otherSides: "",
+    namesSides: false,
+    secret: "",
     seconds: 3600,
     legs,
   };
@@ -65,6 +67,8 @@ function matchingDraft(instruction) {
     way: "instructions",
     coordinator,
     otherSides,
+    namesSides: standing(instruction).some((it) => it.names_sides),
+    secret: "",
     legs,
     term: { settle_by, expires_at },
     isMatch: true,
@@ -98,7 +102,8 @@ async function send(api, party, draft, term) {
   }
   // The instruction goes last, because it alone binds the party: a refusal then leaves it unbound.
   if (coordinator === party) await call("coordinate", { coordinator, sides: sides(draft) });
-  if (legs.length) await call("instruct", { party, coordinator, legs });
+  const named = draft.namesSides ? { sides: sides(draft), sides_secret: draft.secret } : {};
+  if (legs.length) await call("instruct", { party, coordinator, legs, ...named });
   return link("instructions", coordinator, trade_id);
 }
 
@@ -257,7 +262,7 @@ function Form({ party, registry, draft, onChange, onDone }) {
                 `
               }
               ${
-                draft.coordinator === party &&
+                (draft.coordinator === party || draft.namesSides) &&
                 html`
                   <label>
                     Sides of other legs, if any
@@ -265,9 +270,41 @@ function Form({ party, registry, draft, onChange, onDone }) {
                   </label>
                 `
               }
+              ${
+                draft.namesSides &&
+                html`
+                  <label>
+                    Secret that the sides share, optional
+                    <input ...${field("secret")} autocomplete="off" />
+                  </label>
+                `
+              }
             `
           }
         </div>
+        ${
+          way === "instructions" &&
+          html`
+            <div class="fields">
+              <label class="choice boxed">
+                <input
+                  type="checkbox"
+                  name="namesSides"
+                  checked=${draft.namesSides}
+                  disabled=${isMatch}
+                  onChange=${(event) => onChange({ ...draft, namesSides: event.target.checked })}
+                />
+                <span>
+                  <strong>Name every side</strong>
+                  <span class="quiet">
+                    It settles only with exactly these sides, and each must name the same. Sides
+                    that share no leg need this.
+                  </span>
+                </span>
+              </label>
+            </div>
+          `
+        }
       <//>
       <button class="primary">Review</button>
     </form>
@@ -313,6 +350,11 @@ function Review({ api, party, draft, onBack }) {
             )}
           </ul>
           <p>${terms}</p>
+          ${
+            draft.way === "instructions" &&
+            draft.namesSides &&
+            html`<p>It settles only if its sides are exactly ${format.list(sides(draft))}.</p>`
+          }
         </div>
       <//>
       ${
@@ -336,7 +378,8 @@ function Review({ api, party, draft, onBack }) {
 
 function Editor({ api, party, registry, first }) {
   const [draft, setDraft] = useState(first);
-  const [isInReview, setInReview] = useState(first.isMatch);
+  // An allegement does not say which sides were named, so the user has to fill those in first.
+  const [isInReview, setInReview] = useState(first.isMatch && !first.namesSides);
   if (!isInReview) {
     return html`
       <${Form}

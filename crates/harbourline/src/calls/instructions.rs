@@ -35,6 +35,10 @@ pub fn status_text(status: &InstructionStatus) -> String {
     if !status.legs.is_empty() {
         lines.push(legs_text(&status.legs));
     }
+    if !status.sides.is_empty() {
+        let sides = Vec::from_iter(status.sides.iter().map(ToString::to_string));
+        lines.push(format!("Its sides are {}.", sides.join(", ")));
+    }
     lines.extend(status.allegements.iter().map(allegement_text));
     lines.extend(status.attempts.iter().map(|Attempt { trade_id, outcome, .. }| match outcome {
         None => format!("Trade {trade_id} is in flight."),
@@ -47,15 +51,16 @@ pub fn status_text(status: &InstructionStatus) -> String {
 }
 
 pub fn allegement_text(
-    Allegement { key, from, legs, term, is_withdrawn, .. }: &Allegement,
+    Allegement { key, from, legs, term, names_sides, is_withdrawn, .. }: &Allegement,
 ) -> String {
     let what = format!("{} of {}", key.id, key.submitter);
+    let terms = term_text(*term) + if *names_sides { ", naming its sides" } else { "" };
     if *is_withdrawn {
         format!("{from} has cancelled {what}.")
     } else if legs.is_empty() {
-        format!("{from} has instructed {what}, {}.", term_text(*term))
+        format!("{from} has instructed {what}, {terms}.")
     } else {
-        format!("{from} has instructed {what}, {}:\n{}", term_text(*term), legs_text(legs))
+        format!("{from} has instructed {what}, {terms}:\n{}", legs_text(legs))
     }
 }
 
@@ -106,6 +111,7 @@ pub fn allegement_json(allegement: &Allegement) -> Value {
         "coordinator": allegement.key.submitter,
         "trade_id": allegement.key.id,
         "from": allegement.from,
+        "names_sides": allegement.names_sides,
         "legs": Value::from_iter(allegement.legs.iter().map(leg_json)),
         "expires_at": expires_at,
         "settle_by": settle_by,

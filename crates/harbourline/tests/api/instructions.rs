@@ -12,7 +12,12 @@ use crate::helpers::*;
 const COORDINATOR: &str = "bank-c";
 
 fn side(of: &str, id: &str, price: u64) -> Instruction {
-    Instruction { party: party(of), key: key(COORDINATOR, id), legs: purchase(id, price).legs }
+    Instruction {
+        party: party(of),
+        key: key(COORDINATOR, id),
+        legs: purchase(id, price).legs,
+        sides: None,
+    }
 }
 
 fn coordination(id: &str) -> Coordination {

@@ -25,6 +25,7 @@ mod reads;
 mod receipts;
 mod reconciliation;
 mod replicas;
+mod sides;
 mod silence;
 mod tokens;
 mod trade_ids;

@@ -53,8 +53,12 @@ async fn other_trades_and_instructions_go_on_while_a_coordinator_holds_its_reque
     let legs = vec![leg("bank-b", "bank-a", "XS0001", 10)];
     for coordinator in ["registrar", "bank-a"] {
         for (of, client) in [("bank-a", &client), ("bank-b", &seller)] {
-            let side =
-                Instruction { party: party(of), key: key(coordinator, "t1"), legs: legs.clone() };
+            let side = Instruction {
+                party: party(of),
+                key: key(coordinator, "t1"),
+                legs: legs.clone(),
+                sides: None,
+            };
             let status = client.instruct(&side, expires_at, Wait::No).await;
             assert_eq!(status.unwrap().state, TradeState::Pending);
         }
@@ -79,7 +83,8 @@ async fn a_coordinator_does_not_wait_for_the_instruction_of_a_silent_node() {
     let (client, seller) = (test.client("bank-a").await, test.client("bank-b").await);
     let expires_at = client.now().await.unwrap().plus(PATIENCE);
     let (key, legs) = (key("bank-a", "t1"), vec![leg("bank-b", "bank-a", "XS0001", 10)]);
-    let side = |of| Instruction { party: party(of), key: key.clone(), legs: legs.clone() };
+    let side =
+        |of| Instruction { party: party(of), key: key.clone(), legs: legs.clone(), sides: None };
     let sides = [party("bank-a"), party("bank-b")].into();
     let order = Order::from(Coordination { key: key.clone(), sides });
 

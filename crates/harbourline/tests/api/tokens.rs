@@ -41,7 +41,7 @@ async fn acts(client: &Client, sealer: &Client) -> Vec<Option<Code>> {
     ];
     for order in [
         Order::Plain(whole),
-        Instruction { party: owner.clone(), key: key.clone(), legs }.into(),
+        Instruction { party: owner.clone(), key: key.clone(), legs, sides: None }.into(),
         Coordination { key, sides: [owner].into() }.into(),
     ] {
         results.push(client.send(&order, expires_at, Wait::No).await.err());

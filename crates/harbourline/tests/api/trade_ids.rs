@@ -67,7 +67,8 @@ async fn the_same_id_with_other_terms_is_a_conflict_even_in_a_hidden_leg() {
     let expires_at = client.expiry().await.unwrap();
     let instruct = async |amount| {
         let legs = vec![leg("bank-a", "bank-c", "EUR", amount)];
-        let side = Instruction { party: party("bank-a"), key: key("bank-c", "t2"), legs };
+        let side =
+            Instruction { party: party("bank-a"), key: key("bank-c", "t2"), legs, sides: None };
         client.instruct(&side, expires_at, Wait::No).await
     };
     assert_eq!(instruct(1).await.unwrap().state, TradeState::Pending);

@@ -75,7 +75,7 @@ async fn a_trade_that_is_not_waited_for_settles_all_the_same() {
 
 fn side(of: &str, id: &str, legs: &[&Leg]) -> Instruction {
     let legs = legs.iter().copied().cloned().collect();
-    Instruction { party: party(of), key: key("pension-fund", id), legs }
+    Instruction { party: party(of), key: key("pension-fund", id), legs, sides: None }
 }
 
 fn sides(id: &str, parties: &[&str]) -> Coordination {

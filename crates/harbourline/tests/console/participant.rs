@@ -167,6 +167,28 @@ async fn a_trade_is_instructed_at_one_console_and_matched_at_another() {
 }
 
 #[tokio::test]
+async fn a_counterparty_that_matches_an_instruction_names_the_sides_too() {
+    let test = TestCluster::start().await;
+    fund(test.cluster(), "bank-a", "EUR", 5).await;
+    let payer = signed_in(&test, "bank-a").await;
+    payer.press("New trade").await;
+    payer.press("Remove leg 2").await;
+    fill_leg(&payer, 1, ["5", "EUR", "bank-b", ""]).await;
+    payer.press("Name every side").await;
+    let payee = signed_in(&test, "bank-b").await;
+    for (side, is_matching) in [(&payer, false), (&payee, true)] {
+        if is_matching {
+            side.press("Review and match").await;
+        }
+        side.fill("[name=secret]", "shared").await;
+        side.press("Review").await;
+        side.sees("main", &["only if its sides are exactly bank-a and bank-b"]).await;
+        side.press("Confirm and send").await;
+    }
+    payer.sees("main", &["Settled"]).await;
+}
+
+#[tokio::test]
 async fn an_abort_says_why_and_an_instruction_can_be_cancelled() {
     let test = TestCluster::start().await;
     let browser = signed_in(&test, "bank-a").await;

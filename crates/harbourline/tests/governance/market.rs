@@ -137,8 +137,12 @@ async fn keep_trading(
             1 => buyer.settle(Order::Plain(trade)).await,
             _ => {
                 let (key, sides) = (trade.key, [party("bank-a"), party("bank-b")]);
-                let side =
-                    |party| Instruction { party, key: key.clone(), legs: trade.legs.clone() };
+                let side = |party| Instruction {
+                    party,
+                    key: key.clone(),
+                    legs: trade.legs.clone(),
+                    sides: None,
+                };
                 let [buys, sells] = sides.clone().map(side);
                 let coordination = Coordination { key, sides: sides.into() };
                 let all = tokio::try_join!(

@@ -62,8 +62,10 @@ async fn trades_commit_while_the_mediator_is_sent_trees_of_a_million_confirmers(
     let (keyring, rng) = (keyring(&market).await, &mut rand::rng());
     let confirmers = (0..20_000).map(MemberId).collect();
     let leaves = vec![BlindLeaf { content: Default::default(), confirmers }; MAX_LEAVES];
-    let (tree, mediator) =
-        (BlindTree { secret: TradeSecret::random(rng), leaves }, MemberId::MEDIATOR);
+    let (tree, mediator) = (
+        BlindTree { secret: TradeSecret::random(rng), leaves, sides: Vec::new() },
+        MemberId::MEDIATOR,
+    );
     let sealed = tree.seal(keyring.roster().keys(mediator).unwrap(), keyring.channels(), rng);
     let part = tree.root().vouch(&sealed.unwrap(), mediator, &keyring).unwrap();
     let (common, parts) = (encode(&Message::Request).into(), vec![(mediator, part)]);

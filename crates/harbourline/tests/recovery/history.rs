@@ -101,7 +101,7 @@ async fn a_pruned_instruction_is_still_told_from_other_legs_under_its_id() {
     let (payer, payee) = (test.client("bank-a").await, test.client("bank-c").await);
     let side = |name: &str, id: &str, amount| {
         let order = trade("bank-a", id, vec![leg("bank-a", "bank-c", "EUR", amount)]);
-        Instruction { party: party(name), key: order.key, legs: order.legs }
+        Instruction { party: party(name), key: order.key, legs: order.legs, sides: None }
     };
     let mut outcomes = Vec::new();
     for (id, amount) in [("paid", 100), ("unpaid", 1 << 60)] {
@@ -144,7 +144,7 @@ async fn an_instruction_that_can_no_longer_be_compared_is_not_advised_to_take_a_
     let paid = trade("bank-a", "paid", vec![leg("bank-a", "bank-c", "EUR", 100)]);
     let client = test.client("bank-c").await;
     pruned(&client, "bank-c", commit(test.cluster(), paid.clone()).await.offset).await;
-    let side = Instruction { party: party("bank-c"), key: paid.key, legs: paid.legs };
+    let side = Instruction { party: party("bank-c"), key: paid.key, legs: paid.legs, sides: None };
     let problem = client.settle(side).await.unwrap_err();
     assert_eq!(problem.code, Code::IdConflict);
     assert!(problem.message.contains("Ask for its outcome"), "{problem}");

@@ -49,7 +49,7 @@ async fn instructions_settle_once_each_across_wipes_and_twins_when_funds_and_nod
         let order = trade("registrar", &format!("t{number}"), legs);
         for (side, client) in sides.into_iter().zip(&clients) {
             let (key, legs) = (order.key.clone(), order.legs.clone());
-            let side = Instruction { party: party(side), key, legs };
+            let side = Instruction { party: party(side), key, legs, sides: None };
             client.instruct(&side, term, Wait::No).await.unwrap();
         }
         let coordination = Coordination { key: order.key, sides: sides.map(party).into() };

@@ -134,7 +134,8 @@ async fn a_call_whose_send_went_out_before_the_disk_filled_is_not_told_that_it_d
     let client = test.client("bank-c").await;
     // Nobody coordinates it, so the call waits for as long as its node serves.
     let order = trade("bank-a", "waiting", vec![leg("bank-a", "bank-c", "EUR", 1)]);
-    let side = Instruction { party: party("bank-c"), key: order.key, legs: order.legs };
+    let side =
+        Instruction { party: party("bank-c"), key: order.key, legs: order.legs, sides: None };
     let expires_at = client.offset().await.unwrap().plus(PATIENCE);
     let fill_the_disk = async {
         let store = test.cluster().data_dir("bank-c");

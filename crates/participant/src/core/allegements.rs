@@ -98,7 +98,7 @@ impl Step<'_> {
         case @ (to, key): &Case,
         from: &Party,
         term: Term,
-        SharedLegs { legs, asks }: &SharedLegs,
+        SharedLegs { legs, names_sides, asks }: &SharedLegs,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
         let is_between = |leg: &Leg| {
@@ -120,8 +120,8 @@ impl Step<'_> {
         }
         let (at, mut legs) = (delivery.timestamp, legs.clone());
         legs.sort();
-        let (asks, is_withdrawn, is_shown) = (*asks, false, true);
-        let alleged = Alleged { at, legs, term, asks, is_withdrawn, is_shown, charge };
+        let (names_sides, asks, is_withdrawn, is_shown) = (*names_sides, *asks, false, true);
+        let alleged = Alleged { at, legs, term, names_sides, asks, is_withdrawn, is_shown, charge };
         self.keep(&(case.clone(), from.clone()), &alleged);
         Ok(())
     }
@@ -147,7 +147,8 @@ impl Step<'_> {
         }
         earlier.iter().for_each(|earlier| self.discard(&key, earlier));
         let (at, legs, is_shown) = (delivery.timestamp, Vec::new(), earlier.is_some());
-        let alleged = Alleged { at, legs, term, asks: false, is_withdrawn: true, is_shown, charge };
+        let (names_sides, asks, is_withdrawn) = (false, false, true);
+        let alleged = Alleged { at, legs, term, names_sides, asks, is_withdrawn, is_shown, charge };
         self.keep(&key, &alleged);
         Ok(())
     }

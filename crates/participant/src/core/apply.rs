@@ -112,7 +112,7 @@ impl Step<'_> {
                 if !own_legs.is_empty() {
                     let key = (party, trade.key.clone());
                     INSTRUCTIONS.delete(&mut self.db, &key);
-                    SIDES.put(&mut self.db, &key, &Side::of(own_legs));
+                    SIDES.put(&mut self.db, &key, &Side::of(own_legs, trade.sides));
                 }
             }
         }

@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use commit::Reason;
-use ledger::{Offset, Term};
-use seal::Authority;
+use ledger::{Offset, Sides, Term};
+use seal::{Authority, SideTags, SidesDigest};
 use store::Read;
 
 use super::Step;
@@ -24,12 +24,13 @@ impl Step<'_> {
     pub(super) fn check_authority(
         &mut self,
         trade: &LocalTrade,
+        tags: Option<&SideTags>,
         at: Offset,
     ) -> Result<Vec<Draw>, Objection> {
         match trade.authority {
             Authority::Mandates => self.check_mandates(trade, at),
             Authority::Instructions => {
-                check_instructions(trade, at, self.context, &self.db, self.allegements)?;
+                check_instructions(trade, tags, at, self.context, &self.db, self.allegements)?;
                 Ok(Vec::new())
             }
         }
@@ -40,6 +41,7 @@ impl Step<'_> {
 /// coordinator keeps the parcels of a side that has since cancelled.
 fn check_instructions(
     trade: &LocalTrade,
+    tags: Option<&SideTags>,
     at: Offset,
     context: &Context,
     db: &dyn Read,
@@ -49,16 +51,39 @@ fn check_instructions(
     if allegements.has_any_withdrawn(&trade.key, sides().chain([&trade.key.submitter])) {
         return Err(Reason::InstructionMismatch.into());
     }
+    let mut named = None;
     for party in sides().filter(|party| context.hosts(party)).collect::<BTreeSet<_>>() {
         let own_legs = trade.legs().filter(|leg| leg.has_side(party));
-        let allows = |it: Instructed| {
+        let allows = |it: &Instructed| {
             matches!(it.term, Term::Once(expires_at) if at <= expires_at)
                 && it.cancelled_at.is_none()
                 && it.instruction.matches(own_legs)
+                && SidesDigest::of(&it.instruction) == trade.sides
         };
-        if !INSTRUCTIONS.get(db, &(party.clone(), trade.key.clone()))?.is_some_and(allows) {
-            return Err(Reason::InstructionMismatch.into());
-        }
+        let filed = INSTRUCTIONS.get(db, &(party.clone(), trade.key.clone()))?.filter(allows);
+        named = filed.ok_or(Reason::InstructionMismatch)?.instruction.sides;
+    }
+    if tags.is_some_and(|tags| !has_the_named_sides(trade, tags, named.as_ref(), context)) {
+        return Err(Reason::InstructionMismatch.into());
     }
     Ok(())
+}
+
+/// This node's checks of the side tags. `named` is what the instructions of its own sides all name.
+fn has_the_named_sides(
+    trade: &LocalTrade,
+    tags: &SideTags,
+    named: Option<&Sides>,
+    context: &Context,
+) -> bool {
+    let sides = BTreeSet::from_iter(trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]));
+    sides.iter().all(|side| tags.include(side, &context.directory))
+        && match named {
+            Some(named) => {
+                let mut hosted = named.parties.iter().filter(|party| context.hosts(party));
+                tags.are_of(named, &context.directory) && hosted.all(|party| sides.contains(party))
+            }
+            // With no such instruction, the node must not approve as a host of sides.
+            None => trade.sides.is_none(),
+        }
 }

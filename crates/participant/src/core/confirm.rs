@@ -4,7 +4,7 @@
 //! trace, and nothing is reserved or said about funds until the parties are known to have agreed.
 
 use commit::{Reason, Vouched};
-use seal::Opened;
+use seal::{Opened, SideTags};
 use store::StoreError;
 use stream::Delivery;
 
@@ -62,13 +62,20 @@ impl Step<'_> {
         flight.tree = Some((view.root, view.secret));
         let is_claimed = self.check_is_new_trade(&view, &part, request)?;
 
-        let Opened { header, terms, legs, tree_proof, .. } = view;
-        let trade =
-            LocalTrade { key: header.key, authority: header.authority, terms, legs, tree_proof };
+        let Opened { header, terms, legs, sides: tags, tree_proof, .. } = view;
+        let sides = tags.as_ref().and_then(SideTags::digest);
+        let trade = LocalTrade {
+            key: header.key,
+            authority: header.authority,
+            terms,
+            legs,
+            sides,
+            tree_proof,
+        };
         let trade = flight.trade.insert(trade);
         self.take_id(trade, request)?;
 
-        let draws = self.check_authority(trade, request.timestamp)?;
+        let draws = self.check_authority(trade, tags.as_ref(), request.timestamp)?;
         if is_claimed {
             self.check_claims(trade)?;
         }

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use commit::{Ballot, Reason, Root, TradeSecret};
+use commit::{Ballot, LeafSet, Reason, Root, TradeSecret};
 use ledger::{Leg, Offset, TradeKey};
-use seal::{Authority, TermsHash, TreeProof};
+use seal::{Authority, SidesDigest, TermsHash, TreeProof};
 use serde::{Deserialize, Serialize};
 
 use super::mandates::Draw;
@@ -42,6 +42,8 @@ pub struct LocalTrade {
     pub terms: Option<TermsHash>,
     /// Each with its place in the trade.
     pub legs: Vec<(u8, Leg)>,
+    /// If this node hosts a side, and the instructions name the sides.
+    pub sides: Option<SidesDigest>,
     pub tree_proof: TreeProof,
 }
 
@@ -57,8 +59,11 @@ impl Flight {
             Stance::Waiting => None,
             Stance::Rejected(reason) => Some(Ballot::Reject(reason)),
             Stance::Approved => {
-                let legs = self.trade.as_ref()?.legs.iter().map(|(index, _)| usize::from(*index));
-                Some(Ballot::Approve { root: self.tree?.0, leaves: legs.chain([0]).collect() })
+                let trade = self.trade.as_ref()?;
+                let legs = trade.legs.iter().map(|(index, _)| usize::from(*index));
+                let leaves =
+                    LeafSet::from_iter(legs.chain([0])).with_own_sides(trade.sides.is_some());
+                Some(Ballot::Approve { root: self.tree?.0, leaves })
             }
         }
     }

@@ -59,7 +59,7 @@ impl Step<'_> {
             it.term.retries()
                 && it.cancelled_at.is_none()
                 && term.end() <= it.term.end()
-                && it.instruction.matches(release.legs.iter())
+                && it.instruction.has_terms_of(release)
         };
         Ok(self.live_instruction(&(party.clone(), key.clone()), now)?.is_some_and(allows)
             && (Attempts::read(&self.db, party, &key)?.next)

@@ -87,7 +87,11 @@ impl Dossier {
         let counterparties = instruction.counterparties();
         let mut found = Vec::from_iter(counterparties.iter().filter_map(|other| {
             let ours = instruction.legs_with(other);
-            self.disagreement(other, |it| it.term.retries() == term.retries() && it.legs == ours)
+            self.disagreement(other, |it| {
+                it.term.retries() == term.retries()
+                    && it.names_sides == instruction.sides.is_some()
+                    && it.legs == ours
+            })
         }));
         let coordinator = &self.key.submitter;
         if !counterparties.contains(coordinator) && self.has_cancelled(coordinator) {
@@ -221,8 +225,8 @@ impl Desk<'_> {
                 None => unready.push(Obstacle::Side(side.clone())),
             }
         }
-        if unready.is_empty() && seal::check_counts(&ready).is_err() {
-            // The coordinator has left a side out, or has named one too many.
+        if unready.is_empty() && seal::check_contributions(&ready).is_err() {
+            // The coordinator has left a side out or named one too many, or the sides are not tied together.
             unready.push(Obstacle::InstructedOtherwise(attempt.key.submitter.clone()));
         }
         Ok(unready)

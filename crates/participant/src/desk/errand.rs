@@ -145,6 +145,9 @@ impl Desk<'_> {
         for leg in &instruction.legs {
             self.context.directory.confirmers(leg)?;
         }
+        for side in instruction.sides.iter().flat_map(|sides| &sides.parties) {
+            self.context.directory.host(side)?;
+        }
         let term = term.into();
         let task = if term.retries() { Task::InstructToSettleBy } else { Task::Instruct };
         Ok(Errand::new(&instruction.key.clone(), term.end(), task(instruction)))

@@ -89,7 +89,7 @@ impl Desk<'_> {
 
     /// Each counterparty is shown the legs between it and this party. A coordinator is shown none.
     fn allege(&self, side: &Instructed, dossier: &Dossier) -> Answer<Submission> {
-        let Instruction { party, key, .. } = &side.instruction;
+        let Instruction { party, key, sides, .. } = &side.instruction;
         let mut others = side.instruction.counterparties();
         others.extend(Some(&key.submitter).filter(|coordinator| *coordinator != party));
         let mut by_host = BTreeMap::<MemberId, BTreeMap<Party, SharedLegs>>::new();
@@ -98,7 +98,7 @@ impl Desk<'_> {
             let legs = side.instruction.legs_with(other);
             let asks = !legs.is_empty() && !dossier.heard.contains_key(other);
             let share = by_host.entry(self.context.directory.host(other)?).or_default();
-            share.insert(other.clone(), SharedLegs { legs, asks });
+            share.insert(other.clone(), SharedLegs { legs, names_sides: sides.is_some(), asks });
         }
         let notices = by_host.into_iter().map(|(host, to)| {
             (

@@ -154,6 +154,7 @@ impl Desk<'_> {
             (None, None) => (InstructionState::Alleged, Vec::new()),
         };
         let term = dossier.term();
+        let named = dossier.side.as_ref().and_then(|it| it.instruction.sides.clone());
         let legs = match dossier.side {
             Some(side) => side.instruction.legs,
             None => match self.state_of_last(&dossier)? {
@@ -163,7 +164,7 @@ impl Desk<'_> {
                 _ => Vec::new(),
             },
         };
-        let sides = dossier.coordination.map(|it| it.sides).unwrap_or_default();
+        let sides = dossier.coordination.map(|it| it.sides).or(named.map(|it| it.parties));
         let (offset, attempts) = (self.offset, dossier.attempts.made);
         Ok(Some(InstructionStatus {
             offset,
@@ -171,7 +172,7 @@ impl Desk<'_> {
             key,
             state,
             legs,
-            sides,
+            sides: sides.unwrap_or_default(),
             term,
             waiting_for,
             allegements,
@@ -233,8 +234,8 @@ impl Desk<'_> {
 }
 
 fn allegement(key: TradeKey, from: Party, alleged: Alleged) -> Allegement {
-    let Alleged { at: offset, legs, term, is_withdrawn, .. } = alleged;
-    Allegement { offset, key, from, legs, term, is_withdrawn }
+    let Alleged { at: offset, legs, term, names_sides, is_withdrawn, .. } = alleged;
+    Allegement { offset, key, from, legs, term, names_sides, is_withdrawn }
 }
 
 fn rough_bytes(legs: &[Leg]) -> usize {

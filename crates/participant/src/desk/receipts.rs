@@ -44,6 +44,7 @@ impl Desk<'_> {
             header: Salted { salt: tree_proof.header_salt, value: header },
             legs: legs.map(|((place, value), salt)| (place, Salted { salt, value })).collect(),
             blinding: tree_proof.blinding,
+            sides: tree_proof.sides,
             secret,
         };
 

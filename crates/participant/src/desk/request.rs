@@ -27,6 +27,7 @@ impl Desk<'_> {
             expires_at = expires_at.min(side.expires_at);
             sides.push(side);
         }
+        seal::check_contributions(&sides)?;
         let draft = seal::assemble(coordination, &sides, expires_at, &self.context.directory, rng)?;
         let (request, _) = self.vouch(self.encrypt(&draft, rng)?)?;
         Ok(Some(request))

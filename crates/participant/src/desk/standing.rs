@@ -5,7 +5,7 @@ use ledger::{
     Code, Coordination, Instruction, InstructionState, Offset, Outcome, Party, Problem, TradeKey,
     TradeState, Update,
 };
-use seal::TermsHash;
+use seal::{SidesDigest, TermsHash};
 
 use super::dossier::Dossier;
 use super::{Answer, Desk};
@@ -57,7 +57,7 @@ impl Desk<'_> {
                 || filed.cancelled_at.is_some()
         });
         let differs =
-            |it: &Instructed| it.term.retries() || !instruction.matches(it.instruction.legs.iter());
+            |it: &Instructed| it.term.retries() || !instruction.has_terms_of(&it.instruction);
         if filed.as_ref().is_some_and(differs) {
             return Err(conflict(key).into());
         }
@@ -84,9 +84,9 @@ impl Desk<'_> {
 
     /// Whether nothing that the node still knows of a trade says that the party's side was another.
     pub(super) fn could_be(&self, instruction: &Instruction, update: &Update) -> Answer<bool> {
-        let Instruction { party, key, legs } = instruction;
+        let Instruction { party, key, legs, .. } = instruction;
         Ok(match (SIDES.get(self.db, &(party.clone(), key.clone()))?, update.outcome) {
-            (Some(side), _) => side == Side::of(legs),
+            (Some(side), _) => side == Side::of(legs, SidesDigest::of(instruction)),
             (None, Outcome::Aborted(_)) => true,
             // It committed under mandates. Once its legs are pruned, no instruction matches them.
             (None, Outcome::Committed) => {
@@ -98,7 +98,7 @@ impl Desk<'_> {
     pub(super) fn standing_of_side_to_settle_by(&self, side: &Instruction) -> Answer<Standing> {
         let dossier = self.dossier(&(side.party.clone(), side.key.clone()))?;
         let is_same = match (&dossier.side, self.state_of_last(&dossier)?) {
-            (Some(it), _) => it.term.retries() && side.matches(it.instruction.legs.iter()),
+            (Some(it), _) => it.term.retries() && side.has_terms_of(&it.instruction),
             (None, Some(TradeState::Decided(update))) => {
                 let key = TradeKey { id: update.trade_id.clone(), ..side.key.clone() };
                 key.id.is_attempt()

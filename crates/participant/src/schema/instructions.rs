@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use commit::codec::encode;
 use ledger::{Instruction, Leg, Offset, Party, Term, TradeKey};
+use seal::SidesDigest;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
@@ -54,6 +55,7 @@ pub struct Alleged {
     /// In order.
     pub legs: Vec<Leg>,
     pub term: Term,
+    pub names_sides: bool,
     /// Its sender had not heard from the party to which it is addressed.
     pub asks: bool,
     pub is_withdrawn: bool,
@@ -63,14 +65,15 @@ pub struct Alleged {
     pub charge: (MemberId, u32),
 }
 
-/// A hash of a party's legs, in whatever order. It is enough to tell a retry from a conflict.
+/// A hash of a party's legs, in whatever order, and of the sides that it named. It is enough to tell a retry from a conflict.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub struct Side([u8; 16]);
 
 impl Side {
-    pub fn of<'a>(legs: impl IntoIterator<Item = &'a Leg>) -> Self {
+    pub fn of<'a>(legs: impl IntoIterator<Item = &'a Leg>, sides: Option<SidesDigest>) -> Self {
         let mut legs = Vec::from_iter(legs);
         legs.sort();
-        Self(*blake3::hash(&encode(&legs)).as_bytes().first_chunk().expect("it has 32 bytes"))
+        let hash = blake3::hash(&encode(&(legs, sides)));
+        Self(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
     }
 }

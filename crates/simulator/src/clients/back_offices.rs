@@ -13,6 +13,7 @@ use participant::{Cancellation, Desk, DeskError, HandIn, Holdings};
 use workload::check::{self, Answer, Request, Said};
 use workload::trace::{PartyId, Trade, TradeIndex};
 
+use super::intentions::Intention;
 use super::orders::to_ledger;
 use super::{Clients, Deal, Event, is_running, pick_node};
 use crate::dice::{micros, millis};
@@ -118,7 +119,9 @@ impl Clients {
     fn plan(&mut self, env: &mut Environment, trade: Trade, delay: Duration) {
         let (trade, names) = (Trade { blind: true, ..trade }, &env.consortium.names);
         let now = env.witness.log.head().offset.max(crate::nodes::EPOCH).plus(delay);
-        let (key, mut settle_by, mut is_forbidden) = (names.key(&trade), Offset::MAX, false);
+        let intention = Intention::draw(env, &trade, true);
+        let (key, mut settle_by, mut is_forbidden) =
+            (names.key(&trade), Offset::MAX, intention.has_slip);
         let mut term = |env: &mut Environment| {
             let is_short = env.dice.chance(7);
             let end = now.plus(if is_short {
@@ -141,10 +144,15 @@ impl Clients {
                 }
             }
             let legs = legs.iter().map(|leg| to_ledger(env, leg)).collect();
-            let side = Instruction { party: names.party(party), key: key.clone(), legs };
+            let side = Instruction {
+                party: names.party(party),
+                key: key.clone(),
+                legs,
+                sides: intention.named_by(party),
+            };
             tasks.push((party, Task::Instruct(side, term(env))));
         }
-        let sides = trade.sides().into_iter().map(|side| names.party(side)).collect();
+        let sides = intention.coordinated;
         let coordination = Coordination { key: key.clone(), sides };
         tasks.push((trade.submitter, Task::Coordinate(coordination, term(env))));
         let parties = Vec::from_iter(tasks.iter().map(|(party, _)| *party));

@@ -8,6 +8,7 @@ use workload::check::{self, Answer, Request, Said};
 use workload::driver::names::outcome;
 use workload::trace::{Leg, PartyId, Trade, TradeIndex};
 
+use super::intentions::Intention;
 use super::{Clients, Deal, Event, is_running, pick_node};
 use crate::dice::{micros, millis};
 use crate::environment::{Checked, Environment, narrate, require};
@@ -98,6 +99,8 @@ impl Clients {
         };
         let mut orders = Vec::new();
         if trade.blind {
+            let intention = Intention::draw(env, &trade, may_go_wrong);
+            deal.is_forbidden |= intention.has_slip;
             for party in trade.sides() {
                 let own = trade.legs.iter().filter(|leg| leg.from == party || leg.to == party);
                 let mut legs: Vec<_> = own.cloned().collect();
@@ -109,10 +112,15 @@ impl Clients {
                     }
                 }
                 let legs = legs.iter().map(|leg| to_ledger(env, leg)).collect();
-                let side = Instruction { party: names.party(party), key: key.clone(), legs };
+                let side = Instruction {
+                    party: names.party(party),
+                    key: key.clone(),
+                    legs,
+                    sides: intention.named_by(party),
+                };
                 orders.push((0, party, Kind::Instruction(side)));
             }
-            let sides = trade.sides().into_iter().map(|side| names.party(side)).collect();
+            let sides = intention.coordinated;
             orders.push((0, trade.submitter, Kind::Coordination(Coordination { key, sides })));
         } else {
             if may_go_wrong && env.dice.chance(10) {
@@ -320,6 +328,11 @@ impl Clients {
             }
             Err(problem) if problem.retryable() => {
                 env.tally.count(Group::Calls, "turned away for now");
+                return Ok(());
+            }
+            Err(problem) if problem.code == Code::InstructionMismatch && deal.is_forbidden => {
+                env.tally.count(Group::Calls, "coordinations that make no whole trade");
+                // It is no outcome, so the client tries on until the coordination is refused.
                 return Ok(());
             }
             Err(problem) => {

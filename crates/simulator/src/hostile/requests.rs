@@ -163,7 +163,7 @@ impl Hostile {
     pub(super) fn forged_sides(&mut self, aim: &Aim) -> Vec<(Instruction, Contribution)> {
         let forge = |party: Party| {
             let legs = aim.trade.legs.iter().filter(|leg| leg.has_side(&party)).cloned().collect();
-            let instruction = Instruction { party, key: aim.trade.key.clone(), legs };
+            let instruction = Instruction { party, key: aim.trade.key.clone(), legs, sides: None };
             let (keyring, directory) = (&self.keyring, &self.registry.directory);
             let side =
                 Contribution::new(&instruction, aim.expires_at, keyring, directory, &mut self.rng);

@@ -2,9 +2,10 @@
 //!
 //! Its one party holds nothing, and has either no mandates or every right but the one that its trades
 //! need. So none of them may commit, or be told anything about funds, and the honest trades around
-//! them are judged as in any other run.
+//! them are judged as in any other run. Honest parties also make it their coordinator, and it then
+//! always leaves sides out or adds one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::{
@@ -12,6 +13,8 @@ use ledger::{
     Trade, TradeKey, Update,
 };
 use rand::RngExt;
+use rand::seq::SliceRandom;
+use seal::{Contribution, Ties};
 use stream::{Class, MemberId, Start, Submission, Timestamp};
 use workload::trace::{InstrumentId, PartyId};
 
@@ -20,7 +23,7 @@ use super::{Loss, Process};
 use crate::consortium::member_of;
 use crate::dice::millis;
 use crate::environment::{Checked, Environment, narrate, require};
-use crate::hostile::{Aim, Hostile};
+use crate::hostile::{Aim, Cover, Hostile};
 use crate::schedule::{ProcessId, Step};
 use crate::tally::Group;
 
@@ -35,10 +38,14 @@ pub struct HostileNode {
     /// How many of the log's submissions it has seen.
     seen: usize,
     floods_at: Option<Duration>,
+    /// For the trades that it coordinates, until every side has instructed.
+    contributions: BTreeMap<TradeKey, Vec<Contribution>>,
 }
 
 impl HostileNode {
     pub const MEMBER: MemberId = MemberId(100);
+    /// How the ids begin that honest parties leave to it to coordinate.
+    pub const COORDINATED: &str = "bound-";
 
     pub fn party() -> Party {
         "mallory".parse().expect("a valid name")
@@ -49,7 +56,7 @@ impl HostileNode {
             (env.consortium.keys(Self::MEMBER).clone(), &env.consortium.registry);
         let hostile = Hostile::new(Self::MEMBER, keys, registry.clone(), env.dice.0.random());
         let floods_at = env.scenario.has_flood.then(|| env.dice.up_to(env.scenario.calm_at));
-        Self { process, hostile, link: None, seen: 0, floods_at }
+        Self { process, hostile, link: None, seen: 0, floods_at, contributions: BTreeMap::new() }
     }
 
     /// What each honest party grants it at the start, if anything.
@@ -65,6 +72,17 @@ impl HostileNode {
     /// Judges what an honest party shows of one of its trades.
     pub fn check(update: &Update) -> Checked {
         use Code::{InstructionMismatch, Malformed, NoMandate, TimedOut};
+        let (id, outcome) = (&update.trade_id, update.outcome);
+        if id.as_str().starts_with(Self::COORDINATED) {
+            require!(
+                outcome != Outcome::Committed,
+                "{id} committed without exactly its named sides"
+            );
+            // The sides agreed to their own legs, and only the leg that it adds names a lot.
+            let is_considered = outcome == Outcome::Aborted(Code::UnknownLot);
+            require!(!is_considered, "an issuer accepted a leg of {id} whose sides nobody named");
+            return Ok(());
+        }
         require!(
             matches!(
                 update.outcome,
@@ -82,9 +100,18 @@ impl HostileNode {
         let (log, mut submissions) = (&env.witness.log, Vec::new());
         for it in &log.submissions[self.seen..] {
             submissions.extend(self.hostile.see(it.timestamp, it.sender, &it.submission));
+            for side in self.hostile.contributions_in(it.sender, &it.submission) {
+                let sides = self.contributions.entry(side.key.clone()).or_default();
+                sides.retain(|earlier| earlier.party != side.party);
+                sides.push(side);
+            }
         }
         let now = log.head().offset;
         self.seen = log.submissions.len();
+        let is_whole = |sides: &[Contribution]| matches!(sides[0].ties, Ties::Sides { count, .. } if count == sides.len());
+        for (_, sides) in self.contributions.extract_if(.., |_, sides| is_whole(sides)) {
+            submissions.push(tamper(env, &mut self.hostile, sides));
+        }
         if env.dice.chance(ATTACK_PERCENT) {
             let attack = env.dice.pick(&env.scenario.attacks);
             narrate!(env, "attack: {}", attack.name());
@@ -98,6 +125,31 @@ impl HostileNode {
         }
         submissions.into_iter().for_each(|submission| _ = link.send(env, submission));
     }
+}
+
+/// A request with a leg of its own added, or with only one sender and some of the other sides.
+fn tamper(
+    env: &mut Environment,
+    hostile: &mut Hostile,
+    mut sides: Vec<Contribution>,
+) -> Submission {
+    if env.dice.chance(20) {
+        env.tally.count(Group::Attacks, "a side added that nobody named");
+        let (me, instruments) =
+            (HostileNode::party(), &env.consortium.registry.directory.instruments);
+        let instrument = env.dice.pick(&Vec::from_iter(instruments.keys().cloned()));
+        let leg = Leg::transfer(me.clone(), me, instrument, Amount::MAX);
+        return hostile.coordinate_with_a_stranger(&sides, Leg { lot: "none".parse().ok(), ..leg });
+    }
+    sides.shuffle(&mut env.dice.0);
+    let (senders, mut receivers): (Vec<_>, Vec<_>) =
+        sides.into_iter().partition(|it| !it.leaves.is_empty());
+    let mut kept = vec![senders[0].clone()];
+    kept.extend(receivers.pop_if(|_| senders[0].receives == 0));
+    let cover = env.dice.pick(&Cover::ALL);
+    narrate!(env, "attack: sides are left out of {} under {cover:?}", kept[0].key.id);
+    env.tally.count(Group::Attacks, "named sides left out");
+    hostile.coordinate(&kept, &[&senders[1..], &receivers].concat(), cover)
 }
 
 /// More than a window, a batch or a connection's buffer holds, so that each has to be waited for.

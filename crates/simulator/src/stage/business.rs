@@ -94,8 +94,21 @@ impl Stage {
         side: &str,
         trade: Trade,
     ) -> Result<TradeState, Problem> {
-        let instruction = Instruction { party: party(side), key: trade.key, legs: trade.legs };
-        self.call(&party(side), |desk, _| desk.instruct(instruction, term(span, desk)))
+        let instruction =
+            Instruction { party: party(side), key: trade.key, legs: trade.legs, sides: None };
+        self.hand_in(instruction, span)
+    }
+
+    pub fn hand_in(
+        &mut self,
+        side: Instruction,
+        span: Option<Duration>,
+    ) -> Result<TradeState, Problem> {
+        self.call(&side.party.clone(), |desk, _| desk.instruct(side, term(span, desk)))
+    }
+
+    pub fn instruct_until(&mut self, side: Instruction, term: Term) -> Result<TradeState, Problem> {
+        self.call(&side.party.clone(), |desk, _| desk.instruct(side, term))
     }
 
     pub fn coordinate_within(
@@ -129,7 +142,7 @@ impl Stage {
         party: &Party,
         begin: impl FnOnce(&Desk, &mut ChaCha8Rng) -> Result<Errand, DeskError>,
     ) -> Result<TradeState, Problem> {
-        let host = member(party.as_str());
+        let host = self.registry.directory.host(party)?;
         let errand = self.nodes[&host].ask(|desk| begin(desk, &mut self.rng))?;
         let mut call = PendingCommand::new(HandIn::new(errand, true), Duration::ZERO);
         if let Poll::Ready(answer) = self.poll(host, &mut call)? {
@@ -160,8 +173,9 @@ impl Stage {
     fn change_mandates(&mut self, grantor: &str, revoke: Vec<Revocation>, grant: Vec<Mandate>) {
         let change = ChangeMandates::new(self.mandate_change(grantor, revoke, grant));
         let mut call = PendingCommand::new(change, Duration::ZERO);
-        self.poll(member(grantor), &mut call).expect("the node takes the change");
-        self.mandate_calls.push((member(grantor), call));
+        let host = self.registry.directory.host(&party(grantor)).expect("it is listed");
+        self.poll(host, &mut call).expect("the node takes the change");
+        self.mandate_calls.push((host, call));
         self.run();
     }
 

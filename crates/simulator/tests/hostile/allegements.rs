@@ -22,7 +22,7 @@ fn tell(scene: &mut Scene, node: &str, notice: Notice) {
 }
 
 fn allege(scene: &mut Scene, from: &str, name: &str, legs: Vec<Leg>, until: Offset) {
-    let to = [(party("a"), SharedLegs { legs, asks: true })].into();
+    let to = [(party("a"), SharedLegs { legs, names_sides: false, asks: true })].into();
     let term = Term::SettleBy(until);
     tell(scene, "a", Notice::Allegement { from: party(from), key: key(name), term, to });
 }

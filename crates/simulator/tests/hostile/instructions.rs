@@ -138,8 +138,7 @@ fn forged_instructions_do_not_displace_an_honest_trades() {
     assert_eq!(scene.stage.balance("b", "EUR", "b"), 60);
 }
 
-/// No side knows of the others unless it shares a leg with them, so none can insist on them.
-/// SECURITY.md says so, and how to tie such groups together.
+/// A side that does not name the sides can insist only on those with which it shares a leg.
 #[test]
 fn a_coordinator_can_leave_out_a_group_of_sides_only_if_no_leg_ties_it_to_the_rest() {
     for (a, c, paid) in [("", "", 10), (", a pays c 1 EUR", ", a pays c 1 EUR", 0)] {

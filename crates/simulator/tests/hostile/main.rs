@@ -10,6 +10,7 @@ mod forgeries;
 mod holdings;
 mod ids;
 mod instructions;
+mod sides;
 mod tags;
 mod trees;
 mod versions;

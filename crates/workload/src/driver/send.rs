@@ -45,9 +45,13 @@ impl Sending<'_> {
         }
 
         let sides = trade.sides();
+        // Legs that do not all pass through the submitter may fall into groups, which only `sides` ties.
+        let is_star = trade.legs.iter().all(|leg| [leg.from, leg.to].contains(&trade.submitter));
         let instruct = |&side: &PartyId| {
             let legs = legs(&|leg| leg.from == side || leg.to == side);
-            let instruction = Instruction { party: names.party(side), key: names.key(trade), legs };
+            let sides = (!is_star).then(|| sides.iter().map(|&side| names.party(side)).collect());
+            let instruction =
+                Instruction { party: names.party(side), key: names.key(trade), legs, sides };
             self.order(side, Request::Instruct, instruction.into(), Wait::No)
         };
         let instructions = join_all(sides.iter().map(instruct));

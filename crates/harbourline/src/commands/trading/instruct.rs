@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use ledger::{Instruction, Party, TradeId, TradeKey};
+use ledger::{Instruction, Party, Sides, SidesSecret, TradeId, TradeKey};
 
 use crate::calls::Caller;
 use crate::calls::legs::Legs;
@@ -15,6 +15,9 @@ use crate::output::Output;
 Each side gives every leg that it sends or receives, exactly as its counterparty does. Nobody needs
 a mandate, and nobody sees the whole trade. It settles once the coordinator has run `coordinate`.
 `harbourline instructions` shows where it stands, and cancels it.
+
+If the sides fall into groups that share no leg, as when two banks move the cash and their two
+depots the bonds, every side must give the same --sides. Any other trade may do so too.
 
 Example:
   harbourline instruct --as bank-a --coordinator registrar --id t3 --settle-within 1h '50 EUR from bank-a to bank-b'
@@ -29,6 +32,12 @@ pub struct Arguments {
     /// The id that the coordinator will use
     #[arg(long)]
     id: TradeId,
+    /// Every party that sends or receives in the whole trade. It then settles only with exactly those
+    #[arg(long, value_name = "PARTY,...", value_delimiter = ',')]
+    sides: Vec<Party>,
+    /// Text that all sides give alike, so that the coordinator cannot confirm a guess at their names
+    #[arg(long, value_name = "TEXT", requires = "sides")]
+    sides_secret: Option<SidesSecret>,
     #[command(flatten)]
     sending: Instructing,
     #[command(flatten)]
@@ -36,10 +45,12 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { legs, coordinator, id, sending, caller } = arguments;
+    let Arguments { legs, coordinator, id, sides, sides_secret, sending, caller } = arguments;
     let (legs, key) = (legs.read()?, TradeKey { submitter: coordinator, id });
+    let secret = sides_secret.unwrap_or_default();
+    let sides = (!sides.is_empty()).then(|| Sides { parties: sides.into_iter().collect(), secret });
     caller.call(async |connection| {
-        let instruction = Instruction { party: connection.party()?.clone(), key, legs };
+        let instruction = Instruction { party: connection.party()?.clone(), key, legs, sides };
         sending.send(instruction.into(), &connection, output).await
     })
 }

@@ -122,7 +122,7 @@ async fn offer(cluster: &Cluster) -> Result<(), Problem> {
         leg(49_750, CASH, BUYER, SELLER, "agreed by telephone")?,
         leg(500, BOND, SELLER, BUYER, "from the trading book")?,
     ];
-    let side = Instruction { party: SELLER.parse()?, key: key.clone(), legs };
+    let side = Instruction { party: SELLER.parse()?, key: key.clone(), legs, sides: None };
     seller.instruct(&side, term, Wait::No).await?;
     let sides = [BUYER.parse()?, SELLER.parse()?].into();
     seller.coordinate(&Coordination { key, sides }, term, Wait::No).await.map(drop)

@@ -117,7 +117,12 @@ async fn settle(clients: &BTreeMap<Party, Client>, number: usize) -> Result<(), 
     let order = if KINDS[number % KINDS.len()].is_instructed {
         let sides = BTreeSet::from_iter(legs.iter().map(|leg| leg.sender.clone()));
         try_join_all(sides.iter().map(async |party| {
-            let side = Instruction { party: party.clone(), key: key.clone(), legs: legs.clone() };
+            let side = Instruction {
+                party: party.clone(),
+                key: key.clone(),
+                legs: legs.clone(),
+                sides: None,
+            };
             clients[party].send(&side.into(), expires_at, Wait::No).await
         }))
         .await?;
