@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use ledger::{Offset, Outcome, Party, TradeKey};
 use store::{Read, StoreError, Transaction};
+use stream::ONCE_WINDOW;
 
 use crate::pool;
 use crate::schema::{
@@ -269,6 +270,10 @@ fn drop_instruction(db: &mut Transaction, key: &Case, horizon: Offset) -> Result
             let digest = seal::SidesDigest::of(&filed.instruction);
             SIDES.put(db, key, &Side::of(&filed.instruction.legs, digest));
         }
+        // While the sequencer remembers it, its successor needs this row to be told apart from it.
+        None if !filed.term.retries() && horizon <= filed.filed_at.plus(ONCE_WINDOW) => {
+            return Ok(());
+        }
         Some(Some(_)) | None => {}
     }
     INSTRUCTIONS.delete(db, key);
@@ -301,9 +306,9 @@ mod tests {
     use super::*;
     use crate::schema::{Holding, Instructed};
 
-    /// All the steps of a sweep to the horizon 100, none of which has been carried out.
-    fn find(db: &mut Transaction, rows: usize) -> Vec<Pruning> {
-        let position = Position { offset: Offset(100), ..Position::default() };
+    /// All the steps of a sweep to that horizon, none of which has been carried out.
+    fn find(db: &mut Transaction, horizon: Offset, rows: usize) -> Vec<Pruning> {
+        let position = Position { offset: horizon, ..Position::default() };
         POSITION.put(db, &(), &(MemberId::FIRST_PARTICIPANT, position));
         let mut sweep = Sweep::begin(db, Offset(u64::MAX), Duration::ZERO).unwrap();
         std::iter::from_fn(|| sweep.step(db, NonZero::new(rows).unwrap()).unwrap()).collect()
@@ -313,18 +318,20 @@ mod tests {
     fn an_instruction_that_was_renewed_after_the_sweep_saw_it_stays() {
         let store = MemoryStore::default();
         let mut db = Transaction::new(store.snapshot());
+        let after_the_window = |micros| Offset(micros).plus(ONCE_WINDOW);
         let file = |db: &mut Transaction, id: &str, expires_at| {
             let party: Party = "a".parse().unwrap();
             let key = TradeKey { submitter: party.clone(), id: id.parse().unwrap() };
             let instruction =
                 Instruction { party: party.clone(), key: key.clone(), legs: vec![], sides: None };
-            let instructed = Instructed::new(instruction, Offset(expires_at).into(), Offset::ZERO);
+            let instructed =
+                Instructed::new(instruction, after_the_window(expires_at).into(), Offset::ZERO);
             INSTRUCTIONS.put(db, &(party, key), &instructed);
         };
         for (id, expires_at) in [("lapsed", 99), ("live", 100), ("renewed", 99)] {
             file(&mut db, id, expires_at);
         }
-        let found = find(&mut db, 1);
+        let found = find(&mut db, after_the_window(100), 1);
         file(&mut db, "renewed", 500);
         found.into_iter().for_each(|it| it.carry_out(&mut db).unwrap());
         let left = INSTRUCTIONS.with_prefix(&db, &()).map(|row| row.unwrap().0.1.id.to_string());
@@ -350,7 +357,7 @@ mod tests {
         }
         HOLDINGS.put(&mut db, &account, &holding);
 
-        for pruning in find(&mut db, 64) {
+        for pruning in find(&mut db, Offset(100), 64) {
             assert!(pruning.bytes() <= 64 * SMALL_ROW_BYTES);
             pruning.carry_out(&mut db).unwrap();
         }

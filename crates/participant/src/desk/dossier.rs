@@ -77,8 +77,15 @@ impl Dossier {
         } else if let Some((code, _)) = failure {
             Some(InstructionState::Failed(code))
         } else {
-            end.map_or(last.is_some(), |end| end <= now).then_some(InstructionState::Expired)
+            end.is_some_and(|end| end <= now).then_some(InstructionState::Expired)
         }
+    }
+
+    /// Whether it has settled, or still can without another call.
+    pub fn may_settle(&self, now: Offset) -> bool {
+        self.fate(now).map_or(self.term().is_some(), |fate| {
+            matches!(fate, InstructionState::InFlight | InstructionState::Settled)
+        })
     }
 
     /// Where the counterparties' instructions do not agree with the party's own.

@@ -205,7 +205,7 @@ impl Desk<'_> {
             Task::InstructToSettleBy(it) => {
                 let (instruction, settle_by) = (it.clone(), errand.expires_at);
                 let notice = Notice::InstructionToSettleBy { instruction, settle_by };
-                Some(self.note_to_self(notice, &(&it.key, Some(&it.party)), settle_by)?)
+                Some(self.note_to_self(notice, &self.subject_of(it)?, settle_by)?)
             }
             Task::CoordinateToSettleBy(it) => {
                 let (coordination, settle_by) = (it.clone(), errand.expires_at);

@@ -16,7 +16,8 @@ type UpdatePlace = (Offset, Offset);
 
 impl Desk<'_> {
     /// Only the submitter's node can call a trade refused: it alone has met every request that
-    /// could be that trade.
+    /// could be that trade. It never does so for an id that has settled by an attempt, or under which
+    /// the party's instruction or coordination still stands.
     pub fn status(
         &self,
         party: &Party,
@@ -29,7 +30,12 @@ impl Desk<'_> {
         let record = TRADES.get(self.db, key)?.filter(TradeRecord::is_trade);
         let state = match &record {
             Some(record) if record.parties.contains(party) => self.state(party, key, record)?,
-            None if has_expired && *party == key.submitter => TradeState::Refused,
+            None if has_expired
+                && *party == key.submitter
+                && !self.dossier(&(party.clone(), key.instruction()))?.may_settle(self.offset) =>
+            {
+                TradeState::Refused
+            }
             _ => TradeState::Unknown,
         };
         let mut in_flight = None;

@@ -5,8 +5,9 @@ use rand::CryptoRng;
 use seal::Contribution;
 use stream::{MemberId, Submission};
 
-use super::{Desk, check_size};
+use super::{Answer, Desk, check_size};
 use crate::Notice;
+use crate::schema::INSTRUCTIONS;
 
 impl Desk<'_> {
     /// The instruction for the party's own node, and its legs, sealed, for the coordinator's.
@@ -15,14 +16,22 @@ impl Desk<'_> {
         instruction: &Instruction,
         expires_at: Offset,
         rng: &mut impl CryptoRng,
-    ) -> Result<Submission, Problem> {
+    ) -> Answer<Submission> {
         let (keyring, directory) = (&self.context.keyring, &self.context.directory);
         let contribution = Contribution::new(instruction, expires_at, keyring, directory, rng)?;
         let notices = [
             (keyring.me(), Notice::Instruction { instruction: instruction.clone(), expires_at }),
             (directory.host(&instruction.key.submitter)?, Notice::Contribution(contribution)),
         ];
-        self.notices(notices, &(&instruction.key, Some(&instruction.party)), expires_at)
+        Ok(self.notices(notices, &self.subject_of(instruction)?, expires_at)?)
+    }
+
+    /// Rival instructions of one party and id have one subject, so that only one is sequenced. Those
+    /// that follow a lapsed one have another, or they would have to wait out the sequencer's window.
+    pub(super) fn subject_of(&self, instruction: &Instruction) -> Answer<impl serde::Serialize> {
+        let case = (instruction.party.clone(), instruction.key.clone());
+        let lapsed_at = INSTRUCTIONS.get(self.db, &case)?.map(|earlier| earlier.term.end());
+        Ok((case, lapsed_at))
     }
 
     pub(super) fn note_to_self(

@@ -34,7 +34,7 @@ fn code(answer: Result<TradeState, Problem>) -> Option<Code> {
 }
 
 /// Leaves the node no history at all.
-fn prune(stage: &mut Stage, node: &str) {
+pub fn prune(stage: &mut Stage, node: &str) {
     let (me, store) = (member(node), Arc::new(stage.disk(node)));
     let governance = keys(MemberId::GOVERNANCE).public();
     let mut core = Participant::open(me, keys(me), governance, store.clone()).unwrap();

@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod allegements;
+mod answers;
 mod attempts;
 mod extremes;
 mod forgeries;

@@ -1,0 +1,174 @@
+//! What a party is told of an id that has settled, can still settle, or has lapsed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use harbourline_simulator::stage::{Stage, key, keys, member, party, trade};
+use ledger::{
+    Code, Instruction, InstructionState, InstructionStatus, Offset, Outcome, Term, TradeState,
+};
+use participant::{Desk, Participant};
+use store::{MemoryStore, Store};
+use stream::{Batch, MemberId, Position};
+
+use crate::Scene;
+
+const PAYMENT: &str = "a pays b 10 EUR";
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn side(of: &str) -> Instruction {
+    let payment = trade("a/t1", PAYMENT);
+    Instruction { party: party(of), key: payment.key, legs: payment.legs, sides: None }
+}
+
+/// As `GetTrade` asks, with an expiry that has passed.
+fn is_refused(stage: &Stage, name: &str) -> bool {
+    let (asker, expires_at) = (party("a"), Some(stage.now()));
+    let status = stage.ask(&asker, |desk| desk.status(&asker, &key(name), expires_at));
+    status.unwrap().state == TradeState::Refused
+}
+
+#[test]
+fn an_id_that_has_settled_or_still_can_is_never_shown_refused() {
+    let mut stage = Scene::new().stage;
+    assert!(is_refused(&stage, "a/t1"));
+    let mut assert_after = |what: &str, step: fn(&mut Stage)| {
+        step(&mut stage);
+        for name in ["a/t1", "a/t1~1", "a/t1~2", "a/t1~3"] {
+            assert!(!is_refused(&stage, name), "{name}, once {what}");
+        }
+    };
+    assert_after("it waits", |it| _ = it.coordinate_within(Some(HOUR), "a/t1", &["a", "b"]));
+    assert_after("it is in flight", |it| {
+        it.pause("mediator");
+        ["a", "b"].into_iter().for_each(|of| _ = it.hand_in(side(of), Some(HOUR)));
+    });
+    assert_after("an attempt has aborted", |it| {
+        it.pass_to(it.registry.roster.deadline(it.now()));
+        assert_eq!(it.outcome("a", "a/t1~1"), Some(Outcome::Aborted(Code::TimedOut)));
+    });
+    assert_after("it has settled", |it| {
+        it.wake("mediator");
+        it.pass_to(it.now().plus(SECOND));
+        assert_eq!(it.outcome("a", "a/t1~2"), Some(Outcome::Committed));
+    });
+    assert_after("its time has passed too", |it| it.pass_to(it.now().plus(2 * HOUR)));
+}
+
+#[test]
+fn an_instructions_id_is_shown_refused_only_once_it_has_lapsed() {
+    for term in [Term::Once, Term::SettleBy] {
+        let mut stage = Scene::new().stage;
+        let end = stage.now().plus(HOUR);
+        stage.instruct_until(side("a"), term(end)).unwrap();
+        assert!(!is_refused(&stage, "a/t1"));
+        stage.pass_to(end);
+        assert!(is_refused(&stage, "a/t1"));
+    }
+}
+
+/// An issuer is shown each attempt, but has no instruction whose time could pass.
+#[test]
+fn an_issuer_is_not_shown_an_instruction_as_expired_between_its_attempts() {
+    let mut stage = Scene::new().stage;
+    stage.pause("mediator");
+    ["a", "b"].into_iter().for_each(|of| _ = stage.hand_in(side(of), Some(HOUR)));
+    stage.coordinate_within(Some(HOUR), "a/t1", &["a", "b"]).unwrap();
+    stage.pass_to(stage.registry.roster.deadline(stage.now()));
+    let shown = stage.instruction("mint", "a/t1").map(|it| it.state).map_err(|it| it.code);
+    assert_eq!(shown, Err(Code::UnknownInstruction));
+}
+
+#[test]
+fn no_error_advises_a_new_id_outright_while_the_old_one_can_settle() {
+    let mut stage = Scene::new().stage;
+    stage.hand_in(side("a"), None).unwrap();
+    let problems = [
+        stage.coordinate("a/t1", &["a"]).unwrap_err(),
+        stage.hand_in(side("a"), Some(HOUR)).unwrap_err(),
+    ];
+    stage.hand_in(side("b"), None).unwrap();
+    stage.coordinate("a/t1", &["a", "b"]).unwrap();
+    assert_eq!(stage.outcome("a", "a/t1"), Some(Outcome::Committed));
+    for problem in problems {
+        let warns = ["can still settle", "may have settled"].map(|it| problem.message.contains(it));
+        assert!(warns.contains(&true), "{problem}");
+    }
+}
+
+#[test]
+fn an_instruction_that_has_lapsed_can_be_given_again_at_once() {
+    let mut stage = Scene::new().stage;
+    for round in 0..3 {
+        let end = stage.now().plus(SECOND);
+        for of in ["a", "b"] {
+            stage.instruct_until(side(of), Term::Once(end)).unwrap();
+            assert_eq!(stage.instruction(of, "a/t1").unwrap().term, Some(Term::Once(end)));
+        }
+        stage.pass_to(end);
+        assert_eq!(stage.instruction("a", "a/t1").unwrap().state, InstructionState::Expired);
+        if round == 0 {
+            stage.pass_to(end.plus(SECOND));
+            crate::ids::prune(&mut stage, "b");
+        }
+    }
+    ["a", "b"].into_iter().for_each(|of| _ = stage.hand_in(side(of), None));
+    stage.coordinate("a/t1", &["a", "b"]).unwrap();
+    assert_eq!(stage.balance("a", "EUR", "mint"), 90);
+}
+
+/// What `b` is shown by a node that has read its stream up to `at`, and no further.
+fn shown_as_of(stage: &Stage, at: Offset) -> Option<InstructionStatus> {
+    let (me, store) = (member("b"), Arc::new(MemoryStore::default()));
+    let governance = keys(MemberId::GOVERNANCE).public();
+    let mut core = Participant::open(me, keys(me), governance, store.clone()).unwrap();
+    let read = stage.log.iter().take_while(|it| it.timestamp <= at);
+    let deliveries = read.filter_map(|it| it.submission.delivery_to(me, it.sender, it.timestamp));
+    let through = Position { offset: at, ..Position::default() };
+    core.on_batch(&Batch { deliveries: deliveries.collect(), through }).unwrap();
+    core.state().flush().unwrap();
+    let snapshot = store.snapshot();
+    let desk = Desk::new(&*snapshot, core.context()).unwrap();
+    desk.instruction(&party("b"), &key("a/t1"), &|_| false).ok()
+}
+
+#[test]
+fn an_instructions_state_and_attempts_are_as_of_its_offset() {
+    let mut stage = Scene::new().stage;
+    let began = stage.now();
+    stage.pause("mediator");
+    ["a", "b"].into_iter().for_each(|of| _ = stage.hand_in(side(of), Some(HOUR)));
+    stage.coordinate_within(Some(HOUR), "a/t1", &["a", "b"]).unwrap();
+    stage.pass_to(stage.registry.roster.deadline(stage.now()));
+    stage.wake("mediator");
+    stage.pass_to(stage.now().plus(SECOND));
+    let history = stage.updates("b", began);
+    assert_eq!(history.len(), 2, "one attempt times out, and the next commits");
+
+    let logged = stage.log.iter().map(|it| it.timestamp).filter(|at| began < *at);
+    let events = logged.chain(history.iter().map(|it| it.offset));
+    let moments = BTreeSet::from_iter(events.flat_map(|at| [Offset(at.0 - 1), at]));
+    let mut states = Vec::new();
+    for at in moments.into_iter().filter(|at| began < *at) {
+        let Some(status) = shown_as_of(&stage, at) else { continue };
+        let begun = history.iter().filter(|update| update.requested_at <= at);
+        let expected = Vec::from_iter(begun.map(|update| {
+            let outcome = (update.offset <= at).then_some((update.outcome, update.offset));
+            (update.trade_id.clone(), update.requested_at, outcome)
+        }));
+        let shown =
+            status.attempts.into_iter().map(|it| (it.trade_id, it.requested_at, it.outcome));
+        assert_eq!((status.offset, Vec::from_iter(shown)), (at, expected.clone()));
+        let last = expected.last().map(|it| it.2.map(|(outcome, _)| outcome));
+        assert_eq!(status.state == InstructionState::InFlight, last == Some(None));
+        assert_eq!(
+            status.state == InstructionState::Settled,
+            last == Some(Some(Outcome::Committed))
+        );
+        states.push(status.state.as_str());
+    }
+    states.dedup();
+    assert_eq!(states, ["alleged", "pending", "in flight", "pending", "in flight", "settled"]);
+}
