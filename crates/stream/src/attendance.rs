@@ -10,16 +10,37 @@ use crate::MemberId;
 ///
 /// One bit a member, since every change goes to all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attendance(Bytes);
+pub struct Attendance {
+    present: Bytes,
+    /// From a new leader, which has yet to hear from everybody. It says nothing of the other members.
+    is_partial: bool,
+}
 
 impl Attendance {
+    pub fn partial(self, is_partial: bool) -> Self {
+        Self { is_partial, ..self }
+    }
+
+    /// What a member that knew `earlier` knows now. Only word that a member is present ends its silence.
+    pub fn after(self, earlier: Option<Self>) -> Option<Self> {
+        if !self.is_partial {
+            return Some(self);
+        }
+        earlier.map(|earlier| earlier.members().chain(self.members()).collect())
+    }
+
+    fn members(&self) -> impl Iterator<Item = MemberId> {
+        let members = (0..=u16::MAX).take(self.present.len() * 8).map(MemberId);
+        members.filter(|member| self.has(*member))
+    }
+
     pub fn has(&self, member: MemberId) -> bool {
         let (byte, bit) = place(member);
-        self.0.get(byte).is_some_and(|byte| byte & bit != 0)
+        self.present.get(byte).is_some_and(|byte| byte & bit != 0)
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.len()
+        self.present.len()
     }
 }
 
@@ -30,7 +51,7 @@ impl FromIterator<MemberId> for Attendance {
             bytes.resize(bytes.len().max(byte + 1), 0);
             bytes[byte] |= bit;
         }
-        Self(bytes.into())
+        Self { present: bytes.into(), is_partial: false }
     }
 }
 

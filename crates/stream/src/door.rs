@@ -106,7 +106,7 @@ impl Gate {
 
 #[derive(Default)]
 pub(crate) struct Door {
-    /// As the leader on this connection last gave it.
+    /// As leaders have given it, on this connection or an earlier one.
     attendance: Option<Attendance>,
     /// When each member that is still silent was first found to be.
     missed_since: BTreeMap<MemberId, Duration>,
@@ -118,9 +118,9 @@ pub(crate) struct Door {
 }
 
 impl Door {
-    /// Another leader may know better.
-    pub fn forget_advice(&mut self, now: Duration) {
-        self.attendance = None;
+    /// Paces hold only under the leader that set them. Who is silent is kept, since losing a
+    /// connection is no sign that anybody is back.
+    pub fn forget_paces(&mut self, now: Duration) {
         self.set_paces(now, &[]);
         self.own_gate.set(now, None);
     }
@@ -135,7 +135,7 @@ impl Door {
 
     pub fn set_attendance(&mut self, attendance: Attendance) {
         self.missed_since.retain(|member, _| !attendance.has(*member));
-        self.attendance = Some(attendance);
+        self.attendance = attendance.after(self.attendance.take());
     }
 
     pub fn set_paces(&mut self, now: Duration, paces: &[Pace]) {

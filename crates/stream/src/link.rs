@@ -159,7 +159,7 @@ impl Sender {
         self.link.has_requests.notify_one();
     }
 
-    /// Who is keeping up, if a leader has said so on this connection.
+    /// Who is keeping up, once a leader has said so.
     pub fn attendance(&self) -> Option<Attendance> {
         self.link.outbox().door().attendance()
     }

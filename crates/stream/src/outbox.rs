@@ -211,7 +211,7 @@ impl Outbox {
         self.stage = Stage::Dialled;
         self.backup_reported = Timestamp::ZERO;
         self.unreported_for = REPORT_AFTER;
-        self.door.forget_advice(now);
+        self.door.forget_paces(now);
         self.own_pace = OwnPace::default();
         for queue in &mut self.queues {
             queue.sent.append(&mut queue.unsent);

@@ -76,7 +76,7 @@ pub enum Reply {
     Refused(Refusal),
     /// The last word: no replica can serve this subscription.
     Broken(StreamError),
-    /// From the leader, once it knows, and whenever it changes.
+    /// From the leader, whenever it changes.
     Attendance(Attendance),
 }
 

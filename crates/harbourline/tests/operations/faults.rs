@@ -12,6 +12,18 @@ fn log(test: &TestCluster, node: &str) -> Vec<Value> {
     log.lines().map(|line| serde_json::from_str(line).expect(line)).collect()
 }
 
+async fn leader(test: &TestCluster) -> String {
+    eventually("one leads", async || {
+        for node in test.cluster().nodes_with(Role::Sequencer) {
+            if metric(test, &node.name, "leader").await == Some(1.0) {
+                return Some(node.name.clone());
+            }
+        }
+        None
+    })
+    .await
+}
+
 #[tokio::test]
 async fn a_paused_node_is_named_as_silent_and_as_the_one_whose_vote_was_missed() {
     let test = market(&Consortium { decision_timeout_ms: 5_000, ..consortium() }).await;
@@ -36,17 +48,9 @@ async fn a_paused_node_is_named_as_silent_and_as_the_one_whose_vote_was_missed()
 #[tokio::test]
 async fn a_lost_leader_is_a_blemish_and_a_lost_majority_a_halt() {
     let test = market(&consortium()).await;
-    let leader = async || {
-        for node in test.cluster().nodes_with(Role::Sequencer) {
-            if metric(&test, &node.name, "leader").await == Some(1.0) {
-                return Some(node.name.clone());
-            }
-        }
-        None
-    };
-    let first = eventually("one leads", leader).await;
+    let first = leader(&test).await;
     test.nodes.kill(&first).unwrap();
-    let second = eventually("another leads", leader).await;
+    let second = leader(&test).await;
     metric_when(&test, &second, "sequencer_elections_won_total", |it| it >= 1.0).await;
     status_when(&test, 1, &[&format!("NODE_DOWN {first}")]).await;
 
@@ -80,6 +84,27 @@ async fn a_participant_raises_an_alarm_while_no_mediator_keeps_up() {
     test.nodes.start_node("mediator-0").unwrap();
     metric_when(&test, "bank-a", alarm, |it| it == 0.0).await;
     status_when(&test, 1, &["NODE_DOWN mediator-1"]).await;
+}
+
+#[tokio::test]
+async fn the_alarm_for_no_mediator_outlasts_a_change_of_leader() {
+    let (test, alarm) = (market(&consortium()).await, r#"alarm{code="NO_MEDIATOR"}"#);
+    ["mediator-0", "mediator-1"].iter().for_each(|node| test.nodes.kill(node).unwrap());
+    metric_when(&test, "bank-a", alarm, |it| it == 1.0).await;
+    let clearings = || {
+        let is_cleared =
+            |it: &Value| it["message"] == "alarm cleared" && it["code"] == "NO_MEDIATOR";
+        log(&test, "bank-a").into_iter().filter(is_cleared).count()
+    };
+    let before = clearings();
+
+    test.nodes.kill(&leader(&test).await).unwrap();
+    let next = leader(&test).await;
+    let took_over_s = metric(&test, &next, "offset_seconds").await.unwrap();
+    let offset_s = async || metric(&test, "bank-a", "offset_seconds").await;
+    eventually("it has read on", async || offset_s().await.filter(|it| *it > took_over_s + 3.0))
+        .await;
+    assert_eq!((metric(&test, "bank-a", alarm).await, clearings()), (Some(1.0), before));
 }
 
 #[tokio::test]

@@ -76,14 +76,18 @@ impl Vitals {
         }
         self.due_at = offset.plus(VITALS_EVERY);
         let now = link.log_time().max(offset);
-        let is_silent = link.attendance().is_some_and(|it| !it.has(MemberId::MEDIATOR));
-        self.mediators_silent_since = is_silent.then(|| self.mediators_silent_since.unwrap_or(now));
+        let is_silent = link.attendance().map(|it| !it.has(MemberId::MEDIATOR));
+        self.mediators_silent_since =
+            (is_silent == Some(true)).then(|| self.mediators_silent_since.unwrap_or(now));
         let alarm = self.mediators_silent_since.filter(|since| now.since(*since) >= ALARM_AFTER);
         let alarm = alarm.map(|_| "no mediator is keeping up, so no trade is decided".to_owned());
         shared.note(|health| {
             health.lag_ms = Some(now.since(offset).as_millis() as u64);
             health.in_flight = Some(core.in_flight() as u64);
-            health.set_alarm(Alarm::NoMediator, alarm);
+            // The alarm outlasts this link, so only word of a mediator clears it.
+            if alarm.is_some() || is_silent == Some(false) {
+                health.set_alarm(Alarm::NoMediator, alarm);
+            }
         });
     }
 }

@@ -49,7 +49,8 @@ pub struct Roll {
     present: BTreeMap<MemberId, Reports>,
     called_at: Option<Duration>,
     lenient_until: Duration,
-    /// `None` until every member has had time to report.
+    /// Whether every member has had time to report to this leader.
+    is_complete: bool,
     attendance: Option<Attendance>,
     edition: u64,
 }
@@ -74,10 +75,10 @@ impl Roll {
         self.called_at = Some(now);
         if now >= self.lenient_until {
             self.present.retain(|_, reports| !reports.is_overdue(now));
-        } else if self.attendance.is_none() {
-            return;
+            self.is_complete = true;
         }
-        let attendance = Some(self.present.keys().copied().collect());
+        let present = Attendance::from_iter(self.present.keys().copied());
+        let attendance = Some(present.partial(!self.is_complete));
         if attendance != self.attendance {
             (self.attendance, self.edition) = (attendance, self.edition + 1);
         }

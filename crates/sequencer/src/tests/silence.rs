@@ -108,6 +108,25 @@ fn no_failure_of_a_sequencer_makes_a_member_silent_or_hides_one_for_long() {
 }
 
 #[test]
+fn a_member_that_reconnects_knows_who_is_silent_until_a_leader_has_heard_from_them() {
+    for victim in 0..3 {
+        let mut world = idle(3, 1);
+        world.members[1].is_frozen = true;
+        world.until("it is silent", |world| is_silent(world, 3));
+        world.lose_power(victim);
+        world.members[WATCHER].outbox.route().close(world.now);
+        for _ in 0..1000 {
+            world.run_ms(1);
+            assert!(is_silent(&mut world, 3) && is_silent(&mut world, 4), "at {:?}", world.now);
+        }
+        // A new leader would not yet strike anybody off, but it does say who has come back.
+        world.members[1].is_frozen = false;
+        assert!(world.until("it is back", |world| !is_silent(world, 3)) <= PROMISED);
+        assert!(is_silent(&mut world, 4));
+    }
+}
+
+#[test]
 fn sequencers_that_were_held_up_do_not_blame_their_members() {
     for span_ms in [100, 190, 300, 450, 700, 3000] {
         let mut world = idle(3, 1);
