@@ -115,7 +115,8 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(payer.trade("bank-a", "unwanted").status, "aborted")
         self.assertEqual(trade.update.legs, legs)
         self.assertNotIn("canary", repr(trade))
-        self.assertEqual(payer.submit("late", legs, expires_at=1).status, "refused")
+        self.assertEqual(payer.submit("late", legs, expires_at=payer.offset()).status, "refused")
+        self.assert_fails("INVALID_TIME", lambda: payer.submit("early", legs, expires_at=1))
         self.assert_fails("ID_CONFLICT", payer.submit, "unwanted", legs * 2)
 
     def test_a_wrong_party_token_or_authority_is_refused(self) -> None:

@@ -61,7 +61,9 @@ pub fn request_too_large() -> Problem {
 fn grpc_code(code: Code) -> tonic::Code {
     use tonic::Code as Grpc;
     match code {
-        Code::InvalidName | Code::InvalidAmount | Code::InvalidRequest => Grpc::InvalidArgument,
+        Code::InvalidName | Code::InvalidAmount | Code::InvalidTime | Code::InvalidRequest => {
+            Grpc::InvalidArgument
+        }
         Code::TooLarge | Code::HistoryPruned => Grpc::OutOfRange,
         Code::UnknownParty | Code::UnknownInstrument | Code::UnknownInstruction => Grpc::NotFound,
         Code::Unauthenticated => Grpc::Unauthenticated,

@@ -42,6 +42,8 @@ pub struct Retired {
 pub struct Roster {
     /// How many rosters came before this one.
     pub edition: u64,
+    /// Where the log begins, which a member that is admitted later could not otherwise tell.
+    pub founded_at: Timestamp,
     /// A request without a verdict this long after its timestamp has aborted.
     pub decision_timeout: Duration,
     /// The mediator and the participants.
@@ -57,7 +59,15 @@ impl Default for Roster {
     fn default() -> Self {
         let (members, retired, passes, moved_sequencers) = Default::default();
         let decision_timeout = Self::DEFAULT_DECISION_TIMEOUT;
-        Self { edition: 0, decision_timeout, members, retired, passes, moved_sequencers }
+        Self {
+            edition: 0,
+            founded_at: Timestamp::ZERO,
+            decision_timeout,
+            members,
+            retired,
+            passes,
+            moved_sequencers,
+        }
     }
 }
 
@@ -109,6 +119,7 @@ impl Roster {
         let retired = self.retired.iter().filter(|it| !earlier.retired.contains(it));
         let delta = Self {
             edition: self.edition,
+            founded_at: self.founded_at,
             decision_timeout: self.decision_timeout,
             members: changed(&self.members, &earlier.members),
             retired: retired.cloned().collect(),
@@ -148,6 +159,7 @@ impl Roster {
         let Some(delta) = delta.filter(is_later) else { return Ok(None) };
         let mut next = self.clone();
         (next.edition, next.decision_timeout) = (delta.edition, delta.decision_timeout);
+        next.founded_at = delta.founded_at;
         next.members.extend(delta.members);
         next.retired.extend(delta.retired.into_iter().filter(|it| !self.retired.contains(it)));
         next.passes.extend(delta.passes);

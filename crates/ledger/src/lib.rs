@@ -10,6 +10,7 @@ mod mandate;
 mod names;
 mod outcome;
 mod problem;
+mod timeline;
 mod trade;
 
 pub use amount::Amount;
@@ -27,6 +28,7 @@ pub use outcome::{Confirmer, InFlight, Outcome, TradeState, TradeStatus, Update}
 pub use problem::{Code, Problem};
 /// To a client, a sequencer timestamp is an offset into the ledger.
 pub use stream::Timestamp as Offset;
+pub use timeline::Timeline;
 pub use trade::{
     Leg, LegKind, MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MEMO_BYTES, Memo, Trade, TradeKey,
 };

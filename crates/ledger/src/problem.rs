@@ -40,6 +40,7 @@ codes! {
     // The call is turned away.
     InvalidName "INVALID_NAME" false "Correct the name.",
     InvalidAmount "INVALID_AMOUNT" false "Give an amount from 1 to 2^63 - 1, in the instrument's smallest unit.",
+    InvalidTime "INVALID_TIME" false "Give an offset, in microseconds since the Unix epoch.",
     InvalidRequest "INVALID_REQUEST" false "Correct the request.",
     TooLarge "TOO_LARGE" false "Split the request, or shorten it.",
     UnknownParty "UNKNOWN_PARTY" false "Check the name against the registry.",

@@ -49,8 +49,9 @@ pub(super) fn all_nodes(consortium: &Consortium, cluster: &Cluster) -> Result<()
         directory.instruments.insert(plan.name.parse()?, listing);
     }
     let decision_timeout = Duration::from_millis(consortium.decision_timeout_ms.into());
-    let registry =
-        Registry { roster: Roster { decision_timeout, members, ..Roster::default() }, directory };
+    let founded_at = Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    let roster = Roster { founded_at, decision_timeout, members, ..Roster::default() };
+    let registry = Registry { roster, directory };
     provisioner.write_sequencers(&registry, &governance_keys)?;
     provisioner.write_object_servers()?;
     provisioner.make_folder_for_backups()
@@ -123,8 +124,7 @@ impl<'a> Provisioner<'a> {
     ) -> Result<(), ClusterError> {
         let entries = registry.publish(governance, &mut rand::rng());
         let entries = entries.expect("every key in the registry was derived a moment ago");
-        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let founded_at = Timestamp::ZERO.plus(since_epoch);
+        let founded_at = registry.roster.founded_at;
         let count = self.consortium.sequencers.len() as u8;
 
         let nodes = self.cluster.nodes_with(Role::Sequencer).zip(&self.consortium.sequencers);

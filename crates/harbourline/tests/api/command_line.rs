@@ -139,11 +139,17 @@ async fn a_script_gets_json_and_exit_codes() {
     run("mandate revoke bank-a --as bank-b", &[]);
     test.nodes.kill("bank-c").unwrap();
     let pay = ["1 EUR from bank-a to bank-b"];
+    let too_late =
+        format!("submit --expires-at {} --as bank-a", run("balances --as bank-a", &[])["offset"]);
     for (words, legs, code) in [
         ("submit --id t3 --as bank-a", &pay[..], "NO_MANDATE"),
         ("trade t3 --as bank-a", &[], "NO_MANDATE"),
         ("submit --id t1 --as bank-a", &pay, "ID_CONFLICT"),
-        ("submit --expires-at 1 --as bank-a", &pay, "EXPIRED"),
+        (&too_late, &pay, "EXPIRED"),
+        ("submit --expires-at 1799095836468 --as bank-a", &pay, "INVALID_TIME"),
+        ("balances --at 1799095836468 --as bank-a", &[], "INVALID_TIME"),
+        ("updates --after 1799095836468694000 --as bank-a", &[], "INVALID_TIME"),
+        ("submit --expires-in 300years --as bank-a", &pay, "INVALID_TIME"),
         ("submit --as bank-a", &["0 EUR from bank-a to bank-b"], "INVALID_AMOUNT"),
         ("submit --as bank-a", &["1 USD from bank-a to bank-b"], "UNKNOWN_INSTRUMENT"),
         ("balances --as nobody", &[], "UNKNOWN_PARTY"),

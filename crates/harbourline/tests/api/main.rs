@@ -27,6 +27,7 @@ mod reconciliation;
 mod replicas;
 mod sides;
 mod silence;
+mod times;
 mod tokens;
 mod trade_ids;
 mod ways_in;

@@ -29,9 +29,9 @@ async fn reads(client: &Client) -> Vec<Option<Code>> {
     results.into_iter().map(|problem| Some(problem?.code)).collect()
 }
 
-/// How each call that acts for `bank-b` fails, if it does. Their expiry has long passed.
+/// How each call that acts for `bank-b` fails, if it does. Their expiry has passed.
 async fn acts(client: &Client, sealer: &Client) -> Vec<Option<Code>> {
-    let (owner, expires_at) = (party("bank-b"), Offset(1));
+    let (owner, expires_at) = (party("bank-b"), sealer.offset().await.unwrap());
     let whole = trade("bank-b", "theft", vec![leg("bank-b", "pension-fund", "XS0001", 1)]);
     let (key, legs) = (whole.key.clone(), whole.legs.clone());
     let sealed = sealer.seal(&whole, expires_at).await.unwrap();

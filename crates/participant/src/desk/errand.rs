@@ -52,6 +52,11 @@ pub struct Progress {
 }
 
 impl Errand {
+    /// Or the settle-by time.
+    pub fn expires_at(&self) -> Offset {
+        self.expires_at
+    }
+
     pub(crate) fn key(&self) -> &TradeKey {
         &self.key
     }

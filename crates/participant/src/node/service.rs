@@ -19,7 +19,7 @@ use api::token::Claims;
 use api::v1::exchange_request::Call;
 use api::v1::ledger_server::Ledger;
 use api::{to_status, v1};
-use ledger::{Code, Party, Problem, TradeStatus};
+use ledger::{Code, Offset, Party, Problem, TradeStatus};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout;
 use tokio_stream::wrappers::ReceiverStream;
@@ -73,6 +73,12 @@ impl Caller {
             }
         }
     }
+}
+
+/// Waits until the node has read as far as a call's `min_offset`.
+async fn reach(shared: &Shared, caller: &Caller, min_offset: u64) -> Result<(), Problem> {
+    let min_offset = shared.timeline()?.lower_bound("`min_offset`", Offset(min_offset))?;
+    caller.while_live(shared.reach(min_offset)).await
 }
 
 impl Service {

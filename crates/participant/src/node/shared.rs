@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use ledger::{Code, Comparison, Offset, Party, Problem};
+use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::RwLock;
 use shell::{Alarm, Health};
 use store::StoreError;
@@ -172,6 +172,12 @@ impl Shared {
 
     pub fn is_silent(&self, member: stream::MemberId) -> bool {
         self.hears(&[member]).is_err()
+    }
+
+    /// For the times that a client gives.
+    pub fn timeline(&self) -> Result<Timeline, Problem> {
+        let founded_at = self.serving()?.context.read().keyring.roster().founded_at;
+        Ok(Timeline { founded_at, now: *self.offset.borrow() })
     }
 
     /// The latest time of the log that the node has heard of.

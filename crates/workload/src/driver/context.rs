@@ -80,6 +80,8 @@ pub struct Context {
     auditor: Option<Auditor>,
     epoch: Instant,
     head: AtomicU64,
+    /// The first offset that a node reported. A read before the ledger's founding would be an error.
+    pub first_head: std::sync::OnceLock<Offset>,
 }
 
 impl Context {
@@ -95,6 +97,7 @@ impl Context {
             auditor,
             epoch: Instant::now(),
             head: AtomicU64::new(0),
+            first_head: Default::default(),
             trace,
         }
     }
@@ -134,6 +137,7 @@ impl Context {
     }
 
     pub fn observe(&self, offset: Offset) {
+        self.first_head.get_or_init(|| offset);
         self.head.fetch_max(offset.0, Relaxed);
     }
 

@@ -95,7 +95,10 @@ fn draw(context: &Context, start: Instant) -> Option<(Query, &Line)> {
         0 => ReadAt::Latest,
         1 => ReadAt::AtLeast(head),
         2 => ReadAt::Exactly(head),
-        _ => ReadAt::Exactly(Offset(head.0.saturating_sub(rng.random_range(0..FURTHEST_BACK_US)))),
+        _ => ReadAt::Exactly(
+            Offset(head.0.saturating_sub(rng.random_range(0..FURTHEST_BACK_US)))
+                .max(*context.first_head.get()?),
+        ),
     };
     let instrument = (as_issuer || rng.random_bool(0.95)).then_some(leg.instrument);
     Some((Query { party, as_issuer, instrument, at }, context.host(party).replicas.choose(rng)?))

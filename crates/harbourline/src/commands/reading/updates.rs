@@ -45,9 +45,13 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             }
             return Ok(());
         }
-        let mut all =
-            UpdateBatch { updates: Vec::new(), allegements: Vec::new(), offset: Offset(after) };
-        while all.offset < present {
+        let mut all = UpdateBatch {
+            updates: Vec::new(),
+            allegements: Vec::new(),
+            offset: present.min(Offset(after)),
+        };
+        // An `after` in the future is put to the node too, which waits for it or refuses it.
+        while all.offset < present.max(Offset(after)) {
             let Ok(batch) = tokio::time::timeout(connection.timeout, batches.try_next()).await
             else {
                 return Err(Problem::new(Code::Unavailable, "The updates stopped coming").into());

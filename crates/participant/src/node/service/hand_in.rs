@@ -54,6 +54,8 @@ pub async fn coordinate(
 }
 
 async fn run(shared: &Arc<Shared>, caller: Caller, errand: Errand, waits: bool) -> Taken {
+    // A sealed trade has its expiry inside, so this is the first place that all four calls share.
+    shared.timeline()?.deadline("The expiry or settle-by time", errand.expires_at())?;
     let mut command = PendingCommand::new(HandIn::new(errand, waits), shared.uptime());
     let answer = shared.drive(&mut command).await?;
     if let Some(mut remainder) = command.remainder(&answer, shared.uptime()) {

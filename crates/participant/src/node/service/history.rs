@@ -9,8 +9,8 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-use super::Caller;
 use super::paging::{PageSizes, page_start, page_token};
+use super::{Caller, reach};
 use crate::Desk;
 use crate::node::shared::Shared;
 
@@ -25,8 +25,9 @@ pub async fn get_trade(
 ) -> Result<TradeStatus, Problem> {
     let party = caller.reading(&body.party)?;
     let key = trade_key(&party, &body.submitter, &body.trade_id)?;
-    let expires_at = (body.expires_at > 0).then_some(Offset(body.expires_at));
-    caller.while_live(shared.reach(Offset(body.min_offset))).await?;
+    let expires_at = shared.timeline()?.deadline("`expires_at`", Offset(body.expires_at))?;
+    let expires_at = (expires_at > Offset::ZERO).then_some(expires_at);
+    reach(shared, &caller, body.min_offset).await?;
     let mut status = shared.ask(|desk| desk.status(&party, &key, expires_at))?;
     if let Some(in_flight) = &mut status.in_flight {
         mark_the_silent(in_flight, shared);
@@ -41,7 +42,7 @@ pub async fn get_receipt(
 ) -> Result<Receipt, Problem> {
     let party = caller.reading(&body.party)?;
     let key = trade_key(&party, &body.submitter, &body.trade_id)?;
-    caller.while_live(shared.reach(Offset(body.min_offset))).await?;
+    reach(shared, &caller, body.min_offset).await?;
     shared.ask(|desk| desk.receipt(&party, &key))
 }
 
@@ -86,7 +87,8 @@ pub async fn follow_updates(
     caller: Caller,
     body: v1::FollowUpdatesRequest,
 ) -> Result<UpdateStream, Problem> {
-    let (party, after) = (caller.reading(&body.party)?, Offset(body.after));
+    let party = caller.reading(&body.party)?;
+    let after = shared.timeline()?.lower_bound("`after`", Offset(body.after))?;
     shared.ask(|desk| Ok(desk.check_hosts(&party)?))?;
     let (batches, receiver) = mpsc::channel(1);
     let shared = shared.clone();

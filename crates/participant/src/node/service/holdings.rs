@@ -20,7 +20,8 @@ pub async fn get_balances(
     let (party, instrument) = (caller.reading(&body.party)?, optional(&body.instrument)?);
     let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
     let read = move |desk: &Desk, at| desk.balances(&holdings, at);
-    let (offset, balances) = caller.while_live(shared.read(body.at.into(), read)).await?;
+    let at = checked(shared, body.at.into())?;
+    let (offset, balances) = caller.while_live(shared.read(at, read)).await?;
     Ok(v1::GetBalancesResponse { offset: offset.0, balances: convert_all(balances) })
 }
 
@@ -33,7 +34,8 @@ pub async fn list_contracts(
     let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
     let page_size = PAGE_SIZES.choose(body.page_size);
     let cursor = page_start::<Cursor>(&body.page_token)?;
-    let at = cursor.as_ref().map_or(body.at.into(), |it| ReadAt::Exactly(it.offset));
+    let at =
+        checked(shared, cursor.as_ref().map_or(body.at.into(), |it| ReadAt::Exactly(it.offset)))?;
     let read = move |desk: &Desk, at| desk.contracts(&holdings, at, cursor.as_ref(), page_size);
     let (offset, page) = caller.while_live(shared.read(at, read)).await?;
     Ok(v1::ListContractsResponse {
@@ -50,4 +52,13 @@ pub async fn get_reconciliation(
 ) -> Result<v1::GetReconciliationResponse, Problem> {
     let comparisons = shared.comparisons(&caller.reading(&body.party)?)?;
     Ok(v1::GetReconciliationResponse { comparisons: convert_all(comparisons) })
+}
+
+fn checked(shared: &Shared, at: ReadAt) -> Result<ReadAt, Problem> {
+    let timeline = shared.timeline()?;
+    match at {
+        ReadAt::Latest => Ok(at),
+        ReadAt::AtLeast(offset) => timeline.lower_bound("`at_least`", offset).map(ReadAt::AtLeast),
+        ReadAt::Exactly(offset) => timeline.moment("`exactly`", offset).map(ReadAt::Exactly),
+    }
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, v1};
-use ledger::{InstructionStatus, Offset, Problem, TradeKey};
+use ledger::{InstructionStatus, Problem, TradeKey};
 
-use super::Caller;
 use super::paging::{PageSizes, page_start, page_token};
+use super::{Caller, reach};
 use crate::node::shared::Shared;
 use crate::{Cancellation, Desk, InstructionQuery};
 
@@ -25,8 +25,8 @@ pub async fn list_instructions(
     };
     let node = shared.clone();
     let list = move |desk: &Desk, _| desk.instructions(&query, &|it| node.is_silent(it));
-    let (offset, (page, next)) =
-        caller.while_live(shared.read(ReadAt::AtLeast(Offset(body.min_offset)), list)).await?;
+    reach(shared, &caller, body.min_offset).await?;
+    let (offset, (page, next)) = caller.while_live(shared.read(ReadAt::Latest, list)).await?;
     Ok(v1::ListInstructionsResponse {
         offset: offset.0,
         instructions: convert_all(page),
@@ -41,7 +41,7 @@ pub async fn get_instruction(
 ) -> Result<InstructionStatus, Problem> {
     let party = caller.reading(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
-    caller.while_live(shared.reach(Offset(body.min_offset))).await?;
+    reach(shared, &caller, body.min_offset).await?;
     shared.ask(|desk| desk.instruction(&party, &key, &|it| shared.is_silent(it)))
 }
 
@@ -52,6 +52,6 @@ pub async fn cancel_instruction(
 ) -> Result<InstructionStatus, Problem> {
     let party = caller.acting_for(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
-    caller.while_live(shared.reach(Offset(body.min_offset))).await?;
+    reach(shared, &caller, body.min_offset).await?;
     shared.run(Cancellation::new(party, key)).await
 }

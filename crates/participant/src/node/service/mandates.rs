@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use api::{ReadAt, convert_all, optional, try_convert_all, v1};
-use ledger::Problem;
+use ledger::{Mandate, Offset, Problem};
 
 use super::Caller;
 use super::hand_in::expiry;
@@ -17,6 +17,11 @@ pub async fn set_mandates(
 ) -> Result<v1::SetMandatesResponse, Problem> {
     let grantor = caller.acting_for(&body.grantor)?;
     let (revoke, grant) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
+    let timeline = shared.timeline()?;
+    timeline.deadline("`expires_at`", Offset(body.expires_at))?;
+    for Mandate { terms, .. } in &grant {
+        timeline.deadline("A mandate's `expires_at`", terms.expires_at)?;
+    }
     let id = Some(body.change_id).filter(|id| !id.is_empty());
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
     let expires_at = shared.ask(|desk| Ok(expiry(body.expires_at, desk)))?;
