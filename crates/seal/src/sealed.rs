@@ -155,8 +155,10 @@ impl Sealed {
         if version == Version::UNMARKED {
             // Only bytes in the form that a trade had before versions are named as one.
             let old = decode::<(u64, usize, BTreeMap<MemberId, Bytes>)>(rest);
-            old.and_then(|(.., parts)| require(parts.contains_key(&MemberId::MEDIATOR)))
-                .map_err(not_sealed)?;
+            old.and_then(|old| {
+                require(old.2.contains_key(&MemberId::MEDIATOR) && encode(&old) == rest)
+            })
+            .map_err(not_sealed)?;
         }
         crate::check_version(version, "The sealed trade")?;
         decode(rest).map_err(not_sealed)

@@ -69,6 +69,7 @@ fn a_trade_that_another_version_sealed_is_refused_by_name() {
     assert_eq!(code(&ours), None);
     assert_eq!(code(&[&LATER.mark(), &ours[5..]].concat()), Some("VERSION_MISMATCH"));
     assert_eq!(code(b"\0\0\x01\x01\x04tree"), Some("VERSION_MISMATCH"), "from before versions");
+    assert_eq!(code(b"\0\0\x01\x01\x04tree, and noise"), Some("INVALID_REQUEST"));
     assert_eq!(code(b"nonsense"), Some("INVALID_REQUEST"));
     assert_eq!(code(&ours[..ours.len() - 1]), Some("INVALID_REQUEST"));
 }
