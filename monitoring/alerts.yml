@@ -130,6 +130,14 @@ groups:
           summary: "{{ $labels.instance }} cannot fetch its identity provider's keys."
           runbook: docs/runbook.md#identity_provider_failing
 
+      - alert: SEQUENCER_SLOW
+        expr: harbourline_alarm{code="SEQUENCER_SLOW"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than the other replicas, which have taken over its work."
+          runbook: docs/runbook.md#sequencer_slow
+
       - alert: ARCHIVE_FAILING
         expr: harbourline_alarm{code="ARCHIVE_FAILING"} == 1
         for: 1m

@@ -6,11 +6,12 @@
 //! know it before the leader does: see [`shortcut`].
 
 mod entries;
+mod fail_slow;
+mod hand_over;
 mod message;
 mod pace;
 mod restart;
 mod shortcut;
-mod straggling;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use entries::{Entries, from_raft};
+use fail_slow::FailSlowDetector;
+pub use fail_slow::Limp;
+use hand_over::HandOver;
 pub use message::PeerMessage;
 use message::{Body, Call};
 use pace::Pace;
@@ -25,7 +29,6 @@ use raft::eraftpb::ConfState;
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 use restart::Restart;
 use shortcut::Shortcut;
-use straggling::Straggling;
 
 use crate::entry::{Base, Entry, LogId};
 use crate::{Now, Output, Seat, Write};
@@ -38,6 +41,9 @@ const ELECTION_TICKS: usize = 30;
 const ELECTION_TICKS_PER_REPLICA: usize = 4;
 /// A leader that was heard this recently is worth sending members to.
 const FRESH_TICKS: usize = 12;
+/// In entries. A follower that lacks more would hold up the log if it were handed the lead.
+const NEARLY_CAUGHT_UP: u64 = 64;
+const WRONG_CLOCK_FOR: Duration = Duration::from_secs(2);
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 const MAX_UNSYNCED_ITEMS: usize = 4096;
 
@@ -49,6 +55,7 @@ fn raft_id(replica: u8) -> u64 {
 /// A write that the disk has yet to finish, and what waits for it.
 struct Unsynced {
     write: u64,
+    began: Duration,
     bytes: usize,
     term: u64,
     last: LogId,
@@ -74,7 +81,10 @@ pub struct Consensus {
     restart: Restart,
     shortcut: Shortcut,
     pace: Pace,
-    straggling: Straggling,
+    detector: FailSlowDetector,
+    hand_over: HandOver,
+    is_stopping: bool,
+    wrong_clock_until: Option<Duration>,
     /// Tells this run's questions about the head from any other's.
     run: u64,
     heartbeat_at: Duration,
@@ -114,14 +124,18 @@ impl Consensus {
         let synced = entries.last();
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let mut restart = Restart::new(seat, seed);
+        let run = restart.fresh();
         Self {
             seat,
             node: RawNode::new(&config, entries, &silent).expect("the settings above are valid"),
-            run: restart.fresh(),
+            run,
             restart,
             shortcut,
             pace: Pace::default(),
-            straggling: Straggling::default(),
+            detector: FailSlowDetector::new(seat, run),
+            hand_over: HandOver::default(),
+            is_stopping: false,
+            wrong_clock_until: None,
             heartbeat_at: Duration::ZERO,
             snapshot: None,
             written_term: term,
@@ -145,14 +159,65 @@ impl Consensus {
         self.seat.others().find(|other| is_fresh && raft_id(*other) == raft.leader_id)
     }
 
-    /// Whether its disk is such that the others should lead and serve readers instead.
-    pub fn stands_aside(&self) -> bool {
-        self.disk_problem.is_some() || self.straggling.stands_aside()
+    /// Whether it must not lead at all.
+    fn is_unfit(&self) -> bool {
+        self.disk_problem.is_some() || self.wrong_clock_until.is_some()
     }
 
-    /// Leaves the lead to another, and does not campaign for a while.
-    pub fn stand_aside(&mut self) {
-        self.straggling.stand_aside();
+    /// Whether other replicas should serve its members instead. One that is stopping keeps them to
+    /// the end, since no other could admit them during the election.
+    pub fn stands_aside(&self, now: Duration) -> bool {
+        self.is_unfit() || (self.limp().is_some() && self.deputy(now).is_some())
+    }
+
+    /// The peer that should take over its work, if it wants to be relieved and one is fit to.
+    fn deputy(&self, now: Duration) -> Option<u8> {
+        let wants_relief = self.is_stopping || self.detector.limp().is_some();
+        let keeps_up = |peer| {
+            let progress = self.leading().and(self.node.raft.prs().get(raft_id(peer)));
+            progress.is_none_or(|it| it.matched + NEARLY_CAUGHT_UP >= self.last_index())
+        };
+        wants_relief.then(|| self.detector.fittest_peer(now, keeps_up))?
+    }
+
+    pub fn limp(&self) -> Option<Limp> {
+        self.detector.limp()
+    }
+
+    /// The replica to which it is handing the lead, or just has. Nothing may be proposed meanwhile.
+    pub fn successor(&self) -> Option<u8> {
+        self.hand_over.successor()
+    }
+
+    /// From now on it hands the lead over, and does not take it.
+    pub fn prepare_to_stop(&mut self) {
+        self.is_stopping = true;
+    }
+
+    /// Whether stopping now would cost an election that a little patience could save.
+    pub fn is_handing_over(&self, now: Duration) -> bool {
+        match self.leading() {
+            Some(_) => self.deputy(now).is_some(),
+            // Its vote may be needed.
+            None => self.successor().is_some() && self.fresh_leader().is_none(),
+        }
+    }
+
+    /// It gives up the lead, and does not campaign for a while.
+    pub fn note_wrong_clock(&mut self, now: Duration) {
+        self.wrong_clock_until = Some(now + WRONG_CLOCK_FOR);
+    }
+
+    /// A connection from this peer has closed, as it does at once when a process dies. If that was
+    /// the leader, the election need not wait for the timeout. Should the leader be alive after all,
+    /// the others refuse the pre-vote, and its next message sets the clock back.
+    pub fn lost_connection(&mut self, peer: u8) {
+        self.detector.forget(peer);
+        let raft = &mut self.node.raft;
+        if raft.state == StateRole::Follower && raft.leader_id == raft_id(peer) {
+            raft.leader_id = INVALID_ID;
+            raft.election_elapsed = raft.election_elapsed.max(ELECTION_TICKS - 1);
+        }
     }
 
     pub fn last_index(&self) -> u64 {
@@ -167,8 +232,8 @@ impl Consensus {
             Some(format!("{} to answer, as all must after a start", names.join(" and ")))
         } else if !self.restart.is_electable(self.synced) {
             Some("a leader to supply entries that other replicas have".to_owned())
-        } else if self.straggling.stands_aside() {
-            Some("its disk to keep up with the other replicas', or its clock to be set".to_owned())
+        } else if self.wrong_clock_until.is_some() {
+            Some("its clock to be set".to_owned())
         } else if self.synced.index == 0 {
             Some("a founded log, which only `init` makes: no replica has one".to_owned())
         } else if self.node.raft.leader_id == INVALID_ID {
@@ -219,7 +284,8 @@ impl Consensus {
             _ if self.restart.waiting_for().is_some() => {}
             _ if !is_current => self.send(now, from, Body::Greeting),
             Body::Synced(synced) => self.shortcut.hear(from, synced),
-            Body::Raft { term, call } => self.step(from, term, call, has_room),
+            Body::Probe(probe) => self.detector.hear(now.monotonic, from, probe),
+            Body::Raft { term, call } => self.step(now, from, term, call, has_room),
         }
     }
 
@@ -239,7 +305,7 @@ impl Consensus {
         }
     }
 
-    fn step(&mut self, from: u8, term: u64, call: Call, has_room: bool) {
+    fn step(&mut self, now: Now, from: u8, term: u64, call: Call, has_room: bool) {
         let is_welcome = match &call {
             Call::Append { .. } => has_room && self.disk_keeps_up(),
             Call::Snapshot(_) => self.disk_keeps_up(),
@@ -247,13 +313,16 @@ impl Consensus {
             // Raft would panic. The lines should make it impossible.
             Call::Heartbeat { commit, .. } => *commit <= self.last_index(),
             Call::AskHead { .. } => self.leading().is_some(),
+            Call::TakeOver => term == self.node.raft.term && self.may_campaign(),
             _ => true,
         };
         let message = is_welcome.then(|| call.to_raft(term, &self.node.store().voters));
         let Some(mut message) = message.flatten() else { return };
         (message.from, message.to) = (raft_id(from), self.node.raft.id);
         self.node.step(message).expect("it is from a known peer, and is no local command");
-        if let Call::Snapshot(base) = call {
+        if call == Call::TakeOver {
+            self.detector.begin_probation(now.monotonic);
+        } else if let Call::Snapshot(base) = call {
             let taken = self.node.snap().map(|snapshot| snapshot.get_metadata().index);
             if taken == Some(base.checkpoint.id.index) {
                 self.snapshot = Some(*base);
@@ -278,6 +347,7 @@ impl Consensus {
             if write.term == self.written_term {
                 self.pace.end_term_sync(now.monotonic);
             }
+            self.detector.note_sync(now.monotonic - write.began);
             self.synced = write.last;
             self.restart.synced(write.last);
             self.node.on_persist_ready(write.ready);
@@ -300,6 +370,9 @@ impl Consensus {
         if self.restart.waiting_for().is_some() {
             return;
         }
+        self.probe(now);
+        self.hand_over(now);
+        self.wrong_clock_until.take_if(|until| now.monotonic >= *until);
         if now.monotonic >= self.heartbeat_at {
             self.heartbeat_at = now.monotonic + HEARTBEAT;
             self.node.ping();
@@ -307,9 +380,7 @@ impl Consensus {
         if !self.pace.is_due(now.monotonic, self.node.raft.term, has_leader) {
             return;
         }
-        let log = &self.node.raft.raft_log;
-        self.straggling.tick(log.committed, log.persisted);
-        let is_stuck = self.stands_aside();
+        let is_stuck = self.is_unfit();
         let (is_leader, may_campaign) = (self.leading().is_some(), self.may_campaign());
         let raft = &mut self.node.raft;
         if is_leader && is_stuck {
@@ -323,12 +394,34 @@ impl Consensus {
         }
     }
 
+    fn probe(&mut self, now: Now) {
+        if let Some(oldest) = self.unsynced.front() {
+            self.detector.note_sync(now.monotonic - oldest.began);
+        }
+        let leader = self.node.raft.leader_id.checked_sub(1).map(|replica| replica as u8);
+        for (peer, probe) in self.detector.tick(now.monotonic, leader) {
+            self.send(now, peer, Body::Probe(probe));
+        }
+    }
+
+    fn hand_over(&mut self, now: Now) {
+        self.hand_over.tick(now.monotonic, self.leading(), self.deputy(now.monotonic));
+        let (Some(term), Some(successor)) = (self.leading(), self.successor()) else { return };
+        let progress = self.node.raft.prs().get(raft_id(successor));
+        if progress.is_some_and(|it| it.matched == self.last_index())
+            && self.hand_over.is_invitation_due(now.monotonic)
+        {
+            self.send(now, successor, Body::Raft { term, call: Call::TakeOver });
+        }
+    }
+
     /// Raft insists that a new leader has nothing left to sync.
     fn may_campaign(&self) -> bool {
         let log = &self.node.raft.raft_log;
         self.synced.index > 0
             && self.restart.is_electable(self.synced)
-            && !self.stands_aside()
+            && !self.is_unfit()
+            && !self.is_stopping
             && self.unsynced.is_empty()
             && log.persisted == log.last_index()
             && log.applied + 1 >= log.first_index()
@@ -404,6 +497,7 @@ impl Consensus {
         self.writes += 1;
         self.unsynced.push_back(Unsynced {
             write: self.writes,
+            began: now.monotonic,
             bytes: entries.iter().map(|entry| entry.data.len()).sum(),
             term: self.written_term,
             last: store.last(),

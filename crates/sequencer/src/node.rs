@@ -35,9 +35,11 @@ const QUEUE_CAPACITY: usize = 1024;
 /// How many inputs of each queue are taken before the core is polled.
 const INPUTS_PER_POLL: usize = 256;
 const MAX_HANDSHAKES: usize = 2048;
+const HAND_OVER_WITHIN: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Runs one replica until `shutdown`. There is nothing to flush: stopping is as safe as crashing.
+/// Runs one replica until `shutdown`. There is nothing to flush: stopping is as safe as crashing. A
+/// leader first hands the lead over, which saves the others an election timeout.
 pub async fn run(
     config: Config,
     health: watch::Sender<Health>,
@@ -78,12 +80,11 @@ pub async fn run(
     // As a task the core shares threads with its connections, which saves a wake-up each way.
     let mut core = JoinSet::new();
     core.spawn(async move {
-        let ended =
-            shutdown.run_until_cancelled(node.serve(from_inside, from_members, &health)).await;
+        let ended = node.serve(from_inside, from_members, &health, &shutdown).await;
         tasks.shutdown().await;
         node.disk.stop().await;
         health.send_replace(Health::waiting("a restart"));
-        ended.unwrap_or(Ok(()))
+        ended
     });
     core.join_all().await.remove(0)
 }
@@ -106,14 +107,23 @@ impl Node {
         mut from_inside: mpsc::Receiver<Input>,
         mut from_members: mpsc::Receiver<FromMember>,
         health: &watch::Sender<Health>,
+        shutdown: &CancellationToken,
     ) -> Result<(), NodeError> {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let (mut inside, mut outside) = (Vec::new(), Vec::new());
-        loop {
+        let (mut inside, mut outside, mut stop_by) = (Vec::new(), Vec::new(), None);
+        while stop_by
+            .is_none_or(|it| Instant::now() < it && self.replica.is_handing_over(self.now()))
+        {
             tokio::select! {
                 biased;
-                _ = ticks.tick() => self.publish(health),
+                _ = ticks.tick() => {
+                    self.publish(health);
+                    if stop_by.is_none() && shutdown.is_cancelled() {
+                        stop_by = Some(Instant::now() + HAND_OVER_WITHIN);
+                        inside.push(Input::Stopping);
+                    }
+                }
                 _ = from_inside.recv_many(&mut inside, INPUTS_PER_POLL) => {}
                 _ = from_members.recv_many(&mut outside, INPUTS_PER_POLL) => {}
                 () = tokio::task::yield_now(), if self.replica.has_work() => {}
@@ -129,6 +139,7 @@ impl Node {
                 self.carry_out(output);
             }
         }
+        Ok(())
     }
 
     fn now(&self) -> Now {
@@ -191,6 +202,12 @@ impl Node {
             METRICS.sequenced.inc_by(new.sequenced_bytes.saturating_sub(old.sequenced_bytes));
         }
         METRICS.connections.set(self.members.len() as i64);
+        for (code, what) in new.alarms.iter().filter(|(code, _)| !old.alarms.contains_key(*code)) {
+            tracing::warn!(code, what, "alarm raised");
+        }
+        for code in old.alarms.keys().filter(|code| !new.alarms.contains_key(*code)) {
+            tracing::info!(code, "alarm cleared");
+        }
         if (old.leader, &old.waiting_for) != (new.leader, &new.waiting_for) {
             let Health { ready, leader, waiting_for, .. } = new;
             tracing::info!(ready, leader, waiting_for, "health changed");

@@ -86,6 +86,11 @@ pub enum Input {
         from: u8,
         message: PeerMessage,
     },
+    /// A connection on which this peer was sending has closed. It is only a hint.
+    PeerDisconnected(u8),
+    /// The process is about to stop. Keep driving the replica while it [is handing
+    /// over](Replica::is_handing_over), for as long as there is time.
+    Stopping,
     /// The [`Write`] with this number is durable, with all before it.
     Written(u64),
     /// The shell keeps trying.
@@ -190,6 +195,8 @@ impl Replica {
                 let has_room = self.archiving.backlog(&self.history) < Backlog::Overflowing;
                 self.consensus.receive(now, from, message, has_room);
             }
+            Input::PeerDisconnected(peer) => self.consensus.lost_connection(peer),
+            Input::Stopping => self.consensus.prepare_to_stop(),
             Input::Written(number) => self.consensus.written(now, number),
             Input::WriteFailed(problem) => self.consensus.write_failed(problem),
             Input::Archive(Outcome::Stored(through)) => {
@@ -255,7 +262,7 @@ impl Replica {
         // S3 refuses a wrong clock, and a leader that cannot archive refuses new work in the end.
         if self.leader.is_some() && self.archiving.problem.is_some() && self.clock.is_outvoted(now)
         {
-            self.consensus.stand_aside();
+            self.consensus.note_wrong_clock(now.monotonic);
         }
         self.consensus.tick(now);
         if let Some(question) = self.heads.next_question(now.monotonic) {
@@ -263,7 +270,7 @@ impl Replica {
         }
         let leading = self.consensus.leading();
         if let Some(leader) = self.leader.take_if(|leader| leading != Some(leader.term)) {
-            leader.resign(&mut self.connections);
+            leader.resign(self.consensus.successor(), &mut self.connections);
         }
         self.turn(now)?;
         if self.lead(now) {
@@ -285,6 +292,10 @@ impl Replica {
     /// How far this replica knows the log to be committed.
     pub fn position(&self) -> Position {
         self.history.head.position
+    }
+
+    pub fn is_handing_over(&self, now: Now) -> bool {
+        self.consensus.is_handing_over(now.monotonic)
     }
 
     /// A long replay is done a piece at a time, so that heartbeats go out meanwhile.
@@ -331,7 +342,9 @@ impl Replica {
         }
         let Some(leader) = &mut self.leader else { return false };
         leader.settle(now.monotonic, &self.history, &mut self.connections);
-        while leader.wants_entry(now.monotonic, self.archiving.backlog(&self.history)) {
+        while self.consensus.successor().is_none()
+            && leader.wants_entry(now.monotonic, self.archiving.backlog(&self.history))
+        {
             let time = self.clock.read(now, leader.last_timestamp());
             let index = self.consensus.last_index() + 1;
             self.consensus.propose(leader.stamp(now.monotonic, time, index, &self.history));
@@ -344,7 +357,7 @@ impl Replica {
         let can_relay = self.leader.is_none()
             && self.has_committed(now, RECALL_AFTER)
             && self.heads.reached() > 0
-            && !self.consensus.stands_aside();
+            && !self.consensus.stands_aside(now);
         let connections = &mut self.connections;
         if !can_relay {
             self.lobby.recall(connections);
@@ -356,7 +369,7 @@ impl Replica {
         } else if let Some(leader) = self.consensus.fresh_leader() {
             self.lobby.send_on(leader, can_relay, connections);
         }
-        if self.consensus.stands_aside() {
+        if self.consensus.stands_aside(now) {
             self.readers.dismiss(connections);
         }
         self.readers.admit(self.heads.reached(), &self.history, connections);
@@ -388,15 +401,19 @@ impl Replica {
             }
         });
         let head = if has_caught_up { self.history.head } else { Default::default() };
+        let unarchived = |problem| format!("old segments are not being archived ({problem})");
+        let alarms = [
+            (Alarm::ArchiveFailing, self.archiving.problem.as_ref().map(unarchived)),
+            (Alarm::SequencerSlow, self.consensus.limp().map(|limp| limp.to_string())),
+        ];
         Health {
             ready: waiting_for.is_none(),
             waiting_for,
             offset: head.position.offset.0,
             leader: self.leader.is_some(),
             sequenced_bytes: head.sequenced_bytes,
-            alarms: (self.archiving.problem.iter())
-                .map(|problem| format!("old segments are not being archived ({problem})"))
-                .map(|what| (Alarm::ArchiveFailing.code().to_owned(), what))
+            alarms: (alarms.into_iter())
+                .filter_map(|(alarm, what)| Some((alarm.code().to_owned(), what?)))
                 .collect(),
             ..Health::default()
         }

@@ -2,6 +2,7 @@
 
 mod disk;
 mod faults;
+mod limping;
 mod ordering;
 mod overload;
 mod recovery;

@@ -14,16 +14,19 @@ pub enum Alarm {
     NoMediator,
     /// The node has refused a link or some data of another format version.
     VersionMismatch,
+    /// A replica's link, disk or processor is much slower than its peers'.
+    SequencerSlow,
 }
 
 impl Alarm {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::ArchiveFailing,
         Self::BackupFailing,
         Self::BooksDiffer,
         Self::IdentityProviderFailing,
         Self::NoMediator,
         Self::VersionMismatch,
+        Self::SequencerSlow,
     ];
 
     pub const fn code(self) -> &'static str {
@@ -34,6 +37,7 @@ impl Alarm {
             Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",
             Self::NoMediator => "NO_MEDIATOR",
             Self::VersionMismatch => "VERSION_MISMATCH",
+            Self::SequencerSlow => "SEQUENCER_SLOW",
         }
     }
 }

@@ -1,4 +1,5 @@
-//! What goes wrong, and when. Every fault has ended by the scenario's `calm_at`.
+//! What goes wrong, and when. Every fault has ended by the scenario's `calm_at`, but for a node that
+//! limps. That may last for ever, and the run must come to its end all the same.
 
 use std::time::Duration;
 
@@ -10,6 +11,10 @@ use crate::tally::Group;
 
 /// By now the first leader has usually been elected, and the parties have been funded.
 pub const WARM_UP: Duration = millis(900);
+
+const STUTTER_PERIOD: Duration = millis(100);
+/// How many limps never end. Only one in a run may be such.
+const LASTING_LIMP_PERCENT: u32 = 40;
 
 macro_rules! faults {
     ($($variant:ident $name:literal,)*) => {
@@ -30,13 +35,16 @@ macro_rules! faults {
 
 faults! {
     Kill "process killed",
+    Stop "sequencer stopped",
     PowerLoss "power loss",
     Blackout "power loss everywhere",
     Pause "pause",
+    Stutter "stutter",
+    SlowLink "link slow",
     Partition "partition",
     OneWayPartition "one-way partition",
     Jam "messages between replicas held back",
-BrokenConnections "connections broken",
+    BrokenConnections "connections broken",
     BadWeather "spell of loss, delay and repeats",
     ClockJump "clock jump",
     WipedDisk "disk wiped",
@@ -54,6 +62,10 @@ pub enum Event {
     Strand(ProcessId),
     Start(ProcessId),
     Resume(Life),
+    /// Freezes a process for this long in each [`STUTTER_PERIOD`], until the time given.
+    Stutter(ProcessId, Duration, Duration),
+    /// The end of a planned stop, with how long the process then stays down.
+    Exit(Life, Duration),
 }
 
 /// Schedules a run's faults, and returns the moments at which they begin and end.
@@ -116,7 +128,14 @@ pub fn handle(
                 .map(|it| (life, it))
                 .collect());
         }
-        Event::Resume(_) => {}
+        Event::Stutter(process, frozen_for, until) if env.now() < until => {
+            pause(env, process, env.now() + frozen_for);
+            env.schedule.after(STUTTER_PERIOD, schedule::Event::Fault(event));
+        }
+        Event::Exit(life, lasts) if env.schedule.is_alive(life) => {
+            crash(env, nodes, life.process, Loss::Nothing, lasts);
+        }
+        Event::Resume(_) | Event::Stutter(..) | Event::Exit(..) => {}
     }
     Ok(Vec::new())
 }
@@ -154,13 +173,31 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
             };
             crash(env, nodes, victim, loss, lasts);
         }
-        Fault::Pause if env.schedule.state(victim) == State::Running => {
-            narrate!(env, "{} is paused", nodes.get(victim).name());
-            env.schedule.pause(victim);
-            let resume = Event::Resume(env.schedule.life(victim));
-            env.schedule.at(until, schedule::Event::Fault(resume));
+        Fault::Stop => {
+            // The process may be ended at any moment of its hand-over.
+            let (life, grace) =
+                (env.schedule.life(sequencer), env.dice.up_to(lasts.min(millis(100))));
+            env.schedule.step_after(Duration::ZERO, sequencer, Step::Stop);
+            env.schedule.after(grace, schedule::Event::Fault(Event::Exit(life, lasts - grace)));
         }
-        Fault::Pause => {}
+        Fault::Pause => {
+            narrate!(env, "{} is paused", nodes.get(victim).name());
+            pause(env, victim, until);
+        }
+        Fault::Stutter => {
+            let (frozen_for, until) =
+                (env.dice.span(millis(10), millis(70)), end_of_limp(env, until));
+            narrate!(env, "{} stutters by {frozen_for:?}", nodes.get(victim).name());
+            env.schedule.after(
+                Duration::ZERO,
+                schedule::Event::Fault(Event::Stutter(victim, frozen_for, until)),
+            );
+        }
+        Fault::SlowLink => {
+            let (delay, until) = (env.dice.span(millis(5), millis(60)), end_of_limp(env, until));
+            narrate!(env, "{} sends {delay:?} late", nodes.get(victim).name());
+            env.network.slow_down(victim, delay, until);
+        }
         Fault::Partition | Fault::OneWayPartition => partition(env, victim, fault, until),
         Fault::Jam => {
             for other in 0..nodes.sequencers.len() {
@@ -171,7 +208,10 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
                 }
             }
         }
-        Fault::BrokenConnections => env.break_connections(victim),
+        Fault::BrokenConnections => {
+            env.break_connections(victim);
+            env.tell_peers_of_hang_up(victim);
+        }
         Fault::BadWeather => env.network.bad_weather_until = until,
         Fault::ClockJump => {
             let error = env.dice.span(millis(10), millis(3_600_000));
@@ -185,6 +225,22 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
         let copied = env.dice.below(nodes.sequencers.len());
         nodes.sequencers[copied].copy_disk();
     }
+}
+
+fn pause(env: &mut Environment, process: ProcessId, until: Duration) {
+    if env.schedule.state(process) == State::Running {
+        env.schedule.pause(process);
+        env.schedule.at(until, schedule::Event::Fault(Event::Resume(env.schedule.life(process))));
+    }
+}
+
+fn end_of_limp(env: &mut Environment, until: Duration) -> Duration {
+    let name = "with a node that limps for ever";
+    if env.tally.get(Group::Runs, name) > 0 || !env.dice.chance(LASTING_LIMP_PERCENT) {
+        return until;
+    }
+    env.tally.count(Group::Runs, name);
+    Duration::MAX
 }
 
 /// The leader, as often as not.

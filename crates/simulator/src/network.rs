@@ -56,6 +56,8 @@ pub struct Network {
     cut_until: Vec<Vec<Duration>>,
     /// The same for paths that keep what is sent on them, and deliver it all when they open.
     jammed_until: Vec<Vec<Duration>>,
+    /// By sender, how late all that it sends is, and until when.
+    slow: Vec<(Duration, Duration)>,
     pub bad_weather_until: Duration,
 }
 
@@ -63,7 +65,14 @@ impl Network {
     pub fn new(process_count: usize) -> Self {
         let cut_until = vec![vec![Duration::ZERO; process_count]; process_count];
         let jammed_until = cut_until.clone();
-        Self { connections: Vec::new(), cut_until, jammed_until, bad_weather_until: Duration::ZERO }
+        let slow = vec![Default::default(); process_count];
+        Self {
+            connections: Vec::new(),
+            cut_until,
+            jammed_until,
+            slow,
+            bad_weather_until: Duration::ZERO,
+        }
     }
 
     pub fn cut(&mut self, from: ProcessId, to: ProcessId, until: Duration) {
@@ -72,6 +81,10 @@ impl Network {
 
     pub fn jam(&mut self, from: ProcessId, to: ProcessId, until: Duration) {
         self.jammed_until[from][to] = until.max(self.jammed_until[from][to]);
+    }
+
+    pub fn slow_down(&mut self, from: ProcessId, delay: Duration, until: Duration) {
+        self.slow[from] = (delay, until.max(self.slow[from].1));
     }
 
     fn socket(&mut self, connection: ConnectionId, end: End) -> &mut Socket {
@@ -94,6 +107,11 @@ impl Environment<'_> {
         self.now() < self.network.cut_until[from][to]
     }
 
+    fn travel_time(&mut self, from: ProcessId) -> Duration {
+        let (delay, until) = self.network.slow[from];
+        self.jitter(self.scenario.network_delay) + delay * u32::from(self.now() < until)
+    }
+
     fn has_mishap(&mut self) -> bool {
         let is_bad_weather = self.now() < self.network.bad_weather_until;
         let percent =
@@ -103,7 +121,7 @@ impl Environment<'_> {
 
     pub fn send_datagram(&mut self, from: ProcessId, to: ProcessId, message: PeerMessage) {
         let jam = self.network.jammed_until[from][to].saturating_sub(self.now());
-        let mut delay = jam + self.jitter(self.scenario.network_delay);
+        let mut delay = jam + self.travel_time(from);
         if self.has_mishap() {
             let late = delay + self.dice.span(self.scenario.network_delay, LONGEST_DELAY);
             let mishap = match self.dice.below(3) {
@@ -154,7 +172,8 @@ impl Environment<'_> {
             return;
         }
         sender.has_hung_up = matches!(packet, Packet::Close);
-        let mut arrives_at = self.now() + self.jitter(self.scenario.network_delay);
+        let process = sender.process;
+        let mut arrives_at = self.now() + self.travel_time(process);
         if self.has_mishap() {
             arrives_at += self.dice.up_to(RETRANSMIT);
         }
@@ -198,6 +217,15 @@ impl Environment<'_> {
     pub fn hang_up_for(&mut self, life: Life) {
         for (connection, end) in self.network.sockets_of(life) {
             self.send(connection, end, Packet::Close);
+        }
+    }
+
+    /// If `process` is a replica, the others see its connections close.
+    pub fn tell_peers_of_hang_up(&mut self, process: ProcessId) {
+        let replicas = 0..self.scenario.sequencers;
+        for peer in replicas.clone().filter(|it| *it != process && replicas.contains(&process)) {
+            let delay = self.travel_time(process);
+            self.schedule.step_after(delay, peer, Step::PeerGone(process as u8));
         }
     }
 

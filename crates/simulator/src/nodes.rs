@@ -120,6 +120,7 @@ impl Nodes {
         self.get(process).crash(env, loss);
         if loss == Loss::Nothing {
             env.hang_up_for(env.schedule.life(process));
+            env.tell_peers_of_hang_up(process);
         }
         env.schedule.stop(process, if loss == Loss::Nothing { State::Down } else { State::Dark });
     }

@@ -44,6 +44,10 @@ pub enum Step {
         from: u8,
         message: PeerMessage,
     },
+    /// A connection from this replica has closed.
+    PeerGone(u8),
+    /// A sequencer has been asked to stop.
+    Stop,
     DiskDone,
     /// It is time to take a backup, or to try to restore one.
     Backups,

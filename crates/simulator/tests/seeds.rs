@@ -22,7 +22,10 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
     for (group, name) in faults.chain([
         (Group::Runs, "with five sequencers"),
         (Group::Runs, "with a pruned log"),
+        (Group::Runs, "with a node that limps for ever"),
         (Group::Faults, "torn write"),
+        (Group::Recovery, "leaders that found that they limp"),
+        (Group::Recovery, "followers that found that they limp"),
         (Group::Recovery, "sequencer disks repaired"),
         (Group::Recovery, "segments read from the archive"),
         (Group::Recovery, "steps that pruned history"),

@@ -35,6 +35,8 @@ use crate::driver::ReplayError;
 use crate::driver::testbed::{NodeIndex, Testbed};
 use crate::trace::{Action, Fault, Trace};
 
+const STUTTER_PERIOD: Duration = Duration::from_millis(100);
+
 /// What a fault turned out to be, and how long its nodes took to get over it.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Struck {
@@ -91,6 +93,7 @@ struct Holds {
     frozen: u32,
     dead: u32,
     cut_off: u32,
+    limping: u32,
 }
 
 impl Holds {
@@ -99,6 +102,7 @@ impl Holds {
             Action::Pause => &mut self.frozen,
             Action::Kill | Action::Wipe | Action::Rollback | Action::Corrupt => &mut self.dead,
             Action::Cut => &mut self.cut_off,
+            Action::Slow | Action::Stutter => &mut self.limping,
         }
     }
 }
@@ -125,7 +129,7 @@ pub(crate) struct Faults<'a> {
 }
 
 impl<'a> Faults<'a> {
-    /// Call this before the cluster starts, as a cut or an audit changes where its nodes dial.
+    /// Call this before the cluster starts, as a cut, a slow link or an audit changes where its nodes dial.
     pub async fn prepare(testbed: &'a Testbed, trace: &Trace) -> Result<Self, ReplayError> {
         let plan = |&fault: &Fault| Plan {
             fault,
@@ -149,7 +153,8 @@ impl<'a> Faults<'a> {
             faults.plans.iter().try_for_each(|plan| faults.allow_on_borrowed(plan))?;
         }
         let is_tapped = testbed.auditor.is_some() && testbed.supervisor().is_some();
-        if is_tapped || trace.faults.iter().any(|fault| fault.action == Action::Cut) {
+        let needs_relays = |fault: &Fault| matches!(fault.action, Action::Cut | Action::Slow);
+        if is_tapped || trace.faults.iter().any(needs_relays) {
             faults.lay_relays().await?;
         }
         Ok(faults)
@@ -157,7 +162,8 @@ impl<'a> Faults<'a> {
 
     fn allow_on_borrowed(&self, plan: &Plan) -> Result<(), ReplayError> {
         let is_local = |&node: &NodeIndex| self.testbed.pid(node).is_some();
-        if plan.fault.action == Action::Pause && plan.candidates.iter().all(is_local) {
+        let only_freezes = matches!(plan.fault.action, Action::Pause | Action::Stutter);
+        if only_freezes && plan.candidates.iter().all(is_local) {
             return Ok(());
         }
         let message = format!(
@@ -261,11 +267,13 @@ impl<'a> Faults<'a> {
         let (began_ms, began_at) = (start.elapsed().as_secs_f64() * 1e3, SystemTime::now());
         let is_struck = |node| self.is_struck(node);
         let nodes = self.roles.resolve(fault.target, plan.candidates.clone(), is_struck);
-        let lost_bytes = self.strike(fault.action, &nodes).await?;
-        let health = Probes::until(self.testbed, moment(began_ms + fault.for_ms)).await;
+        let lost_bytes = self.strike(fault, &nodes).await?;
+        let end = moment(began_ms + fault.for_ms);
+        let (health, ()) =
+            tokio::join!(Probes::until(self.testbed, end), self.stutter(fault, &nodes, end));
 
         let (ended, head) = (Instant::now(), self.roles.head());
-        nodes.iter().try_for_each(|&node| self.release(fault.action, node))?;
+        nodes.iter().try_for_each(|&node| self.release(fault, node))?;
         let recovered = join_all(nodes.iter().map(|&node| self.recovery(node, head))).await;
         let given_up: Vec<_> = recovered.into_iter().filter_map(Result::err).collect();
         let ready_after_ms = (ended.elapsed().as_secs_f64() * 1e4).round() / 10.0;
@@ -286,16 +294,19 @@ impl<'a> Faults<'a> {
     }
 
     /// Returns how many bytes the nodes lost.
-    async fn strike(&self, action: Action, nodes: &[NodeIndex]) -> Result<u64, ReplayError> {
+    async fn strike(&self, fault: Fault, nodes: &[NodeIndex]) -> Result<u64, ReplayError> {
+        let action = fault.action;
         for &node in nodes {
             *self.holds.lock()[node].by(action) += 1;
             match action {
                 Action::Cut => self.cables[node].set_plugged_in(false),
+                Action::Slow => self.cables[node].slow_down(fault.severity),
+                Action::Stutter => {}
                 // Dying takes a while, so a group is frozen first, and none sees another die.
                 _ => self.signal(node, Signal::SIGSTOP),
             }
         }
-        if matches!(action, Action::Pause | Action::Cut) {
+        if !action.kills() {
             return Ok(0);
         }
         let _alone = self.disks.lock().await;
@@ -316,11 +327,37 @@ impl<'a> Faults<'a> {
         Ok(lost_bytes)
     }
 
-    fn release(&self, action: Action, node: NodeIndex) -> Result<(), ReplayError> {
+    /// Freezes and wakes the nodes in turn until `end`, if the fault is a stutter.
+    async fn stutter(&self, fault: Fault, nodes: &[NodeIndex], end: tokio::time::Instant) {
+        let Some(runs_percent) = fault.severity.runs_percent else { return };
+        let frozen_for = STUTTER_PERIOD.mul_f64(1.0 - runs_percent / 100.0);
+        let mut period = tokio::time::Instant::now();
+        while period < end {
+            for &node in nodes {
+                self.holds.lock()[node].frozen += 1;
+                self.signal(node, Signal::SIGSTOP);
+            }
+            sleep_until(end.min(period + frozen_for)).await;
+            for &node in nodes {
+                let holds = &mut self.holds.lock()[node];
+                holds.frozen -= 1;
+                if holds.frozen == 0 {
+                    self.signal(node, Signal::SIGCONT);
+                }
+            }
+            period += STUTTER_PERIOD;
+            sleep_until(end.min(period)).await;
+        }
+    }
+
+    fn release(&self, fault: Fault, node: NodeIndex) -> Result<(), ReplayError> {
+        let action = fault.action;
         *self.last_release.lock() = Some(Instant::now());
         let holds = &mut self.holds.lock()[node];
         *holds.by(action) -= 1;
         match action {
+            Action::Slow => self.cables[node].speed_up(fault.severity),
+            Action::Stutter => {}
             _ if *holds.by(action) > 0 => {}
             Action::Pause => self.signal(node, Signal::SIGCONT),
             Action::Cut => self.cables[node].set_plugged_in(true),

@@ -18,7 +18,7 @@ mod write;
 use std::{fmt, sync::Arc};
 
 pub use error::{TraceCode, TraceError};
-pub use fault::{Action, Fault, Target};
+pub use fault::{Action, Fault, Severity, Target};
 pub use funding::Funding;
 pub use peak::Peak;
 use smol_str::SmolStr;

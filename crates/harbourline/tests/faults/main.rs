@@ -38,21 +38,21 @@ each_fault!(
     a_twin_takes_over_and_a_replica_recovers_from,
     3,
     "p-twin/0",
-    [pause, kill, cut, wipe, rollback],
+    [pause, kill, cut, wipe, rollback, slow],
     trading_goes_on
 );
 each_fault!(
     another_leads_and_the_leader_recovers_from,
     3,
     "sequencer-leader",
-    [pause, kill, cut, wipe, rollback, corrupt],
+    [pause, kill, cut, wipe, rollback, corrupt, slow, stutter],
     trading_goes_on
 );
 each_fault!(
     trading_goes_on_and_a_follower_recovers_from,
     3,
     "sequencer-follower",
-    [pause, kill, cut, wipe, rollback, corrupt],
+    [pause, kill, cut, wipe, rollback, corrupt, slow, stutter],
     trading_goes_on
 );
 each_fault!(

@@ -135,10 +135,12 @@ impl Run {
             match (fault.action.as_str(), node.split('-').next()) {
                 ("cut", Some("sequencer")) => self.check_waited(node, "a majority of replicas"),
                 ("cut", _) => self.check_waited(node, "a sequencer"),
+                ("slow", Some("sequencer")) => assert!(logged("SEQUENCER_SLOW")),
+                ("slow" | "stutter", _) => {}
                 _ => assert!(fault.health.silent.contains(node), "{node} answered: {fault:?}"),
             }
             match (fault.action.as_str(), node.split('-').next()) {
-                ("pause" | "kill" | "cut", _) => {}
+                ("pause" | "kill" | "cut" | "slow" | "stutter", _) => {}
                 (_, Some("mediator")) => assert_eq!(fault.lost_bytes, 0, "it keeps nothing"),
                 ("corrupt", _) => assert!(logged("cutting off a torn or damaged tail")),
                 ("wipe", Some("p")) => assert!(fault.lost_bytes > 0 && logged(" backup")),
@@ -154,7 +156,8 @@ impl Run {
             let since = self.log(node, &self.faults[0]).1;
             let starts = since.iter().filter(|line| line.contains(" starting ")).count();
             let kills = self.faults.iter().filter(|fault| {
-                !["pause", "cut"].contains(&&*fault.action) && fault.nodes.contains(node)
+                !["pause", "cut", "slow", "stutter"].contains(&&*fault.action)
+                    && fault.nodes.contains(node)
             });
             assert_eq!(starts, kills.count(), "{node}'s starts");
         }

@@ -51,7 +51,9 @@ pub fn trace(length_ms: u64, faults: &[Fault]) -> Vec<Value> {
         json!({"type": "trade", "at_ms": at_ms, "id": id, "submitter": buyer, "blind": blind, "legs": legs})
     }));
     events.extend(faults.iter().map(|(at_ms, action, node, for_ms)| {
-        json!({"type": "fault", "at_ms": at_ms, "do": action, "node": node, "for_ms": for_ms})
+        // The last three count only for `slow` and `stutter`.
+        json!({"type": "fault", "at_ms": at_ms, "do": action, "node": node, "for_ms": for_ms,
+               "delay_ms": 100, "mbit_s": 20, "runs_percent": 30})
     }));
     for (fault_ms, _, node, _) in faults.iter().filter(|(_, _, node, _)| node.starts_with(SLEEPER))
     {

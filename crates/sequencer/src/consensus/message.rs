@@ -2,11 +2,13 @@
 //! arrival, so that its protobuf code never parses a byte and its local commands cannot be sent.
 
 use bytes::Bytes;
+use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use stream::Timestamp;
 
 use super::entries::{from_raft, to_raft};
+use super::fail_slow::Probe;
 use crate::entry::{Base, Entry, LogId};
 
 /// It may be lost, delayed, repeated or overtaken.
@@ -21,9 +23,13 @@ pub struct PeerMessage {
 }
 
 impl PeerMessage {
-    /// Bulk has a connection of its own, so that no heartbeat queues behind it.
+    /// Bulk has a connection of its own, so that no heartbeat queues behind it. Probes go there
+    /// to measure that queue.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.body, Body::Raft { call: Call::Append { .. } | Call::Snapshot(_), .. })
+        matches!(
+            self.body,
+            Body::Probe(_) | Body::Raft { call: Call::Append { .. } | Call::Snapshot(_), .. }
+        )
     }
 
     pub(crate) fn snapshot_mut(&mut self) -> Option<&mut Base> {
@@ -58,20 +64,50 @@ pub(super) enum Body {
     },
     /// From the leader of that entry's term: see [`super::shortcut`].
     Synced(LogId),
+    Probe(Probe),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Call {
-    Append { after: LogId, commit: u64, entries: Vec<Entry> },
-    Appended { index: u64 },
-    Rejected { index: u64, hint: LogId },
+    Append {
+        after: LogId,
+        commit: u64,
+        entries: Vec<Entry>,
+    },
+    Appended {
+        index: u64,
+    },
+    Rejected {
+        index: u64,
+        hint: LogId,
+    },
     Snapshot(Box<Base>),
-    Heartbeat { commit: u64, context: Bytes },
-    HeartbeatHeard { context: Bytes },
-    Canvass { pre_vote: bool, last: LogId },
-    Vote { pre_vote: bool, granted: bool },
-    AskHead { context: Bytes },
-    Head { index: u64, context: Bytes },
+    Heartbeat {
+        commit: u64,
+        context: Bytes,
+    },
+    HeartbeatHeard {
+        context: Bytes,
+    },
+    /// A candidate that the leader invited is heard even while that leader is still believed.
+    Canvass {
+        pre_vote: bool,
+        is_invited: bool,
+        last: LogId,
+    },
+    Vote {
+        pre_vote: bool,
+        granted: bool,
+    },
+    AskHead {
+        context: Bytes,
+    },
+    Head {
+        index: u64,
+        context: Bytes,
+    },
+    /// From the leader, to a follower that has its whole log: campaign now.
+    TakeOver,
 }
 
 impl Call {
@@ -102,14 +138,15 @@ impl Call {
             MsgHeartbeat => Self::Heartbeat { commit, context: message.context },
             MsgHeartbeatResponse => Self::HeartbeatHeard { context: message.context },
             MsgRequestVote | MsgRequestPreVote => {
-                Self::Canvass { pre_vote: kind == MsgRequestPreVote, last: id }
+                let is_invited = message.context == CAMPAIGN_TRANSFER;
+                Self::Canvass { pre_vote: kind == MsgRequestPreVote, is_invited, last: id }
             }
             MsgRequestVoteResponse | MsgRequestPreVoteResponse => {
                 Self::Vote { pre_vote: kind == MsgRequestPreVoteResponse, granted: !message.reject }
             }
             MsgReadIndex => Self::AskHead { context: head_context() },
             MsgReadIndexResp => Self::Head { index, context: head_context() },
-            _ => unreachable!("we neither forward proposals nor transfer leadership: {kind:?}"),
+            _ => unreachable!("we forward no proposals, and send `TakeOver` ourselves: {kind:?}"),
         }
     }
 
@@ -161,7 +198,10 @@ impl Call {
                 message.context = context.clone();
                 MsgHeartbeatResponse
             }
-            Self::Canvass { pre_vote, last } => {
+            Self::Canvass { pre_vote, is_invited, last } => {
+                if *is_invited {
+                    message.context = CAMPAIGN_TRANSFER.into();
+                }
                 (message.log_term, message.index) = (last.term, last.index);
                 if *pre_vote { MsgRequestPreVote } else { MsgRequestVote }
             }
@@ -173,6 +213,7 @@ impl Call {
                 (message.index, message.entries) = (*index, vec![carrying(context)].into());
                 MsgReadIndexResp
             }
+            Self::TakeOver => MsgTimeoutNow,
         };
         Some(message)
     }

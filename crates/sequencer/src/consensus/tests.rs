@@ -79,7 +79,7 @@ impl Subject {
     }
 
     fn votes_for(&mut self, shown: u64, term: u64, last: LogId) -> bool {
-        let call = Call::Canvass { pre_vote: false, last };
+        let call = Call::Canvass { pre_vote: false, is_invited: false, last };
         self.hear(1, shown, Body::Raft { term, call })
             == [Call::Vote { pre_vote: false, granted: true }]
     }

@@ -145,11 +145,13 @@ pub async fn listen(
             sleep(PULSE).await;
         }
     };
-    tokio::select! {
+    let ended = tokio::select! {
         biased;
         ended = read => ended,
         ended = pulse => ended,
-    }
+    };
+    let _ = inputs.send(Input::PeerDisconnected(from)).await;
+    ended
 }
 
 /// Each of a snapshot's changes to the registry follows it in a frame of its own, so that no size of

@@ -149,8 +149,13 @@ impl Leader {
         }
     }
 
-    pub fn resign(self, connections: &mut Connections) {
-        self.inlets.into_keys().for_each(|connection| connections.close(connection));
+    pub fn resign(self, successor: Option<u8>, connections: &mut Connections) {
+        for connection in self.inlets.into_keys() {
+            match successor {
+                Some(successor) => connections.close_with(connection, Reply::Redirect(successor)),
+                None => connections.close(connection),
+            }
+        }
     }
 
     pub fn submit(

@@ -36,6 +36,8 @@ pub struct Machine {
     process: Option<Process>,
     pub clock_error_s: i64,
     pub sync_ms: u64,
+    /// Added to all that it sends to other replicas.
+    pub late_ms: u64,
     pub is_frozen: bool,
     /// From the other replicas, but not from members.
     pub is_cut_off: bool,
@@ -222,6 +224,22 @@ impl World {
         self.until(text, |world| world.members[member].has_read(text));
     }
 
+    /// The replica from which a member reads.
+    pub fn source_of(&self, member: usize) -> Option<usize> {
+        self.members[member].wires[1].as_ref().map(|wire| wire.replica)
+    }
+
+    pub fn ask_to_stop(&mut self, replica: usize) {
+        self.post(replica, 0, Input::Stopping);
+    }
+
+    /// As when a process dies on a machine that stays up.
+    pub fn close_connections_of(&mut self, replica: usize) {
+        for peer in (0..self.machines.len()).filter(|peer| *peer != replica) {
+            self.post(peer, 0, Input::PeerDisconnected(replica as u8));
+        }
+    }
+
     pub fn true_time(&self) -> Timestamp {
         FOUNDED_AT.plus(self.now)
     }
@@ -324,7 +342,8 @@ impl World {
                     [(1.0 - self.unreliability, self.max_delay_ms), (self.unreliability, 2000)]
                 {
                     if self.rng.random_bool(chance) {
-                        let delay_ms = self.rng.random_range(0..=max_delay_ms);
+                        let late_ms = self.machines[replica].late_ms;
+                        let delay_ms = late_ms + self.rng.random_range(0..=max_delay_ms);
                         self.post(to, delay_ms, Input::Peer { from, message: message.clone() });
                     }
                 }

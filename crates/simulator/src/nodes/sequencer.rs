@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 use sequencer::archive::{self, Outcome, Stretch};
 use sequencer::{ConnectionId, Input, Log, Now, Output, Replica, Seat, TICK, Write};
+use shell::Alarm;
 use stream::Timestamp;
 use stream::wire::{Reply, Request};
 
@@ -53,6 +54,7 @@ struct Running {
     relayed: BTreeMap<ConnectionId, (ConnectionId, End)>,
     is_work_due: bool,
     is_leader: bool,
+    limps: bool,
 }
 
 impl SequencerNode {
@@ -178,6 +180,16 @@ impl SequencerNode {
             narrate!(env, "sequencer-{} leads", self.process);
             env.tally.count(Group::Recovery, "leaders elected");
         }
+        let limps = health.alarms.contains_key(Alarm::SequencerSlow.code());
+        if !std::mem::replace(&mut running.limps, limps) && limps {
+            narrate!(env, "sequencer-{} finds that it limps", self.process);
+            let name = if health.leader {
+                "leaders that found that they limp"
+            } else {
+                "followers that found that they limp"
+            };
+            env.tally.count(Group::Recovery, name);
+        }
         if health.ready && env.witness.log.damaged.take_if(|it| *it == self.process).is_some() {
             narrate!(env, "sequencer-{} has repaired its disk", self.process);
             env.tally.count(Group::Recovery, "sequencer disks repaired");
@@ -272,6 +284,7 @@ impl Process for SequencerNode {
             relayed: BTreeMap::new(),
             is_work_due: false,
             is_leader: false,
+            limps: false,
         });
         env.schedule.step_after(Duration::ZERO, self.process, Step::Tick);
         Ok(true)
@@ -304,6 +317,8 @@ impl Process for SequencerNode {
                 None => Some(running.hear(env, connection, packet)),
             },
             Step::Peer { from, message } => Some(Input::Peer { from, message }),
+            Step::PeerGone(peer) => Some(Input::PeerDisconnected(peer)),
+            Step::Stop => Some(Input::Stopping),
             Step::DiskDone => running.finish_write(env, process),
             Step::Objects(errand) => running.errands.advance(env, errand).map(|outcome| {
                 env.tally.count(Group::Recovery, describe(&outcome));

@@ -3,41 +3,108 @@
 //! A cut holds bytes back instead of closing connections, as a real partition does: neither end is
 //! told, each must find out by its own timeouts, and what was in flight may arrive after the heal.
 //!
+//! A slow link queues bytes for their turn on it, and then for its delay. It loses none.
+//!
 //! For an audit, a relay also takes TLS off what passes, and puts it back on.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 use crate::audit::{Listener, Wiretap};
+use crate::trace::Severity;
 
 const BUFFER_BYTES: usize = 64 * 1024;
+/// What a relay holds for each direction while it is late, which is about what TCP would.
+const CHUNKS_IN_FLIGHT: usize = 1024;
+/// Timers are no finer than this, so a link may run ahead by as much.
+const TIMER_STEP: Duration = Duration::from_millis(1);
 
 /// One node's connection to the network.
-pub struct Cable(watch::Sender<bool>);
+#[derive(Clone)]
+pub struct Cable {
+    is_plugged_in: watch::Sender<bool>,
+    shaper: Arc<Mutex<Shaper>>,
+}
+
+#[derive(Clone, Copy)]
+enum Direction {
+    Out = 0,
+    In = 1,
+}
+
+struct Shaper {
+    /// Of the faults that slow it now. Their delays add up, and the narrowest link counts.
+    faults: Vec<Severity>,
+    /// By [`Direction`], when all that has been queued will have passed.
+    free_at: [Instant; 2],
+}
 
 impl Cable {
     pub fn plugged_in() -> Self {
-        Self(watch::Sender::new(true))
+        let shaper = Shaper { faults: Vec::new(), free_at: [Instant::now(); 2] };
+        Self { is_plugged_in: watch::Sender::new(true), shaper: Arc::new(shaper.into()) }
     }
 
     pub fn set_plugged_in(&self, plugged_in: bool) {
-        self.0.send_replace(plugged_in);
+        self.is_plugged_in.send_replace(plugged_in);
+    }
+
+    pub fn slow_down(&self, by: Severity) {
+        self.shaper.lock().faults.push(by);
+    }
+
+    /// Undoes one [`Self::slow_down`].
+    pub fn speed_up(&self, by: Severity) {
+        let faults = &mut self.shaper.lock().faults;
+        faults.iter().position(|it| *it == by).map(|place| faults.remove(place));
+    }
+
+    /// Queues these bytes behind all that this node's other connections have, and waits their turn.
+    async fn carry(&self, direction: Direction, bytes: usize) {
+        let (now, passed_at);
+        {
+            let Shaper { faults, free_at } = &mut *self.shaper.lock();
+            let Some(mbit_s) = faults.iter().filter_map(|it| it.mbit_s).reduce(f64::min) else {
+                return;
+            };
+            let free_at = &mut free_at[direction as usize];
+            now = Instant::now();
+            *free_at = now.max(*free_at) + Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s);
+            passed_at = *free_at;
+        }
+        if passed_at > now + 2 * TIMER_STEP {
+            sleep_until(passed_at - 2 * TIMER_STEP).await;
+        }
+    }
+
+    fn delay(&self) -> Duration {
+        let delay_ms: f64 = self.shaper.lock().faults.iter().filter_map(|it| it.delay_ms).sum();
+        Duration::from_secs_f64(delay_ms.abs() / 1e3)
     }
 }
 
-/// The cables at both ends of a route.
+/// The cables at both ends of a route, with the one that bytes leave from first.
 #[derive(Clone)]
-struct Route([watch::Receiver<bool>; 2]);
+struct Route([Cable; 2]);
 
 impl Route {
-    async fn until_open(&mut self) -> io::Result<()> {
-        while let Some(end) = self.0.iter_mut().find(|end| !*end.borrow()) {
-            end.wait_for(|&plugged_in| plugged_in).await.map_err(io::Error::other)?;
+    fn reversed(&self) -> Self {
+        Self([self.0[1].clone(), self.0[0].clone()])
+    }
+
+    async fn until_open(&self) -> io::Result<()> {
+        while let Some(end) = self.0.iter().find(|end| !*end.is_plugged_in.borrow()) {
+            let mut is_plugged_in = end.is_plugged_in.subscribe();
+            is_plugged_in.wait_for(|&it| it).await.map_err(io::Error::other)?;
         }
         Ok(())
     }
@@ -58,7 +125,7 @@ impl Relays {
     ) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let address = listener.local_addr()?;
-        let route = Route(ends.map(|cable| cable.0.subscribe()));
+        let route = Route(ends.map(Cable::clone));
         self.0.spawn(async move {
             let mut connections = JoinSet::new();
             loop {
@@ -78,7 +145,7 @@ impl Relays {
 async fn relay(
     caller: TcpStream,
     target: String,
-    mut route: Route,
+    route: Route,
     taps: Option<[Wiretap; 2]>,
 ) -> io::Result<()> {
     route.until_open().await?;
@@ -99,7 +166,7 @@ async fn splice(
     let [(from_caller, to_caller), (from_callee, to_callee)] = ends.map(split);
     tokio::try_join!(
         forward(from_caller, to_callee, route.clone(), at_callee),
-        forward(from_callee, to_caller, route, at_caller)
+        forward(from_callee, to_caller, route.reversed(), at_caller)
     )?;
     Ok(())
 }
@@ -107,29 +174,76 @@ async fn splice(
 async fn forward(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
-    mut route: Route,
+    route: Route,
     mut listener: Option<Listener>,
 ) -> io::Result<()> {
-    let mut buffer = vec![0; BUFFER_BYTES];
-    loop {
-        let read = from.read(&mut buffer).await;
-        // Word that the other end has gone cannot cross a cut either.
-        route.until_open().await?;
-        let bytes = &buffer[..read?];
-        if bytes.is_empty() {
-            return to.shutdown().await;
+    let (send, mut in_flight) = mpsc::channel(CHUNKS_IN_FLIGHT);
+    let read = async {
+        let ([sender, receiver], mut buffer) = (&route.0, vec![0; BUFFER_BYTES]);
+        loop {
+            // An empty chunk is the end of the stream.
+            let chunk = from.read(&mut buffer).await.map(|length| buffer[..length].to_vec());
+            let length = chunk.as_ref().map_or(0, Vec::len);
+            route.until_open().await?;
+            sender.carry(Direction::Out, length).await;
+            receiver.carry(Direction::In, length).await;
+            let due_at =
+                Some(sender.delay()).filter(|it| !it.is_zero()).map(|it| Instant::now() + it);
+            if send.send((due_at, chunk)).await.is_err() || length == 0 {
+                return io::Result::Ok(());
+            }
         }
-        listener.iter_mut().for_each(|listener| listener.hear(bytes));
-        to.write_all(bytes).await?;
-        to.flush().await?;
-    }
+    };
+    let write = async {
+        while let Some((due_at, chunk)) = in_flight.recv().await {
+            if let Some(due_at) = due_at {
+                sleep_until(due_at).await;
+            }
+            // Word that the other end has gone cannot cross a cut either.
+            route.until_open().await?;
+            let bytes = chunk?;
+            if bytes.is_empty() {
+                break;
+            }
+            listener.iter_mut().for_each(|listener| listener.hear(&bytes));
+            to.write_all(&bytes).await?;
+            to.flush().await?;
+        }
+        to.shutdown().await
+    };
+    tokio::try_join!(read, write).map(drop)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
+
+    #[tokio::test]
+    async fn a_slow_node_sends_late_and_its_connections_share_one_narrow_link() {
+        let server = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let (slow, other, mut relays) =
+            (Cable::plugged_in(), Cable::plugged_in(), Relays::default());
+        let target = server.local_addr().unwrap().to_string();
+        let address = relays.add(target, [&slow, &other], None).await.unwrap();
+        let severity = Severity { delay_ms: Some(200.0), mbit_s: Some(8.0), runs_percent: None };
+        slow.slow_down(severity);
+        let send = async |bytes: usize| {
+            let mut caller = TcpStream::connect(address).await.unwrap();
+            caller.write_all(&vec![0; bytes]).await.unwrap();
+        };
+        let receive = async || {
+            let (mut callee, _) = server.accept().await.unwrap();
+            callee.read_to_end(&mut Vec::new()).await.unwrap()
+        };
+
+        let began = Instant::now();
+        let (_, _, first, second) =
+            tokio::join!(send(150_000), send(150_000), receive(), receive());
+        assert_eq!((first, second), (150_000, 150_000));
+        assert!(began.elapsed() >= Duration::from_millis(300 + 200 - 5));
+        slow.speed_up(severity);
+        assert_eq!(slow.delay(), Duration::ZERO);
+    }
 
     #[tokio::test]
     async fn a_cut_at_either_end_holds_bytes_back_until_it_heals() {

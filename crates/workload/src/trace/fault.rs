@@ -1,5 +1,10 @@
 //! What breaks during a trace, where, and for how long.
 
+use std::ops::RangeInclusive;
+
+use serde::Serialize;
+
+use super::line::MAX_MS;
 use super::{ParticipantId, TraceCode, TraceError, World};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -8,6 +13,42 @@ pub struct Fault {
     pub action: Action,
     pub target: Target,
     pub for_ms: f64,
+    pub severity: Severity,
+}
+
+/// How badly a node limps. The first two are for `slow`, and the last for `stutter`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Severity {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub delay_ms: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mbit_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub runs_percent: Option<f64>,
+}
+
+impl Severity {
+    /// Keeps what `action` takes, as a trace's other fields are ignored where they mean nothing.
+    fn checked_for(self, action: Action) -> Result<Self, TraceError> {
+        let Self { delay_ms, mbit_s, runs_percent } = self;
+        let is_within =
+            |range: RangeInclusive<f64>, it: Option<f64>| it.is_none_or(|it| range.contains(&it));
+        match action {
+            Action::Slow
+                if is_within(0.0..=MAX_MS, delay_ms) && is_within(0.001..=f64::MAX, mbit_s) =>
+            {
+                Ok(Self { runs_percent: None, ..self })
+            }
+            Action::Slow => {
+                Err(bad_fault("give `delay_ms` from 0 up, and `mbit_s` from 0.001 up."))
+            }
+            Action::Stutter if runs_percent.is_some() && is_within(0.0..=100.0, runs_percent) => {
+                Ok(Self { runs_percent, ..Self::default() })
+            }
+            Action::Stutter => Err(bad_fault("give `runs_percent`, from 0 to 100.")),
+            _ => Ok(Self::default()),
+        }
+    }
 }
 
 impl Fault {
@@ -16,23 +57,24 @@ impl Fault {
         action: &str,
         node: &str,
         for_ms: f64,
+        severity: Severity,
         world: &World,
     ) -> Result<Self, TraceError> {
         let Some(action) = Action::ALL.into_iter().find(|known| known.as_str() == action) else {
             return Err(bad_fault(format!(
-                "`{action}` is no fault. Use pause, kill, cut, wipe, rollback or corrupt."
+                "`{action}` is no fault. Use pause, kill, cut, wipe, rollback, corrupt, slow or stutter."
             )));
         };
         let target = Target::parse(node, world)?;
-        if target.is_group() && action.damages_disk() {
+        if target.is_group() && !action.strikes_groups() {
             return Err(bad_fault(format!(
                 "the group `{node}` takes only pause, kill and cut. Name one node instead."
             )));
         }
-        if ![at_ms, for_ms].iter().all(|time_ms| (0.0..=super::line::MAX_MS).contains(time_ms)) {
+        if ![at_ms, for_ms].iter().all(|time_ms| (0.0..=MAX_MS).contains(time_ms)) {
             return Err(bad_fault("give its start and its length in milliseconds, from 0 up."));
         }
-        Ok(Self { at_ms, action, target, for_ms })
+        Ok(Self { at_ms, action, target, for_ms, severity: severity.checked_for(action)? })
     }
 }
 
@@ -54,11 +96,23 @@ pub enum Action {
     Rollback,
     /// Killed, and back with one byte changed in the largest file of its data disk.
     Corrupt,
+    /// Its links to other nodes are late, or narrow, or both.
+    Slow,
+    /// Frozen for a part of every 100 ms.
+    Stutter,
 }
 
 impl Action {
-    pub const ALL: [Self; 6] =
-        [Self::Pause, Self::Kill, Self::Cut, Self::Wipe, Self::Rollback, Self::Corrupt];
+    pub const ALL: [Self; 8] = [
+        Self::Pause,
+        Self::Kill,
+        Self::Cut,
+        Self::Wipe,
+        Self::Rollback,
+        Self::Corrupt,
+        Self::Slow,
+        Self::Stutter,
+    ];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -68,7 +122,13 @@ impl Action {
             Self::Wipe => "wipe",
             Self::Rollback => "rollback",
             Self::Corrupt => "corrupt",
+            Self::Slow => "slow",
+            Self::Stutter => "stutter",
         }
+    }
+
+    pub fn strikes_groups(self) -> bool {
+        matches!(self, Self::Pause | Self::Kill | Self::Cut)
     }
 
     pub fn kills(self) -> bool {

@@ -53,6 +53,9 @@ pub(super) struct Line<'a> {
     pub r#do: Option<Text<'a>>,
     pub node: Option<Text<'a>>,
     pub for_ms: Option<f64>,
+    pub delay_ms: Option<f64>,
+    pub mbit_s: Option<f64>,
+    pub runs_percent: Option<f64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -14,8 +14,8 @@ use smol_str::SmolStr;
 
 use super::{
     Due, Fault, Holding, Instrument, InstrumentId, Leg, LegKind, Lot, MAX_AMOUNT, MAX_LEGS,
-    MAX_MEMO_BYTES, Participant, Party, PartyId, Target, Trace, TraceCode, TraceError, Trade,
-    TradeIndex, World,
+    MAX_MEMO_BYTES, Participant, Party, PartyId, Severity, Target, Trace, TraceCode, TraceError,
+    Trade, TradeIndex, World,
     line::{LegLine, Line, LineType, MAX_MS, required, required_text},
 };
 
@@ -194,6 +194,11 @@ impl Reader {
                 required_text(&line.r#do, "do")?,
                 required_text(&line.node, "node")?,
                 required(line.for_ms, "for_ms")?,
+                Severity {
+                    delay_ms: line.delay_ms,
+                    mbit_s: line.mbit_s,
+                    runs_percent: line.runs_percent,
+                },
                 &self.trace.world,
             )
             .map(Event::Fault),

@@ -71,7 +71,11 @@ fn every_kind_of_line_is_understood_and_written_back() {
     let sends: Vec<_> = trace.sends.iter().map(|due| (due.at_ms, due.trade.0)).collect();
     assert_eq!(sends, [(5.0, 0), (5.0, 0), (12.5, 1)]);
     let target = Target::Replica(world.participant_id("p002").unwrap(), 1);
-    assert_eq!(trace.faults, [Fault { at_ms: 5.0, action: Action::Wipe, target, for_ms: 9.0 }]);
+    let severity = Severity::default();
+    assert_eq!(
+        trace.faults,
+        [Fault { at_ms: 5.0, action: Action::Wipe, target, for_ms: 9.0, severity }]
+    );
     assert_eq!(Trace::read(&written(&trace)[..]).unwrap(), trace);
 }
 

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::{
-    Due, Fault, InstrumentKind, Leg, Trace,
+    Due, Fault, InstrumentKind, Leg, Severity, Trace,
     line::{LegLine, Text},
 };
 
@@ -56,6 +56,8 @@ enum Line<'a> {
         r#do: &'a str,
         node: String,
         for_ms: f64,
+        #[serde(flatten)]
+        severity: Severity,
     },
 }
 
@@ -152,6 +154,7 @@ impl Trace {
             r#do: fault.action.as_str(),
             node: fault.target.name(&self.world),
             for_ms: fault.for_ms,
+            severity: fault.severity,
         }
     }
 }

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Peak, bad_options, log_uniform, market::zipf};
 use crate::trace::{
-    Action, Fault, InstrumentKind, ParticipantId, Target, TraceError, Trade, World,
+    Action, Fault, InstrumentKind, ParticipantId, Severity, Target, TraceError, Trade, World,
 };
 
 /// From the start of one fault to the start of the next, so the longer ones overlap.
@@ -35,15 +35,44 @@ pub(super) fn schedule(
 
 fn parse(text: &str, world: &World, trades: &[Trade]) -> Result<Fault, TraceError> {
     let parts: Vec<_> = text.split(':').collect();
-    if let [at_ms, action, node, for_ms] = parts[..]
+    if let [at_ms, action, node, for_ms, ref settings @ ..] = parts[..]
+        && let Some(severity) = severity(settings)
         && let (Ok(at_ms), Ok(for_ms)) = (at_ms.parse(), for_ms.parse())
     {
         let node = if node == "busiest" { &world[busiest(world, trades)?].name } else { node };
-        return Fault::parse(at_ms, action, node, for_ms, world);
+        return Fault::parse(at_ms, action, node, for_ms, severity, world);
     }
     Err(bad_options(format!(
-        "`{text}` is no fault. Write AT_MS:DO:NODE:FOR_MS, such as 20000:pause:p001:10000."
+        "`{text}` is no fault. Write AT_MS:DO:NODE:FOR_MS, such as 20000:pause:p001:10000. \
+         For slow and stutter, go on with :delay_ms=30, :mbit_s=200 or :runs_percent=50."
     )))
+}
+
+fn severity(settings: &[&str]) -> Option<Severity> {
+    let mut severity = Severity::default();
+    for setting in settings {
+        let (name, value) = setting.split_once('=')?;
+        *match name {
+            "delay_ms" => &mut severity.delay_ms,
+            "mbit_s" => &mut severity.mbit_s,
+            "runs_percent" => &mut severity.runs_percent,
+            _ => return None,
+        } = Some(value.parse().ok()?);
+    }
+    Some(severity)
+}
+
+fn random_severity(action: Action, rng: &mut ChaCha8Rng) -> Severity {
+    let mut draw = |range| Some(log_uniform(range, rng).round());
+    match action {
+        Action::Slow => Severity {
+            delay_ms: draw((5.0, 200.0)),
+            mbit_s: draw((5.0, 1_000.0)),
+            runs_percent: None,
+        },
+        Action::Stutter => Severity { runs_percent: draw((10.0, 80.0)), ..Severity::default() },
+        _ => Severity::default(),
+    }
 }
 
 /// The participant in the most trades, of those that host no issuer. In a small world every one
@@ -77,7 +106,9 @@ fn add_random(faults: &mut Vec<Fault>, world: &World, length_ms: f64, mut rng: C
             deck = shuffled_deck(world, &mut rng);
         }
         let for_ms = log_uniform(LENGTH_MS, &mut rng).round();
-        faults.extend(deck.pop().map(|(action, target)| Fault { at_ms, action, target, for_ms }));
+        let (action, target) = deck.pop().expect("a deck has several faults");
+        let severity = random_severity(action, &mut rng);
+        faults.push(Fault { at_ms, action, target, for_ms, severity });
         at_ms += rng.random_range(GAP_MS).round();
     }
 }
@@ -96,7 +127,7 @@ fn shuffled_deck(world: &World, rng: &mut ChaCha8Rng) -> Vec<(Action, Target)> {
         }
         deck.extend(Target::ROLES.map(|role| (action, role)));
     }
-    deck.retain(|(action, target)| !(target.is_group() && action.damages_disk()));
+    deck.retain(|(action, target)| !target.is_group() || action.strikes_groups());
     deck.shuffle(rng);
     deck
 }

@@ -282,7 +282,7 @@ fn random_faults_cover_every_kind_and_role_and_overlap() {
         let long = Peak { seconds: 1_800.0, rate: Some(0.1), replicas: 2, seed, ..small() };
         let faults = generate(Peak { random_faults: true, ..long }).faults;
         let pairs = faults.iter().map(|it| (it.action, std::mem::discriminant(&it.target)));
-        assert_eq!(pairs.collect::<HashSet<_>>().len(), 5 * 5 + 3 * 3);
+        assert_eq!(pairs.collect::<HashSet<_>>().len(), 7 * 5 + 3 * 3);
         assert!(faults.windows(2).any(|pair| pair[1].at_ms < pair[0].at_ms + pair[0].for_ms));
     }
 }

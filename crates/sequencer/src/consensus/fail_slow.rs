@@ -1,0 +1,276 @@
+//! A fail-slow detector: it notices that this replica limps, by comparing it with its peers.
+//!
+//! **Invariant.** No replica is judged against a fixed limit, nor by its own measurements alone. It
+//! limps only if it is much slower than what two *other* replicas achieve without it. So when all
+//! are slow, as under overload or between distant sites, nobody limps. The verdict moves the lead and
+//! the readers, and nothing else, so a wrong one costs time and never an outcome.
+//!
+//! Replicas probe each other all the time, on the connection that carries entries, so that a probe
+//! waits wherever an entry would. Each probe echoes the last one received, as RTCP's reports do, and
+//! carries its sender's measurements of the last round. So every replica knows every link.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Seat, TICK};
+
+const PROBE_EVERY: Duration = Duration::from_millis(20);
+/// Each measurement is the worst of one round.
+const ROUND: Duration = Duration::from_millis(100);
+/// A replica limps once so many of the last eight rounds were slow. A single stall is not enough,
+/// however long, as it makes one round.
+const SLOW_ROUNDS: u32 = 6;
+/// A round is slow if it was worse than twice the others', and by this much more.
+const MARGIN: Duration = Duration::from_millis(10);
+/// Without the lead and its readers, a replica may look well only because it has little to do.
+const RECOVERY: Duration = Duration::from_secs(10);
+/// A peer that has not been heard for this long is no basis for comparison.
+const STALE_AFTER: Duration = Duration::from_millis(500);
+/// A link's usual round trip is the shortest seen. It rises by 10 ms an hour, so that a route which
+/// has grown longer for good comes to be taken as normal.
+const USUAL_RISES_BY_ONE_IN: u32 = 360_000;
+/// If a leader that was handed the lead is slow too, the load is to blame, and moving again would
+/// not help. So it is not judged until three quarters of its last 32 rounds were good, or for this long.
+const PROBATION: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    Processor,
+    Disk,
+    Link,
+}
+
+/// What is slow, and how it compared in the latest slow round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limp {
+    pub cause: Cause,
+    own: Duration,
+    others: Duration,
+}
+
+impl std::fmt::Display for Limp {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let what = match self.cause {
+            Cause::Processor => "its processor is slow: it stalls for",
+            Cause::Disk => "its disk is slow: a sync takes",
+            Cause::Link => "its link is slow: a round trip is late by",
+        };
+        let (own, others) = (self.own.as_millis(), self.others.as_millis());
+        write!(formatter, "{what} {own} ms, against {others} ms at other replicas")
+    }
+}
+
+/// One replica's worst figures of one round.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Report {
+    stall: Duration,
+    sync: Duration,
+    /// By replica, how much longer than usual a round trip took.
+    late: Vec<Duration>,
+    limps: bool,
+}
+
+/// A moment on the clock of one run of one replica.
+type Moment = (u64, Duration);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    sent_at: Moment,
+    /// When the receiver sent the last probe that arrived, and how long ago it arrived.
+    echo: Option<(Moment, Duration)>,
+    report: Report,
+}
+
+#[derive(Clone, Default)]
+struct Peer {
+    /// Its latest probe, and when that arrived.
+    heard: Option<(Probe, Duration)>,
+    usual_round_trip: Option<Duration>,
+}
+
+pub struct FailSlowDetector {
+    seat: Seat,
+    run: u64,
+    peers: Vec<Peer>,
+    ticked_at: Option<Duration>,
+    probe_at: Duration,
+    round_ends_at: Duration,
+    this_round: Report,
+    last_round: Report,
+    /// One bit for each of the latest rounds, set if it was slow. The lowest is the latest.
+    slow_rounds: u32,
+    /// With the time at which it lapses.
+    limp: Option<(Limp, Duration)>,
+    probation_until: Duration,
+}
+
+impl FailSlowDetector {
+    /// `run` must differ at every start.
+    pub fn new(seat: Seat, run: u64) -> Self {
+        let count = usize::from(seat.replica_count);
+        let blank = Report { late: vec![Duration::ZERO; count], ..Report::default() };
+        Self {
+            seat,
+            run,
+            peers: vec![Peer::default(); count],
+            ticked_at: None,
+            probe_at: Duration::ZERO,
+            round_ends_at: Duration::ZERO,
+            this_round: blank.clone(),
+            last_round: blank,
+            slow_rounds: 0,
+            limp: None,
+            probation_until: Duration::ZERO,
+        }
+    }
+
+    pub fn limp(&self) -> Option<Limp> {
+        self.limp.map(|(limp, _)| limp)
+    }
+
+    /// The peer that should take over this replica's work: the quickest of those that do not limp.
+    pub fn fittest_peer(&self, now: Duration, is_eligible: impl Fn(u8) -> bool) -> Option<u8> {
+        let fit = self.reports(now).filter(|(peer, report)| !report.limps && is_eligible(*peer));
+        let slowness = |(peer, report): &(u8, &Report)| {
+            let others = self.seat.others().filter(|other| other != peer);
+            let late = others.map(|other| self.lateness(now, *peer, other)).min();
+            report.stall + report.sync + late.unwrap_or_default().min(STALE_AFTER)
+        };
+        fit.min_by_key(slowness).map(|(peer, _)| peer)
+    }
+
+    pub fn begin_probation(&mut self, now: Duration) {
+        (self.slow_rounds, self.probation_until) = (u32::MAX, now + PROBATION);
+    }
+
+    pub fn hear(&mut self, now: Duration, from: u8, probe: Probe) {
+        let peer = &mut self.peers[usize::from(from)];
+        if let Some(((run, sent_at), held)) = probe.echo
+            && run == self.run
+        {
+            let round_trip = now.saturating_sub(sent_at).saturating_sub(held);
+            let usual = peer.usual_round_trip.map_or(round_trip, |it| it.min(round_trip));
+            peer.usual_round_trip = Some(usual);
+            let late = &mut self.this_round.late[usize::from(from)];
+            *late = (round_trip - usual).max(*late);
+        }
+        peer.heard = Some((probe, now));
+    }
+
+    /// Until it is heard again, it is neither compared with nor chosen.
+    pub fn forget(&mut self, peer: u8) {
+        self.peers.get_mut(usize::from(peer)).into_iter().for_each(|peer| peer.heard = None);
+    }
+
+    /// A write took this long, or has so far.
+    pub fn note_sync(&mut self, took: Duration) {
+        self.this_round.sync = self.this_round.sync.max(took);
+    }
+
+    /// Call it at least every [`TICK`]. Returns the probes to send.
+    pub fn tick(&mut self, now: Duration, leader: Option<u8>) -> Vec<(u8, Probe)> {
+        let gap = self.ticked_at.replace(now).map_or(Duration::ZERO, |at| now - at);
+        self.this_round.stall = self.this_round.stall.max(gap.saturating_sub(TICK));
+        if now >= self.round_ends_at {
+            self.round_ends_at = now + ROUND;
+            self.end_round(now);
+            self.judge(now, leader);
+        }
+        if now < self.probe_at {
+            return Vec::new();
+        }
+        // A little early, so that it falls on a tick and wakes nobody by itself.
+        self.probe_at = now + PROBE_EVERY - TICK / 2;
+        let probe = |to: u8| {
+            let heard = self.peers[usize::from(to)].heard.as_ref();
+            let echo = heard.map(|(probe, at)| (probe.sent_at, now - *at));
+            (to, Probe { sent_at: (self.run, now), echo, report: self.last_round.clone() })
+        };
+        self.seat.others().map(probe).collect()
+    }
+
+    fn end_round(&mut self, now: Duration) {
+        let blank = Report { late: vec![Duration::ZERO; self.peers.len()], ..Report::default() };
+        self.last_round = std::mem::replace(&mut self.this_round, blank);
+        for (peer, late) in self.peers.iter_mut().zip(&mut self.last_round.late) {
+            // A probe that is overdue is at least this late.
+            let silence = peer.heard.as_ref().map_or(STALE_AFTER, |(_, at)| now - *at);
+            *late = silence.saturating_sub(2 * PROBE_EVERY).max(*late);
+            peer.usual_round_trip.iter_mut().for_each(|it| *it += ROUND / USUAL_RISES_BY_ONE_IN);
+        }
+    }
+
+    fn judge(&mut self, now: Duration, leader: Option<u8>) {
+        let slowness = self.slowness(now, leader);
+        self.slow_rounds = self.slow_rounds << 1 | u32::from(slowness.is_some());
+        let follows = leader.is_some_and(|leader| leader != self.seat.replica);
+        let has_proved_itself = self.slow_rounds.count_ones() <= u32::BITS / 4;
+        if now < self.probation_until && (follows || has_proved_itself) {
+            (self.slow_rounds, self.probation_until) = (0, now);
+        }
+        let is_lasting = (self.slow_rounds as u8).count_ones() >= SLOW_ROUNDS;
+        if let Some(limp) = slowness.filter(|_| is_lasting && now >= self.probation_until) {
+            self.limp = Some((limp, now + RECOVERY));
+        }
+        self.limp.take_if(|(_, until)| now >= *until);
+        self.last_round.limps = self.limp.is_some();
+    }
+
+    /// In what this replica was slow in the last round. A stalled processor also makes syncs and round
+    /// trips late, so it is looked at first.
+    fn slowness(&self, now: Duration, leader: Option<u8>) -> Option<Limp> {
+        // The better of the others may be idle, so this is what two of them can do.
+        let of_two_others = |figure: fn(&Report) -> Duration| {
+            let mut figures = Vec::from_iter(self.reports(now).map(|(_, it)| figure(it)));
+            figures.sort_unstable();
+            Some((figure(&self.last_round), *figures.get(1)?))
+        };
+        let comparisons = [
+            (Cause::Processor, of_two_others(|report| report.stall)),
+            (Cause::Disk, of_two_others(|report| report.sync)),
+            (Cause::Link, leader.and_then(|leader| self.compare_links(now, leader))),
+        ];
+        comparisons.into_iter().find_map(|(cause, figures)| {
+            let (own, others) = figures?;
+            (own >= 2 * others + MARGIN).then_some(Limp { cause, own, others })
+        })
+    }
+
+    /// A leader's links to a majority are held against the best link between two followers. A
+    /// follower's link to the leader is held against the best of the other followers'.
+    fn compare_links(&self, now: Duration, leader: u8) -> Option<(Duration, Duration)> {
+        let (me, heard) = (self.seat.replica, || self.reports(now).map(|(peer, _)| peer));
+        if leader != me {
+            let followers = heard().filter(|peer| *peer != leader);
+            let others = followers.map(|peer| self.lateness(now, peer, leader)).min()?;
+            return heard()
+                .any(|it| it == leader)
+                .then(|| (self.lateness(now, me, leader), others));
+        }
+        let mut own = Vec::from_iter(heard().map(|peer| self.lateness(now, me, peer)));
+        own.sort_unstable();
+        let pairs = heard().flat_map(|a| heard().filter(move |b| a < *b).map(move |b| (a, b)));
+        let others = pairs.map(|(a, b)| self.lateness(now, a, b)).min()?;
+        Some((*own.get(self.peers.len() / 2 - 1)?, others))
+    }
+
+    /// The worse of what its two ends say of a link. A replica that starts while it limps knows no
+    /// better, but the other end does.
+    fn lateness(&self, now: Duration, a: u8, b: u8) -> Duration {
+        let reports = self.reports(now).chain([(self.seat.replica, &self.last_round)]);
+        let said = reports.filter_map(|(end, report)| {
+            let other_end = [(a, b), (b, a)].into_iter().find(|(it, _)| *it == end)?.1;
+            report.late.get(usize::from(other_end)).copied()
+        });
+        said.max().unwrap_or(Duration::MAX)
+    }
+
+    /// Of the peers that have been heard lately.
+    fn reports(&self, now: Duration) -> impl Iterator<Item = (u8, &Report)> {
+        (0..).zip(&self.peers).filter_map(move |(replica, peer)| {
+            let (probe, at) = peer.heard.as_ref()?;
+            (now < *at + STALE_AFTER).then_some((replica, &probe.report))
+        })
+    }
+}

@@ -1,0 +1,162 @@
+//! A replica that is slow loses the lead and its readers, and one that is no slower than the rest keeps them.
+
+use std::time::Duration;
+
+use shell::Alarm;
+use stream::Class;
+
+use super::world::{Machine, World};
+use super::{SMALL, submission};
+
+/// What a limp does to a machine in a given millisecond, and the word for it in the alarm.
+type Limp = (fn(&mut Machine, u64), &'static str);
+
+const LIMPS: [Limp; 3] = [
+    (|machine, _| machine.late_ms = 30, "link"),
+    (|machine, _| machine.sync_ms = 30, "disk"),
+    (|machine, now_ms| machine.is_frozen = now_ms % 100 < 40, "processor"),
+];
+
+/// One member reads from each replica. The first is member 2, and the rest are replicas of member 3.
+fn running(replica_count: usize) -> World {
+    let mut world = World::new(replica_count, SMALL, 0);
+    for first in 0..replica_count {
+        world.join_from_the_beginning(2 + first.min(1) as u16, first);
+    }
+    world.all_ready();
+    world.run_ms(3000);
+    world
+}
+
+fn suffer(world: &mut World, victims: &[usize], limp: fn(&mut Machine, u64), span_ms: u64) {
+    for now_ms in 0..span_ms {
+        victims.iter().for_each(|victim| limp(&mut world.machines[*victim], now_ms));
+        world.run_ms(1);
+    }
+}
+
+fn alarm(world: &World, replica: usize) -> Option<String> {
+    world.health(replica).alarms.remove(Alarm::SequencerSlow.code())
+}
+
+fn alarmed(world: &World) -> Vec<usize> {
+    (0..world.machines.len()).filter(|replica| alarm(world, *replica).is_some()).collect()
+}
+
+/// How long it takes until member 2 has read back what it says now.
+fn round_trip(world: &mut World) -> Duration {
+    let text = format!("{:?}", world.now);
+    world.send(0, submission(Class::Starts, text.clone(), &[2]));
+    world.until("it is read", |world| world.members[0].has_read(&text))
+}
+
+#[test]
+fn a_replica_that_limps_says_in_what_and_soon_has_neither_the_lead_nor_readers() {
+    for (count, (limp, cause)) in [3, 5].into_iter().flat_map(|it| LIMPS.map(|limp| (it, limp))) {
+        for victim in 0..count {
+            let mut world = running(count);
+            let old = world.leader();
+            suffer(&mut world, &[victim], limp, 1500);
+            let new = world.leader();
+            assert!(new != victim && (new == old || old == victim), "{cause}: {old} to {new}");
+            for _ in 0..30 {
+                assert_eq!(alarmed(&world), [victim]);
+                assert!(alarm(&world, victim).unwrap().starts_with(&format!("its {cause}")));
+                assert!((0..count).all(|member| world.source_of(member) != Some(victim)));
+                suffer(&mut world, &[victim], limp, 1000);
+            }
+            assert!(round_trip(&mut world) < Duration::from_millis(10));
+
+            let machine = &mut world.machines[victim];
+            (machine.late_ms, machine.sync_ms, machine.is_frozen) = (0, 0, false);
+            world.until("the alarm has cleared", |world| alarmed(world).is_empty());
+            world.run_ms(5000);
+            assert_eq!(world.leader(), new, "the lead moved a second time");
+        }
+    }
+}
+
+#[test]
+fn when_all_are_slow_nothing_moves() {
+    for (count, (limp, cause)) in [3, 5].into_iter().flat_map(|it| LIMPS.map(|limp| (it, limp))) {
+        let mut world = running(count);
+        let (leader, everybody) = (world.leader(), Vec::from_iter(0..count));
+        world.max_delay_ms = 10;
+        for _ in 0..60 {
+            suffer(&mut world, &everybody, limp, 500);
+            assert_eq!(alarmed(&world), [0; 0], "{cause}");
+        }
+        assert_eq!(world.leader(), leader);
+    }
+}
+
+#[test]
+fn a_site_that_was_always_far_off_keeps_its_readers() {
+    let mut world = World::new(3, SMALL, 0);
+    world.machines[2].late_ms = 40;
+    world.all_ready();
+    let member = world.join_from_the_beginning(2, 2);
+    world.run_ms(20_000);
+    assert_eq!((alarmed(&world), world.source_of(member)), (vec![], Some(2)));
+}
+
+#[test]
+fn one_stall_is_no_limp() {
+    for victim in 0..3 {
+        let mut world = running(3);
+        for frozen_ms in [250, 2000] {
+            suffer(&mut world, &[victim], |machine, _| machine.is_frozen = true, frozen_ms);
+            for _ in 0..30 {
+                suffer(&mut world, &[victim], |machine, _| machine.is_frozen = false, 100);
+                assert_eq!(alarmed(&world), [0; 0]);
+            }
+        }
+    }
+}
+
+#[test]
+fn if_leading_makes_any_replica_slow_the_lead_moves_once() {
+    let mut world = running(3);
+    let mut leaders = vec![world.leader()];
+    for _ in 0..600 {
+        let leader = world.leader();
+        (0..3).for_each(|it| world.machines[it].late_ms = if it == leader { 30 } else { 0 });
+        leaders.push(leader);
+        world.run_ms(100);
+    }
+    leaders.dedup();
+    assert_eq!(leaders.len(), 2, "{leaders:?}");
+}
+
+#[test]
+fn a_replica_that_limps_still_serves_and_leads_when_it_is_needed() {
+    let mut world = running(3);
+    let old = world.leader();
+    suffer(&mut world, &[old], LIMPS[0].0, 2000);
+    let new = world.leader();
+    world.lose_power(new);
+    round_trip(&mut world);
+    assert!(round_trip(&mut world) < Duration::from_millis(150));
+}
+
+#[test]
+fn a_leader_that_is_stopped_or_killed_is_replaced_without_a_timeout() {
+    for count in [3, 5] {
+        let mut world = running(count);
+        for is_planned in [true, false].repeat(count) {
+            let (old, began) = (world.leader(), world.now);
+            if is_planned {
+                world.ask_to_stop(old);
+                world.until("it has handed over", |world| world.leader() != old);
+            }
+            world.lose_power(old);
+            world.close_connections_of(old);
+            round_trip(&mut world);
+            let limit = Duration::from_millis(if is_planned { 20 } else { 200 });
+            assert!(world.now - began < limit, "{:?}", world.now - began);
+            world.start(old);
+            world.all_ready();
+            world.run_ms(4000);
+        }
+    }
+}
