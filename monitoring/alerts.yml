@@ -146,6 +146,14 @@ groups:
           summary: "{{ $labels.instance }} cannot move old segments of the log to the object store."
           runbook: docs/runbook.md#archive_failing
 
+      - alert: ARCHIVE_GAP
+        expr: harbourline_alarm{code="ARCHIVE_GAP"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} finds that the archive has lost envelopes which no backup covers."
+          runbook: docs/runbook.md#archive_gap
+
       - alert: SYNC_SLOW
         expr: histogram_quantile(0.99, rate(harbourline_sequencer_sync_seconds_bucket[5m])) > 0.05
         for: 6m

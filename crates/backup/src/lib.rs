@@ -15,20 +15,27 @@
 //! prefix of its writes thus holds a tip and exactly the journal that follows it. If the object
 //! store has later pieces, the chain branches, and [`restore()`] takes the branch that reaches furthest.
 //!
-//! **Why a promise is never taken back:** a replica deletes only in its own folder, and only when
+//! **Why a backup is never given up:** a replica deletes only in its own folder, and only when
 //! its own chain has been read back whole and reaches at least as far as every backup there.
+//!
+//! A [`Keeper`] drives the writer and decides what the sequencer is promised. A [`Holder`] keeps a
+//! replica's twins from promising or deleting what it still needs.
 //!
 //! Nothing here has a clock, a thread or a runtime. Over an in-memory object store, every future is
 //! ready at its first poll.
 
 mod chain;
+mod hold;
 mod journal;
+mod keeper;
 mod restore;
 mod rows;
 mod vault;
 mod writer;
 
+pub use hold::{Holder, Need, RENEW_EVERY};
 pub use journal::{OWN_ROWS, record};
+pub use keeper::{HOLD_LAPSES_AFTER, Keeper, Turn};
 pub use restore::{Restored, restore};
 pub use vault::{Damage, Vault};
 pub use writer::{Advanced, Limits, Writer};

@@ -35,7 +35,9 @@ pub async fn restore<S: Store>(
     let mut unsound: Vec<(Name, Damage)> = Vec::new();
     loop {
         // Listed afresh each time: a piece may be gone because a twin has made a better chain.
+        vault.check().await?;
         let mut listing = vault.list().await?;
+        vault.check_label().await?;
         let mut damage = Vec::new();
         for (name, found) in &unsound {
             listing.remove(name);
@@ -50,6 +52,7 @@ pub async fn restore<S: Store>(
         };
         let store = empty_store()?;
         if let Err(found) = apply(vault, &chain, &store).await? {
+            vault.check_label().await?;
             unsound.push(found);
             continue;
         }

@@ -6,11 +6,12 @@ use envelope::{Keychain, Purpose, SecretKeys, SymmetricKey};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
+use shell::objects::Guard;
 use shell::version;
 use stream::{MemberId, Timestamp};
 
 use crate::BackupError;
-use crate::chain::{self, Hash, Listing, Name, Piece};
+use crate::chain::{self, Hash, Listing, NO_PARENT, Name, Piece};
 
 const KEY: Purpose = "harbourline backup";
 const CODE: &str = "BACKUP_DAMAGED";
@@ -35,6 +36,8 @@ pub struct Vault {
     key: SymmetricKey,
     /// A chain may be older than a rotation.
     other_keys: Vec<SymmetricKey>,
+    /// A node always has one. A tool that only reads can do without.
+    guard: Option<Arc<Guard>>,
 }
 
 impl Vault {
@@ -45,7 +48,20 @@ impl Vault {
         replica: u8,
         keys: &SecretKeys,
     ) -> Self {
-        Self { objects, member, replica, key: keys.own_key(KEY), other_keys: Vec::new() }
+        Self {
+            objects,
+            member,
+            replica,
+            key: keys.own_key(KEY),
+            other_keys: Vec::new(),
+            guard: None,
+        }
+    }
+
+    /// Refuses any store that is not `ledger`'s own, or that is an older copy of it.
+    pub fn guarded(self, ledger: &str) -> Self {
+        let guard = Guard::new(ledger, &self.member.to_string(), self.replica);
+        Self { guard: Some(Arc::new(guard)), ..self }
     }
 
     /// Reads with any of the member's keys, and writes with those that the registry announces, which
@@ -87,21 +103,66 @@ impl Vault {
         Ok(listing)
     }
 
+    /// Adds a piece after `tip`, and makes sure that the ledger's own store has both.
     pub(crate) async fn put(
         &self,
-        parent: Hash,
+        tip: Option<Name>,
         offset: Timestamp,
         is_backup: bool,
         rows: &[u8],
     ) -> Result<Piece, Error> {
+        let parent = tip.map_or(NO_PARENT, |tip| tip.hash);
         let name = Name { replica: self.replica, offset, hash: Hash::default(), parent, is_backup };
         let ciphertext = self.key.encrypt(&self.context(&name), rows);
         let piece = Piece {
             name: Name { hash: hash(&ciphertext), ..name },
             bytes: ciphertext.len() as u64,
         };
-        self.objects.put(&self.path(&piece.name), ciphertext.into()).await?;
+        let (serial, path) = (self.check().await?, self.path(&piece.name));
+        self.objects.put(&path, ciphertext.into()).await?;
+        if let Some((guard, serial)) = self.guard.as_ref().zip(serial) {
+            let paths = Vec::from_iter(tip.iter().map(|tip| self.path(tip)).chain([path]));
+            guard.confirm(&*self.objects, serial, offset.0, &paths).await?;
+        }
         Ok(piece)
+    }
+
+    /// See [`Guard::check`].
+    pub(crate) async fn check(&self) -> Result<Option<u64>, Error> {
+        let Some(guard) = &self.guard else { return Ok(None) };
+        guard.check(&*self.objects).await.map(Some)
+    }
+
+    /// See [`Guard::check_against`].
+    pub(crate) async fn check_against(&self, written: Timestamp) -> Result<(), Error> {
+        let Some(guard) = &self.guard else { return Ok(()) };
+        guard.check_against(&*self.objects, written.0).await.map(drop)
+    }
+
+    /// One request, which does not tell an older copy from the current store.
+    pub(crate) async fn check_label(&self) -> Result<(), Error> {
+        let Some(guard) = &self.guard else { return Ok(()) };
+        guard.serial(&*self.objects).await.map(drop)
+    }
+
+    pub(crate) async fn has(&self, name: &Name) -> Result<bool, Error> {
+        match self.objects.get_range(&self.path(name), 0..1).await {
+            Err(Error::NotFound { .. }) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
+    pub(crate) fn folder(&self, name: &str) -> Path {
+        format!("{}/{name}", self.member).into()
+    }
+
+    pub(crate) async fn paths_in(&self, folder: &str) -> Result<Vec<Path>, Error> {
+        self.objects.list(Some(&self.folder(folder))).map_ok(|it| it.location).try_collect().await
+    }
+
+    /// Stores an object whose name says it all.
+    pub(crate) async fn touch(&self, path: &Path) -> Result<(), Error> {
+        self.objects.put(path, "".into()).await.map(drop)
     }
 
     /// The outer error says nothing about the piece: the object store may only be away.
@@ -117,7 +178,11 @@ impl Vault {
     }
 
     pub(crate) async fn delete(&self, name: &Name) -> Result<(), Error> {
-        match self.objects.delete(&self.path(name)).await {
+        self.remove(&self.path(name)).await
+    }
+
+    pub(crate) async fn remove(&self, path: &Path) -> Result<(), Error> {
+        match self.objects.delete(path).await {
             Err(Error::NotFound { .. }) => Ok(()),
             deleted => deleted,
         }

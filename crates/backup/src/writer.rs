@@ -3,7 +3,7 @@
 use store::{Read, Store, StoreError};
 use stream::Timestamp;
 
-use crate::chain::{NO_PARENT, Name, Piece};
+use crate::chain::{Name, Piece};
 use crate::journal::{self, Bookmark, OWN_ROWS, Place};
 use crate::rows::Encoder;
 use crate::{BackupError, Damage, Vault};
@@ -54,12 +54,21 @@ pub struct Writer {
     backlog: Option<(Place, u64)>,
     /// Of the chain, about how much the store has deleted since.
     removed_bytes: u64,
+    /// A twin may be restoring from one of them.
+    pub(crate) keeps_old_chains: bool,
 }
 
 impl Writer {
     /// A writer serves one store, from one opening of it until it is closed.
     pub fn new(limits: Limits) -> Self {
-        Self { limits, chain: None, checked: 0, backlog: None, removed_bytes: 0 }
+        Self {
+            limits,
+            chain: None,
+            checked: 0,
+            backlog: None,
+            removed_bytes: 0,
+            keeps_old_chains: false,
+        }
     }
 
     /// The store has shrunk by about this much, which a chain does only by beginning afresh.
@@ -90,11 +99,22 @@ impl Writer {
             // The store came from a twin, which may delete that chain at any time.
             bookmark = Bookmark::new_chain(bookmark.journal_from);
         }
+        // Storing a piece checks as much.
+        if self.chain.is_none() || is_idle(store, &bookmark)? {
+            let mut lost_through = Timestamp::ZERO;
+            if let Some(tip) = bookmark.tip
+                && !vault.has(&tip).await?
+            {
+                (self.chain, lost_through) = (None, tip.offset);
+            }
+            // A chain that has lost its end may betray an older copy of the store.
+            vault.check_against(lost_through).await?;
+        }
         let mut chain = match self.chain.take() {
             Some(chain) => chain,
-            None => match survey(vault, bookmark.tip).await? {
+            None => match survey(vault, bookmark.tip, self.keeps_old_chains).await? {
                 Ok(chain) => chain,
-                Err(damage) => return abandon(store, &bookmark, damage),
+                Err(damage) => return abandon(vault, store, &bookmark, damage).await,
             },
         };
 
@@ -115,7 +135,7 @@ impl Writer {
         // So that rot is met while there is still a disk to copy from.
         let due = chain.iter().skip(self.checked).take(CHECKED_AT_ONCE);
         if let Err(damage) = read_back(vault, due).await? {
-            return abandon(store, &bookmark, damage);
+            return abandon(vault, store, &bookmark, damage).await;
         }
         self.checked += CHECKED_AT_ONCE;
         // A listing is due after each round, and when an older chain may have become needless.
@@ -155,8 +175,7 @@ impl Writer {
         bookmark: &mut Bookmark,
     ) -> Result<Piece, BackupError> {
         let (rows, taken, is_backup) = self.gather(&*store.snapshot(), bookmark)?;
-        let parent = bookmark.tip.map_or(NO_PARENT, |tip| tip.hash);
-        let piece = vault.put(parent, bookmark.journal_from.offset, is_backup, &rows).await?;
+        let piece = vault.put(bookmark.tip, bookmark.journal_from.offset, is_backup, &rows).await?;
         bookmark.tip = Some(piece.name);
         store.write(&bookmark.with_trimming(&taken))?;
         self.backlog = None;
@@ -224,6 +243,7 @@ impl Writer {
 async fn survey(
     vault: &Vault,
     tip: Option<Name>,
+    keeps_old_chains: bool,
 ) -> Result<Result<Vec<Piece>, Damage>, BackupError> {
     // Also before a new chain, which must not begin beside one of another version.
     let mut listing = vault.list().await?;
@@ -235,7 +255,7 @@ async fn survey(
         Ok(chain) => chain,
         Err(hash) => return Ok(Err(vault.missing(tip.replica, hash))),
     };
-    if tip.is_backup && Some(tip.offset) >= reach {
+    if !keeps_old_chains && tip.is_backup && Some(tip.offset) >= reach {
         // No backup is given up for one that has not been read back.
         if listing.names().any(|name| is_own(&name) && name.is_backup)
             && let Err(damage) = read_back(vault, &chain).await?
@@ -261,7 +281,14 @@ async fn read_back(
     Ok(Ok(()))
 }
 
-fn abandon(store: &dyn Store, old: &Bookmark, damage: Damage) -> Result<Advanced, BackupError> {
+async fn abandon(
+    vault: &Vault,
+    store: &dyn Store,
+    old: &Bookmark,
+    damage: Damage,
+) -> Result<Advanced, BackupError> {
+    // A share that has just gone away is no reason for a full backup.
+    vault.check().await?;
     store.write(&Bookmark::new_chain(old.journal_from).with_trimming(&[]))?;
     Ok(Advanced::Found(damage))
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Readers};
-use crate::{Cluster, ClusterError};
+use crate::{Cluster, ClusterError, ObjectStoreConfig};
 
 const PREAMBLE: &str =
     "# Run it with `harbourline node THIS_FILE`. Paths are relative to this file.\n";
@@ -62,6 +62,29 @@ impl NodeFile {
 
     pub fn save(&self, path: &Path) -> Result<(), ClusterError> {
         files::replace(path, &self.to_toml()?, Readers::Anyone)
+    }
+
+    /// Declares the object store that the node in `path` uses, as it stands, to be its ledger's.
+    pub async fn label_store(path: &Path) -> Result<(), ClusterError> {
+        let folder = files::absolute(path)?.with_file_name("");
+        let (ledger, mut store) = match Self::load(path)?.role {
+            RoleConfig::Sequencer(config) => (config.ledger, config.archive.whole()),
+            RoleConfig::Participant(config) => (config.backup.ledger, config.backup.store.whole()),
+            RoleConfig::Objects(config) => {
+                let path = config.data_dir.join(objects::BUCKET);
+                (config.ledger, ObjectStoreConfig::Directory { path })
+            }
+            RoleConfig::Mediator(_) => {
+                let message = "a mediator has no object store. Give a sequencer's file.";
+                return Err(ClusterError::new("BAD_CONFIG", message));
+            }
+        };
+        if let ObjectStoreConfig::Directory { path }
+        | ObjectStoreConfig::S3 { credentials: Some(path), .. } = &mut store
+        {
+            *path = folder.join(&path);
+        }
+        Ok(store.label_afresh(&ledger).await?)
     }
 
     pub(crate) fn to_toml(&self) -> Result<String, ClusterError> {

@@ -153,26 +153,29 @@ pub mod log_files {
     }
 }
 
-/// An archived segment, and the same bytes as a marker of what was pruned.
+/// An archived segment, and the same bytes as a marker of what was pruned or lost.
 pub mod archive_objects {
     use object_store::ObjectStoreExt;
-    use object_store::memory::InMemory;
-    use sequencer::archive::{Job, Outcome, Stretch, perform};
+    use sequencer::archive::{Job, Outcome, Pruning, Session, Stretch, Task};
 
     use super::*;
+    use crate::trio::{LEDGER, empty_archive};
 
     const FIRST: &str = "segments/00000000000000000000";
 
     pub fn run(input: &[u8]) -> bool {
         let (member, check) = (MEMBER, Some(Default::default()));
-        let read = Job::Read { connection: ConnectionId(0), member, from: Timestamp::ZERO, check };
-        let prune =
-            Job::Prune { backups: [(member, Timestamp::MAX)].into(), older_than: Timestamp::MAX };
-        let [as_segment, _] = [FIRST, "pruned/00000000000000000001"].map(|name| {
-            let store = InMemory::new();
+        let read = Task::Read { connection: ConnectionId(0), member, from: Timestamp::ZERO, check };
+        let pruning =
+            Pruning { backups: [(member, Timestamp::MAX)].into(), older_than: Timestamp::MAX };
+        let prune = Task::Review { serial: Some(0), pruning: Some(pruning) };
+        let [read, prune] = [read, prune].map(|task| Job { local: Default::default(), task });
+        let names = [FIRST, "pruned/00000000000000000001", "gaps/00000000000000000001"];
+        let [as_segment, ..] = names.map(|name| {
+            let store = empty_archive();
             block_on(store.put(&name.into(), with_checksums(input).into())).expect("it is memory");
-            let directories = sequencer::archive::Directories::default();
-            [&read, &prune, &read].map(|job| block_on(perform(&store, &directories, job)))
+            let session = Session::new(LEDGER, 0);
+            [&read, &prune, &read].map(|job| block_on(session.perform(&store, job)))
         });
         matches!(as_segment[0], Outcome::Read(_, Ok(Stretch::Batches(_))))
     }

@@ -15,10 +15,19 @@ use stream::{Class, MemberId, OnceTag, Submission, Timestamp};
 
 pub const MEMBER: MemberId = MemberId(7);
 
+pub const LEDGER: &str = "fuzzed";
+
+pub fn empty_archive() -> InMemory {
+    let store = InMemory::new();
+    block_on(shell::objects::Label::first(LEDGER).write(&store, "")).expect("it is memory");
+    store
+}
+
 /// Small enough that a few submissions fill a segment, which is then archived.
 pub const RETENTION: Retention = Retention {
     segment_bytes: 2 << 10,
     local_bytes: 0,
+    spare_bytes: 0,
     backlog_bytes: 1 << 20,
     archive_ms: 60_000,
 };
@@ -99,7 +108,7 @@ impl Trio {
             (Replica::new(recovered, RETENTION, replica.into()), log)
         });
         let (replies, messages) = Default::default();
-        Self { replicas: replicas.collect(), archive: InMemory::new(), now, replies, messages }
+        Self { replicas: replicas.collect(), archive: empty_archive(), now, replies, messages }
     }
 
     /// With a log of several segments, which one connection wrote and another has read.
@@ -152,8 +161,8 @@ impl Trio {
                         (from, Input::Written(write.number()))
                     }
                     Output::Archive(job) => {
-                        let directories = archive::Directories::default();
-                        let outcome = block_on(archive::perform(&self.archive, &directories, &job));
+                        let session = archive::Session::new(LEDGER, from as u8);
+                        let outcome = block_on(session.perform(&self.archive, &job));
                         (from, Input::Archive(outcome))
                     }
                     Output::Reply { connection, reply, weight } => {

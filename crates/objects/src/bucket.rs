@@ -14,6 +14,7 @@ use s3s::dto::{
 };
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use shell::Visit;
+use shell::objects::LABEL;
 
 use crate::metrics::METRICS;
 
@@ -88,7 +89,12 @@ impl S3 for Bucket {
         &self,
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
-        let path = self.path(&request, &request.input.key)?;
+        // Every tenant may read the label of the part that its folder is in.
+        let label = Path::from_iter(self.folder_of(&request)?.parts().take(1)).join(LABEL);
+        let path = match request.input.key == label.as_ref() {
+            true => label,
+            false => self.path(&request, &request.input.key)?,
+        };
         let range = request.input.range.map(|range| match range {
             Range::Int { first, last: None } => GetRange::Offset(first),
             Range::Int { first, last: Some(last) } => (first..last.saturating_add(1)).into(),

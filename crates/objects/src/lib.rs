@@ -5,7 +5,8 @@
 //! is pruned on the strength of that answer.
 //!
 //! It keeps one copy, on one disk. If the bucket's folder is gone, it waits, since an empty bucket
-//! would tell a restoring node that it has no backup.
+//! would tell a restoring node that it has no backup. An operator who creates the folder, empty, says
+//! that the old one is lost for good, and the server then labels it as the ledger's new store.
 
 mod bucket;
 mod metrics;
@@ -44,6 +45,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Config {
     pub listen: String,
     pub data_dir: PathBuf,
+    /// What the store's labels call this ledger.
+    pub ledger: String,
     #[serde(rename = "tenant", default)]
     pub tenants: Vec<Tenant>,
 }
@@ -67,11 +70,18 @@ pub async fn run(
         let data_dir = DataDir::lock(&config.data_dir)?;
         let folder = data_dir.path().join(BUCKET);
         wait_for(&folder, &health).await;
-        let store = ObjectStoreConfig::Directory { path: folder }.open()?;
+        label_if_empty(&folder, &config.ledger).await?;
+        let store = ObjectStoreConfig::Directory { path: folder.clone() }.open()?;
         let service = service(store, &config.tenants)?;
         let listener = shell::listen(&config.listen)?;
         health.send_replace(Health { ready: true, ..Health::default() });
-        accept(listener, service).await
+        let watch = async {
+            loop {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+                label_if_empty(&folder, &config.ledger).await?;
+            }
+        };
+        tokio::select! { ended = accept(listener, service) => ended, ended = watch => ended }
     };
     shutdown.run_until_cancelled(serve).await.unwrap_or(Ok(()))
 }
@@ -84,6 +94,14 @@ async fn wait_for(folder: &Path, health: &watch::Sender<Health>) {
         )));
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
+}
+
+async fn label_if_empty(folder: &Path, ledger: &str) -> Result<(), NodeError> {
+    if !folder.read_dir().is_ok_and(|mut entries| entries.next().is_none()) {
+        return Ok(());
+    }
+    tracing::info!("labelling an empty bucket as the ledger's store");
+    ObjectStoreConfig::Directory { path: folder.to_owned() }.label_afresh(ledger).await
 }
 
 fn service(

@@ -105,5 +105,6 @@ pub async fn run(
         biased;
         result = server::serve(&config.api, listener, shared.clone()) => result,
         result = reader::keep_reading(&config, &shared, &shutdown) => result,
+        never = backups::keep_holding(&config, &shared) => match never {},
     }
 }

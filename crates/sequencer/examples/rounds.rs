@@ -78,6 +78,7 @@ async fn mediator(sender: Sender, mut events: Receiver) {
 fn start_replicas(home: &Path, authority: &Authority) -> Result<Vec<String>, Box<dyn Error>> {
     let unused = || Ok(std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string());
     let replicas = (0..3).map(|_| unused()).collect::<std::io::Result<Vec<_>>>()?;
+    std::fs::create_dir_all(home.join("backups"))?;
     let mut healths = Vec::new();
     for (replica, listen) in (0..).zip(replicas.clone()) {
         let keys = home.join(format!("sequencer-{replica}"));
@@ -88,6 +89,7 @@ fn start_replicas(home: &Path, authority: &Authority) -> Result<Vec<String>, Box
             moved_to: None,
             tls: authority.issue_files(Identity::Sequencer(replica), &keys)?,
             data_dir: keys.join("data"),
+            ledger: "rounds".to_owned(),
             archive: ObjectStoreConfig::Directory { path: home.join("archive") },
             retention: Retention::default(),
         };

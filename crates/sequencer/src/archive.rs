@@ -1,13 +1,17 @@
 //! Old segments in an object store that all replicas share.
 //!
 //! `segments/T` holds the segment that begins after time `T`, regrouped by recipient behind a
-//! directory, so that a reader far behind fetches its own envelopes and nobody else's. `pruned/T`
-//! says that the segments up to `T` are gone, and who had envelopes in them.
+//! directory, so that a reader far behind fetches its own envelopes and nobody else's. The directory
+//! also says when each member's last envelope before the segment was. So whatever is missing before
+//! it, pruned or lost, a reader can be told exactly whether any of that was its own.
 //!
 //! **Invariant.** No envelope is deleted before its recipient's backup covers it, and a reader is
-//! told rather than served a gap. It holds because a marker is stored before any deletion that it
-//! accounts for. Every object is a function of the committed log and never changes, so replicas
-//! that race, or a deposed leader, can only repeat each other's work.
+//! told rather than served a gap. Nothing counts as stored until a guard has seen it in the
+//! ledger's own store. Every segment is a function of the committed log and never changes, so
+//! replicas that race, or a deposed leader, can only repeat each other's work.
+
+mod jobs;
+mod pruning;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,71 +24,28 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shell::objects::{Guard, WrongStore};
 use shell::version::Mismatch;
 use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
+pub use self::jobs::{Job, Outcome, Review, Session, Stored, Stretch, Task};
+pub(crate) use self::pruning::is_covered;
+pub use self::pruning::{Backups, Pruning};
+use crate::checked;
+pub use crate::entry::Boundary;
 use crate::segment::Segment;
-use crate::{ConnectionId, checked};
 
 const ARCHIVE: &str = "the archive";
 const SEGMENTS: &str = "segments";
-const PRUNED: &str = "pruned";
-const MAX_PRUNED_AT_ONCE: usize = 256;
 /// A reader's shares of this many segments are fetched side by side, while they stay within the bytes.
 const MAX_READ_AT_ONCE: usize = 24;
 const READ_AHEAD_BYTES: u64 = 4 << 20;
 const MAX_CACHED_DIRECTORIES: usize = 512;
 
-/// Work for [`perform`].
-#[derive(Clone)]
-pub enum Job {
-    Store(Arc<Segment>),
-    /// What `member` has after `from`, to the end of that segment or a later one, provided `check` is
-    /// on the log.
-    Read {
-        connection: ConnectionId,
-        member: MemberId,
-        from: Timestamp,
-        check: Option<Position>,
-    },
-    Prune {
-        backups: BTreeMap<MemberId, Timestamp>,
-        older_than: Timestamp,
-    },
-}
-
-/// For [`crate::Input::Archive`].
-pub enum Outcome {
-    Stored(Result<Timestamp, String>),
-    Read(ConnectionId, Result<Stretch, String>),
-    /// Or failed to: either way it is tried again later.
-    Pruned,
-}
-
-pub enum Stretch {
-    Batches(Vec<Batch>),
-    /// The segments up to `through` are gone, but held nothing for the reader besides the registry.
-    NothingLost {
-        through: Timestamp,
-    },
-    Broken(StreamError),
-}
-
-impl Job {
-    /// The outcome if the store cannot be reached.
-    pub fn failed(&self, problem: String) -> Outcome {
-        match self {
-            Self::Store(_) => Outcome::Stored(Err(problem)),
-            Self::Read { connection, .. } => Outcome::Read(*connection, Err(problem)),
-            Self::Prune { .. } => Outcome::Pruned,
-        }
-    }
-}
-
 /// The directories of the newest segments that one replica has opened, which its jobs share. A
 /// directory never changes, but its segment may have been deleted since.
 #[derive(Default)]
-pub struct Directories(Mutex<BTreeMap<Timestamp, Arc<Opened>>>);
+struct Directories(Mutex<BTreeMap<Timestamp, Arc<Opened>>>);
 
 impl Directories {
     fn lock(&self) -> MutexGuard<'_, BTreeMap<Timestamp, Arc<Opened>>> {
@@ -100,30 +61,6 @@ impl Directories {
     }
 }
 
-/// It needs no runtime of its own, so over an in-memory store it can be run to its end in one poll.
-pub async fn perform(store: &dyn ObjectStore, directories: &Directories, job: &Job) -> Outcome {
-    let archive = Archive { store, directories };
-    let outcome = match job {
-        Job::Store(segment) => {
-            archive.store(segment).await.map(|()| Outcome::Stored(Ok(segment.through().offset)))
-        }
-        Job::Read { connection, member, from, check } => {
-            let stretch = archive.read(*member, *from, *check).await;
-            stretch.map(|stretch| Outcome::Read(*connection, Ok(stretch)))
-        }
-        Job::Prune { backups, older_than } => {
-            archive.prune(backups, *older_than).await.map(|()| Outcome::Pruned)
-        }
-    };
-    outcome.unwrap_or_else(|error| {
-        match &error {
-            Error::Version(mismatch) => mismatch.raise_alarm(),
-            _ => tracing::warn!(%error, "the archive is not working"),
-        }
-        job.failed(error.to_string())
-    })
-}
-
 #[derive(Debug, thiserror::Error)]
 enum Error {
     #[error(transparent)]
@@ -132,8 +69,6 @@ enum Error {
     Version(#[from] Mismatch),
     #[error("{0} is damaged")]
     Damaged(Path),
-    #[error("no segment follows {0}; check that all replicas share one archive")]
-    Missing(Timestamp),
     #[error("{0} belongs to another log; give each ledger an archive of its own")]
     Foreign(Path),
 }
@@ -141,6 +76,8 @@ enum Error {
 /// Ranges count from the directory's end.
 #[derive(Serialize, Deserialize)]
 struct Directory {
+    /// Where the segment begins.
+    boundary: Boundary,
     through: Position,
     positions: Range<u64>,
     shares: BTreeMap<MemberId, Share>,
@@ -155,10 +92,10 @@ struct Share {
     last_envelope: Timestamp,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Pruned {
-    through: Position,
-    last_envelopes: BTreeMap<MemberId, Timestamp>,
+impl Directory {
+    fn recipients(&self) -> impl Iterator<Item = (MemberId, Timestamp)> {
+        self.shares.iter().map(|(member, share)| (*member, share.last_envelope))
+    }
 }
 
 struct Opened {
@@ -206,27 +143,33 @@ fn encode(segment: &Segment) -> [Bytes; 2] {
         shares.insert(member, Share { batches: section(&mut body, &batches), last_envelope });
     }
     let mut head = Vec::new();
-    checked::put_value(&mut head, &Directory { through, positions, shares, commons });
+    let boundary = Boundary::clone(segment.boundary());
+    checked::put_value(&mut head, &Directory { boundary, through, positions, shares, commons });
     [head.into(), body.into()]
 }
 
 struct Archive<'a> {
     store: &'a dyn ObjectStore,
+    guard: &'a Guard,
+    /// Of the label that the job began with.
+    serial: u64,
     directories: &'a Directories,
+    /// Where this replica's own segments begin.
+    local: &'a Boundary,
 }
 
 impl Archive<'_> {
-    async fn store(&self, segment: &Segment) -> Result<(), Error> {
+    /// Returns where the segment now is, unless it has been pruned already.
+    async fn store(&self, segment: &Segment) -> Result<Option<Path>, Error> {
         let (after, through) = (segment.after().offset(), segment.through());
-        match self.open(after).await {
-            Ok(Some(opened)) if opened.directory.through == through => return Ok(()),
-            Ok(Some(opened)) => return Err(Error::Foreign(opened.path.clone())),
-            Ok(None) if self.pruned().await?.through.offset >= through.offset => return Ok(()),
-            Ok(None) | Err(Error::Damaged(_)) => {}
-            Err(error) => return Err(error),
+        let path = path(SEGMENTS, after);
+        match self.open_if_sound(after).await? {
+            Some(opened) if opened.directory.through == through => {}
+            Some(_) => return Err(Error::Foreign(path)),
+            None if self.is_needless(through.offset).await? => return Ok(None),
+            None => _ = self.store.put(&path, encode(segment).into_iter().collect()).await?,
         }
-        self.store.put(&path(SEGMENTS, after), encode(segment).into_iter().collect()).await?;
-        Ok(())
+        Ok(Some(path))
     }
 
     async fn read(
@@ -237,15 +180,7 @@ impl Archive<'_> {
     ) -> Result<Stretch, Error> {
         let fork = Stretch::Broken(StreamError::Fork { at: from });
         let Some(opened) = self.open_containing(from).await? else {
-            // A position in what has been deleted can no longer be checked for a fork.
-            let pruned = self.pruned().await?;
-            return match pruned.last_envelopes.get(&member) {
-                _ if from >= pruned.through.offset => Err(Error::Missing(from)),
-                Some(&through) if through > from => {
-                    Ok(Stretch::Broken(StreamError::Pruned { through }))
-                }
-                _ => Ok(Stretch::NothingLost { through: pruned.through.offset }),
-            };
+            return self.skip(member, from).await;
         };
         let positions = &opened.directory.positions;
         if let Some(position) = check
@@ -311,51 +246,41 @@ impl Archive<'_> {
         Ok(batches)
     }
 
-    /// Deletes from the oldest on, and stops at the first segment that somebody still needs.
-    async fn prune(
-        &self,
-        backups: &BTreeMap<MemberId, Timestamp>,
-        older_than: Timestamp,
-    ) -> Result<(), Error> {
-        let is_covered = |(member, share): (&MemberId, &Share)| {
-            // The mediator and governance keep no disk, and need nothing but the recent past.
-            *member < MemberId::FIRST_PARTICIPANT
-                || share.last_envelope <= backups.get(member).copied().unwrap_or_default()
-        };
-        let mut pruned = self.pruned().await?;
-        let before = pruned.through;
-        for _ in 0..MAX_PRUNED_AT_ONCE {
-            let Some(opened) = self.open(pruned.through.offset).await? else { break };
-            let directory = &opened.directory;
-            if directory.through.offset >= older_than || !directory.shares.iter().all(is_covered) {
-                break;
-            }
-            pruned.through = directory.through;
-            for (member, share) in &directory.shares {
-                let last = pruned.last_envelopes.entry(*member).or_default();
-                *last = share.last_envelope.max(*last);
-            }
+    /// No segment holds what follows `from`, so the reader skips ahead if none of that was its own.
+    /// A position in what is missing cannot be checked for a fork.
+    async fn skip(&self, member: MemberId, from: Timestamp) -> Result<Stretch, Error> {
+        let (mut next, pruned) = (self.end_of_missing(from).await?, self.pruned().await?);
+        if from < pruned.at && pruned.at < next.at {
+            next = pruned;
         }
-        if pruned.through == before {
-            return Ok(());
-        }
-        let (through, mut marker) = (pruned.through.offset, Vec::new());
-        checked::put_value(&mut marker, &pruned);
-        self.store.put(&path(PRUNED, through), marker.into()).await?;
-        // By listing, so that what an interrupted pruning left behind goes too.
-        for folder in [SEGMENTS, PRUNED] {
-            for time in self.list(folder).await?.into_iter().filter(|time| *time < through) {
-                if_found(self.store.delete(&path(folder, time)).await)?;
-            }
-        }
-        Ok(())
+        Ok(match next.last_envelopes.get(&member) {
+            Some(&through) if through > from => Stretch::Broken(StreamError::Pruned { through }),
+            _ => Stretch::NothingLost { through: next.at },
+        })
     }
 
-    async fn pruned(&self) -> Result<Pruned, Error> {
-        let Some(&latest) = self.list(PRUNED).await?.last() else { return Ok(Pruned::default()) };
-        let path = path(PRUNED, latest);
-        let mut bytes = self.store.get(&path).await?.bytes().await?;
-        checked::take_value(&mut bytes, ARCHIVE)?.ok_or(Error::Damaged(path))
+    /// The caller has found no segment that holds what follows `from`. A share that was gone for a
+    /// moment looks the same, so it is believed only if seen twice, with the label seen in between.
+    async fn end_of_missing(&self, from: Timestamp) -> Result<Boundary, Error> {
+        let first = self.next_boundary(from).await?;
+        self.guard.check_unchanged(self.store, self.serial).await?;
+        if self.open_containing(from).await?.is_some() {
+            return Err(Error::Store(WrongStore::Changed.into()));
+        }
+        Ok(std::cmp::min_by_key(first, self.next_boundary(from).await?, |end| end.at))
+    }
+
+    /// Where the first segment after `from` begins, in the archive or else at this replica.
+    async fn next_boundary(&self, from: Timestamp) -> Result<Boundary, Error> {
+        for after in self.list(SEGMENTS).await? {
+            if from < after
+                && after < self.local.at
+                && let Some(opened) = self.open_if_sound(after).await?
+            {
+                return Ok(opened.directory.boundary.clone());
+            }
+        }
+        Ok(self.local.clone())
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Timestamp>, Error> {
@@ -368,14 +293,22 @@ impl Archive<'_> {
 
     /// Only a reader's first fetch needs a listing. The later ones begin where a segment does.
     async fn open_containing(&self, from: Timestamp) -> Result<Option<Arc<Opened>>, Error> {
-        if let Some(opened) = self.open(from).await? {
+        if let Some(opened) = self.open_if_sound(from).await? {
             return Ok(Some(opened));
         }
         let Some(after) = self.list(SEGMENTS).await?.into_iter().rfind(|after| *after <= from)
         else {
             return Ok(None);
         };
-        Ok(self.open(after).await?.filter(|opened| from < opened.directory.through.offset))
+        Ok(self.open_if_sound(after).await?.filter(|opened| from < opened.directory.through.offset))
+    }
+
+    /// A segment whose directory is damaged is as good as lost.
+    async fn open_if_sound(&self, after: Timestamp) -> Result<Option<Arc<Opened>>, Error> {
+        match self.open(after).await {
+            Err(Error::Damaged(_)) => Ok(None),
+            opened => opened,
+        }
     }
 
     /// Always asks the store, so it also tells whether the segment is still there.

@@ -17,6 +17,8 @@ pub struct Config {
     pub moved_to: Option<String>,
     pub tls: TlsFiles,
     pub data_dir: PathBuf,
+    /// What the object store's label must call this ledger.
+    pub ledger: String,
     /// Where old segments go: one place that all the replicas share, and nothing else uses.
     pub archive: ObjectStoreConfig,
     #[serde(default)]
@@ -32,6 +34,9 @@ pub struct Retention {
     /// How much of the log a replica keeps in memory to serve readers and other replicas. Its disk
     /// holds this or the last [`stream::ONCE_WINDOW`], whichever is more.
     pub local_bytes: usize,
+    /// How much more it keeps of what is archived but not yet covered by every member's backup, in
+    /// case the object store is lost. It never counts for more than half of `backlog_bytes`.
+    pub spare_bytes: usize,
     /// How much more may pile up, in memory and on disk, while the object store is away. Beyond it
     /// new work is refused, and beyond one and a quarter times it, all work.
     pub backlog_bytes: usize,
@@ -45,6 +50,7 @@ impl Default for Retention {
         Self {
             segment_bytes: 8 << 20,
             local_bytes: 64 << 20,
+            spare_bytes: 256 << 20,
             backlog_bytes: 1 << 30,
             archive_ms: 60_000,
         }

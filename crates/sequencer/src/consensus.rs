@@ -517,7 +517,11 @@ impl Consensus {
 
     fn addressed(&self, now: Now, to: u8, body: Body) -> Output {
         let (shown, issued) = self.restart.passes(to);
-        Output::Peer { to, message: PeerMessage { shown, issued, wall_clock: now.wall, body } }
+        let (wall_clock, covered_through) = (now.wall, Default::default());
+        Output::Peer {
+            to,
+            message: PeerMessage { shown, issued, wall_clock, covered_through, body },
+        }
     }
 
     fn send(&mut self, now: Now, to: u8, body: Body) {

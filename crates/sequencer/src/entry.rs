@@ -1,5 +1,7 @@
 //! What Raft replicates. An entry is a [`Stamp`] followed by any number of [`Record`]s.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Position, Submission, Timestamp};
@@ -162,6 +164,26 @@ impl Checkpoint {
     }
 }
 
+/// For each member, the time of its last envelope up to some point of the log. It tells a reader that
+/// has missed nothing in deleted or lost segments from one that has.
+pub type LastEnvelopes = BTreeMap<MemberId, Timestamp>;
+
+/// A point of the log between two segments.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Boundary {
+    pub at: Timestamp,
+    pub last_envelopes: LastEnvelopes,
+}
+
+impl Boundary {
+    /// The end of the segment that begins here, given when it ends and its recipients' last envelopes.
+    pub fn next(&self, at: Timestamp, later: impl Iterator<Item = (MemberId, Timestamp)>) -> Self {
+        let mut last_envelopes = self.last_envelopes.clone();
+        last_envelopes.extend(later);
+        Self { at, last_envelopes }
+    }
+}
+
 /// A change to the registry, which every replica keeps for ever.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegistryChange {
@@ -202,4 +224,5 @@ pub struct Base {
     /// Those that were still within their window when this was made.
     pub tags: Vec<Tagged>,
     pub outboxes: Vec<Reached>,
+    pub last_envelopes: LastEnvelopes,
 }

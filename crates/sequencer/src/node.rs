@@ -62,6 +62,7 @@ pub async fn run(
     // Replicas and the disk have a queue of their own, which no flood from members can fill.
     let (inputs, from_inside) = mpsc::channel(QUEUE_CAPACITY);
     let (member_inputs, from_members) = mpsc::channel(QUEUE_CAPACITY);
+    let archiver = Archiver::new(&config, recovered.is_just_founded(), inputs.clone());
     let mut tasks = JoinSet::new();
     let dialler =
         Dialler { tls, addresses: Addresses::new(config.replicas), moved_to: config.moved_to };
@@ -71,7 +72,7 @@ pub async fn run(
         started: Instant::now(),
         members: HashMap::new(),
         peers: Peers::dial(seat, &dialler, &mut tasks),
-        archiver: Archiver::new(config.archive, inputs.clone()),
+        archiver,
         disk: DiskThread::start(log, data_dir, inputs)?,
         trunk: None,
         seat,

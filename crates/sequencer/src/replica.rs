@@ -121,7 +121,7 @@ pub enum Output {
     },
     /// For [`crate::Log::write`].
     Write(Write),
-    /// For [`crate::archive::perform`]. Jobs may run side by side, and each must be answered
+    /// For [`crate::archive::Session::perform`]. Jobs may run side by side, and each must be answered
     /// unless it reads for a connection that has closed.
     Archive(Job),
 }
@@ -192,6 +192,8 @@ impl Replica {
             Input::Disconnected(connection) => self.connections.close(connection),
             Input::Peer { from, message } => {
                 self.clock.heard(now, from, message.wall_clock);
+                self.archiving.covered_through =
+                    self.archiving.covered_through.max(message.covered_through);
                 let has_room = self.archiving.backlog(&self.history) < Backlog::Overflowing;
                 self.consensus.receive(now, from, message, has_room);
             }
@@ -199,10 +201,12 @@ impl Replica {
             Input::Stopping => self.consensus.prepare_to_stop(),
             Input::Written(number) => self.consensus.written(now, number),
             Input::WriteFailed(problem) => self.consensus.write_failed(problem),
-            Input::Archive(Outcome::Stored(through)) => {
-                self.archiving.stored(now.monotonic, through)
+            Input::Archive(Outcome::Stored(stored)) => {
+                self.archiving.stored(now.monotonic, stored, &self.history);
             }
-            Input::Archive(Outcome::Pruned) => self.archiving.pruned(now.monotonic),
+            Input::Archive(Outcome::Reviewed(review)) => {
+                self.archiving.reviewed(now.monotonic, review, &self.history);
+            }
             Input::Archive(Outcome::Read(connection, stretch)) => {
                 self.readers.fetched(
                     connection,
@@ -260,7 +264,9 @@ impl Replica {
     /// An error is the end of this replica.
     pub fn poll(&mut self, now: Now) -> Result<Vec<Output>, NodeError> {
         // S3 refuses a wrong clock, and a leader that cannot archive refuses new work in the end.
-        if self.leader.is_some() && self.archiving.problem.is_some() && self.clock.is_outvoted(now)
+        if self.leader.is_some()
+            && self.archiving.problem().is_some()
+            && self.clock.is_outvoted(now)
         {
             self.consensus.note_wrong_clock(now.monotonic);
         }
@@ -279,6 +285,11 @@ impl Replica {
         self.serve(now.monotonic);
 
         let mut outputs = self.consensus.take_outputs();
+        for output in &mut outputs {
+            if let Output::Peer { message, .. } = output {
+                message.covered_through = self.archiving.covered_through;
+            }
+        }
         outputs.append(&mut self.connections.outputs);
         let (history, is_leader) = (&mut self.history, self.leader.is_some());
         if let Some(start) = self.archiving.advance(now.monotonic, is_leader, history, &mut outputs)
@@ -304,11 +315,12 @@ impl Replica {
     }
 
     fn turn(&mut self, now: Now) -> Result<(), NodeError> {
-        let progress = self.consensus.turn(now, || self.history.base_at(self.history.start()));
+        let base = || self.history.base_at(self.history.start(), self.history.boundary());
+        let progress = self.consensus.turn(now, base);
         let registry_count = self.history.head.registry_count;
         if let Some(base) = progress.snapshot {
             self.history = History::new(base);
-            self.archiving.restarted();
+            self.archiving.restarted(&self.history);
         }
         if let Some(stamp) = progress.received.and_then(|entry| entry.stamp()) {
             self.clock.saw(now, stamp.position.offset);
@@ -392,7 +404,7 @@ impl Replica {
             if !has_caught_up {
                 Some("its log to catch up with the leader's".to_owned())
             } else if self.archiving.backlog(&self.history) > Backlog::Clear {
-                let problem = self.archiving.problem.as_deref().unwrap_or("it is too slow");
+                let problem = self.archiving.problem().unwrap_or("it is too slow");
                 Some(format!("the object store to take old segments ({problem})"))
             } else if !self.has_committed(now.monotonic, UNHEALTHY_AFTER) {
                 Some("a majority of replicas to sync new entries".to_owned())
@@ -401,20 +413,15 @@ impl Replica {
             }
         });
         let head = if has_caught_up { self.history.head } else { Default::default() };
-        let unarchived = |problem| format!("old segments are not being archived ({problem})");
-        let alarms = [
-            (Alarm::ArchiveFailing, self.archiving.problem.as_ref().map(unarchived)),
-            (Alarm::SequencerSlow, self.consensus.limp().map(|limp| limp.to_string())),
-        ];
+        let limp = self.consensus.limp().map(|limp| (Alarm::SequencerSlow, limp.to_string()));
+        let alarms = self.archiving.alarms().chain(limp);
         Health {
             ready: waiting_for.is_none(),
             waiting_for,
             offset: head.position.offset.0,
             leader: self.leader.is_some(),
             sequenced_bytes: head.sequenced_bytes,
-            alarms: (alarms.into_iter())
-                .filter_map(|(alarm, what)| Some((alarm.code().to_owned(), what?)))
-                .collect(),
+            alarms: alarms.map(|(alarm, what)| (alarm.code().to_owned(), what)).collect(),
             ..Health::default()
         }
     }

@@ -5,11 +5,12 @@
 //! and so not in the archive: they are for every reader, and each replica keeps them all.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use stream::{Batch, Class, Delivery, MemberId, Position, Timestamp};
 
-use crate::entry::{Checkpoint, ENTRY_WEIGHT, Record};
+use crate::entry::{Boundary, Checkpoint, ENTRY_WEIGHT, Record};
 
 /// A batch ends at the first end of an entry after it has reached this.
 const BATCH_WEIGHT: usize = 512 << 10;
@@ -19,6 +20,7 @@ const MAX_COPY_FACTOR: usize = 8;
 
 pub struct Segment {
     after: Checkpoint,
+    boundary: Arc<Boundary>,
     entries: Vec<(Position, Bytes)>,
     submissions: Vec<Located>,
     parts: Vec<(MemberId, Range<u32>)>,
@@ -47,9 +49,10 @@ fn widen(range: &Range<u32>) -> Range<usize> {
 }
 
 impl Segment {
-    pub(crate) fn new(after: Checkpoint) -> Self {
+    pub(crate) fn new(after: Checkpoint, boundary: Boundary) -> Self {
         Self {
             after,
+            boundary: Arc::new(boundary),
             entries: Vec::new(),
             submissions: Vec::new(),
             parts: Vec::new(),
@@ -106,6 +109,11 @@ impl Segment {
 
     pub(crate) fn after(&self) -> Checkpoint {
         self.after
+    }
+
+    /// Where it begins.
+    pub(crate) fn boundary(&self) -> &Arc<Boundary> {
+        &self.boundary
     }
 
     pub(crate) fn through(&self) -> Position {

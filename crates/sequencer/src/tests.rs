@@ -1,5 +1,6 @@
 //! The production cores and log, over a fake disk, network and clock.
 
+mod archive;
 mod disk;
 mod faults;
 mod limping;
@@ -18,6 +19,7 @@ use crate::Retention;
 const SMALL: Retention = Retention {
     segment_bytes: 4 << 10,
     local_bytes: 16 << 10,
+    spare_bytes: 0,
     backlog_bytes: 4 << 20,
     archive_ms: 0,
 };

@@ -6,6 +6,8 @@ use crate::Health;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Alarm {
     ArchiveFailing,
+    /// The archive has lost envelopes that no backup covers.
+    ArchiveGap,
     BackupFailing,
     /// An owner's node and an issuer's disagree about the contracts that they share. Which
     /// instrument it is, the API tells those whose token may read it.
@@ -19,8 +21,9 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::ArchiveFailing,
+        Self::ArchiveGap,
         Self::BackupFailing,
         Self::BooksDiffer,
         Self::IdentityProviderFailing,
@@ -32,6 +35,7 @@ impl Alarm {
     pub const fn code(self) -> &'static str {
         match self {
             Self::ArchiveFailing => "ARCHIVE_FAILING",
+            Self::ArchiveGap => "ARCHIVE_GAP",
             Self::BackupFailing => "BACKUP_FAILING",
             Self::BooksDiffer => "BOOKS_DIFFER",
             Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",

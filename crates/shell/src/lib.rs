@@ -9,7 +9,7 @@ pub mod frame;
 pub mod health;
 pub mod metrics;
 mod net;
-mod objects;
+pub mod objects;
 mod reception;
 pub mod tls;
 mod usage;

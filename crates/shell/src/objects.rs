@@ -1,8 +1,10 @@
 //! How a node reaches its object store. The `objects` crate can be the other end.
 
+mod label;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -10,7 +12,12 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
+pub use self::label::{Guard, LABEL, Label, WrongStore};
 use crate::NodeError;
+
+/// The two parts of a ledger's store. Each has a [`Label`].
+pub const ARCHIVE: &str = "archive";
+pub const BACKUPS: &str = "backups";
 
 /// Where backups and old log segments go. It must not share a fate with the node's data directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,27 +58,74 @@ impl S3Credentials {
 }
 
 impl ObjectStoreConfig {
-    /// A directory that is not there may be a share that is not mounted. It must not pass for an
-    /// empty store, and a put would make it anew in the wrong place.
-    pub fn check_present(&self) -> Result<(), String> {
-        match self {
-            Self::Directory { path } if !path.is_dir() => {
-                Err(format!("the directory {} is not there; mount or create it", path.display()))
+    /// Of a whole store, the part with this name.
+    pub fn part(&self, name: &str) -> Self {
+        let mut part = self.clone();
+        match &mut part {
+            Self::Directory { path } => path.push(name),
+            Self::S3 { prefix, .. } => {
+                *prefix = format!("{prefix}/{name}").trim_start_matches('/').to_owned();
             }
-            _ => Ok(()),
         }
+        part
     }
 
-    /// Once a put to the returned store succeeds, the object survives a loss of power.
+    /// Of a [part](Self::part), the whole store.
+    pub fn whole(&self) -> Self {
+        let mut whole = self.clone();
+        match &mut whole {
+            Self::Directory { path } => _ = path.pop(),
+            Self::S3 { prefix, .. } => prefix.truncate(prefix.rfind('/').unwrap_or(0)),
+        }
+        whole
+    }
+
+    /// Gives a whole store its first labels, where it has none. A directory must have a folder for
+    /// backups, as a share that is not mounted would otherwise get them.
+    pub async fn label_first(&self, ledger: &str) -> Result<(), NodeError> {
+        let store = self.open()?;
+        if Label::read(&*store, ARCHIVE).await.map_err(unusable)?.is_some() {
+            return Ok(());
+        }
+        self.part(BACKUPS).open()?;
+        for part in [BACKUPS, ARCHIVE] {
+            if Label::read(&*store, part).await.map_err(unusable)?.is_none() {
+                Label::first(ledger).write(&*store, part).await.map_err(unusable)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Declares a whole store, as it stands, to be the one that `ledger` uses from now on.
+    pub async fn label_afresh(&self, ledger: &str) -> Result<(), NodeError> {
+        let store = self.open()?;
+        let mut serial = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        for part in [BACKUPS, ARCHIVE] {
+            let Some(old) = Label::read(&*store, part).await.map_err(unusable)? else { continue };
+            if old.ledger != ledger {
+                let message = "the object store belongs to another ledger; give each its own";
+                return Err(NodeError::permanent("WRONG_OBJECT_STORE", message));
+            }
+            serial = serial.max(old.serial.saturating_add(1));
+        }
+        let label = Label { ledger: ledger.to_owned(), serial };
+        for part in [BACKUPS, ARCHIVE] {
+            label.write(&*store, part).await.map_err(unusable)?;
+        }
+        Ok(())
+    }
+
+    /// Once a put to the returned store succeeds, the object survives a loss of power. It never
+    /// creates a directory, since one that is not there may be a share that is not mounted.
     pub fn open(&self) -> Result<Arc<dyn ObjectStore>, NodeError> {
-        let unusable = |error: &dyn std::error::Error| {
-            let message = format!("cannot open the object store ({error}); check its settings");
-            NodeError::permanent("OBJECT_STORE_UNUSABLE", message)
-        };
         match self {
             Self::Directory { path } => {
-                std::fs::create_dir_all(path).map_err(|error| unusable(&error))?;
-                let store = LocalFileSystem::new_with_prefix(path).map_err(|e| unusable(&e))?;
+                if !path.is_dir() {
+                    let message =
+                        format!("the directory {} is not there; mount it", path.display());
+                    return Err(NodeError::permanent("OBJECT_STORE_UNUSABLE", message));
+                }
+                let store = LocalFileSystem::new_with_prefix(path).map_err(unusable)?;
                 Ok(Arc::new(store.with_fsync(true)))
             }
             Self::S3 { bucket, prefix, region, endpoint, credentials } => {
@@ -89,9 +143,14 @@ impl ObjectStoreConfig {
                     let S3Credentials { key_id, secret } = S3Credentials::load(path)?;
                     s3 = s3.with_access_key_id(key_id).with_secret_access_key(secret);
                 }
-                let store = s3.build().map_err(|error| unusable(&error))?;
+                let store = s3.build().map_err(unusable)?;
                 Ok(Arc::new(PrefixStore::new(store, prefix.as_str())))
             }
         }
     }
+}
+
+fn unusable(error: object_store::Error) -> NodeError {
+    let message = format!("cannot use the object store ({error}); check its settings");
+    NodeError::permanent("OBJECT_STORE_UNUSABLE", message)
 }

@@ -17,17 +17,21 @@ const STUTTER_PERIOD: Duration = millis(100);
 const LASTING_LIMP_PERCENT: u32 = 40;
 
 macro_rules! faults {
-    ($($variant:ident $name:literal,)*) => {
+    ($($variant:ident $name:literal,)* ; $($swap:ident $swap_name:literal,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Fault {
             $(#[doc = $name] $variant,)*
+            $(#[doc = $swap_name] $swap,)*
         }
 
         impl Fault {
             pub const ALL: &[Self] = &[$(Self::$variant,)*];
+            /// Those that put another object store in the place of the ledger's. Only the billion seeds from
+            /// [`FIRST_STORAGE_SEED`](crate::FIRST_STORAGE_SEED) on have them.
+            pub const SWAPS: &[Self] = &[$(Self::$swap,)*];
 
             pub fn name(self) -> &'static str {
-                match self { $(Self::$variant => $name,)* }
+                match self { $(Self::$variant => $name,)* $(Self::$swap => $swap_name,)* }
             }
         }
     };
@@ -53,6 +57,11 @@ faults! {
     FullDisk "disk full",
     SlowDisk "disk slow",
     ObjectStoreAway "object store away",
+    ;
+    ShareUnmounted "object store not mounted",
+    ForeignStore "another ledger's object store",
+    StoreLost "object store lost",
+    StoreRolledBack "object store back from an older copy",
 }
 
 pub enum Event {
@@ -66,6 +75,8 @@ pub enum Event {
     Stutter(ProcessId, Duration, Duration),
     /// The end of a planned stop, with how long the process then stays down.
     Exit(Life, Duration),
+    /// An operator accepts the object store as it is.
+    LabelStore,
 }
 
 /// Schedules a run's faults, and returns the moments at which they begin and end.
@@ -136,6 +147,10 @@ pub fn handle(
             crash(env, nodes, life.process, Loss::Nothing, lasts);
         }
         Event::Resume(_) | Event::Stutter(..) | Event::Exit(..) => {}
+        Event::LabelStore => {
+            narrate!(env, "the object store is labelled afresh");
+            env.objects.label_afresh();
+        }
     }
     Ok(Vec::new())
 }
@@ -220,6 +235,15 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
         Fault::FullDisk => nodes.sequencers[sequencer].disk_full_until = until,
         Fault::SlowDisk => nodes.sequencers[sequencer].disk_slow_until = until,
         Fault::ObjectStoreAway => env.objects.away_until = until,
+        Fault::ShareUnmounted => env.objects.replace(until, None),
+        Fault::ForeignStore => env.objects.replace(until, Some("another")),
+        Fault::StoreLost | Fault::StoreRolledBack => {
+            env.objects.lose(fault == Fault::StoreRolledBack, env.witness.log.head().offset);
+            env.schedule.at(until, schedule::Event::Fault(Event::LabelStore));
+        }
+    }
+    if env.scenario.faults.contains(&Fault::StoreRolledBack) && env.dice.chance(50) {
+        env.objects.copy();
     }
     if env.scenario.faults.contains(&Fault::OldDisk) {
         let copied = env.dice.below(nodes.sequencers.len());

@@ -1,10 +1,13 @@
 //! The object store. Each request takes a turn of its own, so that errands interleave, a process
-//! can die halfway through one, and the store can go away between two requests.
+//! can die halfway through one, and between two requests the store can go away, or be replaced by
+//! one that is empty, older or another ledger's.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
+use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -19,6 +22,7 @@ use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use shell::objects::Label;
 use stream::Timestamp;
 
 use crate::dice::millis;
@@ -27,35 +31,104 @@ use crate::schedule::{ProcessId, Step};
 
 const REQUEST_DELAY: Duration = millis(1);
 
+pub const LEDGER: &str = "simulated";
+
 #[derive(Default)]
 pub struct Objects {
     pub away_until: Duration,
+    /// Until then requests go to a stand-in, as they do when a share is not mounted.
+    replaced_until: Duration,
     is_away: Arc<AtomicBool>,
+    buckets: Vec<Bucket>,
+    serial: u64,
+    /// Whether it has ever lost anything.
+    pub has_lost: bool,
 }
 
 impl Objects {
     /// Call it before any request, since a bucket has no clock.
     pub fn set_time(&self, now: Duration) {
         self.is_away.store(now < self.away_until, Relaxed);
+        if now >= self.replaced_until {
+            self.buckets.iter().for_each(|bucket| bucket.volumes().stand_in = None);
+        }
     }
 
-    pub fn bucket(&self) -> Bucket {
-        Bucket { contents: Arc::default(), is_away: self.is_away.clone() }
+    pub fn bucket(&mut self) -> Bucket {
+        let bucket = Bucket { volumes: Arc::default(), is_away: self.is_away.clone() };
+        label(&bucket.real(), LEDGER, 0);
+        self.buckets.push(bucket.clone());
+        bucket
     }
+
+    /// Puts an empty store in its place for a while, or one that `ledger` has labelled.
+    pub fn replace(&mut self, until: Duration, ledger: Option<&str>) {
+        self.replaced_until = until;
+        for bucket in &self.buckets {
+            let stand_in = InMemory::new();
+            ledger.inspect(|ledger| label(&stand_in, ledger, 0));
+            bucket.volumes().stand_in = Some(stand_in.into());
+        }
+    }
+
+    pub fn copy(&self) {
+        for bucket in &self.buckets {
+            let copy = bucket.real().fork();
+            bucket.volumes().copy = copy;
+        }
+    }
+
+    /// It loses for good all that came after the last copy, or else everything. The log is at `head`.
+    pub fn lose(&mut self, keeps_copy: bool, head: Timestamp) {
+        self.has_lost = true;
+        for bucket in &self.buckets {
+            let mut volumes = bucket.volumes();
+            let left = if keeps_copy { volumes.copy.fork() } else { InMemory::new() };
+            (volumes.real, volumes.lost_through) = (left.into(), head);
+        }
+    }
+
+    /// As an operator does with `harbourline label-store`.
+    pub fn label_afresh(&mut self) {
+        self.serial += 1;
+        self.buckets.iter().for_each(|bucket| label(&bucket.real(), LEDGER, self.serial));
+    }
+}
+
+fn label(store: &InMemory, ledger: &str, serial: u64) {
+    let label = Label { ledger: ledger.to_owned(), serial };
+    block_on(label.write(store, "")).expect("memory does not fail");
+}
+
+#[derive(Debug, Default)]
+struct Volumes {
+    real: Arc<InMemory>,
+    stand_in: Option<Arc<InMemory>>,
+    copy: InMemory,
+    lost_through: Timestamp,
 }
 
 /// A clone is another handle on the same objects.
 #[derive(Clone, Debug)]
 pub struct Bucket {
-    contents: Arc<InMemory>,
+    volumes: Arc<Mutex<Volumes>>,
     is_away: Arc<AtomicBool>,
 }
 
 impl Bucket {
+    fn volumes(&self) -> MutexGuard<'_, Volumes> {
+        self.volumes.lock().expect("a panic ends the run")
+    }
+
+    fn real(&self) -> Arc<InMemory> {
+        self.volumes().real.clone()
+    }
+
     /// Every object, by name.
     pub fn objects(&self) -> Vec<(String, Vec<u8>)> {
-        let read = self.contents.list(None).and_then(async |object| {
-            let bytes = self.contents.get(&object.location).await?.bytes().await?;
+        let real = self.real();
+        let read = real.list(None).and_then(async |object| {
+            let bytes = real.get(&object.location).await?.bytes().await?;
             Ok((object.location.to_string(), bytes.into()))
         });
         block_on(read.try_collect()).expect("memory does not fail")
@@ -63,13 +136,18 @@ impl Bucket {
 
     /// The greatest of the times that name the objects in a folder.
     pub fn latest(&self, folder: &str) -> Option<Timestamp> {
-        let objects = block_on(self.contents.list(Some(&folder.into())).try_collect::<Vec<_>>());
+        let objects = block_on(self.real().list(Some(&folder.into())).try_collect::<Vec<_>>());
         let objects = objects.expect("memory does not fail");
         objects.iter().filter_map(|it| it.location.filename()?.parse().ok()).max().map(Timestamp)
     }
 
-    /// A request on its way there, or an answer on its way back.
-    async fn travel(&self) -> Result<()> {
+    /// Of an archive: nothing later than this has been pruned or lost.
+    pub fn gone_through(&self) -> Timestamp {
+        self.latest("pruned").unwrap_or_default().max(self.volumes().lost_through)
+    }
+
+    /// A request on its way there, or an answer on its way back. Returns what is mounted then.
+    async fn travel(&self) -> Result<Arc<InMemory>> {
         let mut has_waited = false;
         let turn = |context: &mut Context| {
             if std::mem::replace(&mut has_waited, true) {
@@ -82,7 +160,10 @@ impl Bucket {
         std::future::poll_fn(turn).await;
         match self.is_away.load(Relaxed) {
             true => Err(object_store::Error::Generic { store: "simulated", source: "away".into() }),
-            false => Ok(()),
+            false => {
+                let volumes = self.volumes();
+                Ok(volumes.stand_in.as_ref().unwrap_or(&volumes.real).clone())
+            }
         }
     }
 }
@@ -97,8 +178,7 @@ impl fmt::Display for Bucket {
 impl ObjectStore for Bucket {
     /// It may take effect and still fail.
     async fn put_opts(&self, at: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
-        self.travel().await?;
-        let result = self.contents.put_opts(at, data, how).await;
+        let result = self.travel().await?.put_opts(at, data, how).await;
         self.travel().await?;
         result
     }
@@ -108,13 +188,11 @@ impl ObjectStore for Bucket {
         at: &Path,
         how: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.travel().await?;
-        self.contents.put_multipart_opts(at, how).await
+        self.travel().await?.put_multipart_opts(at, how).await
     }
 
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
-        self.travel().await?;
-        self.contents.get_opts(at, how).await
+        self.travel().await?.get_opts(at, how).await
     }
 
     fn delete_stream(
@@ -122,36 +200,36 @@ impl ObjectStore for Bucket {
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
         let bucket = self.clone();
-        let arrived = paths.and_then(move |path| {
+        let deleted = paths.and_then(move |path| {
             let bucket = bucket.clone();
-            async move { bucket.travel().await.map(|()| path) }
+            async move { bucket.travel().await?.delete(&path).await.map(|()| path) }
         });
-        self.contents.delete_stream(arrived.boxed())
+        deleted.boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (bucket, prefix) = (self.clone(), prefix.cloned());
         let listing =
-            async move { bucket.travel().await.map(|()| bucket.contents.list(prefix.as_ref())) };
+            async move { bucket.travel().await.map(|mounted| mounted.list(prefix.as_ref())) };
         once(listing).try_flatten().boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.travel().await?;
-        self.contents.list_with_delimiter(prefix).await
+        self.travel().await?.list_with_delimiter(prefix).await
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
-        self.travel().await?;
-        self.contents.copy_opts(from, to, how).await
+        self.travel().await?.copy_opts(from, to, how).await
     }
 }
+
+pub type Stall = Rc<Cell<Duration>>;
 
 /// What one life of one process has under way at the object store.
 pub struct Errands<T> {
     process: ProcessId,
     started: u64,
-    running: BTreeMap<u64, LocalBoxFuture<'static, T>>,
+    running: BTreeMap<u64, (LocalBoxFuture<'static, T>, Stall)>,
 }
 
 impl<T> Errands<T> {
@@ -160,21 +238,32 @@ impl<T> Errands<T> {
     }
 
     pub fn start(&mut self, env: &mut Environment, errand: impl Future<Output = T> + 'static) {
+        self.start_with_stalls(env, Rc::default(), errand);
+    }
+
+    /// Whenever the errand sets `stall`, its next request takes that much longer.
+    pub fn start_with_stalls(
+        &mut self,
+        env: &mut Environment,
+        stall: Stall,
+        errand: impl Future<Output = T> + 'static,
+    ) {
         self.started += 1;
-        self.running.insert(self.started, errand.boxed_local());
+        self.running.insert(self.started, (errand.boxed_local(), stall));
         env.schedule.step_after(Duration::ZERO, self.process, Step::Objects(self.started));
     }
 
     /// For [`Step::Objects`].
     pub fn advance(&mut self, env: &mut Environment, number: u64) -> Option<T> {
         env.objects.set_time(env.now());
-        let errand = self.running.get_mut(&number)?;
+        let (errand, stall) = self.running.get_mut(&number)?;
         if let Poll::Ready(outcome) = errand.poll_unpin(&mut Context::from_waker(Waker::noop())) {
             self.running.remove(&number);
             return Some(outcome);
         }
         let is_slow = !env.is_calm() && env.dice.chance(2);
         let delay = env.jitter(if is_slow { 100 * REQUEST_DELAY } else { REQUEST_DELAY });
+        let delay = delay + stall.take();
         env.schedule.step_after(delay, self.process, Step::Objects(number));
         None
     }

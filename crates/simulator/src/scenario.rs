@@ -28,6 +28,8 @@ pub const FIRST_RELAYING_SEED: u64 = 4_000_000_000;
 pub const FIRST_MIXING_SEED: u64 = 5_000_000_000;
 /// From this seed on, sides and coordinators slip in naming the sides, and the hostile member coordinates.
 pub const FIRST_BINDING_SEED: u64 = 12_000_000_000;
+/// In the billion seeds from this one on, restores outlast what the log keeps, and the object store is swapped or lost.
+pub const FIRST_STORAGE_SEED: u64 = 9_000_000_000;
 
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
@@ -50,6 +52,10 @@ pub struct Scenario {
     pub retention: Retention,
     pub backup_interval: Duration,
     pub backup_limits: Limits,
+    /// How much longer than its requests alone a restore takes.
+    pub restore_time: Duration,
+    /// Whether the run must end with backups in place, the log being pruned, and no alarm about it.
+    pub must_heal: bool,
     /// How much of it participants keep, if not all.
     pub history: Option<Duration>,
     pub reconcile_interval: Option<Duration>,
@@ -100,6 +106,11 @@ impl Scenario {
             + usize::from(self.has_hostile_member())
     }
 
+    /// A slow restore is a fault too. One may be under way at the calm, fail, and begin again.
+    pub fn restored_at(&self) -> Duration {
+        self.calm_at + 2 * self.restore_time
+    }
+
     pub fn has_hostile_member(&self) -> bool {
         !self.attacks.is_empty()
     }
@@ -129,6 +140,7 @@ impl Scenario {
             retention: Retention {
                 segment_bytes,
                 local_bytes: segment_bytes * dice.pick(&[0, 1, 4]),
+                spare_bytes: 0,
                 backlog_bytes: segment_bytes * dice.pick(&[8, 1024]),
                 archive_ms: dice.pick(&[0, 1_000, 6_000, 60_000]),
             },
@@ -137,6 +149,8 @@ impl Scenario {
                 piece_bytes: dice.pick(&[400, 2_000, 4 << 20]),
                 journal_bytes: dice.pick(&[2_000, 1 << 30]),
             },
+            restore_time: Duration::ZERO,
+            must_heal: false,
             history: HISTORIES[(seed % HISTORIES.len() as u64) as usize],
             reconcile_interval: (seed >= FIRST_RECONCILING_SEED)
                 .then(|| millis(dice.pick(&[150, 1_000]))),
@@ -162,10 +176,42 @@ impl Scenario {
             plan_count: if seed >= FIRST_SETTLE_BY_SEED { dice.between(3, 10) } else { 0 },
             calm_at,
         };
+        if (FIRST_STORAGE_SEED..FIRST_STORAGE_SEED + 1_000_000_000).contains(&seed) {
+            return scenario.unsettle_the_storage(dice);
+        }
         if seed >= FIRST_GOVERNED_SEED && dice.chance(15) {
             return scenario.strand_a_mediator();
         }
         if dice.chance(25) { scenario.besiege_the_sequencers(dice) } else { scenario }
+    }
+
+    /// A run loses either the object store or the nodes' disks, since losing both may lose trades.
+    fn unsettle_the_storage(mut self, dice: &mut Dice) -> Self {
+        let (loses_store, segment_bytes) = (dice.chance(40), dice.pick(&[1 << 10, 3 << 10]));
+        self.faults.extend([Fault::ShareUnmounted, Fault::ForeignStore]);
+        if loses_store {
+            let disks = [Fault::WipedDisk, Fault::OldDisk, Fault::RottenDisk];
+            self.faults.retain(|fault| !disks.contains(fault));
+            self.faults.extend([Fault::StoreLost, Fault::StoreRolledBack, Fault::Kill].repeat(2));
+        } else {
+            self.faults.extend([Fault::WipedDisk; 3]);
+        }
+        let retention = Retention {
+            segment_bytes,
+            local_bytes: segment_bytes * dice.pick(&[0, 1]),
+            spare_bytes: if loses_store { 1 << 30 } else { segment_bytes * dice.pick(&[0, 4]) },
+            backlog_bytes: 1 << 30,
+            archive_ms: dice.pick(&[0, 1_000]),
+        };
+        Self {
+            retention,
+            restore_time: millis(dice.pick(&[0, 2_000, 5_000])),
+            must_heal: true,
+            backup_interval: self.backup_interval.min(millis(700)),
+            sequencer_percent: dice.pick(&[15, 50]),
+            calm_at: self.calm_at.max(millis(7_000)),
+            ..self
+        }
     }
 
     /// It comes back to a log that has been pruned past it, and to other keys. Left to chance, one run
@@ -174,6 +220,7 @@ impl Scenario {
         let retention = Retention {
             segment_bytes: 1 << 10,
             local_bytes: 0,
+            spare_bytes: 0,
             backlog_bytes: 1 << 20,
             archive_ms: 0,
         };

@@ -78,6 +78,9 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     let chosen = env.dice.below(nodes.participants.len());
     env.objects.set_time(env.now());
     nodes.participants[chosen].audit(&env)?;
+    if scenario.must_heal {
+        nodes.participants.iter().try_for_each(|node| node.check_backups(&env))?;
+    }
     count_the_run(&mut env, &nodes);
     Ok(Run { digest: digest(&mut env, &nodes), tally: env.tally })
 }
@@ -94,6 +97,10 @@ impl Simulation<'_> {
             _ => "all ready after the last fault in 6 s or more",
         };
         self.env.tally.count(Group::Runs, readiness);
+        if self.env.scenario.must_heal {
+            let head = self.env.witness.log.head().offset;
+            self.wait_for(|it| it.unhealed(head))?;
+        }
         self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
         // A node can look ready for a moment on a connection that is already dead.
         loop {
@@ -126,6 +133,23 @@ impl Simulation<'_> {
             self.run_until(self.env.now() + LOOK_EVERY)?;
         }
         Ok(())
+    }
+
+    /// Describes what keeps the object store from being in order, with the log pruned past `offset`.
+    fn unhealed(&mut self, offset: Timestamp) -> Option<String> {
+        // The hostile member writes to members that do not exist, which holds pruning back.
+        if !self.env.scenario.has_hostile_member() {
+            if self.nodes.archive.latest("pruned") < Some(offset) {
+                return Some("the archive to be pruned".to_owned());
+            }
+            let mut sequencers = self.nodes.sequencers.iter();
+            if let Some(alarm) = sequencers.find_map(|node| node.archive_alarm(&self.env)) {
+                return Some(format!("an alarm to clear: {alarm}"));
+            }
+        }
+        let mut participants = self.nodes.participants.iter().filter(|_| self.env.objects.has_lost);
+        let lost = participants.find_map(|node| node.check_backups(&self.env).err());
+        lost.map(|breach| format!("a new backup: {}", breach.0))
     }
 
     /// Describes a node that is not ready, or has not read as far as `offset`.

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
     FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED,
-    FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, Fault, Group, Sweep, sweep,
+    FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, Fault, Group, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -129,6 +129,16 @@ fn every_guarantee_holds_when_members_send_through_a_relay() {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
     assert!(tally.get(Group::Outcomes, "committed") > 5 * 667, "too little committed: {tally:?}");
+}
+
+#[test]
+fn nodes_catch_up_and_the_archive_heals_after_slow_restores_and_the_wrong_object_store() {
+    let tally = passing((FIRST_STORAGE_SEED..).take(150), 4).tally;
+    let swaps = Fault::SWAPS.iter().map(|fault| (Group::Faults, fault.name()));
+    let recovery = ["backups restored", "promises held back", "alarms of a gap in the archive"];
+    for (group, name) in swaps.chain(recovery.map(|name| (Group::Recovery, name))) {
+        assert!(tally.get(group, name) > 0, "no run exercised: {name}");
+    }
 }
 
 #[test]

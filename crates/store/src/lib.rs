@@ -65,8 +65,8 @@ pub trait Store: Send + Sync {
     /// later writes. It may take long, and holds up nobody else.
     fn reclaim(&self, _keys: Range<Vec<u8>>) {}
 
-    /// Makes the writes so far survive a loss of power. No guarantee rests on it: it only bounds how
-    /// much of the log has to be read again.
+    /// Makes the writes so far survive a loss of power. That bounds how much of the log has to be
+    /// read again, and lets the disk stand in for a backup that the object store loses.
     fn sync(&self) -> Result<(), StoreError> {
         Ok(())
     }

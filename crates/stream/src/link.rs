@@ -153,7 +153,8 @@ impl Sender {
 
     /// Promises that this member can be restored up to `through` from a fully stored backup, which
     /// lets the sequencer delete its envelopes up to there. It speaks for all of the member's
-    /// replicas. A new leader knows only what it is told, so say it again after every start.
+    /// replicas, and replaces any earlier promise, so zero withdraws one. A leader forgets promises
+    /// whenever it doubts the object store, so say it again each time that the backup is checked.
     pub fn backed_up(&self, through: Timestamp) {
         self.link.outbox().backed_up(through);
         self.link.has_requests.notify_one();

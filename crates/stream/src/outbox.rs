@@ -61,7 +61,7 @@ pub struct Outbox {
     log_time: Timestamp,
     leaderless_for: Duration,
     backed_up: Timestamp,
-    backup_reported: Timestamp,
+    is_promise_due: bool,
     read_through: Timestamp,
     unreported_deliveries: usize,
     unreported_for: Duration,
@@ -82,7 +82,7 @@ impl Outbox {
             log_time: Timestamp::ZERO,
             leaderless_for: Duration::ZERO,
             backed_up: Timestamp::ZERO,
-            backup_reported: Timestamp::ZERO,
+            is_promise_due: false,
             read_through: Timestamp::ZERO,
             unreported_deliveries: 0,
             unreported_for: Duration::ZERO,
@@ -138,7 +138,7 @@ impl Outbox {
     }
 
     pub fn backed_up(&mut self, through: Timestamp) {
-        self.backed_up = self.backed_up.max(through);
+        (self.backed_up, self.is_promise_due) = (through, true);
     }
 
     /// Returns whether a report is due.
@@ -209,7 +209,7 @@ impl Outbox {
     pub fn dial(&mut self, now: Duration) -> Option<u8> {
         let replica = self.route.dial(now)?;
         self.stage = Stage::Dialled;
-        self.backup_reported = Timestamp::ZERO;
+        self.is_promise_due |= self.backed_up > Timestamp::ZERO;
         self.unreported_for = REPORT_AFTER;
         self.door.forget_paces(now);
         self.own_pace = OwnPace::default();
@@ -234,8 +234,8 @@ impl Outbox {
                 })
             }
             Stage::Opened => None,
-            Stage::Welcomed if self.backup_reported < self.backed_up => {
-                self.backup_reported = self.backed_up;
+            Stage::Welcomed if self.is_promise_due => {
+                self.is_promise_due = false;
                 Some(Request::BackedUp(self.backed_up))
             }
             Stage::Welcomed if self.is_report_due() => {

@@ -48,7 +48,7 @@ pub enum Request {
     },
     /// Numbers ascend within a [`Lane`], and a resent submission keeps its own.
     Submit { number: u64, submission: Submission },
-    /// The member can restore itself up to here without the log.
+    /// The member can restore itself up to here without the log. It replaces any earlier promise.
     BackedUp(Timestamp),
     /// The member has dealt with its stream up to here, and has room for more.
     HasRead(Timestamp),

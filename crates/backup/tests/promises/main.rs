@@ -1,5 +1,6 @@
 #![allow(clippy::unwrap_used)]
 
+mod keeping;
 mod node;
 mod objects;
 

@@ -21,7 +21,7 @@ const POSITION: &[u8] = b"position";
 
 pub struct Node {
     pub disk: MemoryStore,
-    vault: Vault,
+    pub vault: Vault,
     writer: Writer,
 }
 

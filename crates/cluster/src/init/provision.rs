@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use commit::{Member, Roster};
 use envelope::{PublicKeys, SecretKeys, Seed};
 use seal::{Directory, Listing, Registry};
+use shell::objects::{ARCHIVE, BACKUPS, LABEL, Label};
 use shell::{Authority, Credentials, Identity, ObjectStoreConfig, TlsFiles, TlsKey, TlsPublicKey};
 use stream::{MemberId, Timestamp};
 
@@ -24,9 +25,6 @@ use crate::{Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, 
 /// Every member's traffic passes through a server, while a thousand members may share a machine.
 const SERVER_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
 const MEMBER_THREADS: NonZero<usize> = NonZero::new(1).unwrap();
-
-const ARCHIVE: &str = "archive";
-const BACKUPS: &str = "backups";
 
 pub(super) fn all_nodes(consortium: &Consortium, cluster: &Cluster) -> Result<(), ClusterError> {
     let governance = Seed::random(&mut rand::rng());
@@ -54,7 +52,7 @@ pub(super) fn all_nodes(consortium: &Consortium, cluster: &Cluster) -> Result<()
     let registry = Registry { roster, directory };
     provisioner.write_sequencers(&registry, &governance_keys)?;
     provisioner.write_object_servers()?;
-    provisioner.make_folder_for_backups()
+    provisioner.label_the_share()
 }
 
 /// Writes nodes' folders: all of them for `init`, and later a newcomer's for governance.
@@ -106,15 +104,26 @@ impl<'a> Provisioner<'a> {
         files::create_private_folder(&self.cluster.objects_dir())
     }
 
-    /// A participant never makes this folder, since it could not tell a new share from one that is
-    /// not mounted. If this machine does not have the share, an operator makes it.
-    fn make_folder_for_backups(&self) -> Result<(), ClusterError> {
+    /// A store that this machine does not have is labelled by the sequencers, at their first start.
+    fn label_the_share(&self) -> Result<(), ClusterError> {
         let ObjectStoreConfig::Directory { path } = &self.objects else { return Ok(()) };
         if !self.consortium.object_servers.is_empty() {
             return Ok(());
         }
         let share = self.cluster.node_dir(&self.cluster.nodes[0].name).join(path);
-        if share.is_dir() { files::create_folder(&share.join(BACKUPS)) } else { Ok(()) }
+        for part in [ARCHIVE, BACKUPS].map(|part| share.join(part)) {
+            let label = part.join(LABEL);
+            if share.is_dir() && !label.exists() {
+                files::create_folder(&part)?;
+                files::create(
+                    &label,
+                    &Label::first(&self.cluster.id).to_string(),
+                    Readers::Anyone,
+                )?;
+                files::sync_trees(&[part])?;
+            }
+        }
+        Ok(())
     }
 
     fn write_sequencers(
@@ -137,6 +146,7 @@ impl<'a> Provisioner<'a> {
                 moved_to: None,
                 tls,
                 data_dir: "data".into(),
+                ledger: self.cluster.id.clone(),
                 archive: self.objects(node, &keys, None)?,
                 retention: self.consortium.retention,
             };
@@ -197,6 +207,7 @@ impl<'a> Provisioner<'a> {
                 backup: participant::BackupConfig {
                     replica: node.replica as u8,
                     interval_ms: self.consortium.backup_interval_ms,
+                    ledger: self.cluster.id.clone(),
                     store: self.objects(node, &keys, Some(id))?,
                 },
             };
@@ -216,14 +227,7 @@ impl<'a> Provisioner<'a> {
         let part = member.map_or(ARCHIVE, |_| BACKUPS);
         let servers = &self.consortium.object_servers;
         let Some(server) = self.consortium.object_server_of(member) else {
-            let mut store = self.objects.clone();
-            match &mut store {
-                ObjectStoreConfig::Directory { path } => path.push(part),
-                ObjectStoreConfig::S3 { prefix, .. } => {
-                    *prefix = format!("{prefix}/{part}").trim_start_matches('/').to_owned();
-                }
-            }
-            return Ok(store);
+            return Ok(self.objects.part(part));
         };
         let credentials = format!("{}:{}", node.name, Seed::random(&mut rand::rng()).to_hex());
         let file = keys.secret("objects.key", &credentials)?;
@@ -250,7 +254,8 @@ impl<'a> Provisioner<'a> {
                 tenants.push(objects::Tenant { credentials, folder });
             }
             let listen = plan.address.listen.to_string();
-            let config = objects::Config { listen, data_dir: "data".into(), tenants };
+            let ledger = self.cluster.id.clone();
+            let config = objects::Config { listen, data_dir: "data".into(), ledger, tenants };
             self.write_node_file(node, &plan.health, RoleConfig::Objects(config))?;
         }
         Ok(())

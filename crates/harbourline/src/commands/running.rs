@@ -4,6 +4,7 @@ mod demo;
 mod down;
 mod found;
 mod init;
+mod label_store;
 mod node;
 mod run;
 mod status;
@@ -32,6 +33,8 @@ pub enum Command {
     Run(run::Arguments),
     /// Run one node, in the foreground
     Node(node::Arguments),
+    /// Accept an empty or older object store in place of one that is lost for good
+    LabelStore(label_store::Arguments),
     /// Show what is wrong with a cluster, and what each node is waiting for
     Status(status::Arguments),
     /// List the nodes for Prometheus to scrape
@@ -50,6 +53,7 @@ impl Command {
             Self::Found(arguments) => found::run(arguments, output),
             Self::Run(arguments) => run::run(arguments, output),
             Self::Node(arguments) => node::run(arguments, output),
+            Self::LabelStore(arguments) => label_store::run(arguments, output),
             Self::Status(arguments) => status::run(arguments, output),
             Self::Targets(arguments) => targets::run(arguments, output),
             Self::Token(arguments) => token::run(arguments, output),

@@ -73,8 +73,9 @@ async fn another_versions_store_log_or_backup_is_refused_by_name_and_left_whole(
     let RoleConfig::Participant(config) = NodeFile::load(&file).unwrap().role else { panic!() };
     let member = config.member.to_string();
     let backups = test.dir().join("objects/backups").join(&member);
-    let piece = files(&backups).into_keys().next().unwrap();
     let ours = format!(".v{}.", Version::CURRENT.0);
+    let piece =
+        files(&backups).into_keys().find(|it| it.to_str().unwrap().contains(&ours)).unwrap();
     let old = piece.to_str().unwrap().replace(&ours, ".");
     fs::rename(&piece, &old).unwrap();
     let what = format!("a backup in {member}/");

@@ -7,6 +7,7 @@ mod disks;
 mod history;
 mod instructions;
 mod mediators;
+mod object_store;
 mod participants;
 mod s3;
 mod space;

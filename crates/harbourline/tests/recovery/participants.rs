@@ -49,7 +49,8 @@ async fn until_pruned(business: &Business) -> (Offset, Books) {
 }
 
 fn backups_of_node(business: &Business) -> Vec<PathBuf> {
-    files(&business.objects_folder().join("backups/member-4"))
+    let files = files(&business.objects_folder().join("backups/member-4")).into_iter();
+    files.filter(|file| file.extension().is_some_and(|it| it == "backup" || it == "part")).collect()
 }
 
 async fn a_wiped_node_comes_back_the_same(objects: Objects) {

@@ -80,6 +80,7 @@ pub fn eager(consortium: Consortium) -> Consortium {
     let retention = Retention {
         segment_bytes: 16 << 10,
         local_bytes: 32 << 10,
+        spare_bytes: 0,
         archive_ms: 500,
         ..Retention::default()
     };

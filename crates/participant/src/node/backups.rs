@@ -3,15 +3,16 @@
 //! An object store that is away stops nothing here. The log keeps whatever no backup covers, and it
 //! is the sequencer that refuses new work if it runs out of room for that.
 
+use std::convert::Infallible;
 use std::num::NonZero;
 use std::time::{Duration, Instant};
 
-use backup::{Advanced, BackupError, Limits, Vault, Writer};
-use commit::Keyring;
+use backup::{HOLD_LAPSES_AFTER, Keeper, Limits, RENEW_EVERY, Turn, Vault};
 use envelope::Keychain;
 use serde::{Deserialize, Serialize};
 use shell::{Alarm, ObjectStoreConfig};
 use store::{Store, StoreError};
+use stream::Timestamp;
 
 use super::Config;
 use super::metrics::METRICS;
@@ -27,6 +28,8 @@ pub struct BackupConfig {
     pub replica: u8,
     /// How much of the log a lost disk has to read again.
     pub interval_ms: NonZero<u32>,
+    /// What the object store's label must call this ledger.
+    pub ledger: String,
     /// The same place for all of the member's replicas, since a backup by one lets the log be
     /// pruned for all.
     pub store: ObjectStoreConfig,
@@ -38,10 +41,29 @@ impl BackupConfig {
 
 /// The error says why the object store cannot be used at present.
 pub fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, String> {
-    let BackupConfig { store, replica, .. } = &config.backup;
-    store.check_present()?;
+    let BackupConfig { store, replica, ledger, .. } = &config.backup;
     let objects = store.open().map_err(|error| error.message)?;
-    Ok(Vault::new(objects, config.member, *replica, keys.first()).with_keys(keys, keys.first()))
+    let vault = Vault::new(objects, config.member, *replica, keys.first()).guarded(ledger);
+    Ok(vault.with_keys(keys, keys.first()))
+}
+
+/// Renews the replica's hold for as long as it needs one. It is a task of its own, since a restore
+/// or a replay can keep the other threads busy for longer than a hold lasts.
+pub async fn keep_holding(config: &Config, shared: &Shared) -> Infallible {
+    let mut vault = None;
+    loop {
+        let _ = tokio::time::timeout(RENEW_EVERY, shared.has_caught_up.notified()).await;
+        if vault.is_none() {
+            let keys = commit::read_keys(&config.seed).ok();
+            vault = keys.and_then(|keys| open_vault(config, &keys).ok());
+        }
+        // The restore and the backups report an object store that is away.
+        if let Some(vault) = &vault
+            && let Err(error) = shared.renew_hold(vault).await
+        {
+            tracing::debug!(%error, "cannot renew the hold");
+        }
+    }
 }
 
 /// Ends only with a failure of the node's own store.
@@ -52,9 +74,11 @@ pub async fn keep_backing_up(
     shared: &Shared,
 ) -> StoreError {
     let interval = Duration::from_millis(config.backup.interval_ms.get().into());
-    let mut taker = Taker { config, vault: None, writer: Writer::new(Limits::default()) };
+    let (mut keeper, started) = (Keeper::new(Limits::default(), HOLD_LAPSES_AFTER), Instant::now());
+    // Opened when it first can be, so that a node can start while its object store is away.
+    let mut vault = Err(String::new());
     // Or nodes that started together would go on taking their backups at the same moment.
-    let mut pause = interval.mul_f64(rand::random());
+    let mut spread = interval.mul_f64(rand::random());
     let warn = |what| shared.set_alarm(Alarm::BackupFailing, what);
     shared.note(|health| _ = health.backed_up_at.get_or_insert(Instant::now()));
     loop {
@@ -62,69 +86,45 @@ pub async fn keep_backing_up(
         if let Err(error) = serving.state.flush().and_then(|()| disk.sync()) {
             return error;
         }
-        taker.writer.note_removed(serving.sweeper.take_removed_bytes());
+        keeper.writer.note_removed(serving.sweeper.take_removed_bytes());
         let keyring = serving.context.read().keyring.clone();
-        let (began, mut step) = (Instant::now(), std::pin::pin!(taker.advance(disk, &keyring)));
-        let advanced = match tokio::time::timeout(STALLED_AFTER, &mut step).await {
-            Ok(advanced) => advanced,
+        vault = vault.or_else(|_| open_vault(config, keyring.keychain()));
+        vault = vault.map(|vault| vault.with_keys(keyring.keychain(), keyring.secret()));
+        let step = keeper.take_turn(started.elapsed(), vault.as_ref().map_err(Clone::clone), disk);
+        let (began, mut step) = (Instant::now(), std::pin::pin!(step));
+        let turn = match tokio::time::timeout(STALLED_AFTER, &mut step).await {
+            Ok(turn) => turn,
             Err(_) => {
                 warn(Some("backups are stalled, as the object store does not answer".to_owned()));
                 step.await
             }
         };
         METRICS.backup.observe(began.elapsed().as_secs_f64());
-        match advanced {
+        let turn = match turn {
+            Ok(turn) => turn,
             Err(error) => return error,
-            // An object store that never makes us wait must not keep us from being stopped.
-            Ok(Ok(Advanced::Partly)) => {
-                tokio::task::yield_now().await;
-                continue;
+        };
+        let pause = turn.pause(spread);
+        match turn {
+            Turn::Again => {}
+            Turn::Failed(what) => {
+                serving.link.backed_up(Timestamp::ZERO);
+                warn(Some(what));
             }
-            Ok(Ok(Advanced::Found(damage))) => {
-                warn(Some(format!("{damage}; a full backup is being taken")));
-            }
-            Ok(Ok(Advanced::BackedUp(through))) => {
-                serving.link.backed_up(through);
+            Turn::BackedUp { through, promise } => {
+                if let Err(error) = disk.sync() {
+                    return error;
+                }
+                serving.link.backed_up(promise);
                 shared.note(|health| {
                     (health.backed_up, health.backed_up_at) = (through.0, Some(Instant::now()));
                 });
                 warn(None);
+                spread = interval;
             }
-            Ok(Err(why)) => warn(Some(format!("backups are not being taken ({why})"))),
         }
-        tokio::time::sleep(std::mem::replace(&mut pause, interval)).await;
-    }
-}
-
-struct Taker<'a> {
-    config: &'a Config,
-    /// Opened when it first can be, so that a node can start while its object store is away.
-    vault: Option<Vault>,
-    writer: Writer,
-}
-
-impl Taker<'_> {
-    async fn advance(
-        &mut self,
-        store: &dyn Store,
-        keyring: &Keyring,
-    ) -> Result<Result<Advanced, String>, StoreError> {
-        let vault = match &self.vault {
-            Some(vault) => self.config.backup.store.check_present().map(|()| vault.clone()),
-            None => open_vault(self.config, keyring.keychain()),
-        };
-        let vault = match vault {
-            Ok(vault) => self.vault.insert(vault.with_keys(keyring.keychain(), keyring.secret())),
-            Err(why) => return self.writer.wait(store).map(|()| Err(why)),
-        };
-        match self.writer.advance(vault, store).await {
-            Ok(advanced) => Ok(Ok(advanced)),
-            Err(BackupError::Objects(error)) => Ok(Err(error.to_string())),
-            Err(BackupError::Version(mismatch)) => {
-                mismatch.raise_alarm();
-                Ok(Err(mismatch.to_string()))
-            }
-            Err(BackupError::Store(error)) => Err(error),
-        }
+        // Even a pause of no length lets the thread be stopped.
+        tokio::task::yield_now().await;
+        tokio::time::sleep(pause).await;
     }
 }

@@ -3,6 +3,8 @@
 
 use std::sync::Arc;
 
+use backup::Need;
+use shell::Alarm;
 use stream::{Batch, Event, StreamError};
 
 use super::Config;
@@ -30,6 +32,8 @@ pub async fn feed(
             (true, true) => None,
         };
         shared.report(core.position().offset, waiting_for);
+        let (position, head) = (core.position().offset, serving.link.log_time());
+        shared.set_need(Need::of_reader(core.has_caught_up(), position, head));
         shared.report_flush(core.state().flushed_through());
         vitals.take_if_due(&core, &serving.link, shared);
         if next.is_some() || !events.is_empty() {
@@ -109,6 +113,7 @@ fn apply(
         // So a node whose disk is full does not serve for a moment after each attempt.
         serving.state.flush()?;
         shared.set_serving(Some(serving.clone()));
+        shared.set_alarm(Alarm::ArchiveGap, None);
     }
     shared.signals.raise(&effects.touched);
     // What it reads again after a start has been counted before.

@@ -5,7 +5,7 @@
 //! and voted on without waking another thread, and no number of clients can hold up a vote.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use envelope::Keychain;
 use ledger::Offset;
@@ -30,6 +30,8 @@ use super::threads::{block_until, named};
 use crate::{Fault, Participant};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Another sequencer may have uploaded the missing segments, or an operator put them back.
+const ASK_THE_LOG_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const CLOSE_POLL: Duration = Duration::from_millis(5);
 
 /// Why a reader ended, if not because it was told to.
@@ -37,6 +39,8 @@ pub enum Stop {
     Store(StoreError),
     /// The log has lost this node's envelopes up to here, which a backup is said to cover.
     Pruned(Offset),
+    /// Neither the log nor a backup has what the node needs. Either may get it back.
+    Stranded(String),
     /// For this, which may come by itself.
     Wait(String),
     Node(NodeError),
@@ -63,7 +67,7 @@ pub async fn keep_reading(
 }
 
 fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Result<(), NodeError> {
-    let mut finding = Finding::Nothing;
+    let (mut finding, mut asked_at) = (Finding::Nothing, Instant::now());
     shared.report(Offset::ZERO, Some("its store to open"));
     while !stop.is_cancelled() {
         let keys = commit::read_keys(&config.seed)?;
@@ -71,6 +75,12 @@ fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Res
             Ok(()) => continue,
             Err(Stop::Node(error)) => return Err(error),
             Err(Stop::Wait(what)) => what,
+            Err(Stop::Stranded(what)) => {
+                if asked_at.elapsed() >= ASK_THE_LOG_AGAIN_AFTER {
+                    (finding, asked_at) = (Finding::Nothing, Instant::now());
+                }
+                what
+            }
             Err(Stop::Store(StoreError::Unavailable(why))) => format!("its disk ({why})"),
             Err(Stop::Store(StoreError::Damaged(why))) => {
                 tracing::error!(code = "STORE_DAMAGED", why, "setting the store aside");

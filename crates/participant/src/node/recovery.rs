@@ -9,9 +9,10 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use backup::{BackupError, Damage, Restored};
+use backup::{BackupError, Damage, Need, Restored};
 use envelope::Keychain;
 use ledger::Offset;
+use shell::Alarm;
 use store::{RocksStore, StoreError};
 use tokio_util::sync::CancellationToken;
 
@@ -81,7 +82,13 @@ async fn restore(
         remove(&restoring)?;
         RocksStore::open(&restoring)
     };
-    let Restored { backup, damage } = match backup::restore(&vault, at_least, empty_store).await {
+    // The hold comes before the choice of a backup, so that no twin can overtake that choice.
+    shared.set_need(Need::Backups);
+    let restored = async {
+        shared.renew_hold(&vault).await?;
+        backup::restore(&vault, at_least, empty_store).await
+    };
+    let Restored { backup, damage } = match restored.await {
         Ok(restored) => restored,
         Err(BackupError::Objects(error)) => return Err(away(error.to_string())),
         Err(BackupError::Version(mismatch)) => return Err(mismatch.into()),
@@ -106,7 +113,9 @@ async fn restore(
         }
         None => {
             let why = damage.into_iter().next().unwrap_or(Damage::NoneReaches(at_least));
-            Err(Stop::Wait(format!(
+            let what = format!("neither the log nor a backup has its envelopes up to {at_least}");
+            shared.set_alarm(Alarm::ArchiveGap, Some(what));
+            Err(Stop::Stranded(format!(
                 "a backup that reaches {at_least}, where the log now begins ({why})"
             )))
         }

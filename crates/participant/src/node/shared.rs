@@ -3,13 +3,14 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use backup::{BackupError, Holder, Need, Vault};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use shell::{Alarm, Health};
 use store::StoreError;
 use stream::Submission;
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::flusher::Flusher;
@@ -27,6 +28,11 @@ pub struct Shared {
     serving: RwLock<Option<Arc<Serving>>>,
     health: watch::Sender<Health>,
     offset: watch::Sender<Offset>,
+    /// What the replica's twins must leave in place for it.
+    need: Mutex<Need>,
+    holder: tokio::sync::Mutex<Holder>,
+    /// So that its hold is released at once.
+    pub has_caught_up: Notify,
     pub signals: Signals,
     started: Instant,
 }
@@ -62,7 +68,16 @@ impl Serving {
 impl Shared {
     pub fn new(health: watch::Sender<Health>) -> Self {
         let (offset, signals) = (watch::Sender::default(), Signals::default());
-        Self { serving: RwLock::default(), health, offset, signals, started: Instant::now() }
+        Self {
+            serving: RwLock::default(),
+            health,
+            offset,
+            signals,
+            started: Instant::now(),
+            need: Mutex::default(),
+            holder: Default::default(),
+            has_caught_up: Notify::new(),
+        }
     }
 
     pub fn uptime(&self) -> Duration {
@@ -95,6 +110,18 @@ impl Shared {
 
     pub fn set_alarm(&self, alarm: Alarm, what: Option<String>) {
         self.note(|health| health.set_alarm(alarm, what));
+    }
+
+    pub async fn renew_hold(&self, vault: &Vault) -> Result<(), BackupError> {
+        let mut holder = self.holder.lock().await;
+        let need = *self.need.lock();
+        holder.renew(vault, need).await
+    }
+
+    pub fn set_need(&self, need: Need) {
+        if std::mem::replace(&mut *self.need.lock(), need) != need && need == Need::Nothing {
+            self.has_caught_up.notify_one();
+        }
     }
 
     pub fn set_serving(&self, serving: Option<Arc<Serving>>) {

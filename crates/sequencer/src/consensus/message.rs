@@ -19,6 +19,8 @@ pub struct PeerMessage {
     /// The pass that the receiver must show from now on.
     pub(super) issued: u64,
     pub(crate) wall_clock: Timestamp,
+    /// Members' backups cover the log up to here, as far as the sender knows. The replica fills it in.
+    pub(crate) covered_through: Timestamp,
     pub(super) body: Body,
 }
 
@@ -42,7 +44,13 @@ impl PeerMessage {
     #[cfg(test)]
     pub(crate) fn of_snapshot(base: Base) -> Self {
         let body = Body::Raft { term: 1, call: Call::Snapshot(base.into()) };
-        Self { shown: 0, issued: 0, wall_clock: Timestamp::ZERO, body }
+        Self {
+            shown: 0,
+            issued: 0,
+            wall_clock: Timestamp::ZERO,
+            covered_through: Timestamp::ZERO,
+            body,
+        }
     }
 }
 

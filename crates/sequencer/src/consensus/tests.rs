@@ -54,7 +54,8 @@ impl Subject {
     }
 
     fn hear(&mut self, from: u8, shown: u64, body: Body) -> Vec<Call> {
-        let message = PeerMessage { shown, issued: 0, wall_clock: NOW.wall, body };
+        let message =
+            PeerMessage { shown, issued: 0, wall_clock: NOW.wall, covered_through: NOW.wall, body };
         self.consensus.receive(NOW, from, message, true);
         self.settle()
     }

@@ -12,8 +12,8 @@ use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::metrics::METRICS;
-use crate::archive::{self, Directories, Job};
-use crate::{ConnectionId, Directory, Input, Log, Write};
+use crate::archive::{Job, Session, Task};
+use crate::{Config, ConnectionId, Directory, Input, Log, Write};
 
 const RETRY_WRITE: Duration = Duration::from_millis(100);
 const MAX_ARCHIVE_READS: usize = 8;
@@ -86,7 +86,7 @@ fn keep_writing(
 
 pub struct Archiver {
     shared: Arc<Shared>,
-    /// Bounded by the core: one upload, one pruning, and one read for each reader.
+    /// Bounded by the core: one upload, one review, and one read for each reader.
     jobs: JoinSet<()>,
     /// Each connection's latest read.
     reads: HashMap<ConnectionId, AbortHandle>,
@@ -94,22 +94,32 @@ pub struct Archiver {
 
 struct Shared {
     config: ObjectStoreConfig,
+    ledger: String,
+    is_first_start: bool,
     /// Opened when first needed, so that a replica can start while its store is away.
     store: OnceCell<Arc<dyn ObjectStore>>,
-    directories: Directories,
+    session: Session,
     reads: Arc<Semaphore>,
     inputs: mpsc::Sender<Input>,
 }
 
-impl Archiver {
-    pub fn new(config: ObjectStoreConfig, inputs: mpsc::Sender<Input>) -> Self {
-        let (store, reads) = (OnceCell::new(), Arc::new(Semaphore::new(MAX_ARCHIVE_READS)));
-        let directories = Directories::default();
-        Self {
-            shared: Arc::new(Shared { config, store, directories, reads, inputs }),
-            jobs: JoinSet::new(),
-            reads: HashMap::new(),
+impl Shared {
+    /// Only at the ledger's first start can a store without a label be taken for a new one.
+    async fn open(&self) -> Result<Arc<dyn ObjectStore>, NodeError> {
+        if self.is_first_start {
+            self.config.whole().label_first(&self.ledger).await?;
         }
+        self.config.open()
+    }
+}
+
+impl Archiver {
+    pub fn new(config: &Config, is_first_start: bool, inputs: mpsc::Sender<Input>) -> Self {
+        let (store, reads) = (OnceCell::new(), Arc::new(Semaphore::new(MAX_ARCHIVE_READS)));
+        let session = Session::new(&config.ledger, config.replica);
+        let (config, ledger) = (config.archive.clone(), config.ledger.clone());
+        let shared = Shared { config, ledger, is_first_start, store, session, reads, inputs };
+        Self { shared: Arc::new(shared), jobs: JoinSet::new(), reads: HashMap::new() }
     }
 
     /// Or a member could queue any number of reads by asking and hanging up.
@@ -120,8 +130,8 @@ impl Archiver {
     pub fn start(&mut self, job: Job) {
         while self.jobs.try_join_next().is_some() {}
         let shared = self.shared.clone();
-        let reader = match job {
-            Job::Read { connection, .. } => Some(connection),
+        let reader = match job.task {
+            Task::Read { connection, .. } => Some(connection),
             _ => None,
         };
         let task = self.jobs.spawn(async move {
@@ -129,7 +139,7 @@ impl Archiver {
                 Some(_) => shared.reads.clone().acquire_owned().await.ok(),
                 None => None,
             };
-            let store = shared.store.get_or_try_init(|| async { shared.config.open() }).await;
+            let store = shared.store.get_or_try_init(|| shared.open()).await;
             let outcome = match store.cloned() {
                 // Regrouping a segment takes milliseconds, which a connection must not wait for.
                 Ok(store) => {
@@ -137,7 +147,7 @@ impl Archiver {
                     let shared = shared.clone();
                     let perform = move || {
                         let _turn = turn;
-                        runtime.block_on(archive::perform(&*store, &shared.directories, &job_copy))
+                        runtime.block_on(shared.session.perform(&*store, &job_copy))
                     };
                     let outcome = tokio::task::spawn_blocking(perform).await;
                     outcome.unwrap_or_else(|error| job.failed(error.to_string()))

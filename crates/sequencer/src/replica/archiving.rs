@@ -1,21 +1,28 @@
-//! When segments go to the archive, leave the replica, and leave the archive.
+//! Tiered storage: when segments go to the archive, leave the replica, and leave the archive.
 //!
 //! **Invariant.** A replica lets go of a segment only after seeing it in the archive for itself, and
 //! what it cannot let go of is bounded, because work is refused beyond the bound. A segment stays on
 //! disk until its tags are out of their window, so that a restart finds them all.
+//!
+//! Within [`Retention::spare_bytes`] it also keeps the segments that some member's backup does not
+//! cover yet. If the object store is then lost, it uploads them again to the one that replaces it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use shell::Alarm;
 use stream::{MemberId, ONCE_WINDOW, Timestamp};
 
 use super::history::History;
-use crate::archive::Job;
-use crate::entry::Checkpoint;
+use crate::archive::{Backups, Job, Pruning, Review, Stored, Task, is_covered};
+use crate::entry::{Boundary, Checkpoint};
 use crate::{Output, Retention, Write};
 
 const RETRY: Duration = Duration::from_millis(250);
-const PRUNE_EVERY: Duration = Duration::from_secs(1);
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// These share the round trips that check the object store's label.
+const MAX_STORED_AT_ONCE: usize = 8;
 
 /// How much is waiting for the object store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,38 +38,59 @@ pub enum Backlog {
 
 pub struct Archiving {
     retention: Retention,
+    /// Of the object store's label. All that is known of the archive was learned under it.
+    serial: Option<u64>,
     archived_through: Timestamp,
+    /// Of the segments in memory that are archived.
+    archived_weight: usize,
+    /// This replica may have the only copy of the log up to here, as the store was replaced then.
+    replaced_at: Timestamp,
     /// `None` while a job is out.
     store_at: Option<Duration>,
-    prune_at: Option<Duration>,
-    pub problem: Option<String>,
+    review_at: Option<Duration>,
+    store_problem: Option<String>,
+    /// Why the last review did not find the ledger's own store.
+    absence: Option<String>,
+    /// Who has lost envelopes that no backup covers, or why that cannot be told.
+    exposed: Result<Vec<MemberId>, String>,
     /// The ends of the segments that have left memory but not the disk.
-    on_disk_only: VecDeque<Checkpoint>,
+    on_disk_only: VecDeque<(Checkpoint, Arc<Boundary>)>,
     /// Not replicated: a leader that knows less only deletes less.
-    backups: BTreeMap<MemberId, Timestamp>,
+    backups: Backups,
+    /// Backups cover every envelope up to here. The leader works it out, and tells the others.
+    pub covered_through: Timestamp,
 }
 
 impl Archiving {
     pub fn new(retention: Retention) -> Self {
         Self {
             retention,
+            serial: None,
             archived_through: Timestamp::ZERO,
+            archived_weight: 0,
+            replaced_at: Timestamp::ZERO,
             store_at: Some(Duration::ZERO),
-            prune_at: Some(Duration::ZERO),
-            problem: None,
+            review_at: Some(Duration::ZERO),
+            store_problem: None,
+            absence: None,
+            exposed: Ok(Vec::new()),
             on_disk_only: VecDeque::new(),
-            backups: BTreeMap::new(),
+            backups: Backups::new(),
+            covered_through: Timestamp::ZERO,
         }
     }
 
+    /// The latest word counts, so that a member can take a promise back. One that is made while the
+    /// ledger's store is absent may rest on whatever has taken its place.
     pub fn backed_up(&mut self, member: MemberId, through: Timestamp) {
-        let known = self.backups.entry(member).or_default();
-        *known = through.max(*known);
+        if self.absence.is_none() {
+            self.backups.insert(member, through);
+        }
     }
 
     pub fn backlog(&self, history: &History) -> Backlog {
         let Retention { local_bytes, backlog_bytes: limit, .. } = self.retention;
-        match history.closed_weight().saturating_sub(local_bytes) {
+        match (history.closed_weight() - self.archived_weight).saturating_sub(local_bytes) {
             weight if weight <= limit => Backlog::Clear,
             weight if weight - limit <= limit / 4 => Backlog::High,
             // Well clear of what a leader can add after it has stopped, in flight or as time.
@@ -71,19 +99,59 @@ impl Archiving {
         }
     }
 
+    /// Why segments cannot be archived at present.
+    pub fn problem(&self) -> Option<&str> {
+        self.absence.as_deref().or(self.store_problem.as_deref())
+    }
+
+    pub fn alarms(&self) -> impl Iterator<Item = (Alarm, String)> {
+        let failing = match (self.problem(), &self.exposed) {
+            (Some(problem), _) => Some(format!("old segments are not being archived ({problem})")),
+            (None, Err(problem)) => Some(format!("the archive is not being pruned ({problem})")),
+            (None, Ok(_)) => None,
+        };
+        let gap = self.exposed.as_ref().ok().filter(|members| !members.is_empty()).map(|members| {
+            let members = Vec::from_iter(members.iter().map(MemberId::to_string)).join(", ");
+            format!("the archive has lost envelopes that no backup is known to cover, of {members}")
+        });
+        let alarms = [(Alarm::ArchiveFailing, failing), (Alarm::ArchiveGap, gap)];
+        alarms.into_iter().filter_map(|(alarm, what)| Some((alarm, what?)))
+    }
+
     /// A snapshot has replaced all that was on the disk.
-    pub fn restarted(&mut self) {
+    pub fn restarted(&mut self, history: &History) {
         self.on_disk_only.clear();
+        self.set_archived(history.start().offset(), history);
     }
 
-    pub fn stored(&mut self, now: Duration, through: Result<Timestamp, String>) {
-        self.store_at = Some(if through.is_ok() { now } else { now + RETRY });
-        self.archived_through = *through.as_ref().unwrap_or(&self.archived_through);
-        self.problem = through.err();
+    pub fn stored(&mut self, now: Duration, stored: Result<Stored, String>, history: &History) {
+        self.store_at = Some(if stored.is_ok() { now } else { now + RETRY });
+        if let Ok(Stored { serial, through }) = stored
+            && self.serial == Some(serial)
+        {
+            self.set_archived(through, history);
+        }
+        self.store_problem = stored.err();
     }
 
-    pub fn pruned(&mut self, now: Duration) {
-        self.prune_at = Some(now + PRUNE_EVERY);
+    pub fn reviewed(&mut self, now: Duration, review: Result<Review, String>, history: &History) {
+        self.review_at = Some(now + if review.is_ok() { REVIEW_EVERY } else { RETRY });
+        self.absence = review.as_ref().err().cloned();
+        let Ok(Review { serial, exposed }) = review else { return self.backups.clear() };
+        self.exposed = exposed;
+        let earlier = self.serial.replace(serial);
+        if earlier != Some(serial) {
+            self.review_at = Some(now);
+            self.set_archived(history.start().offset(), history);
+            self.replaced_at = history.offset();
+            self.backups.retain(|_, _| earlier.is_none());
+        }
+    }
+
+    fn set_archived(&mut self, through: Timestamp, history: &History) {
+        let archived = history.closed.iter().take_while(|it| it.through().offset <= through);
+        self.archived_weight = archived.map(|segment| segment.weight()).sum();
+        self.archived_through = through;
     }
 
     /// Returns the new start of `history`, if it has moved.
@@ -94,39 +162,76 @@ impl Archiving {
         history: &mut History,
         outputs: &mut Vec<Output>,
     ) -> Option<Checkpoint> {
-        let has_excess = |history: &History| history.closed_weight() > self.retention.local_bytes;
         let mut moved = None;
-        while has_excess(history) && history.closed[0].through().offset <= self.archived_through {
+        while self.may_forget_oldest(history) {
+            self.archived_weight -= history.closed[0].weight();
             history.forget_oldest_segment();
             moved = Some(history.start());
-            self.on_disk_only.push_back(history.start());
+            self.on_disk_only.push_back((history.start(), history.boundary().clone()));
         }
 
-        let is_old = |end: &Checkpoint| end.offset().plus(ONCE_WINDOW) < history.offset();
+        let is_old = |(end, _): &(Checkpoint, _)| end.offset().plus(ONCE_WINDOW) < history.offset();
         let old = self.on_disk_only.partition_point(is_old);
-        if let Some(end) = self.on_disk_only.drain(..old).next_back() {
+        if let Some((end, boundary)) = self.on_disk_only.drain(..old).next_back() {
             outputs.push(Output::Write(Write {
-                discard: Some(history.base_at(end).into()),
+                discard: Some(history.base_at(end, &boundary).into()),
                 ..Write::default()
             }));
         }
 
-        // A follower waits until it needs the room, by when it finds the leader's upload in place.
-        let stored =
-            history.closed.partition_point(|it| it.through().offset <= self.archived_through);
-        if let Some(segment) = history.closed.get(stored)
-            && (is_leader || has_excess(history))
-            && self.store_at.take_if(|at| now >= *at).is_some()
-        {
-            outputs.push(Output::Archive(Job::Store(segment.clone())));
-        }
-
-        let has_archive = self.archived_through > Timestamp::ZERO;
-        if is_leader && has_archive && self.prune_at.take_if(|at| now >= *at).is_some() {
-            let older_than =
-                history.offset().minus(Duration::from_millis(self.retention.archive_ms));
-            outputs.push(Output::Archive(Job::Prune { backups: self.backups.clone(), older_than }));
+        let tasks = [self.store(now, is_leader, history), self.review(now, is_leader, history)];
+        for task in tasks.into_iter().flatten() {
+            outputs.push(Output::Archive(Job { local: history.boundary().clone(), task }));
         }
         moved
+    }
+
+    fn may_forget_oldest(&self, history: &History) -> bool {
+        let Retention { local_bytes, spare_bytes, backlog_bytes, .. } = self.retention;
+        let excess = history.closed_weight().saturating_sub(local_bytes);
+        // After a restart, what is spare counts as backlog until it is seen in the archive again.
+        let has_room = excess <= spare_bytes.min(backlog_bytes / 2);
+        history.closed.front().is_some_and(|oldest| {
+            let through = oldest.through().offset;
+            excess > 0
+                && through <= self.archived_through
+                && self.problem().is_none()
+                && (through <= self.covered_through || !has_room)
+        })
+    }
+
+    /// A follower waits until it needs the room, by when it finds the leader's upload in place.
+    fn store(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {
+        let stored =
+            history.closed.partition_point(|it| it.through().offset <= self.archived_through);
+        let mut later_weight = history.closed_weight() - self.archived_weight;
+        let due = history.closed.range(stored..).take(MAX_STORED_AT_ONCE).take_while(|segment| {
+            let is_excess = later_weight > self.retention.local_bytes;
+            later_weight -= segment.weight();
+            is_leader || is_excess || segment.through().offset <= self.replaced_at
+        });
+        let serial = self.serial.filter(|_| self.store_at.is_some_and(|at| now >= at))?;
+        let segments = Vec::from_iter(due.cloned());
+        if segments.is_empty() {
+            self.store_problem = None;
+            return None;
+        }
+        self.store_at = None;
+        Some(Task::Store { serial, segments })
+    }
+
+    fn review(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {
+        self.review_at.take_if(|at| now >= *at)?;
+        let pruning = is_leader.then(|| {
+            let covered = history.closed.iter().take_while(|segment| {
+                segment.recipients().all(|(member, last)| is_covered(&self.backups, member, last))
+            });
+            let covered = covered.last().map(|segment| segment.through().offset);
+            self.covered_through = self.covered_through.max(covered.unwrap_or_default());
+            let archive_time = Duration::from_millis(self.retention.archive_ms);
+            let older_than = history.offset().minus(archive_time);
+            Pruning { backups: self.backups.clone(), older_than }
+        });
+        Some(Task::Review { serial: self.serial, pruning })
     }
 }

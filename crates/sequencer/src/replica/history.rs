@@ -9,7 +9,7 @@ use stream::{Class, MemberId, ONCE_WINDOW, PassHashes, Position, Timestamp};
 
 use super::once::OnceTags;
 use super::resends::Resends;
-use crate::entry::{Base, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
+use crate::entry::{Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
 use crate::segment::Segment;
 
 pub struct History {
@@ -29,13 +29,15 @@ impl History {
         base.tags.into_iter().for_each(|tagged| tags.insert(tagged));
         let mut resends = Resends::default();
         base.outboxes.into_iter().for_each(|reached| resends.insert(reached));
+        let boundary =
+            Boundary { at: base.checkpoint.offset(), last_envelopes: base.last_envelopes };
         Self {
             applied_index: base.checkpoint.id.index,
             head: base.checkpoint.stamp,
             tags,
             resends,
             closed: VecDeque::new(),
-            open: Segment::new(base.checkpoint),
+            open: Segment::new(base.checkpoint, boundary),
             closed_weight: 0,
             registry: base.registry,
         }
@@ -77,7 +79,8 @@ impl History {
         self.open.push(stamp.position, &entry.data, &records, addressed);
         if stamp.closes_segment {
             self.resends.forget_idle(stamp.position.offset);
-            let next = Segment::new(Checkpoint { id: entry.id, stamp });
+            let boundary = self.open.boundary().next(stamp.position.offset, self.open.recipients());
+            let next = Segment::new(Checkpoint { id: entry.id, stamp }, boundary);
             self.closed_weight += self.open.weight();
             self.closed.push_back(Arc::new(std::mem::replace(&mut self.open, next)));
         }
@@ -105,7 +108,12 @@ impl History {
         self.closed.front().map_or(self.open.after(), |segment| segment.after())
     }
 
-    pub fn base_at(&self, checkpoint: Checkpoint) -> Base {
+    /// At [`Self::start`].
+    pub fn boundary(&self) -> &Arc<Boundary> {
+        self.closed.front().map_or(self.open.boundary(), |segment| segment.boundary())
+    }
+
+    pub fn base_at(&self, checkpoint: Checkpoint, boundary: &Boundary) -> Base {
         let registry = self.registry[..checkpoint.stamp.registry_count as usize].to_vec();
         let time = checkpoint.offset();
         Base {
@@ -113,6 +121,7 @@ impl History {
             registry,
             tags: self.tags.through(time),
             outboxes: self.resends.through(time),
+            last_envelopes: boundary.last_envelopes.clone(),
         }
     }
 

@@ -15,7 +15,7 @@ use super::HEARTBEAT;
 use super::connections::{ConnectionId, Connections};
 use super::history::History;
 use crate::Output;
-use crate::archive::{Job, Stretch};
+use crate::archive::{Job, Stretch, Task};
 
 /// A batch of this many deliveries is worth waking its reader for, and so the next will be.
 const WORTH_A_WAKE_UP: usize = 32;
@@ -194,7 +194,8 @@ impl Readers {
                     reader.is_fetching = true;
                     let Reader { member, from, position, is_checked, .. } = *reader;
                     let check = Some(position).filter(|it| !is_checked && it.offset == from);
-                    let job = Job::Read { connection, member, from, check };
+                    let task = Task::Read { connection, member, from, check };
+                    let job = Job { local: history.boundary().clone(), task };
                     connections.outputs.push(Output::Archive(job));
                 } else {
                     break;

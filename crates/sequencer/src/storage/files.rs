@@ -9,12 +9,14 @@ use shell::version::Mismatch;
 
 use super::Disk;
 use super::log::unusable;
-use crate::entry::{Base, Checkpoint, Entry, LogId};
+use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId};
 use crate::{Seat, checked};
 
 pub const TERM: &str = "term";
 pub const BASE: &str = "base";
-/// Where either of the two is written before it is renamed into place.
+/// Each discard overwrites the one that the last did not. That needs no room on a full disk.
+pub const STARTS: [&str; 2] = ["start-0", "start-1"];
+/// Where the term or the base is written before it is renamed into place.
 pub const DRAFT: &str = "draft";
 const WHAT: &str = "the sequencer's data directory";
 
@@ -92,6 +94,8 @@ impl SegmentFile {
 pub struct Contents {
     pub term: u64,
     pub base: Base,
+    /// What the files in [`STARTS`] hold.
+    pub starts: [(Checkpoint, LastEnvelopes); 2],
     /// Those from the base on, in order, whether or not they join up.
     pub segments: Vec<SegmentFile>,
 }
@@ -100,6 +104,8 @@ pub struct Contents {
 pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     let term = read_value(disk, TERM, checked::take_value)?;
     let base = read_value(disk, BASE, take_base)?;
+    let [first, second] = STARTS.map(|name| read_value(disk, name, checked::take_value));
+    let starts = [first?, second?];
     let names = disk.list().map_err(unusable)?;
     let mut indices: Vec<u64> = names.iter().filter_map(|n| segment_index(n)).collect();
     indices.sort_unstable();
@@ -109,7 +115,7 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
         let segment = SegmentFile::parse(bytes)?.filter(|_| index >= base.checkpoint.id.index);
         segments.extend(segment.filter(|segment| segment.header.after.id.index == index));
     }
-    Ok(Contents { term, base, segments })
+    Ok(Contents { term, base, starts, segments })
 }
 
 /// The base without its registry, the number of changes to that, and then each of them.

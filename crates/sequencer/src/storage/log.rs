@@ -15,7 +15,7 @@ use shell::NodeError;
 use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
-use super::files::{self, BASE, DRAFT, Header, SegmentFile, TERM, segment_name};
+use super::files::{self, BASE, DRAFT, Header, STARTS, SegmentFile, TERM, segment_name};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
 use crate::{Seat, checked};
 
@@ -68,6 +68,11 @@ pub struct Recovered {
 }
 
 impl Recovered {
+    /// Whether the log holds its founding entries, and has never had a leader.
+    pub(crate) fn is_just_founded(&self) -> bool {
+        self.term == 1 && !self.entries.is_empty()
+    }
+
     pub fn entries(&self) -> &[Entry] {
         &self.entries
     }
@@ -86,6 +91,8 @@ pub struct Log<D> {
     segments: VecDeque<OpenSegment>,
     /// How many changes to the registry the base file holds.
     base_registry_count: u64,
+    /// Which of [`STARTS`] a recovery does not need.
+    unused_start: usize,
 }
 
 impl<D: Disk> Log<D> {
@@ -123,7 +130,7 @@ impl<D: Disk> Log<D> {
 
     /// Keeps what is intact, and removes the rest for the other replicas to supply again.
     pub fn open(mut disk: D, seat: Seat) -> Result<(Self, Recovered), NodeError> {
-        let files::Contents { term, mut base, mut segments } = files::read(&mut disk)?;
+        let files::Contents { term, mut base, starts, mut segments } = files::read(&mut disk)?;
         let mut seats = segments.iter().map(|segment| segment.header.seat);
         if let Some(Seat { replica, replica_count }) = seats.find(|written_by| *written_by != seat)
         {
@@ -136,13 +143,23 @@ impl<D: Disk> Log<D> {
         let joined = |pair: &[SegmentFile]| pair[0].end() == Some(pair[1].header.after);
         segments.truncate(1 + segments.windows(2).take_while(|pair| joined(pair)).count());
         let base_registry_count = base.checkpoint.stamp.registry_count;
-        match segments.first().map(|first| first.header.after) {
-            Some(start) if start == base.checkpoint => {}
-            Some(start) if could_have_discarded(&base, start, &segments) => base.checkpoint = start,
-            _ => segments.clear(),
+        // The log begins at the first segment that the base or a discard speaks of.
+        let start_of = |file: &SegmentFile| starts.iter().position(|it| it.0 == file.header.after);
+        let is_base = |file: &SegmentFile| file.header.after == base.checkpoint;
+        let first = segments.iter().position(|file| is_base(file) || start_of(file).is_some());
+        segments.drain(..first.unwrap_or(segments.len()));
+        let used_start = segments.first().filter(|first| !is_base(first)).and_then(start_of);
+        match used_start.map(|used| starts[used].clone()) {
+            None => {}
+            Some(start) if could_have_discarded(&base, start.0, &segments) => {
+                (base.checkpoint, base.last_envelopes) = start;
+            }
+            Some(_) => segments.clear(),
         }
 
-        let mut log = Self { disk, seat, segments: VecDeque::new(), base_registry_count };
+        let unused_start = used_start.map_or(0, |used| 1 - used);
+        let mut log =
+            Self { disk, seat, segments: VecDeque::new(), base_registry_count, unused_start };
         log.tidy(base.checkpoint, &segments).map_err(unusable)?;
         let entries: Vec<_> = segments.into_iter().flat_map(|segment| segment.entries).collect();
         let term = term.max(entries.last().map_or(base.checkpoint.id, |entry| entry.id).term);
@@ -259,18 +276,32 @@ impl<D: Disk> Log<D> {
         self.begin_segment(base.checkpoint)
     }
 
-    /// Usually this writes nothing, since the next segment's header says all that has changed.
+    /// Usually this writes no base, since a small file says all that has changed.
     /// Oldest first, so that what a crash leaves still joins up.
     fn discard_before(&mut self, base: &Base) -> io::Result<()> {
         if base.checkpoint.stamp.registry_count != self.base_registry_count {
             self.replace_base(base)?;
         }
         let index = base.checkpoint.id.index;
+        if self.segments.front().is_some_and(|first| first.after_index < index) {
+            self.write_start(base)?;
+        }
         while let Some(first) = self.segments.front().filter(|first| first.after_index < index) {
             self.disk.remove(&segment_name(first.after_index))?;
             self.disk.sync_directory()?;
             self.segments.pop_front();
         }
+        Ok(())
+    }
+
+    fn write_start(&mut self, base: &Base) -> io::Result<()> {
+        let (name, mut buffer) = (STARTS[self.unused_start], Vec::new());
+        checked::put_value(&mut buffer, &(base.checkpoint, &base.last_envelopes));
+        self.disk.remove(name)?;
+        self.disk.append(name, &buffer)?;
+        self.disk.sync(name)?;
+        self.disk.sync_directory()?;
+        self.unused_start = 1 - self.unused_start;
         Ok(())
     }
 

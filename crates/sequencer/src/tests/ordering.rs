@@ -10,7 +10,7 @@ use stream::{Class, MemberId, ONCE_WINDOW, OnceTag, Start, Submission, Timestamp
 use super::disk::FakeDisk;
 use super::world::World;
 use super::{SMALL, submission};
-use crate::archive::{Directories, Job, Outcome, Stretch, perform};
+use crate::archive::{Job, Outcome, Session, Stretch, Task};
 use crate::{ConnectionId, Retention};
 
 const HOUR_S: i64 = 3600;
@@ -198,8 +198,9 @@ fn one_read_of_the_archive_covers_many_segments_but_only_a_few_megabytes() {
     }
     world.until("all is archived", |world| archived_segments(world) >= 20);
     let (connection, member, from) = (ConnectionId(0), MemberId(2), Timestamp::ZERO);
-    let job = Job::Read { connection, member, from, check: None };
-    let read = block_on(perform(&world.store, &Directories::default(), &job));
+    let task = Task::Read { connection, member, from, check: None };
+    let job = Job { local: Default::default(), task };
+    let read = block_on(Session::new(super::world::LEDGER, 0).perform(&world.store, &job));
     let Outcome::Read(_, Ok(Stretch::Batches(batches))) = read else { panic!("it is all there") };
     let deliveries: Vec<_> = batches.into_iter().flat_map(|batch| batch.deliveries).collect();
     // The founding entry comes first, and is not in the archive.

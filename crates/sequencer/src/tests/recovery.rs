@@ -6,12 +6,13 @@ use object_store::memory::InMemory;
 use proptest::prelude::{any, proptest};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use shell::objects::Label;
 use shell::version::Version;
 use stream::{Class, MemberId, Timestamp};
 
 use super::disk::FakeDisk;
 use super::submission;
-use crate::archive::{self, Job, Outcome};
+use crate::archive::{Job, Outcome, Pruning, Session, Task};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
 use crate::segment::Segment;
 use crate::{ConnectionId, Disk, Log, PeerMessage, Seat, Write, checked};
@@ -175,26 +176,32 @@ fn a_build_from_before_versions_reads_a_header_as_one_of_another_format() {
 
 #[test]
 fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
-    let jobs = [
-        Job::Store(Segment::new(Checkpoint::default()).into()),
-        Job::Read {
+    let segment = Segment::new(Checkpoint::default(), Default::default());
+    let pruning = Pruning { backups: Default::default(), older_than: Timestamp::MAX };
+    let tasks = [
+        Task::Store { serial: 0, segments: vec![segment.into()] },
+        Task::Read {
             connection: ConnectionId(0),
             member: MemberId(2),
             from: Timestamp::ZERO,
             check: None,
         },
-        Job::Prune { backups: Default::default(), older_than: Timestamp::MAX },
+        Task::Review { serial: Some(0), pruning: Some(pruning) },
     ];
+    let jobs = tasks.map(|task| Job { local: Default::default(), task });
     for (folder, version) in ["segments", "pruned"].into_iter().zip(OTHER_VERSIONS) {
         let (store, record) = (InMemory::new(), record_of(version, &[1]));
         let path = format!("{folder}/{:020}", 0).into();
         block_on(store.put(&path, record.clone().into())).unwrap();
+        block_on(Label::first("test").write(&store, "")).unwrap();
         let wanted = version.check("the archive").unwrap_err().to_string();
         for job in &jobs {
-            match block_on(archive::perform(&store, &Default::default(), job)) {
-                Outcome::Stored(result) => assert_eq!(result.unwrap_err(), wanted),
+            match block_on(Session::new("test", 0).perform(&store, job)) {
+                Outcome::Stored(result) => assert_eq!(result.err().unwrap(), wanted),
                 Outcome::Read(_, result) => assert_eq!(result.err().unwrap(), wanted),
-                Outcome::Pruned => {}
+                Outcome::Reviewed(result) => {
+                    assert_eq!(result.unwrap().exposed, Err(wanted.clone()))
+                }
             }
         }
         assert_eq!(block_on(block_on(store.get(&path)).unwrap().bytes()).unwrap(), record);

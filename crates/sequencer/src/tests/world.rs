@@ -8,22 +8,25 @@ use object_store::memory::InMemory;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shell::Health;
+use shell::objects::Label;
 use stream::wire::Reply;
 use stream::{
-    Batch, Class, Delivery, Event, MemberId, Outbox, Position, Route, Start, Submission,
-    Subscription, Timestamp,
+    Batch, Class, Delivery, Event, MemberId, Outbox, Position, Route, Start, StreamError,
+    Submission, Subscription, Timestamp,
 };
 
 use super::disk::FakeDisk;
 use super::submission;
-use crate::archive::{Directories, perform};
+use crate::archive::Session;
 use crate::{ConnectionId, Input, Log, Now, Output, Replica, Retention, Seat, Write};
 
+pub const LEDGER: &str = "test";
 const FOUNDED_AT: Timestamp = Timestamp(1_800_000_000_000_000);
 
 struct Process {
     replica: Replica,
     log: Log<FakeDisk>,
+    session: Session,
     /// With the time at which the disk will have done it.
     write: Option<(Duration, Write)>,
     /// In order of arrival.
@@ -70,6 +73,9 @@ pub struct Member {
     inbox: (VecDeque<Batch>, u64),
     pub position: Position,
     pub heads: Vec<Timestamp>,
+    /// Whether the test expects it to be told that envelopes are gone, and up to where it was.
+    pub may_lose: bool,
+    pub lost_through: Option<Timestamp>,
     pub read: Vec<Delivery>,
 }
 
@@ -117,7 +123,6 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub members: Vec<Member>,
     pub store: InMemory,
-    directories: Directories,
     pub store_is_away: bool,
     /// Of messages between replicas: the share lost, and again the share repeated much later.
     pub unreliability: f64,
@@ -135,13 +140,13 @@ impl World {
             machines: (0..replica_count).map(|_| Machine::default()).collect(),
             members: Vec::new(),
             store: InMemory::new(),
-            directories: Directories::default(),
             store_is_away: false,
             unreliability: 0.0,
             max_delay_ms: 1,
             retention,
             counter: 0,
         };
+        world.label_store(0);
         let founding = [submission(Class::Registry, "founding", &[1, 2, 3, 4])];
         for replica in 0..replica_count {
             let disk = world.machines[replica].disk.clone();
@@ -149,6 +154,10 @@ impl World {
             world.start(replica);
         }
         world
+    }
+
+    pub fn label_store(&self, serial: u64) {
+        block_on(Label { ledger: LEDGER.to_owned(), serial }.write(&self.store, "")).unwrap();
     }
 
     fn seat(&self, replica: usize) -> Seat {
@@ -159,7 +168,8 @@ impl World {
         let disk = self.machines[replica].disk.clone();
         let (log, recovered) = Log::open(disk, self.seat(replica)).unwrap();
         let core = Replica::new(recovered, self.retention, self.rng.random());
-        let process = Process { replica: core, log, write: None, inputs: BTreeMap::new() };
+        let session = Session::new(LEDGER, replica as u8);
+        let process = Process { replica: core, log, session, write: None, inputs: BTreeMap::new() };
         assert!(self.machines[replica].process.replace(process).is_none());
     }
 
@@ -203,6 +213,8 @@ impl World {
             inbox: Default::default(),
             position: Position::default(),
             heads: Vec::new(),
+            may_lose: false,
+            lost_through: None,
             read: Vec::new(),
         });
         self.members.len() - 1
@@ -358,9 +370,10 @@ impl World {
                 }
             }
             Output::Archive(job) => {
+                let session = &self.machines[replica].process.as_ref().unwrap().session;
                 let outcome = match self.store_is_away {
                     true => job.failed("it is away".to_owned()),
-                    false => block_on(perform(&self.store, &self.directories, &job)),
+                    false => block_on(session.perform(&self.store, &job)),
                 };
                 self.post(replica, 2, Input::Archive(outcome));
             }
@@ -414,6 +427,9 @@ impl World {
             match event {
                 Event::Head(head) => member.heads.push(head),
                 Event::Batch(batch) => member.inbox.0.push_back(batch),
+                Event::Broken(StreamError::Pruned { through }) if member.may_lose => {
+                    member.lost_through = Some(through);
+                }
                 event => panic!("{}: {event:?}", member.id),
             }
         }

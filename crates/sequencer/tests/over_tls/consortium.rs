@@ -67,6 +67,8 @@ impl Consortium {
     /// The founding entry is "founding", for members 1 to 4.
     pub fn found(replica_count: u8, retention: Retention) -> Self {
         let (directory, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
+        // The replicas then label the store at their first start.
+        std::fs::create_dir(directory.path().join("backups")).unwrap();
         let replicas: Vec<_> = (0..replica_count).map(|_| unused_address()).collect();
         let founding = [submission(Class::Registry, "founding", &[1, 2, 3, 4])];
         let configs = (0..replica_count).map(|replica| {
@@ -79,6 +81,7 @@ impl Consortium {
                 moved_to: None,
                 tls: authority.issue_files(Identity::Sequencer(replica), &home).unwrap(),
                 data_dir: home.join("data"),
+                ledger: "test".to_owned(),
                 archive: ObjectStoreConfig::Directory { path: directory.path().join("archive") },
                 retention,
             }

@@ -19,6 +19,7 @@ use stream::{Class, MemberId, OnceTag, Position, Start, StreamError, Submission,
 const SMALL: Retention = Retention {
     segment_bytes: 8 << 10,
     local_bytes: 16 << 10,
+    spare_bytes: 0,
     backlog_bytes: 1 << 20,
     archive_ms: 0,
 };

@@ -316,7 +316,7 @@ impl Clients {
             Ok(TradeState::Refused) => {}
             Ok(TradeState::Pending | TradeState::Unknown) => return Ok(()),
             Err(problem) if problem.code == Code::NodeSilent => {
-                let is_excused = env.now() < env.scenario.calm_at + TIME_TO_BE_HEARD;
+                let is_excused = env.now() < env.scenario.restored_at() + TIME_TO_BE_HEARD;
                 require!(is_excused, "long after the last fault, {} was told: {problem}", trade.id);
                 env.tally.count(Group::Calls, "turned away for a silent node");
                 return Ok(());

@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backup::{Advanced, BackupError, Restored, Vault, Writer};
+use backup::{BackupError, Holder, Keeper, Need, RENEW_EVERY, Restored, Turn, Vault};
 use ledger::{Code, Problem};
 use participant::{Desk, DeskError, Participant, Reconciler, Sweep, Topic};
 use rand::SeedableRng;
@@ -19,12 +19,14 @@ use super::{Loss, Process};
 use crate::consortium::member_of;
 use crate::dice::millis;
 use crate::environment::{Breach, Checked, Environment, narrate, require};
-use crate::objects::{Bucket, Errands};
+use crate::objects::{Bucket, Errands, LEDGER, Stall};
 use crate::schedule::{ProcessId, Step};
 use crate::tally::Group;
 use crate::witness::stores::{check_state, replay};
 
 const RETRY_RESTORE: Duration = millis(300);
+/// Shorter than a node's, so that holds lapse within a run.
+const HOLD_LAPSES_AFTER: Duration = millis(4_000);
 
 enum Phase {
     Down,
@@ -39,7 +41,7 @@ struct Reading {
     store: Arc<ForgetfulStore>,
     flush_at: Duration,
     /// `None` while it is at work.
-    writer: Option<Writer>,
+    keeper: Option<Keeper>,
     sweep: Option<Sweep>,
     removed_bytes: u64,
     reconciler: Reconciler,
@@ -95,7 +97,8 @@ impl Reading {
 /// What comes back from the object store.
 enum Done {
     Restore(Result<Restored<ForgetfulStore>, BackupError>),
-    Backup(Writer, Result<Advanced, BackupError>),
+    Backup(Keeper, Result<Turn, StoreError>),
+    Hold(Holder),
 }
 
 pub struct ParticipantNode {
@@ -103,6 +106,8 @@ pub struct ParticipantNode {
     pub node: Node,
     pub disk: StoreDisk,
     vault: Vault,
+    /// `None` while it is at work.
+    holder: Option<Holder>,
     phase: Phase,
     errands: Errands<Done>,
     /// For what the node seals by itself.
@@ -119,6 +124,7 @@ impl ParticipantNode {
             node,
             disk: StoreDisk::default(),
             vault: Vault::new(Arc::new(backups), member, node.replica, env.consortium.keys(member)),
+            holder: None,
             phase: Phase::Down,
             errands: Errands::new(process),
             salts: ChaCha8Rng::seed_from_u64(u64::from(member.0) << 8 | node.replica as u64),
@@ -169,7 +175,12 @@ impl ParticipantNode {
         let Phase::Reading(reading) = &self.phase else { return Err(self.halted("it is down")) };
         let member = member_of(self.node.participant);
         check_state(env, member, &*reading.store, reading.core.position())?;
-        env.witness.promises.check_kept(member, &self.vault(env))
+        self.check_backups(env)
+    }
+
+    /// Whether the object store has every backup that the member ever reported, or a later one.
+    pub fn check_backups(&self, env: &Environment) -> Checked {
+        env.witness.promises.check_kept(member_of(self.node.participant), &self.vault(env))
     }
 
     fn vault(&self, env: &Environment) -> Vault {
@@ -196,7 +207,7 @@ impl ParticipantNode {
         let core = Participant::open(member, keys, governance, store.clone());
         let core = core.map_err(|fault| self.halted(fault))?;
         let link = Link::open(env, self.process, member, Start::After(core.position()));
-        let writer = Some(Writer::new(env.scenario.backup_limits));
+        let keeper = Some(Keeper::new(env.scenario.backup_limits, HOLD_LAPSES_AFTER));
         let flush_at = env.schedule.now;
         self.phase = Phase::Reading(
             Reading {
@@ -204,7 +215,7 @@ impl ParticipantNode {
                 link,
                 store,
                 flush_at,
-                writer,
+                keeper,
                 sweep: None,
                 removed_bytes: 0,
                 reconciler: Reconciler::new(self.node.replica),
@@ -228,27 +239,57 @@ impl ParticipantNode {
     fn visit_backups(&mut self, env: &mut Environment) {
         let vault = self.vault(env);
         match &mut self.phase {
-            &mut Phase::Restoring(at_least) => self.errands.start(env, async move {
-                let empty_store = || Ok(ForgetfulStore::default());
-                Done::Restore(backup::restore(&vault, at_least, empty_store).await)
-            }),
+            &mut Phase::Restoring(at_least) => {
+                let (stall, restore_time) = (Stall::default(), env.scenario.restore_time);
+                self.errands.start_with_stalls(env, stall.clone(), async move {
+                    // The time passes after it has chosen a backup, and before it has read any of it.
+                    let empty_store = || {
+                        stall.set(restore_time);
+                        Ok(ForgetfulStore::default())
+                    };
+                    Done::Restore(backup::restore(&vault, at_least, empty_store).await)
+                });
+            }
             Phase::Reading(reading) => {
-                let mut writer = reading.writer.take().expect("backups are taken one at a time");
-                writer.note_removed(std::mem::take(&mut reading.removed_bytes));
-                let store = reading.store.clone();
+                let mut keeper = reading.keeper.take().expect("backups are taken one at a time");
+                keeper.writer.note_removed(std::mem::take(&mut reading.removed_bytes));
+                let (store, now) = (reading.store.clone(), env.now());
                 self.errands.start(env, async move {
-                    let advanced = writer.advance(&vault, &*store).await;
-                    Done::Backup(writer, advanced)
+                    let turn = keeper.take_turn(now, Ok(&vault), &*store).await;
+                    Done::Backup(keeper, turn)
                 });
             }
             Phase::Down => {}
         }
     }
 
+    /// For each life of the process.
+    fn begin_holding(&mut self, env: &mut Environment) {
+        self.holder = Some(Holder::default());
+        env.schedule.step_after(Duration::ZERO, self.process, Step::Hold);
+    }
+
+    fn renew_hold(&mut self, env: &mut Environment) {
+        let need = match &self.phase {
+            Phase::Down => Need::Nothing,
+            Phase::Restoring(_) => Need::Backups,
+            Phase::Reading(it) => {
+                let (position, head) = (it.core.position().offset, it.link.log_time());
+                Need::of_reader(it.core.has_caught_up(), position, head)
+            }
+        };
+        let mut holder = self.holder.take().expect("a hold is renewed once at a time");
+        let vault = self.vault.clone();
+        self.errands.start(env, async move {
+            let _ = holder.renew(&vault, need).await;
+            Done::Hold(holder)
+        });
+    }
+
     fn come_back(&mut self, env: &mut Environment, done: Done) -> Checked {
         match (done, &mut self.phase) {
             (Done::Restore(Err(BackupError::Store(error))), _)
-            | (Done::Backup(_, Err(BackupError::Store(error))), _) => {
+            | (Done::Backup(_, Err(error)), _) => {
                 return Err(self.halted(error));
             }
             (Done::Restore(Ok(Restored { backup: Some((store, offset)), .. })), _) => {
@@ -261,16 +302,30 @@ impl ParticipantNode {
                 self.disk.install(ForgetfulStore::default());
                 self.open(env)?;
             }
+            // No backup reaches far enough, but the log may have got its segments back.
+            (Done::Restore(Ok(_)), _) => self.open(env)?,
             (Done::Restore(_), _) => self.wake_after(env, RETRY_RESTORE),
-            (Done::Backup(writer, advanced), Phase::Reading(reading)) => {
-                reading.writer = Some(writer);
-                if let Ok(Advanced::BackedUp(through)) = advanced {
-                    env.witness.promises.backed_up(member_of(self.node.participant), through);
-                    reading.link.backed_up(env, through);
+            (Done::Hold(holder), _) => {
+                self.holder = Some(holder);
+                env.schedule.step_after(RENEW_EVERY, self.process, Step::Hold);
+            }
+            (Done::Backup(keeper, Ok(turn)), Phase::Reading(reading)) => {
+                reading.keeper = Some(keeper);
+                match turn {
+                    Turn::Again => {}
+                    Turn::Failed(_) => reading.link.backed_up(env, Timestamp::ZERO),
+                    Turn::BackedUp { through, promise } => {
+                        reading.store.sync().expect("memory does not fail");
+                        env.tally.add(
+                            Group::Recovery,
+                            "promises held back",
+                            (promise < through).into(),
+                        );
+                        env.witness.promises.backed_up(member_of(self.node.participant), through);
+                        reading.link.backed_up(env, promise);
+                    }
                 }
-                let is_partly = matches!(advanced, Ok(Advanced::Partly));
-                let pause = if is_partly { Duration::ZERO } else { env.scenario.backup_interval };
-                self.wake_after(env, pause);
+                self.wake_after(env, turn.pause(env.scenario.backup_interval));
             }
             (Done::Backup(..), _) => {}
         }
@@ -287,6 +342,7 @@ impl ParticipantNode {
                 env.tally.count(Group::Recovery, "stores older than the log");
                 env.begin_again(self.process);
                 self.errands = Errands::new(self.process);
+                self.begin_holding(env);
                 self.restore(env, through);
             }
             Some(Event::Broken(error)) => return Err(self.halted(error)),
@@ -332,12 +388,15 @@ impl Process for ParticipantNode {
     }
 
     fn start(&mut self, env: &mut Environment) -> Checked<bool> {
+        self.vault = self.vault.clone().guarded(LEDGER);
+        self.begin_holding(env);
         self.open(env).map(|()| true)
     }
 
     fn step(&mut self, env: &mut Environment, step: Step) -> Checked {
         match (step, &mut self.phase) {
             (Step::Backups, _) => self.visit_backups(env),
+            (Step::Hold, _) => self.renew_hold(env),
             (Step::Objects(errand), _) => {
                 if let Some(done) = self.errands.advance(env, errand) {
                     self.come_back(env, done)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use sequencer::archive::{self, Outcome, Stretch};
+use sequencer::archive::{Outcome, Session, Stretch};
 use sequencer::{ConnectionId, Input, Log, Now, Output, Replica, Seat, TICK, Write};
 use shell::Alarm;
 use stream::Timestamp;
@@ -14,9 +14,9 @@ use stream::wire::{Reply, Request};
 use super::{Loss, Process};
 use crate::dice::millis;
 use crate::disk::{Platter, SimulatedDisk};
-use crate::environment::{Breach, Checked, Environment, narrate};
+use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::network::{End, Packet};
-use crate::objects::{Bucket, Errands};
+use crate::objects::{Bucket, Errands, LEDGER};
 use crate::schedule::{ProcessId, Step};
 use crate::tally::Group;
 use crate::witness::Reader;
@@ -48,7 +48,7 @@ struct Running {
     /// What will share the next sync.
     waiting: Option<Write>,
     errands: Errands<Outcome>,
-    directories: Arc<archive::Directories>,
+    session: Arc<Session>,
     readers: BTreeMap<ConnectionId, Reader>,
     /// Both halves of each relayed connection, each with the other and this replica's end of that.
     relayed: BTreeMap<ConnectionId, (ConnectionId, End)>,
@@ -93,6 +93,11 @@ impl SequencerNode {
 
     pub fn is_leader(&self) -> bool {
         self.running.as_ref().is_some_and(|running| running.is_leader)
+    }
+
+    pub fn archive_alarm(&self, env: &Environment) -> Option<String> {
+        let mut alarms = self.running.as_ref()?.replica.health(self.now(env)).alarms;
+        [Alarm::ArchiveFailing, Alarm::ArchiveGap].iter().find_map(|it| alarms.remove(it.code()))
     }
 
     fn now(&self, env: &Environment) -> Now {
@@ -153,10 +158,8 @@ impl SequencerNode {
                 Output::Peer { to, message } => env.send_datagram(process, to.into(), message),
                 Output::Write(write) => merge(&mut running.waiting, write),
                 Output::Archive(job) => {
-                    let (bucket, directories) = (self.archive.clone(), running.directories.clone());
-                    running.errands.start(env, async move {
-                        archive::perform(&bucket, &directories, &job).await
-                    });
+                    let (bucket, session) = (self.archive.clone(), running.session.clone());
+                    running.errands.start(env, async move { session.perform(&bucket, &job).await });
                 }
             }
         }
@@ -251,8 +254,13 @@ fn describe(outcome: &Outcome) -> &'static str {
         Outcome::Stored(Ok(_)) => "segments archived or found archived",
         Outcome::Read(_, Ok(Stretch::Batches(_))) => "segments read from the archive",
         Outcome::Read(_, Ok(_)) => "reads of a pruned log",
-        Outcome::Stored(Err(_)) | Outcome::Read(_, Err(_)) => "archive jobs failed",
-        Outcome::Pruned => "rounds of pruning",
+        Outcome::Stored(Err(_)) | Outcome::Read(_, Err(_)) | Outcome::Reviewed(Err(_)) => {
+            "archive jobs failed"
+        }
+        Outcome::Reviewed(Ok(review)) if review.exposed.as_ref().is_ok_and(|it| !it.is_empty()) => {
+            "alarms of a gap in the archive"
+        }
+        Outcome::Reviewed(Ok(_)) => "reviews of the archive",
     }
 }
 
@@ -279,7 +287,7 @@ impl Process for SequencerNode {
             writing: None,
             waiting: None,
             errands: Errands::new(self.process),
-            directories: Arc::default(),
+            session: Session::new(LEDGER, self.process as u8).into(),
             readers: BTreeMap::new(),
             relayed: BTreeMap::new(),
             is_work_due: false,
@@ -302,7 +310,7 @@ impl Process for SequencerNode {
                 self.watch_health(env);
                 return self.poll(env);
             }
-            Step::Work | Step::Backups | Step::Call(_) => {
+            Step::Work | Step::Backups | Step::Hold | Step::Call(_) => {
                 running.is_work_due = false;
                 return self.poll(env);
             }
@@ -326,10 +334,13 @@ impl Process for SequencerNode {
             }),
         };
         let Some(input) = input else { return Ok(()) };
-        if let Input::Archive(Outcome::Pruned) = input
-            && let Some(through) = self.archive.latest("pruned")
-        {
-            env.witness.promises.check_pruned(through, &env.witness.log)?;
+        if let Input::Archive(Outcome::Reviewed(_)) = input {
+            let pruned = self.archive.latest("pruned").unwrap_or_default();
+            env.witness.promises.check_pruned(pruned, &env.witness.log)?;
+            require!(
+                env.objects.has_lost || self.archive.latest("gaps").is_none(),
+                "the archive has a gap, though the object store has lost nothing"
+            );
         }
         running.replica.handle(now, input);
         // Otherwise it shares a poll with whatever comes next.

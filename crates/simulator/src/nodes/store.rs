@@ -1,5 +1,6 @@
-//! A participant's disk. Its store is never synced, so a crash may leave any prefix of its writes.
+//! A participant's disk. A crash may leave any prefix of the writes since its store was last synced.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use store::{Changes, MemoryStore, Read, Store, StoreError};
@@ -15,11 +16,17 @@ pub struct ForgetfulStore {
     writes: Mutex<Vec<Changes>>,
     /// Those of a restore, which is synced before it is used.
     synced_writes: usize,
+    /// Those that survive a loss of power, though not a return to an old disk.
+    durable_writes: AtomicUsize,
 }
 
 impl ForgetfulStore {
     fn writes(&self) -> MutexGuard<'_, Vec<Changes>> {
         self.writes.lock().expect("a panic ends the run")
+    }
+
+    fn unsynced_writes(&self) -> usize {
+        self.writes().len() - self.durable_writes.load(Relaxed)
     }
 
     /// The store with at most `most` of its last writes lost.
@@ -31,6 +38,7 @@ impl ForgetfulStore {
         for changes in &writes[..kept] {
             store.write(changes).expect("memory does not fail");
         }
+        store.durable_writes.store(kept.min(self.durable_writes.load(Relaxed)), Relaxed);
         store
     }
 }
@@ -38,6 +46,11 @@ impl ForgetfulStore {
 impl Store for ForgetfulStore {
     fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
         self.rows.snapshot()
+    }
+
+    fn sync(&self) -> Result<(), StoreError> {
+        self.durable_writes.store(self.writes().len(), Relaxed);
+        Ok(())
     }
 
     fn approximate_bytes(&self) -> u64 {
@@ -66,7 +79,9 @@ impl StoreDisk {
 
     pub fn suffer(&mut self, loss: Loss, dice: &mut Dice) {
         match (loss, &self.store) {
-            (Loss::Unsynced, Some(store)) => self.replace(store.forget(CACHED_WRITES, dice)),
+            (Loss::Unsynced, Some(store)) => {
+                self.replace(store.forget(CACHED_WRITES.min(store.unsynced_writes()), dice));
+            }
             (Loss::Recent, _) if !self.all.is_empty() => {
                 let store = dice.pick(&self.all).forget(usize::MAX, dice);
                 self.replace(store);

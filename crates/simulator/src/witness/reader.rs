@@ -57,7 +57,7 @@ impl Reader {
                     passes.is_empty() || self.shown.iter().any(|it| passes.contains(&it.hash())),
                     "{through} was sent to somebody who has only the retired keys of {member}"
                 );
-                let pruned = self.may_begin_later.then(|| archive.latest("pruned")).flatten();
+                let pruned = self.may_begin_later.then(|| archive.gone_through());
                 let mut owed = Vec::new();
                 for it in log.between(after, through) {
                     let Some(delivery) = it.submission.delivery_to(member, it.sender, it.timestamp)

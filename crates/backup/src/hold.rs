@@ -1,0 +1,145 @@
+//! Leases, by which a replica that is restoring or replaying keeps its twins from moving on.
+//!
+//! Such a replica keeps renewing a *hold*, an empty object whose name says from where it needs the
+//! log. While a twin sees a hold, it promises the sequencer no more than that. A hold at zero is a
+//! restore's, and the twin then deletes no chain either. The sequencer knows nothing of holds, so a
+//! change of leader cannot lose one. A hold that has not been renewed for a while lapses, by the
+//! twin's own clock.
+//!
+//! **Why a restore is safe from its first moment:** it places its hold before it lists the backups,
+//! and a twin looks for holds after it has stored a backup and before it promises it. So either the
+//! twin sees the hold, or the restore sees the backup.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use object_store::Error;
+use object_store::path::Path;
+use stream::Timestamp;
+
+use crate::{BackupError, Vault};
+
+const HOLDS: &str = "holds";
+
+/// How often to call [`Holder::renew`].
+pub const RENEW_EVERY: Duration = Duration::from_secs(1);
+/// A replica that is further behind the head holds the log.
+const FAR_BEHIND: Duration = Duration::from_secs(2);
+
+/// What a replica needs its twins to leave in place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Need {
+    #[default]
+    Nothing,
+    /// Every chain, and all of the log that follows any of them.
+    Backups,
+    LogAfter(Timestamp),
+}
+
+impl Need {
+    /// Of a replica that has read up to `position`, when it last heard of the log at `head`.
+    pub fn of_reader(has_caught_up: bool, position: Timestamp, head: Timestamp) -> Self {
+        match has_caught_up && head.since(position) <= FAR_BEHIND {
+            true => Self::Nothing,
+            false => Self::LogAfter(position),
+        }
+    }
+}
+
+/// `holds/REPLICA-RENEWAL-OFFSET`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Hold {
+    replica: u8,
+    renewal: u64,
+    offset: Timestamp,
+}
+
+impl Hold {
+    fn path(self, vault: &Vault) -> Path {
+        vault.folder(HOLDS).join(format!("{}-{}-{}", self.replica, self.renewal, self.offset.0))
+    }
+
+    fn parse(path: &Path) -> Option<Self> {
+        let mut fields = path.filename()?.split('-');
+        Some(Self {
+            replica: fields.next()?.parse().ok()?,
+            renewal: fields.next()?.parse().ok()?,
+            offset: Timestamp(fields.next()?.parse().ok()?),
+        })
+    }
+
+    /// Each replica's, oldest first.
+    async fn list(vault: &Vault) -> Result<BTreeMap<u8, Vec<Self>>, Error> {
+        let mut holds = BTreeMap::<u8, Vec<Self>>::new();
+        for hold in vault.paths_in(HOLDS).await?.iter().filter_map(Self::parse) {
+            holds.entry(hold.replica).or_default().push(hold);
+        }
+        holds.values_mut().for_each(|holds| holds.sort_unstable());
+        Ok(holds)
+    }
+}
+
+/// Keeps one replica's own hold in step with what it needs.
+#[derive(Default)]
+pub struct Holder {
+    /// It is false at first, as an earlier run may have left a hold behind.
+    is_released: bool,
+}
+
+impl Holder {
+    /// While nothing is needed, it costs no request.
+    pub async fn renew(&mut self, vault: &Vault, need: Need) -> Result<(), BackupError> {
+        let offset = match need {
+            Need::Nothing if self.is_released => return Ok(()),
+            Need::Nothing => None,
+            Need::Backups => Some(Timestamp::ZERO),
+            Need::LogAfter(position) => Some(position),
+        };
+        self.is_released = false;
+        vault.check_label().await?;
+        let mut old = Hold::list(vault).await?.remove(&vault.replica).unwrap_or_default();
+        if let Some(offset) = offset {
+            if old.is_empty() {
+                // This fails on backups of another version, beside which nothing may be written.
+                vault.list().await?;
+            }
+            // The last one stays, since a listing that is under way could miss both it and the new one.
+            let renewal = old.pop().map_or(0, |last| last.renewal.wrapping_add(1));
+            vault.touch(&Hold { replica: vault.replica, renewal, offset }.path(vault)).await?;
+        }
+        for hold in old {
+            vault.remove(&hold.path(vault)).await?;
+        }
+        self.is_released = offset.is_none();
+        Ok(())
+    }
+}
+
+/// What one replica has seen of its twins' holds, each with when it first saw that renewal.
+#[derive(Default)]
+pub(crate) struct Twins(BTreeMap<u8, (Hold, Duration)>);
+
+impl Twins {
+    /// The earliest offset that a twin holds. It removes the holds that have lapsed.
+    pub async fn earliest_hold(
+        &mut self,
+        vault: &Vault,
+        now: Duration,
+        lapse: Duration,
+    ) -> Result<Option<Timestamp>, Error> {
+        let before = std::mem::take(&mut self.0);
+        for (replica, holds) in Hold::list(vault).await? {
+            let Some(&latest) = holds.last().filter(|_| replica != vault.replica) else { continue };
+            let unchanged = before.get(&replica).filter(|(hold, _)| *hold == latest);
+            let since = unchanged.map_or(now, |(_, since)| *since);
+            if now < since + lapse {
+                self.0.insert(replica, (latest, since));
+                continue;
+            }
+            for hold in holds {
+                vault.remove(&hold.path(vault)).await?;
+            }
+        }
+        Ok(self.0.values().map(|(hold, _)| hold.offset).min())
+    }
+}

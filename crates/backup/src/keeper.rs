@@ -1,0 +1,101 @@
+//! The backup loop's state machine: it drives a [`Writer`], and decides what the sequencer is told.
+//!
+//! **Invariant.** A promise names a backup that was seen in the ledger's own object store in this
+//! very turn, and reaches no further than any twin's hold. Any doubt withdraws it.
+
+use std::time::Duration;
+
+use store::{Store, StoreError};
+use stream::Timestamp;
+
+use crate::hold::Twins;
+use crate::{Advanced, BackupError, Limits, Vault, Writer};
+
+/// Thirty renewals, so that a slow object store does not cost a live replica its hold.
+pub const HOLD_LAPSES_AFTER: Duration = Duration::from_secs(30);
+/// A replica without a backup soon tries again, though never in a tight loop.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// What the shell must do after one turn.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// Take the next turn at once.
+    Again,
+    /// Sync the disk, so that it is never behind a promise, and then tell the sequencer `promise`.
+    BackedUp { through: Timestamp, promise: Timestamp },
+    /// Withdraw the promise, and raise the alarm with these words.
+    Failed(String),
+}
+
+impl Turn {
+    /// How long to wait for the next turn, if backups are due every `interval`.
+    pub fn pause(&self, interval: Duration) -> Duration {
+        match self {
+            Self::Again => Duration::ZERO,
+            Self::BackedUp { .. } => interval,
+            Self::Failed(_) => interval.min(RETRY_AFTER),
+        }
+    }
+}
+
+pub struct Keeper {
+    pub writer: Writer,
+    twins: Twins,
+    lapse: Duration,
+}
+
+impl Keeper {
+    /// A twin's hold lapses once it has gone unrenewed for `lapse`.
+    pub fn new(limits: Limits, lapse: Duration) -> Self {
+        let mut writer = Writer::new(limits);
+        // It has yet to look for holds.
+        writer.keeps_old_chains = true;
+        Self { writer, twins: Twins::default(), lapse }
+    }
+
+    /// `vault` is an error while the object store cannot even be opened. `now` never goes back.
+    pub async fn take_turn(
+        &mut self,
+        now: Duration,
+        vault: Result<&Vault, String>,
+        store: &dyn Store,
+    ) -> Result<Turn, StoreError> {
+        let why = match vault {
+            Err(why) => why,
+            Ok(vault) => match self.try_turn(now, vault, store).await {
+                Ok(turn) => return Ok(turn),
+                Err(BackupError::Store(error)) => return Err(error),
+                Err(BackupError::Objects(error)) => error.to_string(),
+                Err(BackupError::Version(mismatch)) => {
+                    mismatch.raise_alarm();
+                    mismatch.to_string()
+                }
+            },
+        };
+        // Twins cannot renew their holds meanwhile.
+        self.twins = Twins::default();
+        self.writer.wait(store)?;
+        Ok(Turn::Failed(format!("backups are not being taken ({why})")))
+    }
+
+    async fn try_turn(
+        &mut self,
+        now: Duration,
+        vault: &Vault,
+        store: &dyn Store,
+    ) -> Result<Turn, BackupError> {
+        match self.writer.advance(vault, store).await? {
+            Advanced::Partly => Ok(Turn::Again),
+            Advanced::Found(damage) => {
+                Ok(Turn::Failed(format!("{damage}; a full backup is being taken")))
+            }
+            Advanced::BackedUp(through) => {
+                let held = self.twins.earliest_hold(vault, now, self.lapse).await?;
+                // An empty mount point has no holds either.
+                vault.check_label().await?;
+                self.writer.keeps_old_chains = held == Some(Timestamp::ZERO);
+                Ok(Turn::BackedUp { through, promise: held.unwrap_or(through).min(through) })
+            }
+        }
+    }
+}

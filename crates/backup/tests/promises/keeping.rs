@@ -1,0 +1,120 @@
+//! What the sequencer is promised, while a twin is behind or the object store is the wrong one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::executor::block_on;
+use harbourline_backup::{HOLD_LAPSES_AFTER, Holder, Keeper, Need, Turn};
+use shell::objects::Label;
+use stream::Timestamp;
+
+use crate::node::{LIMITS, Node};
+use crate::objects::Objects;
+
+struct Replica {
+    node: Node,
+    keeper: Keeper,
+    now: Duration,
+}
+
+impl Replica {
+    fn new(objects: &Arc<Objects>, replica: u8) -> Self {
+        let mut node = Node::new(objects, replica);
+        node.vault = node.vault.guarded("ours");
+        Self { node, keeper: Keeper::new(LIMITS, HOLD_LAPSES_AFTER), now: Duration::ZERO }
+    }
+
+    fn restart(&mut self) {
+        self.node.vault = self.node.vault.clone().guarded("ours");
+        self.keeper = Keeper::new(LIMITS, HOLD_LAPSES_AFTER);
+    }
+
+    /// Reads that many entries, and a second later returns its promise, or why it has none.
+    fn work(&mut self, entries: u64) -> Result<u64, String> {
+        if entries > 0 {
+            self.node.read(entries);
+        }
+        self.now += Duration::from_secs(1);
+        loop {
+            let turn = self.keeper.take_turn(self.now, Ok(&self.node.vault), &self.node.disk);
+            match block_on(turn).unwrap() {
+                Turn::Again => {}
+                Turn::BackedUp { promise, .. } => return Ok(promise.0),
+                Turn::Failed(why) => return Err(why),
+            }
+        }
+    }
+
+    fn hold(&self, need: Need) {
+        block_on(Holder::default().renew(&self.node.vault, need)).unwrap();
+    }
+}
+
+fn label(objects: &Objects, ledger: &str, serial: u64) {
+    block_on(Label { ledger: ledger.to_owned(), serial }.write(objects, "")).unwrap();
+}
+
+fn twins() -> (Arc<Objects>, Replica, Replica) {
+    let objects = Objects::new();
+    label(&objects, "ours", 0);
+    (objects.clone(), Replica::new(&objects, 0), Replica::new(&objects, 1))
+}
+
+#[test]
+fn a_twin_keeps_its_chains_and_the_log_for_as_long_as_a_replica_restores_or_replays() {
+    let (objects, mut ahead, behind) = twins();
+    assert_eq!(ahead.work(3), Ok(3));
+    let first = objects.all().into_iter().find(|it| it.location.extension() == Some("backup"));
+    let is_first_kept = || objects.all().contains(first.as_ref().unwrap());
+    for round in 0..600 {
+        behind.hold(Need::Backups);
+        assert_eq!(ahead.work(3), Ok(0));
+        if round % 100 == 0 {
+            ahead.restart();
+        }
+    }
+    assert!(is_first_kept());
+    for position in 3..300 {
+        behind.hold(Need::LogAfter(Timestamp(position)));
+        assert_eq!(ahead.work(3), Ok(position));
+    }
+    assert!(!is_first_kept());
+    behind.hold(Need::Nothing);
+    assert_eq!(ahead.work(0), Ok(3 * 898));
+}
+
+#[test]
+fn the_hold_of_a_replica_that_has_died_lapses() {
+    let (_, mut ahead, dead) = twins();
+    dead.hold(Need::Backups);
+    (0..HOLD_LAPSES_AFTER.as_secs()).for_each(|_| assert_eq!(ahead.work(1), Ok(0)));
+    assert_eq!(ahead.work(1), Ok(HOLD_LAPSES_AFTER.as_secs() + 1));
+}
+
+#[test]
+fn no_backup_is_promised_from_the_wrong_store_and_an_idle_node_refills_its_replacement() {
+    for why in ["no label", "another ledger", "older copy"] {
+        let (objects, mut replica, _) = twins();
+        replica.work(3).unwrap();
+        let copy = objects.all().into_iter().map(|it| (objects.read(&it.location), it.location));
+        let copy: Vec<_> = copy.collect();
+        replica.work(3).unwrap();
+        objects.all().iter().for_each(|object| objects.remove(&object.location));
+        match why {
+            "no label" => {}
+            "another ledger" => label(&objects, "theirs", 0),
+            _ => copy.into_iter().for_each(|(bytes, path)| objects.write(&path, bytes)),
+        }
+        for _ in 0..2 {
+            assert!(replica.work(0).unwrap_err().contains(why));
+            replica.restart();
+        }
+
+        label(&objects, "ours", 1);
+        // A restore that is tried first must not make the new store look like an older copy.
+        replica.node.restore(6).unwrap();
+        assert!(replica.work(0).unwrap_err().contains("a full backup is being taken"));
+        assert_eq!(replica.work(0), Ok(6));
+        assert_eq!(replica.node.restorable(), Some(6));
+    }
+}

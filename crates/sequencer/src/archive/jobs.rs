@@ -1,0 +1,131 @@
+//! The requests that a replica's core makes of the archive, and their answers. Each is carried out
+//! only against the ledger's own object store.
+
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+use shell::objects::{Guard, WrongStore};
+use stream::{Batch, MemberId, Position, StreamError, Timestamp};
+
+use super::{Archive, Boundary, Directories, Error, Pruning};
+use crate::ConnectionId;
+use crate::segment::Segment;
+
+/// Work for [`Session::perform`].
+#[derive(Clone)]
+pub struct Job {
+    /// Where the replica's own segments begin. It has seen all before there in the archive.
+    pub local: Arc<Boundary>,
+    pub task: Task,
+}
+
+/// A `serial` is that of the store's label, as the last review found it.
+#[derive(Clone)]
+pub enum Task {
+    /// Segments that follow one another.
+    Store { serial: u64, segments: Vec<Arc<Segment>> },
+    /// What `member` has after `from`, to the end of that segment or a later one, provided `check` is
+    /// on the log.
+    Read { connection: ConnectionId, member: MemberId, from: Timestamp, check: Option<Position> },
+    /// Checks the store. Under a new label it looks for a gap, and under the same one it may prune.
+    Review { serial: Option<u64>, pruning: Option<Pruning> },
+}
+
+/// For [`crate::Input::Archive`].
+pub enum Outcome {
+    Stored(Result<Stored, String>),
+    Read(ConnectionId, Result<Stretch, String>),
+    Reviewed(Result<Review, String>),
+}
+
+pub struct Stored {
+    pub serial: u64,
+    pub through: Timestamp,
+}
+
+pub struct Review {
+    pub serial: u64,
+    /// The members that pruning found to have lost envelopes which no backup covers.
+    pub exposed: Result<Vec<MemberId>, String>,
+}
+
+pub enum Stretch {
+    Batches(Vec<Batch>),
+    /// The segments up to `through` are gone, but held nothing for the reader besides the registry.
+    NothingLost {
+        through: Timestamp,
+    },
+    Broken(StreamError),
+}
+
+impl Job {
+    /// The outcome if the store cannot be reached.
+    pub fn failed(&self, problem: String) -> Outcome {
+        match self.task {
+            Task::Store { .. } => Outcome::Stored(Err(problem)),
+            Task::Read { connection, .. } => Outcome::Read(connection, Err(problem)),
+            Task::Review { .. } => Outcome::Reviewed(Err(problem)),
+        }
+    }
+}
+
+/// What the jobs of one run of one replica share.
+pub struct Session {
+    guard: Guard,
+    directories: Directories,
+}
+
+impl Session {
+    pub fn new(ledger: &str, replica: u8) -> Self {
+        Self { guard: Guard::new(ledger, "", replica), directories: Directories::default() }
+    }
+
+    /// It needs no runtime of its own, so over an in-memory store it can be run to its end in one poll.
+    pub async fn perform(&self, store: &dyn ObjectStore, job: &Job) -> Outcome {
+        self.try_to_perform(store, job).await.unwrap_or_else(|error| job.failed(report(error)))
+    }
+
+    async fn try_to_perform(&self, store: &dyn ObjectStore, job: &Job) -> Result<Outcome, Error> {
+        let (Self { guard, directories }, local) = (self, &*job.local);
+        let found = guard.check_against(store, local.at.0).await?;
+        let archive = Archive { store, guard, serial: found, directories, local };
+        match &job.task {
+            Task::Store { serial, .. } if *serial != found => {
+                Err(Error::Store(WrongStore::Changed.into()))
+            }
+            Task::Store { segments, .. } => {
+                let (mut paths, mut through) = (Vec::new(), job.local.at);
+                for segment in segments {
+                    paths.extend(archive.store(segment).await?);
+                    through = segment.through().offset;
+                }
+                guard.confirm(store, found, through.0, &paths).await?;
+                Ok(Outcome::Stored(Ok(Stored { serial: found, through })))
+            }
+            Task::Read { connection, member, from, check } => {
+                let stretch = archive.read(*member, *from, *check).await?;
+                guard.check_unchanged(store, found).await?;
+                Ok(Outcome::Read(*connection, Ok(stretch)))
+            }
+            Task::Review { serial, pruning } => {
+                let exposed = match pruning {
+                    _ if *serial != Some(found) => archive.look_for_gap().await.map(|()| vec![]),
+                    Some(pruning) => archive.prune(pruning).await,
+                    None => Ok(Vec::new()),
+                };
+                Ok(Outcome::Reviewed(Ok(Review {
+                    serial: found,
+                    exposed: exposed.map_err(report),
+                })))
+            }
+        }
+    }
+}
+
+fn report(error: Error) -> String {
+    match &error {
+        Error::Version(mismatch) => mismatch.raise_alarm(),
+        _ => tracing::warn!(%error, "the archive is not working"),
+    }
+    error.to_string()
+}

@@ -1,0 +1,105 @@
+//! An object store that is swapped for another, or lost.
+
+use futures::TryStreamExt;
+use futures::executor::block_on;
+use object_store::ObjectStore;
+use object_store::memory::InMemory;
+use stream::{Class, Start, Timestamp};
+
+use super::world::World;
+use super::{SMALL, submission};
+use crate::Retention;
+
+/// Member 2 fills a segment for itself, and backs it up, each tenth of a second.
+fn trade(world: &mut World, member: usize, seconds: u64) {
+    for _ in 0..10 * seconds {
+        world.send(member, submission(Class::Starts, vec![0; 4 << 10], &[2]));
+        world.run_ms(100);
+        let position = world.members[member].position;
+        world.members[member].outbox.backed_up(position.offset);
+    }
+}
+
+fn alarm(world: &mut World, code: &str) -> Option<String> {
+    let leader = world.leader();
+    world.health(leader).alarms.remove(code)
+}
+
+fn pruned_through(world: &World) -> Timestamp {
+    let markers = world.store.list(Some(&"pruned".into())).try_collect::<Vec<_>>();
+    let times = block_on(markers).unwrap().into_iter();
+    Timestamp(times.filter_map(|it| it.location.filename()?.parse().ok()).max().unwrap_or(0))
+}
+
+#[test]
+fn nothing_is_dropped_for_an_empty_or_older_store_and_either_raises_an_alarm() {
+    for why in ["no label", "older copy"] {
+        let mut world = World::new(3, SMALL, 0);
+        let active = world.join_from_the_beginning(2, 0);
+        trade(&mut world, active, 2);
+        let wrong = if why == "no label" { InMemory::new() } else { world.store.fork() };
+        trade(&mut world, active, 3);
+        let real = std::mem::replace(&mut world.store, wrong);
+        world.say(active, "meanwhile");
+        trade(&mut world, active, 3);
+        assert!(alarm(&mut world, "ARCHIVE_FAILING").unwrap().contains(why));
+
+        world.store = real;
+        trade(&mut world, active, 2);
+        let late = world.join_from_the_beginning(3, 0);
+        world.until("it is read", |world| world.members[late].has_read("meanwhile"));
+        assert_eq!(alarm(&mut world, "ARCHIVE_FAILING"), None);
+    }
+}
+
+#[test]
+fn after_a_gap_only_a_member_that_needs_what_was_lost_stops_and_pruning_goes_on() {
+    let mut world = World::new(3, SMALL, 0);
+    let [active, idle] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));
+    world.send(active, submission(Class::Starts, "early", &[4]));
+    world.until("it is read", |world| world.members[idle].has_read("early"));
+    let stopped_at = world.members[idle].position;
+    world.members[idle].is_frozen = true;
+    world.say(active, "lost");
+    trade(&mut world, active, 12);
+    // So that what they know of the lost segments must have come from their disks.
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.store = InMemory::new();
+    world.label_store(1);
+    trade(&mut world, active, 3);
+    let healed_at = world.members[active].position.offset;
+    trade(&mut world, active, 3);
+    assert!(pruned_through(&world) > healed_at);
+    assert!(alarm(&mut world, "ARCHIVE_GAP").unwrap().ends_with("of member-3, member-4"));
+
+    let (newcomer, exposed) =
+        (world.join_from_the_beginning(9, 0), world.join_from_the_beginning(3, 0));
+    let returned = world.join(4, Start::After(stopped_at), 0);
+    world.members[exposed].may_lose = true;
+    world.until("each has its answer", |world| {
+        [newcomer, returned].iter().all(|it| world.members[*it].position.offset > healed_at)
+            && world.members[exposed].lost_through.is_some()
+    });
+    assert!(world.members[exposed].position.offset < world.members[exposed].lost_through.unwrap());
+    for member in [returned, exposed] {
+        world.members[member].outbox.backed_up(healed_at);
+    }
+    world.until("nobody is exposed", |world| alarm(world, "ARCHIVE_GAP").is_none());
+}
+
+#[test]
+fn what_a_stopped_member_needs_outlasts_the_store_and_a_restart_within_the_spare_room() {
+    let mut world = World::new(3, Retention { spare_bytes: 1 << 20, ..SMALL }, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    world.say(active, "saved");
+    trade(&mut world, active, 12);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    trade(&mut world, active, 2);
+    world.store = InMemory::new();
+    world.label_store(1);
+    trade(&mut world, active, 30);
+    assert!(world.machines.iter().all(|machine| machine.disk.bytes() < 3 << 19));
+
+    let stopped = world.join_from_the_beginning(3, 0);
+    world.until("it is read", |world| world.members[stopped].has_read("saved"));
+}
