@@ -52,6 +52,13 @@ groups:
           runbook: docs/runbook.md#votes_missed
 
       # ---- One node
+      - alert: KEYS_STOLEN
+        expr: harbourline_alarm{code="KEYS_STOLEN"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Somebody else approves trades with the keys of {{ $labels.instance }}."
+          runbook: docs/runbook.md#keys_stolen
+
       - alert: BOOKS_DIFFER
         expr: harbourline_alarm{code="BOOKS_DIFFER"} == 1
         labels: { severity: critical }

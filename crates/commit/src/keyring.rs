@@ -161,6 +161,23 @@ impl Keyring {
         self.pair(sender)?.read(|keys| keys.cipher.decrypt(&context, ciphertext))
     }
 
+    /// For what this member encrypted for `recipient`, under any keys that have counted since `since`.
+    pub fn decrypt_own(
+        &self,
+        recipient: MemberId,
+        purpose: Purpose,
+        ciphertexts: impl Iterator<Item = impl AsRef<[u8]>>,
+        since: Timestamp,
+    ) -> Vec<Vec<u8>> {
+        let context = encode(&(purpose, self.me, recipient));
+        let then = Self::build(self.me, self.keychain.clone(), self.roster.clone(), since).ok();
+        let Some(pair) = then.as_ref().and_then(|it| it.pair(recipient).ok()) else {
+            return Vec::new();
+        };
+        let decrypt = |bytes: &[u8]| pair.read(|keys| keys.cipher.decrypt(&context, bytes)).ok();
+        ciphertexts.filter_map(|it| decrypt(it.as_ref())).collect()
+    }
+
     /// Convinces `recipient`, and nobody else, that this member stands behind `digest`.
     pub fn tag_for(
         &self,

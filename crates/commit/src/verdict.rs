@@ -10,7 +10,8 @@ use crate::codec::{Malformed, decode, encode, pad_into, require};
 use crate::{Keyring, Message, Reason, Root, TradeSecret};
 
 const SIGNATURE: Purpose = "harbourline verdict";
-const TAG: Purpose = "harbourline verdict tag";
+const COMMIT_TAG: Purpose = "harbourline commit tag";
+const ABORT_TAG: Purpose = "harbourline abort tag";
 const KEY: Purpose = "harbourline verdict key";
 const PADDED_BYTES: usize = 34;
 
@@ -68,17 +69,20 @@ impl SealedVerdict {
         }
     }
 
-    /// The same, with a tag on the common bytes for each recipient that is a member.
+    /// The same, with a tag on the common bytes for each recipient that is a member. The tag
+    /// also tells whether it is a commit, to a recipient that cannot read the verdict itself.
     pub fn tagged_submission(
         self,
+        decision: Decision,
         recipients: &[MemberId],
         deadline: Timestamp,
         mediator: &Keyring,
     ) -> Submission {
         let mut submission = self.submission(recipients, deadline);
         let digest = digest(&submission.common);
+        let purpose = if decision == Decision::Commit { COMMIT_TAG } else { ABORT_TAG };
         for (recipient, part) in &mut submission.parts {
-            if let Ok(tag) = mediator.tag_for(*recipient, TAG, &digest) {
+            if let Ok(tag) = mediator.tag_for(*recipient, purpose, &digest) {
                 *part = Bytes::copy_from_slice(&tag);
             }
         }
@@ -89,12 +93,15 @@ impl SealedVerdict {
     /// nothing that it has not signed, so recipients agree whichever of them has a good one.
     pub fn authenticate(&self, delivery: &Delivery, reader: &Keyring) -> Result<(), Malformed> {
         require(delivery.sender == MemberId::MEDIATOR)?;
-        if reader.check_tag(delivery.sender, TAG, &digest(&delivery.common), &delivery.part).is_ok()
-        {
+        if has_tag(delivery, COMMIT_TAG, reader) || has_tag(delivery, ABORT_TAG, reader) {
             return Ok(());
         }
         let signed = encode(&(self.requested_at, &self.ciphertext));
         reader.verify_mediators(SIGNATURE, &signed, &self.signature)
+    }
+
+    pub fn is_tagged_as_commit(delivery: &Delivery, reader: &Keyring) -> bool {
+        has_tag(delivery, COMMIT_TAG, reader)
     }
 
     /// What an authentic verdict means to someone who was shown `root`. A verdict for any other
@@ -106,6 +113,11 @@ impl SealedVerdict {
             _ => Decision::Abort(Reason::Malformed),
         }
     }
+}
+
+fn has_tag(delivery: &Delivery, purpose: Purpose, reader: &Keyring) -> bool {
+    let digest = digest(&delivery.common);
+    reader.check_tag(MemberId::MEDIATOR, purpose, &digest, &delivery.part).is_ok()
 }
 
 fn digest(common: &[u8]) -> Hash {

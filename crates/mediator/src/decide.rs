@@ -204,6 +204,7 @@ impl Mediator {
         let verdict = Verdict { requested_at: request.requested_at, root, decision };
         let sealed = verdict.seal(secret.as_ref(), self.keyring.secret());
         self.outbox.push(sealed.tagged_submission(
+            decision,
             &request.recipients,
             request.deadline,
             &self.keyring,

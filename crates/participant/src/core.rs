@@ -13,7 +13,8 @@
 //!
 //! **Why no contract is consumed twice:** a commit consumes contracts that are live at that moment.
 //! There are enough, because it needs the approval of the nodes that store them, and a node approves
-//! only what committed state covers together with all earlier reservations.
+//! only what committed state covers together with all earlier reservations. If somebody else approves
+//! with its keys, the commit takes only what is there (`theft.rs`).
 //!
 //! **Why a trade is final everywhere or nowhere:** all of its recipients read the same verdict at
 //! the same timestamp, or all read past the same deadline without one.
@@ -35,6 +36,7 @@ mod queues;
 mod registry;
 mod reserve;
 mod step;
+mod theft;
 mod whereabouts;
 
 use std::collections::BTreeSet;
@@ -55,8 +57,9 @@ pub use self::flights::Flight;
 use self::flights::Flights;
 use self::queues::Queues;
 use self::step::Step;
+pub use self::theft::{OwnVotes, Theft, VotesUnread};
 use crate::diary::Diary;
-use crate::schema::{DIRECTORY, FLIGHTS, POSITION, ROSTER};
+use crate::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, POSITION, ROSTER};
 use crate::{Context, Pruning, State, Statement};
 
 /// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
@@ -70,9 +73,11 @@ pub enum Fault {
     Version(#[from] Mismatch),
     #[error("this data directory belongs to {0}; give this node its own")]
     AnotherMembersStore(MemberId),
+    #[error(transparent)]
+    VotesUnread(#[from] VotesUnread),
     #[error(
-        "the log holds a commit for the request at {0}, which this node did not approve, so its \
-         state cannot be right; restore it from a backup"
+        "the log holds a commit for the request at {0}, which this node did not approve, and no \
+         approval under its member's keys; the mediator has lied, or this node's store is wrong"
     )]
     UnapprovedCommit(Offset),
 }
@@ -93,6 +98,7 @@ pub struct Effects {
     pub touched: Vec<Topic>,
     /// Of the trades that were decided, each with how long after its request. For operators.
     pub outcomes: Vec<(Outcome, Duration)>,
+    pub thefts: Vec<Theft>,
     /// For the [`Reconciler`](crate::Reconciler), each with its sender.
     pub statements: Vec<(MemberId, Statement)>,
 }
@@ -107,6 +113,7 @@ pub struct Participant {
     cache: Cache,
     allegements: Allegements,
     diary: Diary,
+    last_theft: Option<Offset>,
     /// The head of the log when the link last connected.
     head: Option<Offset>,
     has_caught_up: bool,
@@ -132,15 +139,12 @@ impl Participant {
             keyring = keyring.with_roster(roster)?;
         }
         let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();
-        let (mut flights, mut queues) = (Flights::default(), Queues::default());
-        let mut cache = Cache::default();
+        let (mut flights, mut cache) = (Flights::default(), Cache::default());
         for row in FLIGHTS.with_prefix(&*db, &()) {
-            let (requested_at, flight) = row?;
-            for (resource, need) in &flight.needs {
-                queues.join(resource, requested_at, *need, resource.supply(&*db, &mut cache)?);
-            }
-            flights.insert(flight);
+            flights.insert(row?.1);
         }
+        let queues = reserve::queue_up(&flights, &*db, &mut cache)?;
+        let last_theft = LAST_THEFT.get(&*db, &())?;
         let (allegements, diary) = (Allegements::load(&*db)?, Diary::load(&*db, position.offset)?);
         drop(db);
         Ok(Self {
@@ -153,6 +157,7 @@ impl Participant {
             cache,
             allegements,
             diary,
+            last_theft,
             head: None,
             has_caught_up: false,
             pruning: None,
@@ -195,6 +200,15 @@ impl Participant {
         Ok(())
     }
 
+    /// A request that somebody else has approved with this member's keys, unless governance has given
+    /// the member others since.
+    pub fn keys_stolen_by(&self) -> Result<Option<Offset>, StoreError> {
+        let Some(requested_at) = self.last_theft else { return Ok(None) };
+        let db = self.state.snapshot();
+        let is_over = theft::has_rotated_since(&*db, self.context.me(), requested_at)?;
+        Ok((!is_over).then_some(requested_at))
+    }
+
     pub fn is_pruning(&self) -> bool {
         self.pruning.is_some()
     }
@@ -204,7 +218,7 @@ impl Participant {
         assert!(self.pruning.replace(pruning).is_none(), "a sweep's steps go one at a time");
     }
 
-    pub fn on_batch(&mut self, batch: &Batch) -> Result<Effects, Fault> {
+    pub fn on_batch(&mut self, batch: &Batch, own_votes: OwnVotes) -> Result<Effects, Fault> {
         let mut step = Step {
             db: Transaction::new(self.state.snapshot()),
             flushed: self.state.flushed(),
@@ -214,6 +228,8 @@ impl Participant {
             cache: &mut self.cache,
             allegements: &mut self.allegements,
             diary: &mut self.diary,
+            own_votes,
+            last_theft: &mut self.last_theft,
             changed: BTreeSet::new(),
             effects: Effects::default(),
         };
@@ -225,7 +241,8 @@ impl Participant {
         }
         let (changes, effects) = step.finish(batch);
         self.diary.wake_the_short(&effects.touched);
-        self.state.stage(changes);
+        let undecided = self.flights.iter().next().map(|it| Offset(it.requested_at.0 - 1));
+        self.state.stage(changes, undecided.unwrap_or(batch.through.offset));
         self.position = batch.through;
         Ok(Effects { votes: self.votes_due(), ..effects })
     }

@@ -41,4 +41,4 @@ pub use reconcile::{Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, St
 pub use state::State;
 pub use sweep::{Pruning, Sweep};
 
-pub use crate::core::{Effects, Fault, Participant, Topic};
+pub use crate::core::{Effects, Fault, OwnVotes, Participant, Theft, Topic, VotesUnread};

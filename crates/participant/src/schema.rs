@@ -40,6 +40,8 @@ pub const SEALED_DIRECTORY: Table<Offset, Bytes> = Table::new(b'y');
 
 /// Undecided requests, by their timestamp.
 pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
+/// The latest request that somebody else approved with this member's keys, and that committed.
+pub const LAST_THEFT: Table<(), Offset> = Table::new(b'X');
 /// Every trade id that this node has met, and the id of each instruction of which it has met an
 /// attempt or has a row of [`CLAIMS`]. None is ever pruned.
 pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');

@@ -22,15 +22,27 @@ pub(crate) const FILTER: FilterLimits = FilterLimits {
 pub struct State {
     store: StagedStore,
     flushed_through: AtomicU64,
+    decided_through: AtomicU64,
 }
 
 impl State {
     pub(crate) fn new(disk: Arc<dyn Store>, reaches: Offset) -> Self {
-        Self { store: StagedStore::new(disk, FILTER), flushed_through: reaches.0.into() }
+        Self {
+            store: StagedStore::new(disk, FILTER),
+            flushed_through: reaches.0.into(),
+            decided_through: 0.into(),
+        }
     }
 
-    pub(crate) fn stage(&self, changes: Overlay) {
+    pub(crate) fn stage(&self, changes: Overlay, decided_through: Offset) {
         self.store.stage(changes);
+        self.decided_through.store(decided_through.0, Ordering::Release);
+    }
+
+    /// Every request up to here has its outcome in the next flush. A backup of that may let the log be
+    /// pruned this far and no further, since a later request may yet need its votes read back.
+    pub fn decided_through(&self) -> Offset {
+        Offset(self.decided_through.load(Ordering::Acquire))
     }
 
     /// As of the last whole batch.

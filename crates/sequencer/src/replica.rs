@@ -246,6 +246,9 @@ impl Replica {
             (Request::Subscribe { after, recent }, None) => {
                 self.readers.subscribe(connection, self.heads.want(), after, recent);
             }
+            (Request::ReadSent { after }, None) => {
+                self.readers.read_sent(connection, self.heads.want(), after);
+            }
             (Request::OpenOutbox { outbox }, None) => self.lobby.enter(connection, outbox, false),
             (Request::OpenRelay { outbox }, None) => self.lobby.enter(connection, outbox, true),
             _ => return Err(Refusal::OutOfTurn),

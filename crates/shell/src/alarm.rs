@@ -13,6 +13,8 @@ pub enum Alarm {
     /// instrument it is, the API tells those whose token may read it.
     BooksDiffer,
     IdentityProviderFailing,
+    /// A trade has committed that this member's keys approved, and this node did not.
+    KeysStolen,
     NoMediator,
     /// The node has refused a link or some data of another format version.
     VersionMismatch,
@@ -21,12 +23,13 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::ArchiveFailing,
         Self::ArchiveGap,
         Self::BackupFailing,
         Self::BooksDiffer,
         Self::IdentityProviderFailing,
+        Self::KeysStolen,
         Self::NoMediator,
         Self::VersionMismatch,
         Self::SequencerSlow,
@@ -39,6 +42,7 @@ impl Alarm {
             Self::BackupFailing => "BACKUP_FAILING",
             Self::BooksDiffer => "BOOKS_DIFFER",
             Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",
+            Self::KeysStolen => "KEYS_STOLEN",
             Self::NoMediator => "NO_MEDIATOR",
             Self::VersionMismatch => "VERSION_MISMATCH",
             Self::SequencerSlow => "SEQUENCER_SLOW",

@@ -10,7 +10,7 @@ use workload::driver::names::Names;
 use workload::trace::{self, ParticipantId, PartyId, World};
 
 use crate::dice::Dice;
-use crate::nodes::HostileNode;
+use crate::nodes::{HostileNode, ThiefNode};
 use crate::scenario::Scenario;
 
 pub struct Consortium {
@@ -62,6 +62,9 @@ impl Consortium {
         let governance = draw_keys();
         let mut founders = registry.clone();
         let additions = if scenario.grows { hold_back(&mut founders, dice) } else { Vec::new() };
+        if scenario.has_thieves {
+            ThiefNode::list_in(&mut founders.directory);
+        }
         let founding = founders.publish(&governance, &mut dice.0).expect("the keys are sound");
         Self { world, names, registry, governance, founding, additions, founders, keys }
     }

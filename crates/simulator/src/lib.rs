@@ -37,7 +37,7 @@ mod witness;
 pub use faults::Fault;
 pub use scenario::{
     FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED,
-    FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED,
+    FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_THIEVING_SEED,
 };
 pub use sweep::{Failure, Sweep, running_seed, sweep};
 pub use tally::{Group, Tally};

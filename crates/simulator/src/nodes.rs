@@ -9,6 +9,7 @@ mod mediator;
 mod participant;
 mod sequencer;
 mod store;
+mod thief;
 
 use stream::Timestamp;
 use workload::check::Node;
@@ -19,6 +20,7 @@ pub use self::hostile::HostileNode;
 pub use self::mediator::MediatorNode;
 pub use self::participant::ParticipantNode;
 pub use self::sequencer::{EPOCH, SequencerNode};
+pub use self::thief::ThiefNode;
 use crate::environment::{Checked, Environment, narrate};
 use crate::objects::Bucket;
 use crate::schedule::{ProcessId, State, Step};
@@ -52,6 +54,7 @@ pub struct Nodes {
     pub participants: Vec<ParticipantNode>,
     governance: GovernanceNode,
     pub hostile: Option<HostileNode>,
+    thieves: Vec<ThiefNode>,
     pub archive: Bucket,
     pub backups: Bucket,
 }
@@ -76,19 +79,33 @@ impl Nodes {
         let next = scenario.sequencers + scenario.mediators + participants.len();
         let governance = GovernanceNode::new(env, next);
         let hostile = scenario.has_hostile_member().then(|| HostileNode::new(env, next + 1));
-        Ok(Self { sequencers, mediators, participants, governance, hostile, archive, backups })
+        let victims = ThiefNode::VICTIMS.into_iter().filter(|_| scenario.has_thieves);
+        let thieves = (next + 1 + usize::from(hostile.is_some())..).zip(victims);
+        let thieves = thieves.map(|(it, victim)| ThiefNode::new(env, it, victim)).collect();
+        Ok(Self {
+            thieves,
+            sequencers,
+            mediators,
+            participants,
+            governance,
+            hostile,
+            archive,
+            backups,
+        })
     }
 
     pub fn get(&mut self, process: ProcessId) -> &mut dyn Process {
         let first_mediator = self.sequencers.len();
         let first_participant = first_mediator + self.mediators.len();
         let governance = first_participant + self.participants.len();
+        let first_thief = governance + 1 + usize::from(self.hostile.is_some());
         match process {
             _ if process < first_mediator => &mut self.sequencers[process],
             _ if process < first_participant => &mut self.mediators[process - first_mediator],
             _ if process < governance => &mut self.participants[process - first_participant],
             _ if process == governance => &mut self.governance,
-            _ => self.hostile.as_mut().expect("it is the last process"),
+            _ if process >= first_thief => &mut self.thieves[process - first_thief],
+            _ => self.hostile.as_mut().expect("it is the only process left"),
         }
     }
 

@@ -30,6 +30,8 @@ pub const FIRST_MIXING_SEED: u64 = 5_000_000_000;
 pub const FIRST_BINDING_SEED: u64 = 12_000_000_000;
 /// In the billion seeds from this one on, restores outlast what the log keeps, and the object store is swapped or lost.
 pub const FIRST_STORAGE_SEED: u64 = 9_000_000_000;
+/// From this seed on, thieves also vote with the keys of two participants.
+pub const FIRST_THIEVING_SEED: u64 = 13_000_000_000;
 
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
@@ -66,6 +68,7 @@ pub struct Scenario {
     /// The one right that the hostile member attacks with, and that nobody gives it.
     pub withheld_right: Right,
     pub binds_sides: bool,
+    pub has_thieves: bool,
 
     /// The least that a packet, a sync and a turn of the processor take.
     pub network_delay: Duration,
@@ -104,6 +107,7 @@ impl Scenario {
             + participants
             + governance
             + usize::from(self.has_hostile_member())
+            + 2 * usize::from(self.has_thieves)
     }
 
     /// A slow restore is a fault too. One may be under way at the calm, fail, and begin again.
@@ -158,6 +162,7 @@ impl Scenario {
             mixes_ways_in: seed >= FIRST_MIXING_SEED,
             restricts_mandates: seed % 3 == 1,
             withheld_right: [Right::Send, Right::Issue, Right::Redeem][(seed / 3 % 3) as usize],
+            has_thieves: seed >= FIRST_THIEVING_SEED,
             binds_sides: seed >= FIRST_BINDING_SEED,
             network_delay: dice.span(micros(40), millis(6)),
             disk_delay: dice.span(micros(100), millis(12)),

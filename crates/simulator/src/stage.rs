@@ -22,14 +22,15 @@ use envelope::{Keychain, SecretKeys, Seed};
 use ledger::{Code, InstrumentKind, Party, Problem};
 use mediator::Mediator;
 use participant::{
-    ChangeMandates, Command, Desk, DeskError, Fault, HandIn, Participant, PendingCommand, Poll,
+    ChangeMandates, Command, Desk, DeskError, Fault, HandIn, OwnVotes, Participant, PendingCommand,
+    Poll, VotesUnread,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use seal::{Change, Directory, Governor, Listing, Registry, Standing};
 use sequencer::Sequenced;
 use store::{MemoryStore, Store};
-use stream::{Batch, MemberId, ONCE_WINDOW, Position, Shut, Submission, Timestamp, Work};
+use stream::{Batch, Delivery, MemberId, ONCE_WINDOW, Position, Shut, Submission, Timestamp, Work};
 
 pub use self::business::{key, legs, party, trade};
 use crate::hostile::Hostile;
@@ -54,6 +55,20 @@ fn seed(member: MemberId) -> Seed {
 /// Everybody's keys are the same on every stage.
 pub fn keys(member: MemberId) -> SecretKeys {
     SecretKeys::derive(&seed(member))
+}
+
+/// What a sequencer that holds `log` tells a member that reads back what it has sent to the mediator.
+pub fn own_votes(
+    log: &[Sequenced],
+    member: MemberId,
+) -> impl Fn(Timestamp, Timestamp) -> Result<Vec<Delivery>, VotesUnread> {
+    move |after, through| {
+        let later = log[log.partition_point(|it| it.timestamp <= after)..].iter();
+        let sent = later.take_while(|it| it.timestamp <= through).filter(|it| it.sender == member);
+        let to_mediator = sent
+            .filter_map(|it| it.submission.delivery_to(MemberId::MEDIATOR, member, it.timestamp));
+        Ok(to_mediator.collect())
+    }
 }
 
 struct Node {
@@ -87,6 +102,8 @@ pub struct Stage {
     mandate_calls: Vec<(MemberId, PendingCommand<ChangeMandates>)>,
     /// Once it has taken over, it votes in place of `mallory`'s core.
     hostile: Option<Hostile>,
+    /// Each has a copy of an honest node's keys.
+    thieves: Vec<Hostile>,
 }
 
 impl Default for Stage {
@@ -125,6 +142,7 @@ impl Stage {
             calls: Vec::new(),
             mandate_calls: Vec::new(),
             hostile: None,
+            thieves: Vec::new(),
         }
     }
 
@@ -215,6 +233,21 @@ impl Stage {
     pub fn brief_the_hostile(&mut self) {
         self.hostile = None;
         self.hostile();
+    }
+
+    /// From now on somebody approves every request with that node's keys, before the node can vote.
+    pub fn steal_keys(&mut self, name: &str) {
+        self.thieves.push(Hostile::new(member(name), keys(member(name)), self.registry.clone(), 0));
+    }
+
+    pub fn shut_out_thieves(&mut self) {
+        self.thieves.clear();
+    }
+
+    /// Whether the node raises the alarm that its keys are in other hands.
+    pub fn is_alarmed(&self, name: &str) -> bool {
+        let core = self.nodes[&member(name)].core.as_ref().expect("it has not halted");
+        core.keys_stolen_by().expect("memory does not fail").is_some()
     }
 
     pub fn pause(&mut self, name: &str) {
@@ -310,7 +343,11 @@ impl Stage {
         }
         self.now = timestamp;
         let approval = self.hostile.as_mut().and_then(|it| it.see(timestamp, sender, &submission));
+        let stolen = Vec::from_iter(self.thieves.iter_mut().filter_map(|thief| {
+            Some((thief.keyring().me(), thief.see(timestamp, sender, &submission)?))
+        }));
         self.log.push(Sequenced { timestamp, sender, submission });
+        stolen.into_iter().for_each(|(victim, approval)| _ = self.sequence(victim, approval));
         approval.and_then(|approval| self.sequence(member("mallory"), approval));
         Some(timestamp)
     }
@@ -346,7 +383,7 @@ impl Stage {
                 let verdicts = self.mediator.on_batch(&batch(self.mediator.offset()));
                 verdicts.expect("the mediator keeps its keys")
             }
-            Some(node) => node.read(batch, &mut self.rng),
+            Some(node) => node.read(batch, &own_votes(&self.log, reader), &mut self.rng),
         };
         if name != "mallory" || self.hostile.is_none() {
             answers.into_iter().for_each(|answer| _ = self.sequence(reader, answer));
@@ -406,17 +443,19 @@ impl Node {
     fn read(
         &mut self,
         batch_after: impl Fn(Timestamp) -> Batch,
+        own_votes: OwnVotes,
         rng: &mut ChaCha8Rng,
     ) -> Vec<Submission> {
         let Ok(core) = &mut self.core else { return Vec::new() };
-        let answers = core.on_batch(&batch_after(core.position().offset)).and_then(|effects| {
-            let mut answers = effects.votes;
-            core.follow_up(rng, |submission, _| {
-                answers.push(submission);
-                true
-            })?;
-            Ok(core.state().flush().map(|()| answers)?)
-        });
+        let answers =
+            core.on_batch(&batch_after(core.position().offset), own_votes).and_then(|effects| {
+                let mut answers = effects.votes;
+                core.follow_up(rng, |submission, _| {
+                    answers.push(submission);
+                    true
+                })?;
+                Ok(core.state().flush().map(|()| answers)?)
+            });
         answers.unwrap_or_else(|fault| {
             self.core = Err(fault);
             Vec::new()

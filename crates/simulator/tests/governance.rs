@@ -200,7 +200,7 @@ fn a_newcomer_learns_a_directory_that_no_one_submission_could_hold() {
         let deliveries = Vec::from_iter(it.submission.delivery_to(me, it.sender, it.timestamp));
         let through = Position { offset: it.timestamp, ..Position::default() };
         let mut core = open().unwrap();
-        core.on_batch(&Batch { deliveries, through }).unwrap();
+        core.on_batch(&Batch { deliveries, through }, &|_, _| Ok(Vec::new())).unwrap();
         core.state().flush().unwrap();
     }
     assert!(open().unwrap().context().registry() == stage.registry);

@@ -50,7 +50,9 @@ fn alarms(stage: &Stage, sender: &str, submissions: Vec<Submission>) -> Vec<Stri
         let deliveries =
             submissions.iter().filter_map(|it| it.delivery_to(me, member(sender), Offset(offset)));
         let through = Position { offset: Offset(offset), ..Position::default() };
-        let effects = core.on_batch(&Batch { deliveries: deliveries.collect(), through }).unwrap();
+        let effects = core
+            .on_batch(&Batch { deliveries: deliveries.collect(), through }, &|_, _| Ok(Vec::new()))
+            .unwrap();
 
         let mut reconciler = Reconciler::new(0);
         effects.statements.into_iter().for_each(|(from, it)| reconciler.on_statement(from, it));

@@ -4,7 +4,8 @@ use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
     FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED,
-    FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, Fault, Group, Sweep, sweep,
+    FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_THIEVING_SEED, Fault,
+    Group, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -139,6 +140,14 @@ fn nodes_catch_up_and_the_archive_heals_after_slow_restores_and_the_wrong_object
     for (group, name) in swaps.chain(recovery.map(|name| (Group::Recovery, name))) {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
+}
+
+#[test]
+fn nodes_go_on_and_agree_while_thieves_vote_with_their_keys() {
+    let tally = passing((FIRST_THIEVING_SEED..).take(120), 4).tally;
+    assert!(tally.get(Group::Attacks, "commits that a thief approved") > 120, "too few: {tally:?}");
+    assert!(tally.get(Group::Checked, "accounts reconciled") > 120, "too few: {tally:?}");
+    assert!(tally.get(Group::Recovery, "backups restored") > 0);
 }
 
 #[test]

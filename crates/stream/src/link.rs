@@ -13,8 +13,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
-    Addresses, Attendance, Batch, Busy, Event, MemberId, Outbox, Outline, Pass, Route, Shut, Start,
-    Submission, Subscription, TICK, Timestamp, Work,
+    Addresses, Attendance, Batch, Busy, Delivery, Event, MemberId, Outbox, Outline, Pass, Route,
+    Shut, Start, StreamError, Submission, Subscription, TICK, Timestamp, Work,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.
@@ -23,6 +23,8 @@ const EVENT_CAPACITY: usize = 64;
 /// the first one after this long is a tick, and a timer goes off only when one is overdue.
 const TICK_ON_ARRIVAL_AFTER: Duration = Duration::from_millis(75);
 const OVERDUE_AFTER: Duration = Duration::from_millis(100);
+/// A replica that works says something several times a second.
+const READ_SENT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Dropping it ends the reading connection. Not reading it holds up nobody else.
 pub type Receiver = mpsc::Receiver<Event>;
@@ -46,6 +48,7 @@ pub struct Sender {
 struct Link {
     member: MemberId,
     sequencers: Addresses,
+    replica_count: u8,
     tls: Tls,
     passes: Box<dyn Fn() -> Vec<Pass> + Send + Sync>,
     started: Instant,
@@ -90,6 +93,7 @@ pub fn connect_near(
     let link = Arc::new(Link {
         member: MemberId(member),
         sequencers: Addresses::new(sequencers),
+        replica_count,
         tls,
         passes: Box::new(passes),
         started: Instant::now(),
@@ -158,6 +162,24 @@ impl Sender {
     pub fn backed_up(&self, through: Timestamp) {
         self.link.outbox().backed_up(through);
         self.link.has_requests.notify_one();
+    }
+
+    /// What the log has from this member to the mediator, later than `after` and not than `through`,
+    /// which is a time that it has read. It asks on a connection of its own, until some replica tells.
+    pub async fn read_sent(
+        &self,
+        after: Timestamp,
+        through: Timestamp,
+    ) -> Result<Vec<Delivery>, StreamError> {
+        loop {
+            for replica in 0..self.link.replica_count {
+                match self.link.read_sent_from(replica, after, through).await {
+                    Ok(sent) => return sent,
+                    Err(error) => tracing::debug!(replica, %error, "cannot read what was sent"),
+                }
+            }
+            sleep(OVERDUE_AFTER).await;
+        }
     }
 
     /// Who is keeping up, once a leader has said so.
@@ -305,6 +327,28 @@ impl Link {
 
     async fn first_reply(self: Arc<Self>, replica: u8, request: Request) -> io::Result<Reply> {
         self.ask(replica, request).await?.next().await
+    }
+
+    async fn read_sent_from(
+        &self,
+        replica: u8,
+        after: Timestamp,
+        through: Timestamp,
+    ) -> io::Result<Result<Vec<Delivery>, StreamError>> {
+        let asked = self.ask(replica, Request::ReadSent { after });
+        let (mut replies, mut sent) = (timeout(READ_SENT_PATIENCE, asked).await??, Vec::new());
+        loop {
+            match timeout(READ_SENT_PATIENCE, replies.next()).await?? {
+                Reply::Batch { batch, .. } => {
+                    sent.extend(batch.deliveries.into_iter().filter(|it| it.timestamp <= through));
+                    if batch.through.offset >= through {
+                        return Ok(Ok(sent));
+                    }
+                }
+                Reply::Broken(error) => return Ok(Err(error)),
+                _ => {}
+            }
+        }
     }
 
     async fn read_from(

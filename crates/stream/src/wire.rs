@@ -56,6 +56,8 @@ pub enum Request {
     Show(Vec<Pass>),
     /// As `OpenOutbox`, but a follower that is keeping up relays the connection to the leader.
     OpenRelay { outbox: u64 },
+    /// Read what has been sent to the mediator in this member's name since then, by whoever it was.
+    ReadSent { after: Timestamp },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod heavy;
 mod identity;
 #[path = "../support/mod.rs"]
 mod support;
+mod thief;
 
 use cluster::{NodeFile, Role, RoleConfig};
 use shell::TlsFiles;

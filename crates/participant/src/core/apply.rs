@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use commit::{Decision, Reason, SealedVerdict};
+use commit::{Decision, Reason, SealedVerdict, TradeSecret};
 use ledger::{Code, ContractId, Leg, LegKind, LotName, Offset, Outcome, Party};
 use seal::Authority;
 use store::StoreError;
@@ -20,6 +20,14 @@ use crate::schema::{
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
 type Moves = Vec<(u8, Move)>;
+
+/// Whether this node had set aside all that a commit takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cover {
+    Reserved,
+    /// The commit takes what there is. Only stolen keys lead here: see `theft.rs`.
+    Unreserved,
+}
 
 impl Step<'_> {
     pub(super) fn on_verdict(
@@ -39,18 +47,24 @@ impl Step<'_> {
         };
         self.settle_draws(&flight, decision == Decision::Commit)?;
         let (requested_at, at) = (flight.requested_at, delivery.timestamp);
-        match (decision, flight.trade.zip(flight.tree), flight.stance) {
-            (Decision::Commit, Some((trade, (_, secret))), Stance::Approved) => {
-                self.commit(&trade, requested_at, at)?;
-                let (LocalTrade { authority, tree_proof, .. }, signature) =
-                    (trade, verdict.signature);
-                PROOFS.put(&mut self.db, &at, &Proof { authority, tree_proof, secret, signature });
+        match (decision, flight) {
+            (
+                Decision::Commit,
+                Flight {
+                    stance: Stance::Approved,
+                    trade: Some(trade),
+                    tree: Some((_, secret)),
+                    ..
+                },
+            ) => self.commit(trade, secret, verdict, at, Cover::Reserved)?,
+            (Decision::Commit, flight) => self.commit_out_of_turn(flight, verdict, at)?,
+            (Decision::Abort(reason), flight) => {
+                let is_unseen_commit =
+                    reason == Reason::Malformed && self.is_unseen_commit(requested_at, delivery)?;
+                if let Some(trade) = flight.trade.filter(|_| !is_unseen_commit) {
+                    self.abort(&trade, code(reason), requested_at, at)?;
+                }
             }
-            (Decision::Commit, ..) => return Err(Fault::UnapprovedCommit(requested_at)),
-            (Decision::Abort(reason), Some((trade, _)), _) => {
-                self.abort(&trade, code(reason), requested_at, at)?;
-            }
-            (Decision::Abort(_), None, _) => {}
         }
         Ok(self.review()?)
     }
@@ -75,12 +89,15 @@ impl Step<'_> {
         flight
     }
 
-    fn commit(
+    pub(super) fn commit(
         &mut self,
-        trade: &LocalTrade,
-        requested_at: Offset,
+        owned: LocalTrade,
+        secret: TradeSecret,
+        verdict: &SealedVerdict,
         at: Offset,
+        cover: Cover,
     ) -> Result<(), StoreError> {
+        let trade = &owned;
         let (mut moves, mut change) = (Moves::new(), NetChange::default());
         for (account, movement) in movements(trade, self.context) {
             let before = self.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
@@ -88,8 +105,17 @@ impl Step<'_> {
                 Holding::default()
             });
             let mut holding = Holding { changed_at: at, ..before };
-            self.move_pooled(&account, &movement, &mut holding, &mut moves)?;
-            let consumed_lots = self.move_lots(&account, &movement, &mut holding, &mut moves)?;
+            let owed = match cover {
+                Cover::Reserved => movement.paid(),
+                Cover::Unreserved => movement.paid().min(before.pooled.amount),
+            };
+            self.move_pooled(&account, &movement, owed, &mut holding, &mut moves)?;
+            let (consumed_lots, surplus) =
+                self.move_lots(&account, &movement, cover, &mut holding, &mut moves)?;
+            let surplus = surplus + (movement.paid() - owed).cast_signed();
+            if surplus != 0 {
+                change.excuse(&account.1, surplus);
+            }
             self.cache.holdings.set(&mut self.db, &account, Some(holding));
             let mut legs = movement.sends.iter().chain(&movement.receives);
             if holding.end() == before.end() || legs.any(|(_, leg)| leg.lot.is_some()) {
@@ -98,7 +124,9 @@ impl Step<'_> {
             }
             change.add(&account.1, &before, &holding);
             let resources = [Resource::Funds(account.clone()), Resource::Room(account)];
-            assert_sound(&before, &holding, self.queues.granted(&resources[0]));
+            let reserved =
+                if cover == Cover::Reserved { self.queues.granted(&resources[0]) } else { 0 };
+            assert_sound(&before, &holding, reserved);
             self.changed.extend(resources.into_iter().filter(|it| self.queues.has_waiters(it)));
         }
         change.assert_conserves(trade, self.context);
@@ -116,7 +144,10 @@ impl Step<'_> {
                 }
             }
         }
-        self.publish(trade, Outcome::Committed, &moves, requested_at, at)
+        self.publish(trade, Outcome::Committed, &moves, verdict.requested_at, at)?;
+        let (LocalTrade { authority, tree_proof, .. }, signature) = (owned, verdict.signature);
+        PROOFS.put(&mut self.db, &at, &Proof { authority, tree_proof, secret, signature });
+        Ok(())
     }
 
     fn abort(
@@ -133,6 +164,7 @@ impl Step<'_> {
         &mut self,
         account: &Account,
         movement: &Movement,
+        owed: u128,
         holding: &mut Holding,
         moves: &mut Moves,
     ) -> Result<(), StoreError> {
@@ -144,14 +176,11 @@ impl Step<'_> {
                 let count = if let LegKind::Issue { contracts } = leg.kind { contracts } else { 1 };
                 (id(*index, 0), count, leg.amount, Move::Received)
             }));
-        if let Some((first_paying_leg, _)) = movement.sends.iter().find(by_amount) {
-            let (taken, change) = self.cache.fronts.consume(
-                &self.db,
-                &*self.flushed,
-                account,
-                holding,
-                movement.paid(),
-            )?;
+        if let Some((first_paying_leg, _)) =
+            movement.sends.iter().find(by_amount).filter(|_| owed > 0)
+        {
+            let (taken, change) =
+                self.cache.fronts.consume(&self.db, &*self.flushed, account, holding, owed)?;
             moves.push((*first_paying_leg, Move::paid(taken, offset)));
             outputs.extend(change.map(|it| (id(*first_paying_leg, 1), 1, it, Move::Change(it))));
         }
@@ -170,20 +199,26 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Returns the lots that were consumed.
+    /// Returns the lots that were consumed, and the [surplus](NetChange::excuse).
     fn move_lots(
         &mut self,
         account: &Account,
         movement: &Movement,
+        cover: Cover,
         holding: &mut Holding,
         moves: &mut Moves,
-    ) -> Result<Vec<(LotName, Lot)>, StoreError> {
-        let mut consumed = Vec::new();
+    ) -> Result<(Vec<(LotName, Lot)>, i128), StoreError> {
+        let (mut consumed, mut surplus) = (Vec::new(), 0);
         for (index, leg) in &movement.sends {
             let Some(name) = leg.lot.clone() else { continue };
             let key = (account.clone(), name);
-            let lost = || StoreError::Damaged("a reserved lot is gone".into());
-            let lot = LOTS.get(&self.db, &key)?.ok_or_else(lost)?;
+            let Some(lot) = LOTS.get(&self.db, &key)?.filter(|it| it.amount == leg.amount) else {
+                if cover == Cover::Reserved {
+                    return Err(StoreError::Damaged("a reserved lot is gone".into()));
+                }
+                surplus += i128::from(leg.amount.get());
+                continue;
+            };
             LOTS.delete(&mut self.db, &key);
             holding.lots.amount -= u128::from(lot.amount);
             holding.lots.contracts -= 1;
@@ -194,13 +229,23 @@ impl Step<'_> {
         for (index, leg) in &movement.receives {
             let Some(name) = leg.lot_received() else { continue };
             let id = ContractId { offset: holding.changed_at, leg: *index, serial: 0 };
-            let lot = Lot { id, amount: leg.amount };
+            let (key, lot) = ((account.clone(), name), Lot { id, amount: leg.amount });
+            // A name can recur only once stolen keys have overruled this node, so no other looks.
+            if self.last_theft.is_some()
+                && let Some(old) = LOTS.get(&self.db, &key)?
+            {
+                holding.lots.amount -= u128::from(old.amount);
+                holding.lots.contracts -= 1;
+                surplus -= i128::from(old.amount.get());
+                moves.push((*index, Move::displaced(&old, holding.changed_at)));
+                consumed.push((key.1.clone(), old));
+            }
             holding.lots.amount += u128::from(lot.amount);
             holding.lots.contracts += 1;
             moves.push((*index, Move::Received));
-            LOTS.put(&mut self.db, &(account.clone(), name), &lot);
+            LOTS.put(&mut self.db, &key, &lot);
         }
-        Ok(consumed)
+        Ok((consumed, surplus))
     }
 
     /// Gives each party its own update. Sharing a node shows a party nothing of its neighbours.

@@ -40,6 +40,7 @@ impl Step<'_> {
             deadline: self.context.keyring.roster().deadline(request.timestamp),
             tree: None,
             trade: None,
+            stray: None,
             stance: Stance::Waiting,
             needs: Needs::new(),
             draws: Vec::new(),
@@ -60,7 +61,7 @@ impl Step<'_> {
         let opened = seal::open(part.sealed, &self.context.keyring, &self.context.directory);
         let view = opened.map_err(Reason::from)?;
         flight.tree = Some((view.root, view.secret));
-        let is_claimed = self.check_is_new_trade(&view, &part, request)?;
+        let is_new = self.check_is_new_trade(&view, &part, request);
 
         let Opened { header, terms, legs, sides: tags, tree_proof, .. } = view;
         let sides = tags.as_ref().and_then(SideTags::digest);
@@ -72,7 +73,8 @@ impl Step<'_> {
             sides,
             tree_proof,
         };
-        let trade = flight.trade.insert(trade);
+        let place = if is_new.is_ok() { &mut flight.trade } else { &mut flight.stray };
+        let (trade, is_claimed) = (place.insert(trade), is_new?);
         self.take_id(trade, request)?;
 
         let draws = self.check_authority(trade, tags.as_ref(), request.timestamp)?;

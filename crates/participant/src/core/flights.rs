@@ -18,6 +18,8 @@ pub struct Flight {
     pub(super) tree: Option<(Root, TradeSecret)>,
     /// `None` if the request is no trade at all: forged, late, or for an id that is taken.
     pub(super) trade: Option<LocalTrade>,
+    /// The view of a request that is no trade. It leaves no trace, unless it commits all the same.
+    pub(super) stray: Option<LocalTrade>,
     pub(super) stance: Stance,
     /// The queues that it stands in. A rejected flight stands in none.
     pub(super) needs: Needs,
@@ -25,13 +27,21 @@ pub struct Flight {
     pub(super) draws: Vec<Draw>,
 }
 
-/// Only `Waiting` ever changes.
+/// Only `Waiting` ever changes its vote.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stance {
     /// All is in order, but earlier flights have reserved what this one needs, and may yet abort.
     Waiting,
     Approved,
     Rejected(Reason),
+    /// It was approved, and then a commit that had reserved nothing took what it needs.
+    Overtaken,
+}
+
+impl Stance {
+    pub fn has_approved(self) -> bool {
+        matches!(self, Self::Approved | Self::Overtaken)
+    }
 }
 
 /// This node's part of a trade.
@@ -58,8 +68,8 @@ impl Flight {
         match self.stance {
             Stance::Waiting => None,
             Stance::Rejected(reason) => Some(Ballot::Reject(reason)),
-            Stance::Approved => {
-                let trade = self.trade.as_ref()?;
+            Stance::Approved | Stance::Overtaken => {
+                let trade = self.trade.as_ref().or(self.stray.as_ref())?;
                 let legs = trade.legs.iter().map(|(index, _)| usize::from(*index));
                 let leaves =
                     LeafSet::from_iter(legs.chain([0])).with_own_sides(trade.sides.is_some());
@@ -100,6 +110,11 @@ impl Flights {
 
     pub fn get(&self, requested_at: Offset) -> Option<&Flight> {
         self.by_request.get(&requested_at)
+    }
+
+    /// In the order of their timestamps.
+    pub fn iter(&self) -> impl Iterator<Item = &Flight> {
+        self.by_request.values()
     }
 
     pub fn count(&self) -> usize {

@@ -1,6 +1,7 @@
 //! Assertions on every commit. A node whose own books would be wrong stops before it writes them.
 //!
 //! No member's input can trip one: each follows from what this node itself checked before it approved.
+//! What stolen keys have approved without cover is counted apart, as it is applied.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,11 @@ impl NetChange {
     pub fn add(&mut self, instrument: &Instrument, before: &Holding, after: &Holding) {
         let held = |it: &Holding| (it.pooled.amount + it.lots.amount).cast_signed();
         *self.0.entry(instrument.clone()).or_default() += held(after) - held(before);
+    }
+
+    /// `surplus` is what the account was not debited though the legs say so, less what it lost beside them.
+    pub fn excuse(&mut self, instrument: &Instrument, surplus: i128) {
+        *self.0.entry(instrument.clone()).or_default() -= surplus;
     }
 
     /// An issuer's node stores every account, so there the change must be what was issued less what

@@ -6,13 +6,26 @@
 //! winner at all.
 
 use ledger::Offset;
-use store::StoreError;
+use store::{Read, StoreError};
 
 use super::Step;
+use super::cache::Cache;
 use super::confirm::Objection;
-use super::flights::{Flight, Stance};
+use super::flights::{Flight, Flights, Stance};
 use super::needs::Needs;
+use super::queues::Queues;
 use crate::schema::FLIGHTS;
+
+/// The queues are a function of the flights and of committed state.
+pub fn queue_up(flights: &Flights, db: &dyn Read, cache: &mut Cache) -> Result<Queues, StoreError> {
+    let mut queues = Queues::default();
+    for flight in flights.iter() {
+        for (resource, need) in &flight.needs {
+            queues.join(resource, flight.requested_at, *need, resource.supply(db, cache)?);
+        }
+    }
+    Ok(queues)
+}
 
 impl Step<'_> {
     /// Joins every queue, or none.
@@ -48,22 +61,50 @@ impl Step<'_> {
             }
             let supply = resource.supply(&self.db, self.cache)?;
             for (waiter, need) in self.queues.review(&resource, supply) {
+                if self.flights.get(waiter).is_some_and(|it| it.stance == Stance::Overtaken) {
+                    continue;
+                }
                 if need > supply {
-                    self.end_wait(waiter, Stance::Rejected(resource.shortage()));
+                    self.change_stance(waiter, Stance::Rejected(resource.shortage()));
                 } else if self.flights.get(waiter).is_some_and(|it| self.has_all(waiter, &it.needs))
                 {
-                    self.end_wait(waiter, Stance::Approved);
+                    self.change_stance(waiter, Stance::Approved);
                 }
             }
         }
         Ok(())
     }
 
-    pub(super) fn end_wait(&mut self, requested_at: Offset, stance: Stance) {
+    /// After a commit that had reserved nothing, any grant may be gone. So the queues are made afresh,
+    /// as they are at a start. An approval cannot be taken back, and its flight keeps its place.
+    pub(super) fn requeue(&mut self) -> Result<(), StoreError> {
+        *self.queues = queue_up(self.flights, &self.db, self.cache)?;
+        for requested_at in Vec::from_iter(self.flights.iter().map(|it| it.requested_at)) {
+            let flight = self.flights.get(requested_at).expect("none lands meanwhile");
+            let mut shortage = None;
+            for (resource, need) in &flight.needs {
+                if *need > resource.supply(&self.db, self.cache)? {
+                    shortage.get_or_insert(resource.shortage());
+                }
+            }
+            let stance = match (flight.stance, shortage, self.has_all(requested_at, &flight.needs))
+            {
+                (Stance::Waiting, Some(reason), _) => Stance::Rejected(reason),
+                (Stance::Waiting, None, true) => Stance::Approved,
+                (Stance::Approved, _, false) => Stance::Overtaken,
+                _ => continue,
+            };
+            self.change_stance(requested_at, stance);
+        }
+        Ok(())
+    }
+
+    pub(super) fn change_stance(&mut self, requested_at: Offset, stance: Stance) {
         let mut flight = self.flights.remove(requested_at);
-        assert!(flight.stance == Stance::Waiting, "a vote never changes");
+        let is_same_vote = flight.stance.has_approved() && stance.has_approved();
+        assert!(flight.stance == Stance::Waiting || is_same_vote, "a vote never changes");
         flight.stance = stance;
-        if stance != Stance::Approved {
+        if !stance.has_approved() {
             self.unreserve(&mut flight);
         }
         FLIGHTS.put(&mut self.db, &flight.requested_at, &flight);

@@ -3,7 +3,7 @@
 //! | what the log brings | where it goes |
 //! | --- | --- |
 //! | a request | `confirm.rs`, and from there `authority.rs`, `mandates.rs`, `needs.rs` and `reserve.rs` |
-//! | a verdict, or a deadline without one | `apply.rs` |
+//! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
 //! | a notice | `notices.rs`, and from there `mandates.rs`, `instructions.rs` and `allegements.rs` |
 //! | a roster or a directory | `registry.rs` |
 
@@ -21,7 +21,7 @@ use super::cache::Cache;
 use super::flights::{Flights, Stance};
 use super::needs::Resource;
 use super::queues::Queues;
-use super::{Effects, Fault};
+use super::{Effects, Fault, OwnVotes};
 use crate::Context;
 use crate::diary::Diary;
 use crate::schema::{LAST_DELIVERY, POSITION};
@@ -36,6 +36,9 @@ pub struct Step<'a> {
     pub cache: &'a mut Cache,
     pub allegements: &'a mut Allegements,
     pub diary: &'a mut Diary,
+    pub own_votes: OwnVotes<'a>,
+    /// As [`LAST_THEFT`](crate::schema::LAST_THEFT) has it.
+    pub last_theft: &'a mut Option<Offset>,
     /// Resources whose waiters are due another look.
     pub changed: BTreeSet<Resource>,
     pub effects: Effects,
@@ -88,7 +91,7 @@ impl Step<'_> {
         {
             let requested_at = flight.requested_at;
             if flight.stance == Stance::Waiting {
-                self.end_wait(requested_at, Stance::Rejected(Reason::Contended));
+                self.change_stance(requested_at, Stance::Rejected(Reason::Contended));
             } else {
                 self.time_out(requested_at, alarm)?;
             }

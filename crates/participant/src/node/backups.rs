@@ -82,12 +82,14 @@ pub async fn keep_backing_up(
     let warn = |what| shared.set_alarm(Alarm::BackupFailing, what);
     shared.note(|health| _ = health.backed_up_at.get_or_insert(Instant::now()));
     loop {
+        // These are read before the flush, so that the backup is at least as late as they are.
+        let decided_through = serving.state.decided_through();
+        let keyring = serving.context.read().keyring.clone();
         // The kernel would take up to a minute, all of which a loss of power would have to replay.
         if let Err(error) = serving.state.flush().and_then(|()| disk.sync()) {
             return error;
         }
         keeper.writer.note_removed(serving.sweeper.take_removed_bytes());
-        let keyring = serving.context.read().keyring.clone();
         vault = vault.or_else(|_| open_vault(config, keyring.keychain()));
         vault = vault.map(|vault| vault.with_keys(keyring.keychain(), keyring.secret()));
         let step = keeper.take_turn(started.elapsed(), vault.as_ref().map_err(Clone::clone), disk);
@@ -115,7 +117,7 @@ pub async fn keep_backing_up(
                 if let Err(error) = disk.sync() {
                     return error;
                 }
-                serving.link.backed_up(promise);
+                serving.link.backed_up(promise.min(decided_through));
                 shared.note(|health| {
                     (health.backed_up, health.backed_up_at) = (through.0, Some(Instant::now()));
                 });

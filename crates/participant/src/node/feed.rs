@@ -4,14 +4,16 @@
 use std::sync::Arc;
 
 use backup::Need;
+use ledger::Offset;
 use shell::Alarm;
-use stream::{Batch, Event, StreamError};
+use stream::{Batch, Delivery, Event, StreamError};
+use tokio::runtime::Handle;
 
 use super::Config;
 use super::metrics::{METRICS, Vitals};
 use super::reader::Stop;
 use super::shared::{Serving, Shared};
-use crate::{Fault, Participant};
+use crate::{Fault, OwnVotes, Participant, Theft, VotesUnread};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
 const MAX_MERGED_DELIVERIES: usize = 64;
@@ -22,7 +24,9 @@ pub async fn feed(
     mut events: stream::Receiver,
     serving: &Arc<Serving>,
     shared: &Shared,
+    elsewhere: &Handle,
 ) -> Result<(), Stop> {
+    let own_votes = |after, through| read_own_votes(after, through, serving, elsewhere);
     let (mut is_connected, mut next, mut vitals) = (false, None, Vitals::default());
     loop {
         let waiting_for = match (is_connected, core.has_caught_up()) {
@@ -35,7 +39,7 @@ pub async fn feed(
         let (position, head) = (core.position().offset, serving.link.log_time());
         shared.set_need(Need::of_reader(core.has_caught_up(), position, head));
         shared.report_flush(core.state().flushed_through());
-        vitals.take_if_due(&core, &serving.link, shared);
+        vitals.take_if_due(&core, &serving.link, shared)?;
         if next.is_some() || !events.is_empty() {
             // Or the last batch's votes would wait for the whole backlog.
             tokio::task::yield_now().await;
@@ -56,7 +60,7 @@ pub async fn feed(
                 if is_governed {
                     core.on_keys(commit::read_keys(&config.seed)?)?;
                 }
-                apply(&mut core, &batch, serving, shared)?;
+                apply(&mut core, &batch, &own_votes, serving, shared)?;
                 if is_governed {
                     serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
                 }
@@ -67,6 +71,25 @@ pub async fn feed(
             }
             Some(Event::Broken(error)) => return Err(Stop::Node(error.into())),
         }
+    }
+}
+
+/// The core waits for this as it would for its disk, so the asking is done on another thread.
+fn read_own_votes(
+    after: Offset,
+    through: Offset,
+    serving: &Serving,
+    elsewhere: &Handle,
+) -> Result<Vec<Delivery>, VotesUnread> {
+    let (link, stop) = (serving.link.clone(), serving.stop.clone());
+    let (answer, answered) = std::sync::mpsc::channel();
+    elsewhere.spawn(async move {
+        answer.send(stop.run_until_cancelled(link.read_sent(after, through)).await)
+    });
+    match answered.recv().ok().flatten() {
+        Some(Ok(sent)) => Ok(sent),
+        Some(Err(StreamError::Pruned { .. })) => Err(VotesUnread::Pruned(through)),
+        _ => Err(VotesUnread::Interrupted),
     }
 }
 
@@ -87,6 +110,7 @@ fn merge_waiting(batch: &mut Batch, events: &mut stream::Receiver) -> Option<Eve
 fn apply(
     core: &mut Participant,
     batch: &Batch,
+    own_votes: OwnVotes,
     serving: &Arc<Serving>,
     shared: &Shared,
 ) -> Result<(), Fault> {
@@ -96,7 +120,11 @@ fn apply(
     {
         core.prune(pruning);
     }
-    let effects = core.on_batch(batch)?;
+    let effects = core.on_batch(batch, own_votes)?;
+    for Theft { requested_at, committed_at, is_applied } in effects.thefts {
+        let code = Alarm::KeysStolen.code();
+        tracing::error!(code, %requested_at, %committed_at, is_applied, "somebody else approved a trade");
+    }
     for vote in effects.votes {
         // A vote that cannot be sent costs its trade a timeout, and nothing more.
         let _ = serving.link.send(vote);

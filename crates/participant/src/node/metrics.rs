@@ -6,6 +6,7 @@ use std::time::Duration;
 use ledger::{Code, Offset, Outcome, Problem};
 use shell::Alarm;
 use shell::metrics::{self, Counter, Histogram, Labelled};
+use store::StoreError;
 use stream::MemberId;
 
 use super::shared::Shared;
@@ -69,10 +70,15 @@ pub struct Vitals {
 }
 
 impl Vitals {
-    pub fn take_if_due(&mut self, core: &Participant, link: &stream::Sender, shared: &Shared) {
+    pub fn take_if_due(
+        &mut self,
+        core: &Participant,
+        link: &stream::Sender,
+        shared: &Shared,
+    ) -> Result<(), StoreError> {
         let offset = core.position().offset;
         if offset < self.due_at {
-            return;
+            return Ok(());
         }
         self.due_at = offset.plus(VITALS_EVERY);
         let now = link.log_time().max(offset);
@@ -81,13 +87,18 @@ impl Vitals {
             (is_silent == Some(true)).then(|| self.mediators_silent_since.unwrap_or(now));
         let alarm = self.mediators_silent_since.filter(|since| now.since(*since) >= ALARM_AFTER);
         let alarm = alarm.map(|_| "no mediator is keeping up, so no trade is decided".to_owned());
+        let theft = core.keys_stolen_by()?.map(|requested_at| {
+            format!("somebody else approved the request at {requested_at} with this member's keys; rotate them")
+        });
         shared.note(|health| {
             health.lag_ms = Some(now.since(offset).as_millis() as u64);
             health.in_flight = Some(core.in_flight() as u64);
+            health.set_alarm(Alarm::KeysStolen, theft);
             // The alarm outlasts this link, so only word of a mediator clears it.
             if alarm.is_some() || is_silent == Some(false) {
                 health.set_alarm(Alarm::NoMediator, alarm);
             }
         });
+        Ok(())
     }
 }

@@ -27,7 +27,7 @@ use super::recovery::{self, Finding};
 use super::shared::{Serving, Shared};
 use super::sweeper::Sweeper;
 use super::threads::{block_until, named};
-use crate::{Fault, Participant};
+use crate::{Fault, Participant, VotesUnread};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Another sequencer may have uploaded the missing segments, or an operator put them back.
@@ -177,7 +177,7 @@ fn run_threads(
                 });
             })
             .expect("a node can have a few threads");
-        let result = this_thread.block_on(feed(config, core, events, &serving, shared));
+        let result = this_thread.block_on(feed(config, core, events, &serving, shared, &runtime));
         shared.set_serving(None);
         serving.stop.cancel();
         // It may be looking up a name, which cannot be interrupted.
@@ -210,6 +210,10 @@ impl From<Fault> for Stop {
             Fault::Store(error) => return Self::Store(error),
             Fault::MissingKey(error) => return Self::Node(error.into()),
             Fault::Version(mismatch) => return mismatch.into(),
+            Fault::VotesUnread(VotesUnread::Pruned(verdict)) => return Self::Pruned(verdict),
+            Fault::VotesUnread(VotesUnread::Interrupted) => {
+                return Self::Wait("a sequencer".into());
+            }
             Fault::AnotherMembersStore(_) => "WRONG_DATA_DIR",
             Fault::UnapprovedCommit(_) => "UNAPPROVED_COMMIT",
         };

@@ -8,6 +8,7 @@ use ledger::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::Lot;
 use crate::pool::Taken;
 
 /// Whose entry it is, the offset of the outcome, and that of the request.
@@ -44,9 +45,16 @@ struct Line {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Move {
     PaidOne(Aged, u64),
-    PaidSeveral { first: Aged, last: Aged, count: u64, amount: u64 },
+    PaidSeveral {
+        first: Aged,
+        last: Aged,
+        count: u64,
+        amount: u64,
+    },
     Change(Amount),
     Received,
+    /// The receiver's lot of the same name, which only an issuer's stolen keys can bring about.
+    Displaced(Aged, u64),
 }
 
 /// A contract's id, with its age at the commit in place of its offset.
@@ -54,6 +62,10 @@ pub enum Move {
 pub struct Aged(u64, u8, u32);
 
 impl Aged {
+    fn of(id: ContractId, at: Offset) -> Self {
+        Self(at.0.wrapping_sub(id.offset.0), id.leg, id.serial)
+    }
+
     fn id(self, at: Offset) -> ContractId {
         ContractId { offset: Offset(at.0.wrapping_sub(self.0)), leg: self.1, serial: self.2 }
     }
@@ -61,15 +73,23 @@ impl Aged {
 
 impl Move {
     pub fn paid(Taken { first, last, count, amount }: Taken, at: Offset) -> Self {
-        let aged = |id: ContractId| Aged(at.0.wrapping_sub(id.offset.0), id.leg, id.serial);
+        let aged = |id| Aged::of(id, at);
         match count {
             1 => Self::PaidOne(aged(first), amount),
             _ => Self::PaidSeveral { first: aged(first), last: aged(last), count, amount },
         }
     }
 
+    pub fn displaced(lot: &Lot, at: Offset) -> Self {
+        Self::Displaced(Aged::of(lot.id, at), lot.amount.get())
+    }
+
     fn owner(self, leg: &Leg) -> &Party {
-        if matches!(self, Self::Received) { &leg.receiver } else { &leg.sender }
+        if matches!(self, Self::Received | Self::Displaced(..)) {
+            &leg.receiver
+        } else {
+            &leg.sender
+        }
     }
 }
 
@@ -150,6 +170,9 @@ fn spell_out(moved: Move, place: u8, leg: &Leg, update: &mut Update) {
         }
         Move::PaidSeveral { first, last, count, amount } => {
             update.consumed.push(run(first.id(offset), last.id(offset), count, amount, None));
+        }
+        Move::Displaced(it, amount) => {
+            update.consumed.push(run(it.id(offset), it.id(offset), 1, amount, leg.lot_received()));
         }
         Move::Change(amount) => update.created.push(run(new(1), new(1), 1, amount.get(), None)),
         Move::Received => {

@@ -4,6 +4,9 @@
 //! else's; the only exception is the past that a [`stream::Start::Recent`] asked to skip. A reader
 //! is nothing but a cursor into the log, so one that is slow or frozen costs what was already sent
 //! to it and no more. An entry costs work only for its recipients.
+//!
+//! A member may also read back what it has sent to the mediator. That is a reader of the mediator's
+//! slice, from whose batches all other senders' envelopes are removed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -11,9 +14,9 @@ use std::time::Duration;
 use stream::wire::Reply;
 use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
-use super::HEARTBEAT;
 use super::connections::{ConnectionId, Connections};
 use super::history::History;
+use super::{HEARTBEAT, TICK};
 use crate::Output;
 use crate::archive::{Job, Stretch, Task};
 
@@ -27,10 +30,13 @@ struct Arrival {
     question: u64,
     after: Position,
     recent: Option<Duration>,
+    reads_sent: bool,
 }
 
 struct Reader {
     member: MemberId,
+    /// The member that has asked, if it reads back what it sent.
+    only_from: Option<MemberId>,
     /// Where the last batch ended.
     position: Position,
     /// Between `position` and here, it gets only changes to the registry.
@@ -70,7 +76,13 @@ impl Readers {
         after: Position,
         recent: Option<Duration>,
     ) {
-        self.arrivals.insert(connection, Arrival { question, after, recent });
+        self.arrivals.insert(connection, Arrival { question, after, recent, reads_sent: false });
+    }
+
+    pub fn read_sent(&mut self, connection: ConnectionId, question: u64, after: Timestamp) {
+        let after = Position { offset: after, ..Position::default() };
+        self.arrivals
+            .insert(connection, Arrival { question, after, recent: None, reads_sent: true });
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -99,9 +111,11 @@ impl Readers {
             return;
         }
         let admitted = self.arrivals.extract_if(.., |_, arrival| arrival.question <= reached);
-        for (connection, Arrival { after, recent, .. }) in admitted {
+        for (connection, Arrival { after, recent, reads_sent, .. }) in admitted {
             let Some(member) = connections.member(connection) else { continue };
-            let (head, is_on_log) = (history.offset(), history.contains(after));
+            let head = history.offset();
+            // One that reads back what it sent names only a time.
+            let is_on_log = if reads_sent { Some(true) } else { history.contains(after) };
             if is_on_log == Some(false) {
                 let fork = StreamError::Fork { at: after.offset };
                 connections.close_with(connection, Reply::Broken(fork));
@@ -109,7 +123,8 @@ impl Readers {
             }
             connections.send(connection, Reply::Head(head));
             let reader = Reader {
-                member,
+                member: if reads_sent { MemberId::MEDIATOR } else { member },
+                only_from: reads_sent.then_some(member),
                 position: after,
                 from: recent.map_or(after.offset, |span| after.offset.max(head.minus(span))),
                 may_begin_later: recent.is_some(),
@@ -184,12 +199,21 @@ impl Readers {
             let (is_near, mut deliveries) =
                 (history.offset().since(reader.from) < NEAR_THE_HEAD, 0);
             while connections.has_room(connection) && !reader.is_fetching {
-                if let Some(batch) = reader.next_batch(history) {
+                if let Some(mut batch) = reader.next_batch(history) {
+                    if let Some(sender) = reader.only_from {
+                        batch.deliveries.retain(|it| it.sender == sender);
+                    }
                     reader.may_begin_later &= batch.through.offset <= reader.from;
                     let after = std::mem::replace(&mut reader.position, batch.through);
                     (reader.from, reader.sent_at) = (reader.from.max(batch.through.offset), now);
                     deliveries += batch.deliveries.len();
                     connections.send(connection, Reply::Batch { after, batch });
+                    // Its batches are dear to make and nearly empty, so its connection is no brake.
+                    if reader.only_from.is_some() {
+                        reader.rests_until = now + TICK;
+                        self.resting.insert((reader.rests_until, connection));
+                        break;
+                    }
                 } else if reader.from < history.start().offset() {
                     reader.is_fetching = true;
                     let Reader { member, from, position, is_checked, .. } = *reader;
@@ -202,7 +226,7 @@ impl Readers {
                 }
             }
             if is_near && (1..WORTH_A_WAKE_UP).contains(&deliveries) {
-                reader.rests_until = now + gap;
+                reader.rests_until = reader.rests_until.max(now + gap);
             }
         }
     }

@@ -44,7 +44,12 @@ impl Hostile {
             let (requested_at, root) = (known.requested_at, root.unwrap_or_default());
             let verdict = Verdict { requested_at, root, decision: Decision::Commit };
             let sealed = verdict.seal(secret.as_ref(), self.keyring.secret());
-            let forged = sealed.tagged_submission(&self.members(), aim.expires_at, &mediator);
+            let forged = sealed.tagged_submission(
+                Decision::Commit,
+                &self.members(),
+                aim.expires_at,
+                &mediator,
+            );
             Submission { once: None, ..forged }
         });
         forged.collect()

@@ -21,6 +21,7 @@ use crate::dice::millis;
 use crate::environment::{Breach, Checked, Environment, narrate, require};
 use crate::objects::{Bucket, Errands, LEDGER, Stall};
 use crate::schedule::{ProcessId, Step};
+use crate::stage::own_votes;
 use crate::tally::Group;
 use crate::witness::stores::{check_state, replay};
 
@@ -97,7 +98,8 @@ impl Reading {
 /// What comes back from the object store.
 enum Done {
     Restore(Result<Restored<ForgetfulStore>, BackupError>),
-    Backup(Keeper, Result<Turn, StoreError>),
+    /// With how far requests had been decided when it began.
+    Backup(Keeper, Timestamp, Result<Turn, StoreError>),
     Hold(Holder),
 }
 
@@ -253,10 +255,12 @@ impl ParticipantNode {
             Phase::Reading(reading) => {
                 let mut keeper = reading.keeper.take().expect("backups are taken one at a time");
                 keeper.writer.note_removed(std::mem::take(&mut reading.removed_bytes));
+                let decided_through = reading.core.state().decided_through();
+                reading.core.state().flush().expect("memory does not fail");
                 let (store, now) = (reading.store.clone(), env.now());
                 self.errands.start(env, async move {
                     let turn = keeper.take_turn(now, Ok(&vault), &*store).await;
-                    Done::Backup(keeper, turn)
+                    Done::Backup(keeper, decided_through, turn)
                 });
             }
             Phase::Down => {}
@@ -289,7 +293,7 @@ impl ParticipantNode {
     fn come_back(&mut self, env: &mut Environment, done: Done) -> Checked {
         match (done, &mut self.phase) {
             (Done::Restore(Err(BackupError::Store(error))), _)
-            | (Done::Backup(_, Err(error)), _) => {
+            | (Done::Backup(_, _, Err(error)), _) => {
                 return Err(self.halted(error));
             }
             (Done::Restore(Ok(Restored { backup: Some((store, offset)), .. })), _) => {
@@ -309,7 +313,7 @@ impl ParticipantNode {
                 self.holder = Some(holder);
                 env.schedule.step_after(RENEW_EVERY, self.process, Step::Hold);
             }
-            (Done::Backup(keeper, Ok(turn)), Phase::Reading(reading)) => {
+            (Done::Backup(keeper, decided_through, Ok(turn)), Phase::Reading(reading)) => {
                 reading.keeper = Some(keeper);
                 match turn {
                     Turn::Again => {}
@@ -322,7 +326,7 @@ impl ParticipantNode {
                             (promise < through).into(),
                         );
                         env.witness.promises.backed_up(member_of(self.node.participant), through);
-                        reading.link.backed_up(env, promise);
+                        reading.link.backed_up(env, promise.min(decided_through));
                     }
                 }
                 self.wake_after(env, turn.pause(env.scenario.backup_interval));
@@ -356,7 +360,10 @@ impl ParticipantNode {
         let Reading { core, link, reconciler, .. } = &mut **reading;
         let keys = &env.seed_files[&member_of(self.node.participant)];
         let has_keys = if batch.is_governed() { core.on_keys(keys.clone()) } else { Ok(()) };
-        let effects = match has_keys.and_then(|()| core.on_batch(batch)) {
+        let own_votes = own_votes(&env.witness.log.submissions, member_of(self.node.participant));
+        let applied = has_keys.and_then(|()| core.on_batch(batch, &own_votes));
+        drop(own_votes);
+        let effects = match applied {
             Ok(effects) => effects,
             Err(fault) => return Err(self.halted(fault)),
         };
@@ -372,6 +379,7 @@ impl ParticipantNode {
             let _ = link.send(env, vote);
         }
         effects.statements.into_iter().for_each(|(from, it)| reconciler.on_statement(from, it));
+        env.tally.add(Group::Attacks, "commits that a thief approved", effects.thefts.len() as u64);
         self.touched.extend(effects.touched);
         let now = env.schedule.uptime(self.process);
         let followed = core.follow_up(&mut self.salts, |submission, work| {

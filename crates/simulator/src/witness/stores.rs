@@ -13,6 +13,7 @@ use stream::{Batch, Class, MemberId, Position, Timestamp};
 
 use super::TrueLog;
 use crate::environment::{Breach, Checked, Environment, require};
+use crate::stage::own_votes;
 
 /// Those that all of a member's replicas have alike at one position.
 pub fn rows(store: &dyn Store) -> Vec<Row> {
@@ -27,7 +28,10 @@ pub fn replay(env: &Environment, member: MemberId, at: Position) -> Checked<Part
     let (keys, fresh) = (env.seed_files[&member].clone(), Arc::new(MemoryStore::default()));
     Participant::open(member, keys, env.consortium.governance.public(), fresh)
         .and_then(|mut core| {
-            core.on_batch(&Batch { deliveries: stream.collect(), through: at })?;
+            core.on_batch(
+                &Batch { deliveries: stream.collect(), through: at },
+                &own_votes(&env.witness.log.submissions, member),
+            )?;
             core.state().flush()?;
             Ok(core)
         })

@@ -127,7 +127,8 @@ fn shown_as_of(stage: &Stage, at: Offset) -> Option<InstructionStatus> {
     let read = stage.log.iter().take_while(|it| it.timestamp <= at);
     let deliveries = read.filter_map(|it| it.submission.delivery_to(me, it.sender, it.timestamp));
     let through = Position { offset: at, ..Position::default() };
-    core.on_batch(&Batch { deliveries: deliveries.collect(), through }).unwrap();
+    core.on_batch(&Batch { deliveries: deliveries.collect(), through }, &|_, _| Ok(Vec::new()))
+        .unwrap();
     core.state().flush().unwrap();
     let snapshot = store.snapshot();
     let desk = Desk::new(&*snapshot, core.context()).unwrap();

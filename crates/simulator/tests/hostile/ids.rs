@@ -43,7 +43,7 @@ pub fn prune(stage: &mut Stage, node: &str) {
         stage.pass_to(stage.now().plus(Duration::from_millis(1)));
         let through = Position { offset: stage.now(), ..Position::default() };
         core.prune(pruning);
-        core.on_batch(&Batch { deliveries: Vec::new(), through }).unwrap();
+        core.on_batch(&Batch { deliveries: Vec::new(), through }, &|_, _| Ok(Vec::new())).unwrap();
         core.state().flush().unwrap();
     }
     stage.restart(node, MemoryStore::clone(&store));

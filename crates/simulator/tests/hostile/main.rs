@@ -13,6 +13,7 @@ mod ids;
 mod instructions;
 mod sides;
 mod tags;
+mod thieves;
 mod trees;
 mod versions;
 

@@ -63,7 +63,7 @@ fn awaiting_verdict(signer: &str, tagger: &str) -> (Scene, Submission) {
     let verdict = Verdict { requested_at, root, decision: Decision::Commit };
     let sealed = verdict.seal(Some(&draft.tree.secret), &keys(member(signer)));
     let (recipients, tagger) = (["a", "mint"].map(member), scene.stage.keyring(member(tagger)));
-    (scene, sealed.tagged_submission(&recipients, Offset::MAX, &tagger))
+    (scene, sealed.tagged_submission(Decision::Commit, &recipients, Offset::MAX, &tagger))
 }
 
 #[test]

@@ -1,0 +1,116 @@
+//! Somebody who has a copy of an honest participant's keys, and equivocates with them.
+//!
+//! A run has two, at the first two participants. Each of those hosts a party that no client uses, and
+//! the first party issues an instrument. The thieves trade it back and forth without mandates or
+//! funds, under ids that recur, and race the real nodes to vote. Those must go on through every fault,
+//! remain functions of their streams, and hold the same contracts when they reconcile.
+
+use ledger::{Amount, Instrument, InstrumentKind, Leg, LegKind, Party, Trade, TradeKey};
+use rand::RngExt;
+use seal::{Directory, Listing};
+use stream::{MemberId, Start, Submission, Timestamp};
+
+use super::link::Link;
+use super::{Loss, Process};
+use crate::dice::millis;
+use crate::environment::{Checked, Environment};
+use crate::hostile::Hostile;
+use crate::schedule::{ProcessId, Step};
+
+/// For each tick.
+const TRADE_PERCENT: u32 = 10;
+
+pub struct ThiefNode {
+    process: ProcessId,
+    victim: MemberId,
+    hostile: Hostile,
+    link: Option<Link>,
+    /// How many of the log's submissions it has seen.
+    seen: usize,
+}
+
+fn party(victim: MemberId) -> Party {
+    format!("robbed-{}", victim.0).parse().expect("a valid name")
+}
+
+fn instrument() -> Instrument {
+    "LOOT".parse().expect("a valid name")
+}
+
+impl ThiefNode {
+    pub const VICTIMS: [MemberId; 2] =
+        [MemberId::FIRST_PARTICIPANT, MemberId(MemberId::FIRST_PARTICIPANT.0 + 1)];
+
+    pub fn list_in(directory: &mut Directory) {
+        directory.parties.extend(Self::VICTIMS.map(|victim| (party(victim), victim)));
+        let listing = Listing { kind: InstrumentKind::Cash, issuer: party(Self::VICTIMS[0]) };
+        directory.instruments.insert(instrument(), listing);
+    }
+
+    pub fn new(env: &mut Environment, process: ProcessId, victim: MemberId) -> Self {
+        let (keys, mut registry) = (env.consortium.keys(victim), env.consortium.registry.clone());
+        // So it opens no view of the clients' trades, whose outcomes the checker must be able to judge.
+        registry.directory = Directory::default();
+        Self::list_in(&mut registry.directory);
+        let hostile = Hostile::new(victim, keys.clone(), registry, env.dice.0.random());
+        Self { process, victim, hostile, link: None, seen: 0 }
+    }
+
+    fn act(&mut self, env: &mut Environment, is_tick: bool) {
+        let unseen = env.witness.log.submissions[self.seen..].iter();
+        let approvals =
+            unseen.filter_map(|it| self.hostile.see(it.timestamp, it.sender, &it.submission));
+        let mut submissions = Vec::from_iter(approvals);
+        self.seen = env.witness.log.submissions.len();
+        submissions.extend((is_tick && env.dice.chance(TRADE_PERCENT)).then(|| self.request(env)));
+        let Some(link) = &mut self.link else { return };
+        submissions.into_iter().for_each(|submission| _ = link.send(env, submission));
+    }
+
+    fn request(&mut self, env: &mut Environment) -> Submission {
+        let [sender, receiver] = [(); 2].map(|()| party(env.dice.pick(&Self::VICTIMS)));
+        let amount = Amount::new(env.dice.pick(&[1, 2, 30])).expect("it is in range");
+        let is_issue = sender == party(Self::VICTIMS[0]) && env.dice.chance(50);
+        let kind = if is_issue { LegKind::Issue { contracts: 1 } } else { LegKind::Transfer };
+        let lot = "L1".parse().ok().filter(|_| env.dice.chance(30));
+        let leg = Leg { kind, lot, ..Leg::transfer(sender, receiver, instrument(), amount) };
+        let id = format!("t{}", env.dice.below(40)).parse().expect("a valid id");
+        let trade = Trade { key: TradeKey { submitter: party(self.victim), id }, legs: vec![leg] };
+        let draft = self.hostile.draft(&trade, env.witness.log.head().offset.plus(millis(500)));
+        self.hostile.request(&draft)
+    }
+}
+
+impl Process for ThiefNode {
+    fn name(&self) -> String {
+        format!("the thief of {}", self.victim)
+    }
+
+    fn start(&mut self, env: &mut Environment) -> Checked<bool> {
+        self.link = Some(Link::open(env, self.process, self.victim, Start::Recent(millis(0))));
+        Ok(true)
+    }
+
+    fn step(&mut self, env: &mut Environment, step: Step) -> Checked {
+        let Some(link) = &mut self.link else { return Ok(()) };
+        let is_tick = matches!(step, Step::Tick);
+        match step {
+            Step::Tick => link.tick(env),
+            Step::Packet(connection, packet) => link.receive(env, connection, packet),
+            _ => drop(link.next_event(env)),
+        }
+        if !env.is_calm() {
+            self.act(env, is_tick);
+        }
+        Ok(())
+    }
+
+    fn crash(&mut self, _: &mut Environment, _: Loss) {
+        self.link = None;
+    }
+
+    /// Nobody waits for it.
+    fn health(&self, _: &Environment) -> Result<Timestamp, String> {
+        Ok(Timestamp::MAX)
+    }
+}

@@ -1,0 +1,55 @@
+# A thief who votes
+
+**A node applies a commit that it did not approve, but only after the sequencer has shown it an approval under its own keys. That costs
+an ordinary trade no byte and no signature, and the mediator alone still cannot make a node apply anything.**
+
+## The problem
+
+Whoever has a member's keys can vote before the real node does. The trade then commits, and the node, which had rejected it, stopped
+with `UNAPPROVED_COMMIT` at every start. No backup got it past that, so a saved commit was never shown, against the first guarantee.
+
+Simply going on would have been worse. From where a node stands, a thief's commit looks like a lying mediator's. If nodes applied
+both, one dishonest mediator replica and any member could take every holding on the ledger.
+
+## Telling a thief from a lying mediator
+
+Only the last was built. The others were argued.
+
+| | why, or why not |
+| --- | --- |
+| Apply every authentic commit | See above |
+| An approval carries a MAC under a key that only the voter has, and the verdict returns it | The mediator cannot check it, so a thief sends noise in its place, and the node stops as before |
+| Sign votes, and return the signatures | Sound, but a signature and a verification for each envelope of votes. We estimate 50 µs each, where the mediator now takes 26 µs for a whole trade |
+| Deliver each vote to its sender too | Sound, but one more delivery for every vote, in the archive and on the wire, for something that should never happen |
+| **Read the votes back on demand** | The log has them already, with a sender that the sequencer attests. The node asks for what its member sent to the mediator between the request and the verdict |
+
+The core takes that answer as it takes a row from its disk: it calls a function, and waits. The votes must still be there at a replay, so a
+node promises the sequencer a backup only up to its oldest undecided request. A replica serves such a reader one batch in each tick,
+since any member can ask. **If votes ever stop being logged, this needs other evidence**, such as the signatures.
+
+## Applying what was not reserved
+
+[SECURITY.md](../SECURITY.md#what-a-hostile-member-can-still-do) lists what holds for each reason that the node had. Three choices lie behind it.
+
+- **A short payment takes what there is.** The receiver's node has credited the whole amount, and the issuer's must agree with it. A debt
+  that later credits repay would have added a negative balance to every read, for a case that needs the issuer's keys, which can issue anyway.
+- **The queues are made afresh.** Such a commit can take what an approved trade was granted. A restart would then rebuild other queues than
+  those in memory, and vote otherwise. So both now use one function, and an approved trade that has lost its cover is marked as *overtaken*.
+- **An id shows its first commit**, even after an abort under it, since a client that believed the abort would pay again.
+
+## What is left
+
+A hostile submitter can garble the node's view while the thief approves. The mediator's tag now says whether a verdict is a commit, so the node
+knows that it has missed one, raises the alarm, and shows no abort. But it has no legs to apply. To prevent that, another confirmer would have
+to check this node's ciphertext, at a public-key operation for each recipient of every trade. To repair it, the node would have to take
+an account's contracts from its issuer. Neither is built.
+
+## What checks it
+
+```sh
+cargo test --workspace --test hostile thie        # each reason, 150 drawn runs on the stage, and real processes
+cargo test --workspace --test seeds thieves       # two thieves, under every fault
+```
+
+The simulator's thieves trade an instrument of their own, since its checker would rightly refuse any other commit that nobody agreed to. There
+the node's question is answered from the witness's log, so only the test on real processes goes through a replica.
