@@ -217,6 +217,20 @@ fn could_not_run(command: &mut Command) -> Value {
 }
 
 #[test]
+fn a_blind_trade_settles_even_if_its_sides_share_no_leg() {
+    let dir = scratch();
+    let legs = [pay("a", "b", "EUR", 30), pay("broker", "mint", "EUR", 5)];
+    let events = [
+        holding("a", "EUR", 100, 1),
+        holding("broker", "EUR", 100, 1),
+        with(trade(0, "t1", "a", &legs), "blind", true),
+    ];
+    let trace = write_trace(dir.path(), &[world(&["EUR"]), events.into()].concat());
+    let results = Results::of(&mut replay(&trace, dir.path()), dir.path());
+    assert_eq!(results.fate("t1"), "committed");
+}
+
+#[test]
 fn a_broken_trace_names_its_line_and_starts_nothing() {
     let dir = scratch();
     let lines = [world(&["EUR"]), vec![trade(0, "t1", "a", &[pay("a", "nobody", "EUR", 1)])]];

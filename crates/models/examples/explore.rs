@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use models::{check, commit, restart};
+use models::{check, commit, restart, sides};
 
 #[derive(Parser)]
 enum Command {
@@ -28,6 +28,11 @@ enum Command {
         #[arg(long)]
         weakening: Option<restart::Weakening>,
     },
+    /// The binding of a trade's sides.
+    Sides {
+        #[arg(long)]
+        weakening: Option<sides::Weakening>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -35,6 +40,7 @@ fn main() -> ExitCode {
     let report = match Command::parse() {
         Command::Commit { bounds, weakening } => check(commit::Commit::new(bounds, &weakening)),
         Command::Restart { bounds, weakening } => check(restart::Restart::new(bounds, weakening)),
+        Command::Sides { weakening } => check(sides::Binding(weakening)),
     };
     println!("{report}\ntook {:.1?}", started.elapsed());
     if report.holds() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

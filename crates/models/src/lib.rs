@@ -1,4 +1,4 @@
-//! Exhaustive small models of the two protocols that hold the guarantees up.
+//! Exhaustive small models of the protocols that hold the guarantees up.
 //!
 //! A simulator samples long histories of the real code. A model visits *every* short history of an
 //! abstraction, and so finds the interleaving that nobody would think to draw. Each model can be
@@ -8,5 +8,6 @@
 mod check;
 pub mod commit;
 pub mod restart;
+pub mod sides;
 
 pub use check::{CounterExample, Report, check, refute};
