@@ -316,13 +316,21 @@ impl Stage {
         keyring.with_roster(self.registry.roster.clone()).expect("it is on the roster")
     }
 
+    /// A party with a node's name is on that node, even after a test has tampered with the registry.
+    fn host(&self, party: &Party) -> MemberId {
+        match NODES.contains(&party.as_str()) {
+            true => member(party.as_str()),
+            false => self.registry.directory.host(party).expect("governance has added the party"),
+        }
+    }
+
     /// Asks a party's node, as its shell would.
     pub fn ask<T>(
         &self,
         party: &Party,
         question: impl FnOnce(&Desk) -> Result<T, DeskError>,
     ) -> Result<T, Problem> {
-        self.nodes[&self.registry.directory.host(party)?].ask(question)
+        self.nodes[&self.host(party)].ask(question)
     }
 
     fn sequence(&mut self, sender: MemberId, submission: Submission) -> Option<Timestamp> {

@@ -142,7 +142,7 @@ impl Stage {
         party: &Party,
         begin: impl FnOnce(&Desk, &mut ChaCha8Rng) -> Result<Errand, DeskError>,
     ) -> Result<TradeState, Problem> {
-        let host = self.registry.directory.host(party)?;
+        let host = self.host(party);
         let errand = self.nodes[&host].ask(|desk| begin(desk, &mut self.rng))?;
         let mut call = PendingCommand::new(HandIn::new(errand, true), Duration::ZERO);
         if let Poll::Ready(answer) = self.poll(host, &mut call)? {
@@ -173,7 +173,7 @@ impl Stage {
     fn change_mandates(&mut self, grantor: &str, revoke: Vec<Revocation>, grant: Vec<Mandate>) {
         let change = ChangeMandates::new(self.mandate_change(grantor, revoke, grant));
         let mut call = PendingCommand::new(change, Duration::ZERO);
-        let host = self.registry.directory.host(&party(grantor)).expect("it is listed");
+        let host = self.host(&party(grantor));
         self.poll(host, &mut call).expect("the node takes the change");
         self.mandate_calls.push((host, call));
         self.run();
