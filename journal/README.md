@@ -7,7 +7,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | --- | --- |
 | **The job** | [the job and the target](the-job-and-the-target.md), [the first version](first-version.md), [the driver](the-driver.md), [figures and plots of a fault](figures-and-plots-of-a-fault.md) |
 | **The commit** | [what we took as given](what-we-took-as-given.md), [three ways in](three-ways-in.md), [the life of an instruction](life-of-an-instruction.md), [what an allegement costs](what-an-allegement-costs.md), [one id, one outcome](one-id-one-outcome.md), [the order of commits](commit-order.md), [which contracts a payment takes](choosing-contracts.md), [what a receipt proves](what-a-receipt-proves.md) |
-| **Whole trades** | [binding the sides](binding-the-sides.md) |
+| **Whole trades** | [binding the sides](binding-the-sides.md), [what a client is told about an id](answers-about-an-id.md) |
 | **Consent** | [rights, totals, and revoking all](rights-and-totals.md) |
 | **The sequencer** | [the Raft library](raft-library.md), [its log](the-sequencers-log.md), [its time](sequencer-time.md), [once-tags and resends](once-tags-and-resends.md), [the restart rule](restart-rule.md), [a bad replica or member](a-bad-replica-or-member.md), [the archive](archive-and-pruning.md) |
 | **Participants and clients** | [the store](participant-store.md), [backups](backups.md), [pruning history](pruning-history.md), [reconciling from the disk](reconciling-from-the-disk.md), [a send that went out](a-send-that-went-out.md), [a client that outlasts its node](a-client-that-outlasts-its-node.md) |
