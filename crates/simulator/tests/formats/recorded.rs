@@ -1,0 +1,133 @@
+//! A log that was recorded when this version was blessed, and the bytes that this build makes of it.
+//! That covers what no declaration shows: hashes, signatures, keys of rows, and framing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use backup::{Advanced, Limits, Vault, Writer};
+use commit::codec::{decode, encode};
+use futures::TryStreamExt;
+use futures::executor::block_on;
+use harbourline_simulator::stage::{NODES, Stage, key, keys, legs, member, party, trade};
+use ledger::{Amount, Instruction, Outcome, Sides};
+use mediator::Mediator;
+use object_store::ObjectStore;
+use object_store::memory::InMemory;
+use participant::Participant;
+use store::{MemoryStore, Store};
+use stream::wire::Reply;
+use stream::{Batch, MemberId, Position, Submission, Timestamp};
+
+use super::*;
+
+type Log = Vec<(Timestamp, MemberId, Submission)>;
+
+/// Every way in, a commit and an abort, a cancellation, and a change to the registry.
+fn record() -> Log {
+    let (mut stage, hour) = (Stage::default(), Some(Duration::from_secs(3600)));
+    stage.fund("a", "100 EUR");
+    stage.fund("b", "5 BOND as L1");
+    stage.trust("b", "a", Amount::MAX);
+    stage.submit(&trade("a/t1", "a pays b 60 EUR, b pays a 5 BOND as L1")).unwrap();
+    stage.submit(&trade("a/t2", "a pays b 999 EUR")).unwrap();
+    stage.revoke("b", "a");
+    for (name, span) in [("c/t3", None), ("c/t4", hour)] {
+        for side in ["a", "b"] {
+            let (key, legs) = (key(name), legs("b pays a 1 EUR"));
+            let sides = Some(Sides::from_iter(["a", "b"].map(party)));
+            stage.hand_in(Instruction { party: party(side), key, legs, sides }, span).unwrap();
+        }
+        stage.coordinate_within(span, name, &["a", "b"]).unwrap();
+    }
+    stage.instruct_within(hour, "a", trade("c/t5", "a pays b 1 EUR")).unwrap();
+    stage.pass_to(stage.now().plus(Duration::from_secs(1)));
+    stage.cancel("a", "c/t5").unwrap();
+    stage.govern(&seal::Change::DecisionTimeout(Duration::from_secs(3))).unwrap();
+    for name in ["a/t1", "c/t3", "c/t4~1"] {
+        assert_eq!(stage.outcome("a", name), Some(Outcome::Committed), "{name}");
+    }
+    stage.log.into_iter().map(|it| (it.timestamp, it.sender, it.submission)).collect()
+}
+
+/// One batch for each entry of the log.
+fn stream(log: &Log, reader: MemberId) -> impl Iterator<Item = Batch> {
+    log.iter().map(move |(offset, sender, submission)| Batch {
+        deliveries: Vec::from_iter(submission.delivery_to(reader, *sender, *offset)),
+        through: Position { offset: *offset, ..Position::default() },
+    })
+}
+
+/// A hash of all the bytes of each kind.
+#[derive(Default)]
+struct Digests(BTreeMap<String, blake3::Hasher>);
+
+impl Digests {
+    fn add(&mut self, kind: &str, bytes: &[u8]) {
+        self.0.entry(kind.to_owned()).or_default().update(bytes);
+    }
+
+    fn add_mediator(&mut self, log: &Log) {
+        let governance = keys(MemberId::GOVERNANCE).public();
+        let mut mediator = Mediator::new(keys(MemberId::MEDIATOR), governance);
+        mediator.on_head(Timestamp::ZERO);
+        for batch in stream(log, MemberId::MEDIATOR) {
+            self.add("verdicts", &encode(&mediator.on_batch(&batch).expect(ADVICE)));
+            let mut frame = Vec::new();
+            shell::frame::put(&mut frame, &Reply::Batch { after: batch.through, batch });
+            self.add("frames", &frame);
+        }
+    }
+
+    fn add_participant(&mut self, log: &Log, me: MemberId) {
+        let (store, governance) = (Arc::new(MemoryStore::default()), keys(MemberId::GOVERNANCE));
+        let mut core = Participant::open(me, keys(me), governance.public(), store.clone()).unwrap();
+        core.on_head(Timestamp::ZERO);
+        for batch in stream(log, me) {
+            self.add(
+                "votes",
+                &encode(&core.on_batch(&batch, &|_, _| Ok(Vec::new())).expect(ADVICE).votes),
+            );
+            // After each batch, since some rows last only while a trade is undecided.
+            core.state().flush().unwrap();
+            for row in store.snapshot().scan(vec![]..vec![u8::MAX; 2]) {
+                let (key, value) = row.unwrap();
+                self.add(&format!("table {}", key[0].escape_ascii()), &encode(&(key, value)));
+            }
+        }
+        let (objects, mut writer) = (Arc::new(InMemory::new()), Writer::new(Limits::default()));
+        let vault = Vault::new(objects.clone(), me, 0, &keys(me));
+        while block_on(writer.advance(&vault, &*store)).unwrap() == Advanced::Partly {}
+        // The name of a piece holds the hash of its bytes.
+        for piece in block_on(objects.list(None).try_collect::<Vec<_>>()).unwrap() {
+            self.add("backups", piece.location.as_ref().as_bytes());
+        }
+    }
+
+    fn add_sequencer(&mut self, log: &Log) {
+        let folder = tempfile::tempdir().unwrap();
+        let registry = log.iter().filter(|(_, sender, _)| *sender == MemberId::GOVERNANCE);
+        let founding = Vec::from_iter(registry.map(|(.., submission)| submission.clone()));
+        sequencer::found(folder.path(), 0, 3, &founding, Timestamp(1)).unwrap();
+        for file in fs::read_dir(folder.path()).unwrap().map(Result::unwrap) {
+            let kind = format!("sequencer's file {}", file.file_name().display());
+            self.add(&kind, &fs::read(file.path()).unwrap());
+        }
+    }
+}
+
+#[test]
+fn the_recorded_log_of_this_version_gives_the_same_votes_rows_and_files() {
+    if is_blessing() {
+        write_snapshot("log.bin", encode(&record()));
+    }
+    let log: Log = decode(&fs::read(snapshot("log.bin")).expect(ADVICE)).expect(ADVICE);
+    let mut digests = Digests::default();
+    digests.add_mediator(&log);
+    NODES.into_iter().for_each(|node| digests.add_participant(&log, member(node)));
+    digests.add_sequencer(&log);
+    let line = |(kind, hasher): (_, &blake3::Hasher)| {
+        format!("{kind}: {:.16}", hasher.finalize().to_hex())
+    };
+    assert_unchanged("digests.txt", &digests.0.iter().map(line).collect());
+}
