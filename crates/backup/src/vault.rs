@@ -87,6 +87,11 @@ impl Vault {
         Ok(())
     }
 
+    /// Fails if any of the member's pieces has another version, whatever the store's label says.
+    pub async fn check_version(&self) -> Result<(), BackupError> {
+        self.list().await.map(drop)
+    }
+
     /// Objects with other names are none of ours, and are left alone.
     pub(crate) async fn list(&self) -> Result<Listing, BackupError> {
         let (folder, mut listing) = (format!("{}/", self.member), Listing::default());

@@ -46,6 +46,8 @@ pub struct Config {
     pub listen: String,
     pub data_dir: PathBuf,
     /// What the store's labels call this ledger.
+    /// A file from before versions lacks it, and must load so that its data can be refused by name.
+    #[serde(default)]
     pub ledger: String,
     #[serde(rename = "tenant", default)]
     pub tenants: Vec<Tenant>,

@@ -18,6 +18,8 @@ pub struct Config {
     pub tls: TlsFiles,
     pub data_dir: PathBuf,
     /// What the object store's label must call this ledger.
+    /// A file from before versions lacks it, and must load so that its data can be refused by name.
+    #[serde(default)]
     pub ledger: String,
     /// Where old segments go: one place that all the replicas share, and nothing else uses.
     pub archive: ObjectStoreConfig,

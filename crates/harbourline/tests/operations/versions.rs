@@ -87,6 +87,11 @@ async fn another_versions_store_log_or_backup_is_refused_by_name_and_left_whole(
     let disk = test.cluster().data_dir("sequencer-0");
     test.nodes.stop("sequencer-0").await.unwrap();
     fs::write(disk.join("term"), [1, 0, 0, 0, 0x3b, 0xee, 0x45, 0x8c, 1]).unwrap();
+    // Nor did its configuration name the ledger.
+    let file = test.cluster().node_file("sequencer-0");
+    let text = fs::read_to_string(&file).unwrap();
+    let lines = Vec::from_iter(text.lines().filter(|line| !line.starts_with("ledger =")));
+    fs::write(file, lines.join("\n")).unwrap();
     let refusal = sentence("the sequencer's data directory", Version::UNMARKED);
     assert_refuses(&test, "sequencer-0", &disk, &refusal).await;
 }

@@ -29,6 +29,8 @@ pub struct BackupConfig {
     /// How much of the log a lost disk has to read again.
     pub interval_ms: NonZero<u32>,
     /// What the object store's label must call this ledger.
+    /// A file from before versions lacks it, and must load so that its data can be refused by name.
+    #[serde(default)]
     pub ledger: String,
     /// The same place for all of the member's replicas, since a backup by one lets the log be
     /// pruned for all.

@@ -85,6 +85,7 @@ async fn restore(
     // The hold comes before the choice of a backup, so that no twin can overtake that choice.
     shared.set_need(Need::Backups);
     let restored = async {
+        vault.check_version().await?;
         shared.renew_hold(&vault).await?;
         backup::restore(&vault, at_least, empty_store).await
     };
