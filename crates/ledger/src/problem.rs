@@ -49,7 +49,7 @@ codes! {
     PermissionDenied "PERMISSION_DENIED" false "Use a token that names this party.",
     WrongNode "WRONG_NODE" false "Call the node that hosts this party.",
     ForeignLeg "FOREIGN_LEG" false "Seal the trade with the client library, or have each side instruct its own node.",
-    IdConflict "ID_CONFLICT" false "To retry, send the same terms with the same sealing key. The first trade may have settled, or may yet, so ask for its outcome before you take a new id.",
+    IdConflict "ID_CONFLICT" false "To retry, send the same terms with the same sealing key. The first trade may have settled, or may yet. Ask for its outcome before you take a new id.",
     HistoryPruned "HISTORY_PRUNED" false "Ask from the earliest offset given or a later one. To start afresh, list the contracts, and follow the updates after that listing's offset.",
     NotCommitted "NOT_COMMITTED" false "Only a committed trade has a receipt. Check the submitter and the id, which for an instruction with a settle-by time is that of an attempt, such as `t1~1`. Or ask what became of it, and give its offset as the minimum.",
     InvalidReceipt "INVALID_RECEIPT" false "Do not rely on it. If it is newer than your public keys, fetch those again.",

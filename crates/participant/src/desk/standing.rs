@@ -145,13 +145,12 @@ fn conflict(key: &TradeKey) -> Problem {
     Problem::new(Code::IdConflict, what)
 }
 
-/// The legs may well be the same, and the usual advice to take a new id would then pay twice.
 fn used_the_other_way(TradeKey { submitter, id }: &TradeKey) -> Problem {
-    let message = format!(
+    let what = format!(
         "The id {id} of {submitter} has been given both with a settle-by time and without, and the \
-         other has led to a trade. Ask for its outcome before you take a new id."
+         other has led to a trade"
     );
-    Problem { message, ..Code::IdConflict.into() }
+    Problem::new(Code::IdConflict, what)
 }
 
 fn given_a_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
@@ -162,11 +161,10 @@ fn given_a_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
     Problem { message, ..Code::IdConflict.into() }
 }
 
-/// Here too the legs may be the same.
 fn old_conflict(TradeKey { submitter, id }: &TradeKey) -> Problem {
-    let message = format!(
+    let what = format!(
         "The trade {id} of {submitter} was decided before this node's history begins, and nothing \
-         that is left of it matches this instruction. Ask for its outcome before you take a new id."
+         that is left of it matches this instruction"
     );
-    Problem { message, ..Code::IdConflict.into() }
+    Problem::new(Code::IdConflict, what)
 }
