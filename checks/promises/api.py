@@ -35,12 +35,15 @@ class Record:
 
     def __init__(self, path):
         self.file, self.lock = open(path, "w"), threading.Lock()
+        self.listeners = []
 
     def add(self, event, **fields):
         entry = {"event": event, "at": time.time(), **fields}
         line = json.dumps(entry) + "\n"
         with self.lock:
             self.file.write(line)
+            for listener in self.listeners:
+                listener(entry)
         return entry
 
     def flush(self):
@@ -65,6 +68,11 @@ class Api:
         self.highest = 0
         self.earliest = {}  # (node, party, method): the offset that came with the last HISTORY_PRUNED
         self.exchange = None  # in an extended run
+        self.patience = 1  # The short form multiplies the check's own limits by this.
+        self.calm = False  # While no fault can be on, calls and retries are that patient too.
+
+    def patiently(self, limit):
+        return limit * (self.patience if self.calm else 1)
 
     def token(self, node, read=(), act=(), algorithm="HS256", **changes):
         """A token made as docs/api.md describes."""
@@ -93,7 +101,7 @@ class Api:
     def call(self, node, caller, method, timeout=4, token=None, **fields):
         """Returns (reply, None) or (None, error code)."""
         try:
-            reply = self.open(node, caller, method, timeout, token, **fields)
+            reply = self.open(node, caller, method, self.patiently(timeout), token, **fields)
             if method == "FollowUpdates":
                 stream, reply = reply, next(reply)
                 stream.cancel()

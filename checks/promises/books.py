@@ -73,6 +73,7 @@ class Books:
         self.trades = {trade["key"]: trade for trade in events["trade"]}
         self.end = events["closing"][0]["offset"]
         self.extended, self.wide, self.attached = (bool(events[mode]) for mode in ("extended", "wide", "attached"))
+        self.short = bool(events["short"])
         self.deals = {key: trade for key, trade in self.trades.items() if trade["way"] == "deal"}
         for key in self.shown if self.deals else ():
             if key not in self.trades and deal_of(key) in self.deals:

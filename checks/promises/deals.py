@@ -275,8 +275,8 @@ class Deals:
 
     def close(self, rng):
         """Gives what was left alone time to settle. Then nothing else moves, so the books can be closed."""
-        deadline, deals = time.time() + CLOSING_S, [deal for deal in self.made if deal["plot"] == "left alone"]
-        quiet = 0
+        deals = [deal for deal in self.made if deal["plot"] == "left alone"]
+        quiet, deadline = 0, time.time() + CLOSING_S * self.api.patience
         while quiet < 2 and time.time() < deadline:
             self.short.clear()
             still = set()

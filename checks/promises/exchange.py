@@ -8,6 +8,7 @@ from concurrent.futures import Future, wait
 
 import grpc
 
+from trading import canary
 from world import Leg
 
 FIELD = {"Submit": "submit", "SubmitSealed": "submit_sealed", "Instruct": "instruct", "Coordinate": "coordinate"}
@@ -158,6 +159,24 @@ def token_runs_out(api, trading, rng):
         got = "a stream that stays open"
     api.record.add("probe", group="exchange", name="after the expiry", expected=TOKEN_RAN_OUT, got=got, unsent=key)
     stream.close()
+
+
+def wait_on(rng, api, trading):
+    """Calls that are never given up, on a stream that lasts. Each is noted when it is sent, and when it ends."""
+    stream = None
+    while not trading.stopping.wait(0.2):
+        if not stream or stream.ended.done():
+            stream, name = Stream(api, NODE, api.token(NODE, [OWN], [OWN])), canary(rng)
+        key, fields = _payment(api, trading, rng, lifetime=rng.choice([0.02, 3]))
+        api.record.add("unhurried", stream=name, key=key, expires_at=fields["expires_at"])
+
+        def ended(call, key=key, name=name, began=time.time()):
+            reply, error = call.result()
+            api.record.add("unhurried_end", stream=name, key=key, error=error, offset=reply and reply.offset)
+            context = {"node": NODE, "party": OWN, "method": "Submit", "at_least": 0}
+            api.answered(reply, error, True, False, key=key, terms=0, began=began, **context)
+
+        stream.send("Submit", **fields)[1].add_done_callback(ended)
 
 
 def probe_on(rng, api, trading):

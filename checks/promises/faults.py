@@ -17,12 +17,12 @@ class Faults:
     def __init__(self, cluster, trading, canaries, rng, probe_rng):
         self.cluster, self.trading, self.canaries = cluster, trading, canaries
         self.rng, self.probe_rng, self.record = rng, probe_rng, cluster.record
-        self.name, self.undo = "start", []
+        self.name, self.began, self.undo = "start", time.time(), []
 
     # ---- What can be done to a cluster
 
     def _did(self, what, nodes, undo):
-        self.record.add("fault", episode=self.name, what=what, nodes=list(nodes))
+        self.record.add("fault", episode=self.name, began=self.began, what=what, nodes=list(nodes))
         self.undo.append(undo)
 
     def kill(self, *nodes, disk=None):
@@ -83,7 +83,7 @@ class Faults:
 
     def _await(self, condition, limit):
         began = time.time()
-        while time.time() < began + limit:
+        while time.time() < began + limit * self.trading.api.patience:
             if condition():
                 return time.time() - began
             time.sleep(0.1)
@@ -139,7 +139,7 @@ class Faults:
             return key
 
         self._await(refused, SILENT_S)
-        opening = next(trade for trade in trading.sent if trade["terms"][0][0].receiver == owner)
+        opening = next(t for t in trading.sent if t["key"] in trading.opened and t["terms"][0][0].receiver == owner)
         known = trading.insist(lambda: trading.send(rng, opening, contracts=trading.opened[opening["key"]]))
         revocation = trading.api.pb.Revocation(grantee=BROKER, instruments=list(ISSUER))
         _, error = trading.set_mandates(rng, ISSUER["BOND"], revoke=[revocation])
@@ -186,7 +186,7 @@ class Faults:
         return took
 
     def run(self, episode):
-        self.name = episode.__name__.replace("_", " ")
+        self.name, self.began = episode.__name__.replace("_", " "), time.time()
         episode(self)
         return self.recover()
 
@@ -349,6 +349,13 @@ def participant_cut_off(f):
     f.cut(["gamma"])
     f.halts(5, "gamma")
     f.turns_away("gamma")
+
+
+@episode
+def participant_is_cut_off_and_the_leader_dies(f):
+    f.cut(["beta"])
+    f.kill(f.roles()[0])
+    f.halts(3, "beta", health=False)
 
 
 @episode

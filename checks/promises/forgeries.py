@@ -37,8 +37,20 @@ class Forger:
         self.set(answer, terms=1 - answer["terms"])
 
     def needless_abort(self):
-        update = self.books.shown[self.first("trade")["key"]][CASH]
+        update = self.books.shown[next(iter(self.books.commits))][CASH]
         self.set(update, status="ABORTED", code="INSUFFICIENT_FUNDS")
+
+    def needless_timeout(self):
+        """Trades that committed at once, after the last fault, now timed out."""
+        calm = self.books.events["recovered"][-1]["at"] * 1e6
+        for key in [key for key, (update, _) in self.books.commits.items() if update["requested_at"] > calm][:20]:
+            for update in self.books.shown[key].values():
+                deadline = update["requested_at"] + self.books.timeout_at(update["requested_at"])
+                self.set(update, status="ABORTED", code="TIMED_OUT", offset=deadline)
+
+    def needless_mismatch(self):
+        key = next(key for key in self.books.commits if self.books.trades[key]["way"] == "instructed")
+        self.abort(key, "INSTRUCTION_MISMATCH")
 
     def no_mandate_ever(self):
         for change in self.books.events["mandate"]:
@@ -49,8 +61,8 @@ class Forger:
         self.set(self.first("search", lambda s: s["node"] == "registry"), found=[memo])
 
     def commit_in_a_halt(self):
-        trade = self.books.trades[self.payment(50)["key"]]
-        self.set(self.first("halt", lambda h: not h["member"]), began=trade["at"] - 1, at=trade["at"] + 60)
+        trade = self.books.trades[self.payment(-1)["key"]]
+        self.set(self.first("halt", lambda h: not h["member"]), began=trade["at"] - 1, at=trade["at"] + 10**6)
 
     def all_is_well(self):
         halt = self.first("halt", lambda h: h["must_say"] and not h["member"])
@@ -93,7 +105,7 @@ class Forger:
         self.set(next(error for error in errors if error["code"] == "OVERLOADED"), retry_after_ms=0)
 
     def sent_though_turned_away(self):
-        key = self.first("trade")["key"]
+        key = next(iter(self.books.commits))
         for answer in self.books.events["answer"]:
             if answer["key"] == key:
                 self.set(answer, error="NOT_READY")
@@ -118,6 +130,8 @@ FORGERIES = {
     "C7": lambda f: f.set(f.books.trades[f.payment()["key"]], expires_at=f.payment()["requested_at"] - 1),
     "C8": lambda f: f.set(f.first("answer", lambda a: a["at_least"] == f.books.end), status="PENDING"),
     "C9": Forger.needless_abort,
+    "C10": Forger.needless_timeout,
+    "C11": Forger.needless_mismatch,
     "H1": Forger.contended_though_covered,
     "H2": Forger.nobody_wins,
     "H3": lambda f: f.abort(f.payment()["key"], "CONTENDED"),
@@ -135,6 +149,7 @@ FORGERIES = {
     "O3": lambda f: f.set(f.probe("old", "ID_CONFLICT"), got="COMMITTED"),
     "X1": lambda f: f.set(f.first("answer", lambda a: a["streamed"] and a["update"]), key="another/call"),
     "X2": lambda f: f.set(f.probe("exchange", "PERMISSION_DENIED"), got="COMMITTED"),
+    "X3": lambda f: [f.set(end, error="stream:OK") for end in f.books.events["unhurried_end"][::2]],
     "A1": Forger.no_mandate_ever,
     "A2": lambda f: f.set(f.books.trades[f.payment()["key"]], may_commit=False),
     "A3": lambda f: f.set(f.probe("token", "PERMISSION_DENIED"), got="OK"),

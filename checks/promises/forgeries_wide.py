@@ -34,6 +34,11 @@ def forgotten(f):
         f.abort(key, "TIMED_OUT")
 
 
+def claim_forgotten(f):
+    claim = f.first("instruction", lambda seen: seen["settle_by"])
+    f.set(f.first("unknown_instruction"), key=claim["key"], party=claim["party"], at_least=claim["offset"])
+
+
 def _settled(seen):
     return seen["state"] == "SETTLED" and seen["legs"]
 
@@ -51,10 +56,9 @@ WIDE_FORGERIES = {
     "I6": lambda f: f.set(f.first("instruction", _settled), state="PENDING"),
     "I7": lambda f: f.set(a := f.first("allegement", lambda a: a["legs"]), legs=[*a["legs"], FOREIGN_LEG]),
     "I3 timed": lambda f: f.set(f.first("instruction", _lapsed_and_settled(f)), settle_by=1),
-    "I8": lambda f: f.set(
-        f.first("instruction", lambda s: s["expires_at"] and s["key"] in f.books.commits), settle_by=1
-    ),
+    "I8": lambda f: f.set(f.first("instruction", lambda s: s["key"] in f.books.commits), settle_by=1),
     "I9": lambda f: [f.set(call, status="REFUSED") for call in f.books.events["deal_call"] if call["again"]],
+    "I8 forgotten": claim_forgotten,
     "V1": lambda f: f.set(r := f.first("receipt"), legs=[*r["legs"], FOREIGN_LEG]),
     "V2": lambda f: f.set(f.first("verified", lambda v: v["change"] and v["exit"]), exit=0),
     "V3": lambda f: f.set(c := f.first("compared", lambda c: c["rows"]), rows=[[*c["rows"][0][:3], False]]),

@@ -5,7 +5,8 @@ import re
 import sys
 from collections import Counter
 
-import rules_contention  # noqa: F401 (registers its promises)
+import rules_causes  # noqa: F401 (registers its promises)
+import rules_contention  # noqa: F401
 import rules_extended  # noqa: F401
 import rules_instructions  # noqa: F401
 import rules_ledger  # noqa: F401
@@ -14,7 +15,7 @@ import rules_services  # noqa: F401
 from books import Books, deal_of, load
 from forgeries import FORGERIES, Forger
 from forgeries_wide import WIDE_FORGERIES
-from promises import EXTENDED_ONLY, LOCAL_ONLY, PROMISES, WIDE_ONLY
+from promises import EXTENDED_ONLY, LOCAL_ONLY, NOT_IN_SHORT, PROMISES, WIDE_ONLY
 
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
@@ -62,24 +63,35 @@ def summarise(books):
     print(f"{len(events['recovered'])} episodes:", tally(Counter(fault["what"] for fault in events["fault"])), "\n")
 
 
+def left_out(books):
+    """The promises that this form of the check cannot exercise, by the reason."""
+    return {
+        "they need an extended run": () if books.extended else EXTENDED_ONLY,
+        "they need a wide run": () if books.wide else WIDE_ONLY,
+        "they need the nodes' files, or to know which fault is on": LOCAL_ONLY if books.attached else (),
+        **(NOT_IN_SHORT if books.short else {}),
+    }
+
+
 def main(path):
     gc.disable()
     books = Books(load(path))
     summarise(books)
     broken = unsure = 0
-    for number, (words, rule) in sorted(
-        PROMISES.items(), key=lambda item: ("CHRIVGOXJAPEFM".index(item[0][0]), item[0])
-    ):
-        left_out = [(EXTENDED_ONLY, not books.extended), (WIDE_ONLY, not books.wide), (LOCAL_ONLY, books.attached)]
-        if any(number in numbers and so for numbers, so in left_out):
-            continue
+    numbers = sorted(PROMISES, key=lambda number: ("CHRIVGOXJAPEFSLM".index(number[0]), int(number[1:])))
+    for reason, some in left_out(books).items():
+        if names := [number for number in numbers if number in some]:
+            print(f"left out {' '.join(names)}, as {reason}")
+        numbers = [number for number in numbers if number not in some]
+    for number in numbers:
+        words, rule = PROMISES[number]
         cases, breaches = examine(rule, books)
         forgeries = [forge for name, forge in (FORGERIES | WIDE_FORGERIES).items() if name.split()[0] == number]
         sound = cases and forgeries and all(catches_forgery(forge, rule, books, breaches) for forge in forgeries)
         verdict = "BREACH" if breaches else "held" if sound else "UNTESTED"
         broken, unsure = broken + bool(breaches), unsure + (verdict == "UNTESTED")
         count = f"{len(breaches):,} of {cases:,}" if breaches else f"{cases:,}"
-        print(f"{verdict:8} {number}  {words} ({count} cases; forgery {'caught' if sound else 'MISSED'})")
+        print(f"{verdict:8} {number:3} {words} ({count} cases; forgery {'caught' if sound else 'MISSED'})")
         plots = Counter(books.deals.get(m[0], {}).get("plot") for b in breaches if (m := KEY.search(str(b))))
         if set(plots) - {None}:
             print("            By plot:", dict(plots))

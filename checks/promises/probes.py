@@ -63,8 +63,7 @@ def limits(api, trading, rng):
         api.record.add("probe", group="limit", name=name, expected=expected, got=got or "OK")
 
     def outcome(name, submitter, legs, expected, trade=None):
-        trade = trade or trading.declare(rng, submitter, "plain", [legs], 30)
-        answer = trading.insist(lambda: trading.send(rng, trade))
+        answer = trading.prepare(rng, submitter, legs, trade=trade)
         note(name, answer["error"] or (answer["update"] or {}).get("code") or answer["status"], expected)
 
     good = Leg("transfer", OWN, NEIGHBOUR, "CASH", 1, "", "")
@@ -96,7 +95,7 @@ def limits(api, trading, rng):
         "INVALID_REQUEST",
     )
     note("another node's party", api.call(NODE, FOREIGN, "GetBalances", party=FOREIGN)[1], "WRONG_NODE")
-    outcome("64 legs and a memo of 4 KiB, under the id that was turned away", OWN, None, "COMMITTED", trade)
+    outcome("64 legs and a memo of 4 KiB, under the id that was turned away", OWN, at_the_limits, "COMMITTED", trade)
 
     bonds, cash = ISSUER["BOND"], ISSUER["CASH"]
     outcome("a label that is taken", bonds, [Leg("issue", bonds, OWN, "BOND", 50, "L0", "")], "LOT_LABEL_TAKEN")

@@ -21,7 +21,7 @@ class Reading:
 
     def follow(self, rng, party, stream, node=None, until=None):
         """Follows from the beginning, hanging up now and then and resuming at any replica."""
-        after, deadline = 0, time.time() + 60
+        after, deadline = 0, time.time() + 60 * self.api.patience
         while (after < until and time.time() < deadline) if until else not self.hanging_up.is_set():
             source = node or rng.choice(nodes_of(party))
             fields = {"party": party, "after": after, "allegements": self.api.wide}

@@ -1,10 +1,13 @@
 """The promises about pruned history and `Exchange`, which only an extended run tests."""
 
+from collections import Counter
+
 from promises import promise
 from rules_operation import NODE_AWAY, documented_errors
 from world import HISTORY_S, MEMBER, NEVER_SENT, PARTICIPANTS, REPLICAS, nodes_of
 
 AWAY = (*NEVER_SENT, *NODE_AWAY, "UNAVAILABLE", "given up", "grpc:UNKNOWN")  # The last is a stream that was cut.
+OVERTAKEN_US = 5_000_000  # This check's own. Answers come in no promised order.
 
 
 def _surely_kept_after(node, moment):
@@ -54,6 +57,19 @@ def answered_once(books):
     for answer in books.events["answer"]:
         if answer["streamed"] and answer["update"]:
             yield answer["update"]["key"] == answer["key"], ("another call's answer:", answer)
+
+
+@promise("X3", "A call on a stream that stays open is answered", extended=True)
+def answered_at_last(books):
+    """Its trade has an outcome by its expiry and one timeout. The stream's later answers show when the node was past that."""
+    answered, reached = set(), Counter()
+    for end in books.events["unhurried_end"]:
+        if not (end["error"] or "").startswith("stream:"):
+            answered.add(end["key"])
+            reached[end["stream"]] = max(reached[end["stream"]], end["offset"] or 0)
+    for call in books.events["unhurried"]:
+        if reached[call["stream"]] > call["expires_at"] + books.timeout_at(call["expires_at"]) + OVERTAKEN_US:
+            yield call["key"] in answered, (call, "got no answer, on a stream that went on to", reached[call["stream"]])
 
 
 @promise("X2", "Each call is checked against the stream's token, and its problem is its own", extended=True)

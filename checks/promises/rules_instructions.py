@@ -217,7 +217,7 @@ def claimed(books):
 
 @promise("I9", "An instruction without a settle-by time that has lapsed unused can be given again", wide=True)
 def given_again(books):
-    """A fault can fail any one call, so this asks only that some are taken, both at once and much later."""
+    """A fault can fail any one call, so this asks only that more are taken than refused, both at once and much later."""
     lapsed, claims, given, answers = {}, _claims(books), _given(books), defaultdict(Counter)
     for seen in books.events["instruction"]:
         if seen["state"] == "EXPIRED" and seen["expires_at"] and (seen["key"], seen["party"]) not in claims:
@@ -231,3 +231,5 @@ def given_again(books):
     for when in ("at once", "much later"):
         if sum(answers[when].values()) >= 3:
             yield answers[when]["PENDING"] or answers[when]["COMMITTED"], ("given again", when, dict(answers[when]))
+            taken = answers[when]["PENDING"] + answers[when]["COMMITTED"]
+            yield taken > answers[when]["REFUSED"], ("mostly refused", when, dict(answers[when]))

@@ -1,6 +1,8 @@
 """Runs a cluster under load and faults, and writes the record. `judge.py` reads it afterwards."""
 
+import os
 import random
+import re
 import sys
 import threading
 import time
@@ -9,6 +11,7 @@ from pathlib import Path
 
 import exchange
 import probes
+import short
 from api import Api, Record
 from canaries import Canaries
 from cluster import Cluster
@@ -23,10 +26,13 @@ TRADING_CLIENTS, READING_CLIENTS, LEAST_STORMS = 20, 4, 3
 
 
 class Check:
-    def __init__(self, cluster, folder, seed, extended, wide):
+    def __init__(self, cluster, folder, seed, extended, wide, is_short=False):
         self.cluster, self.record, self.seed = cluster, cluster.record, seed
         self.api = Api(cluster, folder)
-        self.extended = extended
+        self.extended, self.short = extended, is_short
+        if is_short:
+            self.record.add("short")
+            self.api.patience, self.cases = short.PATIENCE, short.Cases(self.record)
         if extended:
             self.record.add("extended")
             cluster.shorten_history()
@@ -50,7 +56,8 @@ class Check:
         if self.wide:
             self.wide.configure()
         self.faults.start(*NODES)
-        deadline = time.time() + 60
+        self.api.calm = True
+        deadline = time.time() + 60 * self.api.patience
         while unready := self.cluster.unready():
             assert time.time() < deadline, f"the cluster did not start: {unready}"
             time.sleep(0.1)
@@ -61,6 +68,11 @@ class Check:
         probes.repeated_mandate(self.api, self.trading, rng)
         if self.extended:
             self.history.open(rng)
+        self.api.calm = False
+
+    def clients(self, count):
+        """How many of one kind to start."""
+        return max(2, count // 4) if self.short else count
 
     def intrude(self, rng):
         while not self.trading.stopping.wait(0.1):
@@ -69,9 +81,9 @@ class Check:
     def start_clients(self):
         followers = [self.client(party, self.reading.follow, party, "live") for party in PARTIES]
         readers = [] if self.extended else followers
-        readers += [self.client(f"reader {n}", self.reading.read_on) for n in range(READING_CLIENTS)]
+        readers += [self.client(f"reader {n}", self.reading.read_on) for n in range(self.clients(READING_CLIENTS))]
         readers += [self.client(f"watcher {p}", self.reading.watch_mandate, p) for p in BROKER_CLIENTS]
-        writers = [self.client(f"trader {n}", self.trading.trade_on) for n in range(TRADING_CLIENTS)]
+        writers = [self.client(f"trader {n}", self.trading.trade_on) for n in range(self.clients(TRADING_CLIENTS))]
         writers += [self.client(f"mandates {p}", self.trading.change_mandates, p) for p in BROKER_CLIENTS]
         if not self.cluster.tokens:
             writers += [self.client("intruder", self.intrude)]
@@ -81,13 +93,15 @@ class Check:
             jobs = [self.history.read_on, self.history.follow_on, self.history.retry_on]
             writers += [self.client(f"history {job.__name__}", job) for job in jobs]
             writers += [self.client("exchange probes", exchange.probe_on, self.api, self.trading)]
+            writers += [self.client("exchange waits", exchange.wait_on, self.api, self.trading)]
         return writers, readers
 
     def stop_clients(self, writers, readers):
         for stopping, threads in [(self.trading.stopping, writers), (self.reading.stopping, readers)]:
             stopping.set()
             for thread in threads:
-                thread.join(130)
+                thread.join(130 * self.api.patience)
+        self.api.calm = True
         if self.wide:
             self.wide.close()
         if self.extended:
@@ -107,12 +121,16 @@ class Check:
             if took is None:
                 break
         time.sleep(4)  # Lets the restarted nodes' memory fill with trades again, for the search.
+        if self.short and took is not None:
+            self.cases.await_all()
         self.stop_clients(*clients)
 
     def schedule(self, end):
-        yield from self.rng("order").sample(EPISODES, len(EPISODES)) + LATE_EPISODES
+        early, late = (short.EPISODES, []) if self.short else (EPISODES, LATE_EPISODES)
+        episodes, only = self.rng("order").sample(early, len(early)) + late, os.environ.get("PROMISES_EPISODES", "")
+        yield from (episode for episode in episodes if re.search(only, episode.__name__.replace("_", " ")))
         storms = 0
-        while storms < LEAST_STORMS or time.time() < end:
+        while storms < (0 if only else 1 if self.short else LEAST_STORMS) or time.time() < end:
             storms += 1
             yield storm
 
@@ -163,11 +181,11 @@ def main(folder, binary, seed, seconds, *modes):
     try:
         if "relayed" in modes:
             cluster.send_through_own_site()
-        check = Check(cluster, folder, seed, "extended" in modes, "wide" in modes)
+        check = Check(cluster, folder, seed, "extended" in modes, bool({"wide", "short"} & set(modes)), "short" in modes)
         check.open()
         check.load_and_faults(float(seconds))
         late = [lambda n=n, name=name: probes.late_mandate(check.api, name, n) for n, name in enumerate(ISSUER, 1)]
-        together(check.canaries.search_everywhere, check.close_books, *late)
+        together(check.canaries.search_everywhere, check.close_books, *([] if check.short else late))
         cluster.note_exits()
     finally:
         cluster.close()

@@ -62,7 +62,7 @@ class Trading:
         return self.api.ask(key, terms, node, submitter, "Coordinate", coordinator=submitter, sides=sides, **common)
 
     def insist(self, attempt, enough=FINAL, tries=5):
-        for _ in range(tries):
+        for _ in range(self.api.patiently(tries)):
             answer = attempt()
             if answer["status"] in enough or answer["error"] in TURNED_AWAY:
                 break
@@ -71,6 +71,16 @@ class Trading:
 
     def settle(self, rng, trade, terms=0, contracts=0):
         return self.insist(lambda: self.send(rng, trade, terms, rng.random() < 0.85, contracts))
+
+    def prepare(self, rng, submitter, legs, contracts=0, trade=None):
+        """A trade with no fault on. Only the short form goes on under a new id if the machine was too slow for it."""
+        for _ in range(self.api.patience):
+            trade = trade or self.declare(rng, submitter, "plain", [legs], 30)
+            answer = self.insist(lambda: self.send(rng, trade, contracts=contracts))
+            if answer["status"] != "REFUSED" and (answer["update"] or {}).get("code") != "TIMED_OUT":
+                break
+            trade = None
+        return answer
 
     def instruct(self, rng, trade, party, legs):
         coordinator, trade_id = trade["key"].split("/")
@@ -93,21 +103,22 @@ class Trading:
         next_year = int((time.time() + 365 * 86400) * 1e6)
         for grantor in PARTIES:
             grantees = [party for party in PARTIES if party not in (grantor, BROKER)]
-            _, error = self.set_mandates(
-                rng, grantor, grant=[self.mandate(g, STANDING_LIMIT, next_year) for g in grantees]
-            )
+            grants = [self.mandate(grantee, STANDING_LIMIT, next_year) for grantee in grantees]
+            for _ in range(self.api.patience):
+                if not (error := self.set_mandates(rng, grantor, grant=grants)[1]):
+                    break
+                time.sleep(1)
             assert not error, f"{grantor} cannot grant its mandates: {error}"
         for instrument, issuer in ISSUER.items():
             for owner in TRADERS:
                 # One holding is a single contract, so that trades fight over it.
                 contracts = 1 if (owner, instrument) == (TRADERS[0], "CASH") else 40
                 legs = [self.leg(rng, issuer, owner, instrument, 40_000, "issue")]
-                trade = self.declare(rng, issuer, "plain", [legs], 30)
-                self.opened[trade["key"]] = contracts
-                answer = self.settle(rng, trade, contracts=contracts)
+                answer = self.prepare(rng, issuer, legs, contracts)
+                self.opened[answer["key"]] = contracts
                 assert answer["status"] == "COMMITTED", f"the opening issue failed: {answer}"
         lots = [self.leg(rng, ISSUER["BOND"], TRADERS[n % 4], "BOND", LOT_SIZE, "issue", f"L{n}") for n in range(6)]
-        self.settle(rng, self.declare(rng, ISSUER["BOND"], "plain", [lots], 30))
+        self.prepare(rng, ISSUER["BOND"], lots)
 
     def commit_everywhere(self, rng):
         """Tries one trade that needs every participant, and no contract that could be locked."""

@@ -28,7 +28,8 @@ class Wide:
         self.provider = tokens.Provider(self.api, self.check.trading)
 
     def start_clients(self):
-        jobs = [self.deals.deal_on] * DEALING_CLIENTS + [self.deals.watch_on, self.receipts.export_on]
+        jobs = [self.deals.deal_on] * self.check.clients(DEALING_CLIENTS)
+        jobs += [self.deals.watch_on, self.receipts.export_on]
         jobs += [self.governing.govern_on, self.governing.read_on, self.watching.scrape_on, self.watching.list_on]
         jobs += [self.provider.intrude_on] if self.provider else []
         jobs += [self.deals.lapse_on, *([self.provider.outstay_on] if self.provider else [])]

@@ -1,0 +1,68 @@
+"""The promises that an abort has the cause which its code names. The numbers are those of docs/promises.md."""
+
+import bisect
+from collections import defaultdict
+
+from books import deal_of
+from promises import promise
+from world import HOST, MEMBER, NEVER
+
+
+def _needs(books, key):
+    return {HOST[party] for legs in books.trades[key]["terms"] for party in books.involved(key, legs)}
+
+
+def _faults(books):
+    """Yields the first and last offset of each fault's episode, with the members that it struck, or None if it may touch all."""
+    ends = [entry["at"] for entry in books.events["recovered"]]
+    for fault in books.events["fault"]:
+        end = next((at for at in ends if at > fault["at"]), NEVER)
+        members = {MEMBER.get(node) for node in fault["nodes"]}
+        everybody = None in members or fault["what"].startswith("cut")
+        yield books.offset_seen_by(fault["began"]), end * 1e6, None if everybody else members
+
+
+@promise("C10", "TIMED_OUT comes only if a fault, or a node that the trade needs, held it up")
+def timed_out(books):
+    """A busy machine holds nodes up too, so each must be shown to have kept up, by a *witness*: a trade that needed it,
+    was sequenced once this one's wait for funds was over, and had committed by this one's deadline."""
+    faults, witnesses = list(_faults(books)), defaultdict(list)
+    for key, (update, legs) in books.commits.items():
+        for member in {HOST[party] for party in books.involved(key, legs)}:
+            witnesses[member].append((update["offset"], update["requested_at"]))
+
+    def kept_up(member, after, deadline):
+        start, stop = (bisect.bisect_left(witnesses[member], (offset,)) for offset in (after, deadline))
+        return any(requested_at > after for _, requested_at in witnesses[member][start:stop])
+
+    for key, shown in books.shown.items():
+        update = next((update for update in shown.values() if update["code"] == "TIMED_OUT"), None)
+        if not update or key not in books.trades:
+            yield True, ()
+            continue
+        asked, deadline, needs = update["requested_at"], update["offset"], _needs(books, key)
+        struck = any(a <= deadline and asked <= b and (hit is None or hit & needs) for a, b, hit in faults)
+        slow = not all(kept_up(member, (asked + deadline) // 2, deadline) for member in needs)
+        yield struck or slow, ("timed out with no fault on, while all of its nodes confirmed later trades:", update)
+
+
+@promise("C11", "INSTRUCTION_MISMATCH comes only if somebody instructed otherwise, cancelled, or was too late")
+def mismatched(books):
+    calls, cancelled = defaultdict(list), {cancel["key"] for cancel in books.events["cancel"]}
+    for call in books.events["deal_call"]:
+        calls[call["key"]].append(call)
+
+    def has_cause(key, requested_at=NEVER):
+        trade, own = books.trades[key], calls[key]
+        forms = {form for call in own for form in call["when"]}
+        lapsed = any(time < requested_at for call in own for time in call["when"].values())
+        mandated = any(call["method"] == "Submit" for call in own)
+        return not trade["may_commit"] or key in cancelled or len(forms) > 1 or lapsed or mandated
+
+    for key, shown in books.shown.items():
+        update = next((update for update in shown.values() if update["code"] == "INSTRUCTION_MISMATCH"), None)
+        if key in books.trades:
+            yield not update or has_cause(deal_of(key), update["requested_at"]), ("all had agreed, but", update)
+    for call in books.events["answer"] + books.events["deal_call"]:
+        if call["error"] == "INSTRUCTION_MISMATCH":
+            yield has_cause(call["key"]), ("all had agreed, but", call)

@@ -1,0 +1,108 @@
+"""The short form, which `scripts/test` runs: fewer clients and episodes, and no rule that depends on speed.
+
+It does not stop after a time, but once it has met a case for every rule. So a slow machine only makes it longer.
+"""
+
+import time
+from collections import Counter
+
+import faults
+from world import PARTICIPANTS
+
+PATIENCE = 15  # Every limit of the check's own is this many times as long, so that only a hang can reach it.
+CASES_S = 900
+
+EPISODES = [
+    faults.leader_killed_with_a_mediator_and_a_cash_replica,
+    faults.leader_frozen_with_a_mediator_and_a_cash_replica,
+    faults.leader_cut_from_its_peers_but_not_from_members,
+    faults.leader_gets_an_old_disk,
+    faults.participant_is_cut_off_and_the_leader_dies,
+    faults.both_cash_replicas_lose_their_disks,
+    faults.participants_get_old_and_damaged_disks,
+    faults.both_followers_frozen,
+    faults.only_copy_of_new_commits_is_down_while_its_peer_comes_back_empty,
+    faults.both_mediators_die_again_and_again_with_votes_in_the_air,
+    faults.everything_killed_and_disks_lost,
+]
+
+
+def _commits(entry):
+    return [update for update in entry["updates"] if update["status"] == "COMMITTED"]
+
+
+class Cases:
+    """Reads the record as it is written, for the cases that forgeries need and that a run might not meet by itself."""
+
+    WANTED = {
+        "other terms committed", "an instructed trade committed", "a mandate was listed", "a later attempt committed", "a cancellation was too late",
+        "an instruction settled under its own id", "one that had lapsed settled", "an allegement had legs",
+        "one that was left alone settled", "a changed receipt was verified", "the registry had grown",
+        "an instruction was unknown", "a trade was in flight", "an error came over HTTP", "a page of updates was full",
+        "a token ended a stream", "a token ended a wait", "a token was denied", "a provider's token was refused",
+        *(f"{node} compared its books" for node in PARTICIPANTS),
+    }  # fmt: skip
+
+    def __init__(self, record):
+        self.met, self.trades, self.lapsed, self.settled = Counter(), {}, set(), {}
+        record.listeners.append(lambda entry: self.met.update(self._in(entry)))
+
+    def _in(self, entry):
+        match entry:
+            case {"event": "trade"}:
+                self.trades[entry["key"]] = entry
+            case {"event": "answer", "status": "COMMITTED", "terms": 0 | 1}:
+                if len(self.trades[entry["key"]]["terms"]) > 1:
+                    yield "other terms committed"
+            case {"event": "listed", "grant": [*_]}:
+                yield "a mandate was listed"
+            case {"event": "batch"}:
+                for key, _, attempt in (update["key"].partition("~") for update in _commits(entry)):
+                    self.settled[key] = attempt
+                    if attempt not in ("", "1"):
+                        yield "a later attempt committed"
+                    if self.trades[key]["way"] == "instructed":
+                        yield "an instructed trade committed"
+                    if key in self.lapsed:
+                        yield "one that had lapsed settled"
+                    if self.trades[key].get("plot") == "left alone":
+                        yield "one that was left alone settled"
+            case {"event": "instruction", "state": "EXPIRED"} if entry["expires_at"]:
+                self.lapsed.add(entry["key"])
+            case {"event": "instruction", "state": "SETTLED", "legs": [_, *_]} if self.settled.get(entry["key"]) == "":
+                yield "an instruction settled under its own id"
+            case {"event": "cancel", "error": "TOO_LATE"} if entry["key"] in self.settled:
+                yield "a cancellation was too late"
+            case {"event": "allegement", "legs": [_, *_]}:
+                yield "an allegement had legs"
+            case {"event": "verified", "change": str()}:
+                yield "a changed receipt was verified"
+            case {"event": "registry", "added": [_, *_]}:
+                yield "the registry had grown"
+            case {"event": "unknown_instruction"}:
+                yield "an instruction was unknown"
+            case {"event": "in_flight"}:
+                yield "a trade was in flight"
+            case {"event": "problem", "http": int()}:
+                yield "an error came over HTTP"
+            case {"event": "newest"} if len(entry["updates"]) > 9:
+                yield "a page of updates was full"
+            case {"event": "compared", "rows": [_, *_]}:
+                yield f"{entry['node']} compared its books"
+            case {"event": "probe", "group": "outstay", "got": "UNAUTHENTICATED"}:
+                yield f"a token ended a {entry['name']}"
+            case {"event": "probe", "group": "token", "got": "PERMISSION_DENIED"}:
+                yield "a token was denied"
+            case {"event": "probe", "group": "provider", "got": "UNAUTHENTICATED"}:
+                yield "a provider's token was refused"
+
+    def missing(self):
+        return sorted(case for case in self.WANTED if not self.met[case])
+
+    def await_all(self):
+        """If one never comes, the judge says which promise that left untested."""
+        deadline, said = time.time() + CASES_S, None
+        while (missing := self.missing()) and time.time() < deadline:
+            if missing != said:
+                print("The load goes on until:", "; ".join(said := missing), flush=True)
+            time.sleep(1)
