@@ -74,6 +74,8 @@ def main(folder, binary, file, seed, seconds, hosts=""):
                 assert reply and not reply.balances, f"{party} cannot be read, or was used before: {error}"
         check.trading.open_accounts(check.rng("opening"))
         probes.limits(check.api, check.trading, check.rng("limits"))
+        probes.wrong_units(check.api, check.trading)
+        check.consent.open(check.rng("consent opening"))
         clients = check.start_clients()
         print(f"Attached to {','.join(cluster.names.values())}. Faults may strike for {seconds} s.", flush=True)
         time.sleep(float(seconds))

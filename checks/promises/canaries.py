@@ -9,7 +9,7 @@ from world import MEDIATORS, NODES, SEQUENCERS
 
 PIECE = 12  # 60 random bits, so half a canary is enough to find it and none is found by chance
 CANDIDATE = re.compile(rb"[A-Z2-7]{%d,}" % PIECE)
-NAME = re.compile(rb"party-(?:cash|bonds|anna|axel|bert|funds|gina|broker)")
+NAME = re.compile(rb"party-(?:cash|bonds|anna|axel|bert|funds|gina|broker|ward)")
 CHUNK = 1 << 20
 PRESENT_OR_SWAPPED = 0xC0
 
@@ -46,7 +46,8 @@ class Canaries:
         fresh = self.trades[self.indexed :]
         self.indexed += len(fresh)
         for trade in fresh:
-            for text in [trade["key"].split("/")[1], *(leg.memo for legs in trade["terms"] for leg in legs)]:
+            secrets = [secret for _, secret in trade.get("named", {}).values()]
+            for text in [trade["key"].split("/")[1], *secrets, *(leg.memo for legs in trade["terms"] for leg in legs)]:
                 if len(text) == 2 * PIECE:
                     self.pieces[text[:PIECE].encode()] = self.pieces[text[PIECE:].encode()] = text
 
@@ -63,8 +64,11 @@ class Canaries:
     def search_disk(self, node):
         self.search(node, "disk", files(self.cluster.home(node)))
 
-    def search_everywhere(self):
+    def search_store(self):
         self.search("objects", "disk", files(self.cluster.dir / "objects"))
+
+    def search_everywhere(self):
+        self.search_store()
         for node in NODES:
             self.search_disk(node)
             self.search(node, "log", [(self.cluster.home(node) / "node.log").read_bytes()])

@@ -11,9 +11,11 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import threading
 import time
 import tomllib
+from pathlib import Path
 
 from relays import Relays
 from world import HISTORY_S, HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
@@ -71,11 +73,22 @@ class Cluster:
         self.health_address = {node: f"127.0.0.1:{port}" for node, port in self.health_port.items()}
         self.names, self.tokens, self.governed = {member: member for member in HOSTED}, {}, self.dir
         (folder / "consortium.toml").write_text(self._consortium())
-        init = [binary, "init", folder / "consortium.toml", "--dir", self.dir]
-        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+        self._init(binary, self.dir)
         self.relays = Relays([route for node in NODES for route in self._reroute(node, ports)])
         (self.dir / "objects").mkdir(exist_ok=True)
         (self.dir / "objects-away").write_text("A file, where a folder is expected.\n")
+
+    def _init(self, binary, folder):
+        init = [binary, "init", self.dir.parent / "consortium.toml", "--dir", folder]
+        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+
+    def spare_folder(self):
+        return Path(tempfile.mkdtemp(prefix="spare-", dir=self.dir.parent))
+
+    def another_ledger(self, binary):
+        """The folder of a cluster like this one, with keys of its own, that has never run."""
+        self._init(binary, folder := self.spare_folder() / "cluster")
+        return folder
 
     def set(self, node, name, value):
         file = self.home(node) / "node.toml"
@@ -221,11 +234,11 @@ class Cluster:
             (self.dir / f"objects/backups/member-{config['member']}/replica-{config['backup']['replica']}").iterdir()
         )
 
-    def swap_object_store(self):
-        """Takes the object store away, or brings it back, in one step."""
-        here, away = bytes(self.dir / "objects"), bytes(self.dir / "objects-away")
+    def swap_object_store(self, other=None):
+        """Takes the object store away or puts another folder in its place, or brings it back, in one step."""
+        here, away = bytes(self.dir / "objects"), bytes(other or self.dir / "objects-away")
         assert ctypes.CDLL(None).renameat2(AT_FDCWD, here, AT_FDCWD, away, RENAME_EXCHANGE) == 0
 
     def close(self):
-        self.kill(*NODES)
+        self.kill(*self.processes)
         self.relays.close()

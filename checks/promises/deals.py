@@ -5,16 +5,13 @@ A *deal* is one id of one coordinator. Its trades are the one with that id, and 
 
 import time
 
+from sides import MUDDLES, coordinated, intent, muddled, naming, sides_of
 from trading import canary, together
 from world import FINAL_STATES, ISSUER, MUCH_LATER_S, NEVER, PARTIES, TRADERS, nodes_of
 
 LONG_S, CLOSING_S = 3600, 90  # The second is this check's own: three times the longest pause between attempts.
 FORTUNE = 1_000_000  # More than anybody has, until it is issued for the purpose.
 AGAIN = ("NOT_READY", "OVERLOADED", "NODE_SILENT", "STALE_REGISTRY", "UNAVAILABLE")
-
-
-def sides_of(legs):
-    return sorted({party for leg in legs for party in (leg.sender, leg.receiver)})
 
 
 def in_seconds(seconds):
@@ -28,12 +25,12 @@ class Deals:
 
     # ---- Calls
 
-    def declare(self, rng, plot, legs, may_commit=True, coordinator=None):
+    def declare(self, rng, plot, legs, may_commit=True, coordinator=None, named=None):
         """The cash issuer often coordinates, as it has two replicas."""
         coordinator = coordinator or rng.choice([*PARTIES, legs[0].sender, ISSUER["CASH"], ISSUER["CASH"]])
         key = f"{coordinator}/{canary(rng)}"
         fields = {"key": key, "way": "deal", "terms": [legs], "expires_at": NEVER, "may_commit": may_commit}
-        deal = self.record.add("trade", plot=plot, **fields)
+        deal = self.record.add("trade", plot=plot, **fields, **named or intent(rng, legs, canary(rng)))
         self.made.append(deal)
         self.trading.everything.append(deal)
         return deal
@@ -58,11 +55,11 @@ class Deals:
 
     def instruct(self, rng, deal, party, when, legs=None, again=False):
         own = [leg for leg in legs or deal["terms"][0] if party in (leg.sender, leg.receiver)]
-        fields = {"party": party, "legs": self.api.wire_legs(own)}
+        fields = {"party": party, "legs": self.api.wire_legs(own)} | naming(deal, party)
         self._send(rng, deal, party, "Instruct", when, again, fields, own)
 
     def coordinate(self, rng, deal, when, again=False):
-        fields = {"sides": sides_of(deal["terms"][0])}
+        fields = {"sides": coordinated(deal)}
         self._send(rng, deal, deal["key"].split("/")[0], "Coordinate", when, again, fields)
 
     def everybody(self, rng, deal, when, but=None, again=False):
@@ -175,6 +172,11 @@ class Deals:
                 self.instruct(rng, deal, side, timeless if flaw == "timeless" else timed, other)
         self.coordinate(rng, deal, timeless if flaw == "coordinator" else timed)
 
+    def muddled(self, rng):
+        legs, named = muddled(self.trading, rng, rng.choice(MUDDLES), canary(rng))
+        deal, when = self.declare(rng, "muddled", legs, may_commit=False, named=named), {"settle_by": in_seconds(3)}
+        together(*self.everybody(rng, deal, lambda: when))
+
     def both_forms(self, rng):
         """Everybody hands it in with a settle-by time and without, at once."""
         deal = self.declare(rng, "both forms", self.legs(rng))
@@ -229,7 +231,7 @@ class Deals:
         mix = {
             self.left_alone: 5, self.in_a_hurry: 3, self.cancelled: 8, self.two_for_one_fortune: 1, self.flawed: 2,
             self.both_forms: 3, self.lapsed: 1, self.once_more: 5, self.cancelled_between_attempts: 2,
-            self.coordinated_both_ways: 1, self.mandates_too: 1,
+            self.coordinated_both_ways: 1, self.mandates_too: 1, self.muddled: 2,
         }  # fmt: skip
         while not self.trading.stopping.wait(rng.uniform(0, 0.3)):
             rng.choices(list(mix), mix.values())[0](rng)
@@ -265,6 +267,18 @@ class Deals:
             else:
                 deal = rng.choice(self.made[-rng.choice([5, 100, 10**9]) :])
                 self.ask(rng, deal, rng.choice([party, deal["key"].split("/")[0], *sides_of(deal["terms"][0]) * 2]))
+
+    def get_trade_on(self, rng):
+        """Asks for a deal as if it were a trade whose expiry has just passed, as a client does that has lost track."""
+        while not self.trading.stopping.wait(0.1):
+            if deal := rng.choice(self.made[-rng.choice([5, 100, 10**9]) :] or [None]):
+                coordinator, trade_id = deal["key"].split("/")
+                party = rng.choice([coordinator, rng.choice(sides_of(deal["terms"][0]))])
+                fields = {"party": party, "submitter": coordinator, "trade_id": trade_id, "expires_at": in_seconds(-1)}
+                self.record.add("asked", key=deal["key"], party=party)
+                if reply := self.api.call(rng.choice(nodes_of(party)), party, "GetTrade", **fields)[0]:
+                    status = self.api.status_name(reply.status)
+                    self.record.add("deal_status", key=deal["key"], party=party, status=status, offset=reply.offset)
 
     def _open(self, rng, deal):
         """Whether it is unfinished, though no side says that it lacks funds or a match."""

@@ -14,8 +14,8 @@ RECOVERY_S = 60
 
 
 class Faults:
-    def __init__(self, cluster, trading, canaries, rng, probe_rng):
-        self.cluster, self.trading, self.canaries = cluster, trading, canaries
+    def __init__(self, cluster, trading, consent, canaries, rng, probe_rng):
+        self.cluster, self.trading, self.consent, self.canaries = cluster, trading, consent, canaries
         self.rng, self.probe_rng, self.record = rng, probe_rng, cluster.record
         self.name, self.began, self.undo = "start", time.time(), []
 
@@ -58,6 +58,10 @@ class Faults:
     def store_away(self):
         self.cluster.swap_object_store()
         self._did("object store away", [], self.cluster.swap_object_store)
+
+    def mount(self, folder):
+        self.cluster.swap_object_store(folder)
+        self._did("wrong object store", [], lambda: self.cluster.swap_object_store(folder))
 
     def disk_full(self, *nodes):
         for node in nodes:
@@ -109,6 +113,12 @@ class Faults:
         took = self._await(lambda: words in ((self.cluster.health(node) or {}).get(field) or ""), FAILOVER_S)
         said = self.cluster.health(node)
         self.record.add("said", episode=self.name, node=node, field=field, words=words, took=took, health=said)
+
+    def expects(self, promise, what, condition, limit=FAILOVER_S):
+        took = self._await(condition, limit)
+        states = {node: self.cluster.health(node) for node in NODES} if took is None else {}
+        health = {node: state for node, state in states.items() if state and (state["alarms"] or not state["ready"])}
+        self.record.add("expected", promise=promise, episode=self.name, what=what, took=took, health=health)
 
     def goes_on_or_says(self, node):
         def either():
@@ -286,6 +296,12 @@ def twins_sleep_past_the_pruning_and_must_then_take_over(f):
     f.kill("mediator-0", "central")
     f.undo.pop(0)()
     f.goes_on()
+
+
+@episode
+def all_is_revoked_at_a_replica_that_lags(f):
+    for hold_back in [f.pause, lambda node: f.cut([node], way="in")] * 2:
+        f.consent.revoke_behind(f.probe_rng, hold_back, lambda: f.undo.pop()())
 
 
 # ---- Trades meet, and must wait their turn

@@ -52,6 +52,34 @@ class Forger:
         key = next(key for key in self.books.commits if self.books.trades[key]["way"] == "instructed")
         self.abort(key, "INSTRUCTION_MISMATCH")
 
+    def narrowed(self, **terms):
+        """Every narrow mandate was given on these terms."""
+        for change in self.books.events["consent"]:
+            if change["terms"]:
+                self.set(change, terms=change["terms"] | terms)
+
+    def revocation_missed(self):
+        """Needs a revocation that was sent to a replica which lagged."""
+        since = (
+            self.first("consent", lambda change: change["pinned"] and change["terms"])["at"]
+            if not self.books.attached
+            else 0
+        )
+        for listing in self.books.events["consents"]:
+            if listing["at"] > since and not listing["rows"]:
+                self.set(listing, rows={"FUND": [[], 1, 0, 0, 0]})
+
+    def side_left_out(self):
+        key = next(key for key in self.books.commits if self.books.trades[key].get("named"))
+        self.set(self.books.shown[key][next(iter(self.books.trades[key]["named"]))], status="ABORTED")
+
+    def muddle_commits(self):
+        muddled = self.first("trade", lambda trade: trade.get("muddle") not in (None, "corrected"))
+        self.set(self.books.trades[self.payment()["key"]], muddle=muddled["muddle"])
+
+    def unmet(self, number, after=0):
+        self.set(self.first("expected", lambda e: e["promise"] == number and (e["took"] or -1) >= after), took=None)
+
     def no_mandate_ever(self):
         for change in self.books.events["mandate"]:
             self.set(change, limit=0)
@@ -154,6 +182,18 @@ FORGERIES = {
     "A2": lambda f: f.set(f.books.trades[f.payment()["key"]], may_commit=False),
     "A3": lambda f: f.set(f.probe("token", "PERMISSION_DENIED"), got="OK"),
     "A4": lambda f: f.set(p := f.first("late_mandate", lambda p: p["later"] == p["settled"]), later=not p["settled"]),
+    "A7": lambda f: f.narrowed(rights=["SEND"]),
+    "A7 denied": lambda f: f.narrowed(rights=["RECEIVE", "SEND", "ISSUE", "REDEEM"], limit=10**9, total_limit=0),
+    "A8": lambda f: f.narrowed(total_limit=1),
+    "A8 used": lambda f: f.set(f.first("consents", lambda c: any(any(row[3:]) for row in c["rows"].values())), rows={}),
+    "A9": Forger.revocation_missed,
+    "C12": Forger.side_left_out,
+    "C12 muddled": Forger.muddle_commits,
+    "E3": lambda f: f.set(f.probe("time", "INVALID_TIME"), got="OK"),
+    "S1": lambda f: f.unmet("S1", after=14),  # Needs a restore that did outlast the retention.
+    "S2": lambda f: f.unmet("S2"),
+    "S3": lambda f: f.unmet("S3"),
+    "S4": lambda f: f.unmet("S4"),
     "P1": lambda f: f.set(
         u := f.payment(), legs=sorted([*u["legs"], Leg("transfer", GINA, BROKER, "CASH", 1, "", "")])
     ),

@@ -59,6 +59,7 @@ WIDE_FORGERIES = {
     "I8": lambda f: f.set(f.first("instruction", lambda s: s["key"] in f.books.commits), settle_by=1),
     "I9": lambda f: [f.set(call, status="REFUSED") for call in f.books.events["deal_call"] if call["again"]],
     "I8 forgotten": claim_forgotten,
+    "I10": lambda f: [f.set(asked, status="REFUSED") for asked in f.books.events["deal_status"]],
     "V1": lambda f: f.set(r := f.first("receipt"), legs=[*r["legs"], FOREIGN_LEG]),
     "V2": lambda f: f.set(f.first("verified", lambda v: v["change"] and v["exit"]), exit=0),
     "V3": lambda f: f.set(c := f.first("compared", lambda c: c["rows"]), rows=[[*c["rows"][0][:3], False]]),

@@ -6,6 +6,7 @@ import time
 import grpc
 
 from exchange import TOKEN_RAN_OUT
+from sides import naming
 from trading import canary
 from world import BROKER, HISTORY_S, ISSUER, PARTIES, TRADERS, Leg, nodes_of
 
@@ -69,6 +70,7 @@ class History:
             elif trade["way"] == "instructed":
                 side = rng.choice([legs[0].sender, legs[0].receiver])
                 node, fresh = rng.choice(nodes_of(side)), fresh | {"party": side, "coordinator": submitter}
+                fresh |= naming(trade, side)
                 for name, terms, expected in [("the same", legs, "COMMITTED"), ("another", other, "ID_CONFLICT")]:
                     own = [leg for leg in terms if side in (leg.sender, leg.receiver)]
                     self._try(f"{name} instruction", node, side, "Instruct", own, fresh, expected)

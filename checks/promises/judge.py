@@ -6,12 +6,14 @@ import sys
 from collections import Counter
 
 import rules_causes  # noqa: F401 (registers its promises)
+import rules_consent  # noqa: F401
 import rules_contention  # noqa: F401
 import rules_extended  # noqa: F401
 import rules_instructions  # noqa: F401
 import rules_ledger  # noqa: F401
 import rules_operation  # noqa: F401
 import rules_services  # noqa: F401
+import rules_storage  # noqa: F401
 from books import Books, deal_of, load
 from forgeries import FORGERIES, Forger
 from forgeries_wide import WIDE_FORGERIES

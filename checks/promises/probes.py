@@ -7,7 +7,7 @@ import threading
 import time
 
 from trading import canary, together
-from world import BROKER, ISSUER, LATE_MANDATE_S, Leg
+from world import BROKER, ISSUER, LATE_MANDATE_S, WARD, Leg
 
 NODE, OWN, NEIGHBOUR, FOREIGN = "alpha", "party-anna", "party-axel", "party-bert"
 HELD_S = 18
@@ -104,6 +104,34 @@ def limits(api, trading, rng):
     outcome("the largest balance", cash, [Leg("issue", cash, cash, "CASH", 2**63 - 1, "", "")], "COMMITTED")
     outcome("one more", cash, [Leg("issue", cash, cash, "CASH", 1, "", "")], "BALANCE_OVERFLOW")
     outcome("redeeming it", cash, [Leg("redeem", cash, cash, "CASH", 2**63 - 1, "", "")], "COMMITTED")
+
+
+def wrong_units(api, trading):
+    """The present, in seconds, milliseconds and nanoseconds, wherever the API takes an offset."""
+    own, legs = {"party": OWN}, api.wire_legs([Leg("transfer", OWN, NEIGHBOUR, "CASH", 1, "", "")])
+    for unit, factor in {"seconds": 1, "milliseconds": 10**3, "nanoseconds": 10**9}.items():
+        moment, trade = int((time.time() + 60) * factor), {"trade_id": "in-" + unit}
+        side = own | trade | {"coordinator": OWN, "legs": legs}
+        exact = {
+            "GetBalances exactly": own | {"at": api.pb.ReadAt(exactly=moment)},
+            "ListContracts exactly": own | {"at": api.pb.ReadAt(exactly=moment)},
+            "Submit expires_at": trade | {"submitter": OWN, "legs": legs, "expires_at": moment},
+            "Instruct expires_at": side | {"expires_at": moment},
+            "Instruct settle_by": side | {"settle_by": moment},
+            "Coordinate settle_by": trade | {"coordinator": OWN, "sides": [OWN, NEIGHBOUR], "settle_by": moment},
+            "GetTrade expires_at": own | trade | {"expires_at": moment},
+            "SetMandates expires_at": {"grantor": OWN, "grant": [trading.mandate(WARD, 1, moment)]},
+        }
+        lower_bounds = {
+            "GetBalances at_least": own | {"at": api.pb.ReadAt(at_least=moment)},
+            "GetTrade min_offset": own | trade | {"min_offset": moment},
+            "ListInstructions min_offset": own | {"min_offset": moment},
+            "FollowUpdates after": own | {"after": moment},
+        }
+        for name, fields in (exact | lower_bounds).items():
+            expected = "OK" if name in lower_bounds and unit != "nanoseconds" else "INVALID_TIME"
+            got = api.call(NODE, OWN, name.split()[0], **fields)[1] or "OK"
+            api.record.add("probe", group="time", name=f"{name} in {unit}", expected=[expected], got=got)
 
 
 def repeated_mandate(api, trading, rng):

@@ -4,11 +4,11 @@ PROMISES = {}
 EXTENDED_ONLY, WIDE_ONLY = set(), set()
 # These need the nodes' files or processes, or to know which fault is on. An attached run has none of that.
 LOCAL_ONLY = {"H1", "H2", "V3", "A3", "A4", "A5", "A6", "P2", "P3", "F1", "F2", "F3", "F5", "F6", "M2"}
-LOCAL_ONLY |= {"C10"}
+LOCAL_ONLY |= {"C10", "S1", "S2", "S3", "S4"}
 # The short form leaves these out, as well as those of an extended run.
 NOT_IN_SHORT = {
     "they hold a node to a time": {"F3", "F5", "M2", "I9", "C10"},
-    "their episodes are too long, or need trades to meet within milliseconds": {"H1", "H2", "F6"},
+    "their episodes are too long, or need trades to meet within milliseconds": {"H1", "H2", "F6", "S1"},
 }
 
 

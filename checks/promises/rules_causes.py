@@ -65,4 +65,4 @@ def mismatched(books):
             yield not update or has_cause(deal_of(key), update["requested_at"]), ("all had agreed, but", update)
     for call in books.events["answer"] + books.events["deal_call"]:
         if call["error"] == "INSTRUCTION_MISMATCH":
-            yield has_cause(call["key"]), ("all had agreed, but", call)
+            yield has_cause(call["key"]) or "muddle" in books.trades[call["key"]], ("all had agreed, but", call)

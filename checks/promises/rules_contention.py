@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 from books import contracts, pool_of, take
 from promises import promise
+from rules_consent import contended_for_a_total
 from world import DECISION_TIMEOUT_US, ISSUER
 
 LONGEST_WAIT_US = DECISION_TIMEOUT_US // 2
@@ -55,8 +56,9 @@ def contended(books):
         for legs in books.trades[key]["terms"] if update else ():
             for what, due in _debits(legs).items():
                 claims[what].append((update["requested_at"], update["offset"], due))
+    at_once = contended_for_a_total(books)
     for key, update in updates.items():
-        if update and update["code"] != "CONTENDED":
+        if update and (update["code"] != "CONTENDED" or key in at_once):
             yield True, ()
         elif update:
             asked, ended, short = update["requested_at"], update["offset"], False

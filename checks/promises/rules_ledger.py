@@ -275,6 +275,8 @@ def mandates(books):
     sightings = [(listed["offset"] + 1, listed) for listed in books.events["listed"]]
     for key, shown in books.shown.items():
         update, trade = next(iter(shown.values())), books.trades.get(key)
+        if trade and trade.get("narrow"):
+            continue  # A7 judges these.
         if trade and key.startswith(BROKER) and trade["way"] == "sealed":
             sightings.append((update["requested_at"], update))
         elif update["code"] == "NO_MANDATE":

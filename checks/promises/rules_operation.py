@@ -19,8 +19,13 @@ def documented_errors():
 
 
 def _memo_hosts(books):
+    """The secret that a trade's sides share counts as a memo of theirs."""
     legs = (leg for trade in books.trades.values() for terms in trade["terms"] for leg in terms)
-    return {leg.memo: {HOST[party] for party in stakeholders(leg)} for leg in legs if len(leg.memo) == 24}
+    hosts = {leg.memo: {HOST[party] for party in stakeholders(leg)} for leg in legs if len(leg.memo) == 24}
+    for trade in books.trades.values():
+        for party, (_, secret) in trade.get("named", {}).items():
+            hosts.setdefault(secret, set()).add(HOST[party])
+    return hosts
 
 
 @promise("P2", "A memo is only on its stakeholders' nodes: on no other disk, and in no other memory")
@@ -102,6 +107,13 @@ def limits(books):
             past = books.offset_seen_by(first) if first else math.inf
             held = all(update["requested_at"] > past for update in books.shown.get(key, {}).values())
             yield held, (key, "was sequenced, though every send until then was told that it had not gone out", answers)
+
+
+@promise("E3", "A time that cannot be meant gets INVALID_TIME. Zero and an early lower bound stay valid")
+def times(books):
+    for probe in books.events["probe"]:
+        if probe["group"] == "time":
+            yield probe["got"] in probe["expected"], (probe["name"], "got", probe["got"], "not", probe["expected"])
 
 
 @promise("F1", "Trades go on without one sequencer, one mediator, one replica, or the object store")

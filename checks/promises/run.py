@@ -12,9 +12,11 @@ from pathlib import Path
 import exchange
 import probes
 import short
+import storage
 from api import Api, Record
 from canaries import Canaries
 from cluster import Cluster
+from consent import Consent
 from faults import EPISODES, LATE_EPISODES, Faults, storm
 from history import History
 from reading import Reading
@@ -42,7 +44,8 @@ class Check:
         self.history = History(self.api, self.trading, self.reading)
         self.canaries = Canaries(cluster, self.trading.everything)
         self.wide = Wide(self) if wide else None
-        self.faults = Faults(cluster, self.trading, self.canaries, self.rng("faults"), self.rng("probes"))
+        self.consent = Consent(self.api, self.trading)
+        self.faults = Faults(cluster, self.trading, self.consent, self.canaries, self.rng("faults"), self.rng("probes"))
 
     def rng(self, name):
         return random.Random(f"{self.seed} {name}")
@@ -64,6 +67,8 @@ class Check:
         rng = self.rng("opening")
         self.trading.open_accounts(rng)
         probes.limits(self.api, self.trading, rng)
+        probes.wrong_units(self.api, self.trading)
+        self.consent.open(self.rng("consent opening"))
         probes.stolen_page_token(self.api)
         probes.repeated_mandate(self.api, self.trading, rng)
         if self.extended:
@@ -85,6 +90,7 @@ class Check:
         readers += [self.client(f"watcher {p}", self.reading.watch_mandate, p) for p in BROKER_CLIENTS]
         writers = [self.client(f"trader {n}", self.trading.trade_on) for n in range(self.clients(TRADING_CLIENTS))]
         writers += [self.client(f"mandates {p}", self.trading.change_mandates, p) for p in BROKER_CLIENTS]
+        writers += [self.client("consent", self.consent.consent_on)]
         if not self.cluster.tokens:
             writers += [self.client("intruder", self.intrude)]
         if self.wide:
@@ -126,7 +132,9 @@ class Check:
         self.stop_clients(*clients)
 
     def schedule(self, end):
-        early, late = (short.EPISODES, []) if self.short else (EPISODES, LATE_EPISODES)
+        early, late = EPISODES + storage.EPISODES, LATE_EPISODES + storage.LATE_EPISODES
+        if self.short:
+            early, late = short.EPISODES, [storage.object_store_comes_back_empty]
         episodes, only = self.rng("order").sample(early, len(early)) + late, os.environ.get("PROMISES_EPISODES", "")
         yield from (episode for episode in episodes if re.search(only, episode.__name__.replace("_", " ")))
         storms = 0
@@ -181,7 +189,9 @@ def main(folder, binary, seed, seconds, *modes):
     try:
         if "relayed" in modes:
             cluster.send_through_own_site()
-        check = Check(cluster, folder, seed, "extended" in modes, bool({"wide", "short"} & set(modes)), "short" in modes)
+        check = Check(
+            cluster, folder, seed, "extended" in modes, bool({"wide", "short"} & set(modes)), "short" in modes
+        )
         check.open()
         check.load_and_faults(float(seconds))
         late = [lambda n=n, name=name: probes.late_mandate(check.api, name, n) for n, name in enumerate(ISSUER, 1)]

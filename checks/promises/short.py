@@ -7,6 +7,8 @@ import time
 from collections import Counter
 
 import faults
+import storage
+from sides import MUDDLES
 from world import PARTICIPANTS
 
 PATIENCE = 15  # Every limit of the check's own is this many times as long, so that only a hang can reach it.
@@ -24,6 +26,9 @@ EPISODES = [
     faults.only_copy_of_new_commits_is_down_while_its_peer_comes_back_empty,
     faults.both_mediators_die_again_and_again_with_votes_in_the_air,
     faults.everything_killed_and_disks_lost,
+    faults.all_is_revoked_at_a_replica_that_lags,
+    storage.share_is_not_mounted,
+    storage.backups_are_of_another_version,
 ]
 
 
@@ -40,6 +45,8 @@ class Cases:
         "one that was left alone settled", "a changed receipt was verified", "the registry had grown",
         "an instruction was unknown", "a trade was in flight", "an error came over HTTP", "a page of updates was full",
         "a token ended a stream", "a token ended a wait", "a token was denied", "a provider's token was refused",
+        "a narrow mandate denied a trade", "a total limit was used", "the sides were muddled", "named sides committed",
+        "an id that had settled by a time was asked for",
         *(f"{node} compared its books" for node in PARTICIPANTS),
     }  # fmt: skip
 
@@ -51,6 +58,14 @@ class Cases:
         match entry:
             case {"event": "trade"}:
                 self.trades[entry["key"]] = entry
+                if entry.get("muddle") in MUDDLES:
+                    yield "the sides were muddled"
+            case {"event": "answer", "update": {"code": "NO_MANDATE"}} if self.trades[entry["key"]].get("narrow"):
+                yield "a narrow mandate denied a trade"
+            case {"event": "consents"} if any(any(row[3:]) for row in entry["rows"].values()):
+                yield "a total limit was used"
+            case {"event": "deal_status"} if self.settled.get(entry["key"]) and entry["status"] != "PENDING":
+                yield "an id that had settled by a time was asked for"
             case {"event": "answer", "status": "COMMITTED", "terms": 0 | 1}:
                 if len(self.trades[entry["key"]]["terms"]) > 1:
                     yield "other terms committed"
@@ -63,6 +78,8 @@ class Cases:
                         yield "a later attempt committed"
                     if self.trades[key]["way"] == "instructed":
                         yield "an instructed trade committed"
+                    if self.trades[key].get("named"):
+                        yield "named sides committed"
                     if key in self.lapsed:
                         yield "one that had lapsed settled"
                     if self.trades[key].get("plot") == "left alone":

@@ -4,9 +4,11 @@ import base64
 import threading
 import time
 
+import sides
 from marks import mark
 from world import (
-    BROKER, BROKER_CLIENTS, FINAL, HOST, HOSTED, ISSUER, PARTIES, STANDING_LIMIT, TRADERS, Leg, nodes_of, stakeholders,
+    BROKER, BROKER_CLIENTS, FINAL, HOST, HOSTED, ISSUER, PARTIES, STANDING_LIMIT, TRADERS, WARD, Leg, nodes_of,
+    stakeholders,
 )  # fmt: skip
 
 LOT_SIZE = 50
@@ -39,11 +41,12 @@ class Trading:
         hosts = [list(HOSTED).index(HOST[party]) for party in (sender, receiver, ISSUER[instrument])]
         return Leg(kind, sender, receiver, instrument, amount, lot, mark(canary(rng), hosts))
 
-    def declare(self, rng, submitter, way, terms, lifetime=6.0, may_commit=True):
+    def declare(self, rng, submitter, way, terms, lifetime=6.0, may_commit=True, **more):
         """Fixes the id, the legs and the expiry, and records them before the first send."""
         key = f"{submitter}/{canary(rng)}"
         expires_at = int((time.time() + lifetime) * 1e6)
-        trade = self.record.add("trade", key=key, way=way, terms=terms, expires_at=expires_at, may_commit=may_commit)
+        fields = {"key": key, "way": way, "terms": terms, "expires_at": expires_at, "may_commit": may_commit}
+        trade = self.record.add("trade", **fields, **more)
         self.sent.append(trade)
         self.everything.append(trade)
         return trade
@@ -58,8 +61,8 @@ class Trading:
         if trade["way"] == "plain":
             legs = self.api.wire_legs(legs, contracts)
             return self.api.ask(key, terms, node, submitter, "Submit", submitter=submitter, legs=legs, **common)
-        sides = sorted({party for leg in legs for party in (leg.sender, leg.receiver)})
-        return self.api.ask(key, terms, node, submitter, "Coordinate", coordinator=submitter, sides=sides, **common)
+        common["sides"] = sides.coordinated(trade)
+        return self.api.ask(key, terms, node, submitter, "Coordinate", coordinator=submitter, **common)
 
     def insist(self, attempt, enough=FINAL, tries=5):
         for _ in range(self.api.patiently(tries)):
@@ -86,6 +89,7 @@ class Trading:
         coordinator, trade_id = trade["key"].split("/")
         own = self.api.wire_legs(leg for leg in legs if party in (leg.sender, leg.receiver))
         fields = {"party": party, "coordinator": coordinator, "trade_id": trade_id, "expires_at": trade["expires_at"]}
+        fields |= sides.naming(trade, party)
 
         def attempt():
             return self.api.ask(trade["key"], None, rng.choice(nodes_of(party)), party, "Instruct", legs=own, **fields)
@@ -96,14 +100,16 @@ class Trading:
         change = {"change_id": canary(rng), "expires_at": int((time.time() + 10) * 1e6)} | change
         return self.api.call(rng.choice(nodes_of(grantor)), grantor, "SetMandates", 120, grantor=grantor, **change)
 
-    def mandate(self, grantee, limit, expires_at):
-        return self.api.pb.Mandate(grantee=grantee, instruments=list(ISSUER), limit=limit, expires_at=expires_at)
+    def mandate(self, grantee, limit, expires_at, rights=()):
+        terms = {"rights": rights, "limit": limit, "expires_at": expires_at}
+        return self.api.pb.Mandate(grantee=grantee, instruments=list(ISSUER), **terms)
 
     def open_accounts(self, rng):
         next_year = int((time.time() + 365 * 86400) * 1e6)
-        for grantor in PARTIES:
+        rights = ["RIGHT_RECEIVE", "RIGHT_SEND", "RIGHT_ISSUE", "RIGHT_REDEEM"]
+        for grantor in (party for party in PARTIES if party != WARD):
             grantees = [party for party in PARTIES if party not in (grantor, BROKER)]
-            grants = [self.mandate(grantee, STANDING_LIMIT, next_year) for grantee in grantees]
+            grants = [self.mandate(grantee, STANDING_LIMIT, next_year, rights) for grantee in grantees]
             for _ in range(self.api.patience):
                 if not (error := self.set_mandates(rng, grantor, grant=grants)[1]):
                     break
@@ -191,14 +197,25 @@ class Trading:
     def instructed(self, rng):
         legs = self.random_legs(rng)
         flaw = rng.choice([None] * 8 + ["differs", "silent"])
-        trade = self.declare(rng, rng.choice(PARTIES), "instructed", [legs], 1.5 if flaw else 6, not flaw)
+        intent = sides.intent(rng, legs, canary(rng))
+        trade = self.declare(rng, rng.choice(PARTIES), "instructed", [legs], 1.5 if flaw else 6, not flaw, **intent)
         odd_one = rng.choice([legs[0].sender, legs[0].receiver]) if flaw else None
-        for party in sorted({party for leg in legs for party in (leg.sender, leg.receiver)}):
+        for party in sides.sides_of(legs):
             if party != odd_one:
                 self.instruct(rng, trade, party, legs)
             elif flaw == "differs":
                 self.instruct(rng, trade, party, [legs[0]._replace(amount=legs[0].amount + 1), *legs[1:]])
         together(*[lambda: self.settle(rng, trade)] * rng.choice([1, 1, 2]))
+
+    def muddled(self, rng):
+        """Two groups share no leg. A coordinator that is told that it named only one may put that right."""
+        muddle = rng.choice([*sides.MUDDLES, "corrected", "corrected"])
+        legs, intent = sides.muddled(self, rng, muddle, canary(rng))
+        trade = self.declare(rng, rng.choice(PARTIES), "instructed", [legs], 3, muddle == "corrected", **intent)
+        for party in sides.sides_of(legs):
+            self.instruct(rng, trade, party, legs)
+        if self.send(rng, trade)["error"] == "INSTRUCTION_MISMATCH" and muddle == "corrected":
+            self.settle(rng, trade | {"coordinated": None})
 
     def brokered(self, rng):
         sender, receiver = rng.sample(BROKER_CLIENTS, 2)
@@ -219,6 +236,7 @@ class Trading:
         mix = {
             self.ordinary: 30, self.instructed: 20, self.rival_bids: 6, self.sent_thrice: 6, self.rival_terms: 8,
             self.old_id_again: 8, self.about_to_expire: 6, self.issue_or_redeem: 8, self.brokered: 8,
+            self.muddled: 5,
         }  # fmt: skip
         while not self.stopping.wait(rng.uniform(0, 0.25)):
             rng.choices(list(mix), mix.values())[0](rng)

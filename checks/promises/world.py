@@ -8,7 +8,7 @@ MUCH_LATER_S = 20  # When a lapsed instruction is given again for the second tim
 STANDING_LIMIT = 10**9
 
 HOSTED = {
-    "central": ["party-cash"],
+    "central": ["party-cash", "party-ward"],
     "registry": ["party-bonds"],
     "alpha": ["party-anna", "party-axel"],
     "beta": ["party-bert", "party-funds"],
@@ -22,6 +22,8 @@ TRADERS = ["party-anna", "party-axel", "party-bert", "party-gina"]
 # Everybody has a standing mandate from everybody, except the broker. Its two come and go.
 BROKER = "party-broker"
 BROKER_CLIENTS = ["party-anna", "party-bert"]
+# This one gives no standing mandate. See consent.py.
+WARD = "party-ward"
 
 SEQUENCERS = ["sequencer-0", "sequencer-1", "sequencer-2"]
 MEDIATORS = ["mediator-0", "mediator-1"]

@@ -1,0 +1,97 @@
+"""As much of S3 as a node uses, over the cluster's own object store, with reads as slow as is asked."""
+
+import contextlib
+import http.server
+import re
+import threading
+import time
+from urllib.parse import parse_qs, unquote, urlsplit
+
+NAME = "ledger"
+
+
+class SlowBucket(http.server.ThreadingHTTPServer):
+    def __init__(self, folder, bytes_a_second):
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.folder, self.bytes_a_second, self.line = folder, bytes_a_second, threading.Lock()
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def handle_error(self, request, address):
+        pass  # A node that is killed hangs up.
+
+
+class _Handler(http.server.BaseHTTPRequestHandler):
+    protocol_version, wbufsize = "HTTP/1.1", -1
+
+    def log_message(self, *words):
+        pass
+
+    def _file(self):
+        return self.server.folder / unquote(urlsplit(self.path).path).removeprefix(f"/{NAME}").lstrip("/")
+
+    def _body(self):
+        return self.rfile.read(int(self.headers.get("content-length", 0)))
+
+    def _answer(self, status, body=b"", slowly=False):
+        self.send_response(status)
+        for header in {"content-length": len(body), "etag": '"1"', "last-modified": self.date_time_string()}.items():
+            self.send_header(*header)
+        self.end_headers()
+        for start in range(0, len(body) if self.command != "HEAD" else 0, 4096):
+            piece = body[start : start + 4096]
+            if slowly:
+                with self.server.line:
+                    time.sleep(len(piece) / self.server.bytes_a_second)
+            self.wfile.write(piece)
+            self.wfile.flush()
+
+    def _list(self, query):
+        prefix, after = (query.get(name, [""])[0] for name in ("prefix", "start-after"))
+        rows, folders = [], set()
+        for file in sorted((self.server.folder / prefix).rglob("*")):
+            key = str(file.relative_to(self.server.folder))
+            with contextlib.suppress(OSError):
+                if not file.is_file() or key <= after or "#" in key:
+                    continue
+                if "delimiter" in query and "/" in key[len(prefix) :]:
+                    folders.add(key[: key.index("/", len(prefix)) + 1])
+                    continue
+                size, date = file.stat().st_size, "2020-01-01T00:00:00.000Z"
+                rows.append(
+                    f"<Contents><Key>{key}</Key><Size>{size}</Size><LastModified>{date}</LastModified></Contents>"
+                )
+        rows += [f"<CommonPrefixes><Prefix>{folder}</Prefix></CommonPrefixes>" for folder in sorted(folders)]
+        self._answer(200, f"<ListBucketResult>{''.join(rows)}</ListBucketResult>".encode())
+
+    def do_GET(self):
+        if "list-type" in (query := parse_qs(urlsplit(self.path).query)):
+            return self._list(query)
+        try:
+            data = self._file().read_bytes()
+        except OSError:
+            return self._answer(404)
+        self._answer(200, data, slowly=True)
+
+    do_HEAD = do_GET
+
+    def do_PUT(self):
+        file, data = self._file(), self._body()
+        if self.headers.get("if-none-match") == "*" and file.exists():
+            return self._answer(412)
+        file.parent.mkdir(parents=True, exist_ok=True)
+        staged = self.server.folder.parent / f"upload-{threading.get_ident()}"
+        staged.write_bytes(data)
+        staged.rename(file)
+        self._answer(200)
+
+    def do_DELETE(self):
+        self._file().unlink(missing_ok=True)
+        self._answer(204)
+
+    def do_POST(self):
+        """Deletes many objects at once."""
+        keys = re.findall("<Key>(.*?)</Key>", self._body().decode())
+        for key in keys:
+            (self.server.folder / key).unlink(missing_ok=True)
+        rows = "".join(f"<Deleted><Key>{key}</Key></Deleted>" for key in keys)
+        self._answer(200, f"<DeleteResult>{rows}</DeleteResult>".encode())

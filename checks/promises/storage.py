@@ -1,0 +1,185 @@
+"""Episodes in which storage is slow, absent, different from what was written, or another build's."""
+
+import contextlib
+import hashlib
+import os
+import re
+import select
+import shutil
+import signal
+import subprocess
+import time
+
+from bucket import NAME, SlowBucket
+from governing import govern
+from world import NODES, PARTICIPANTS, REPLICAS
+
+# The episodes outlast all that a sequencer keeps by time alone: 10 s on its disk, and 3 s in the archive.
+OUTLASTS_RETENTION_S, SLOW_RESTORE_S = 14, 25
+HEALING_S = 60  # This check's own. The slow restore gets three times its own length as well.
+
+
+def _files(folder):
+    return {file for file in folder.rglob("*") if file.is_file()}
+
+
+def _contents(folder):
+    return {file: hashlib.sha256(file.read_bytes()).digest() for file in _files(folder)}
+
+
+def _alarmed(f, node, code):
+    return lambda: code in (f.cluster.health(node or f.cluster.leader()) or {}).get("alarms", ())
+
+
+def _raises_alarms(f):
+    f.expects("S2", "the leader raises ARCHIVE_FAILING", _alarmed(f, None, "ARCHIVE_FAILING"))
+    f.expects("S2", "a participant raises BACKUP_FAILING", _alarmed(f, "alpha", "BACKUP_FAILING"))
+
+
+def _stands_in(f, folder):
+    """Trades commit while the store is the wrong one. A node that has lost its disk must later be given them."""
+    began = time.time()
+    f.mount(folder)
+    f.goes_on(3)
+    f.kill("gamma", disk="empty")
+    time.sleep(max(0, began + OUTLASTS_RETENTION_S - time.time()))
+    _raises_alarms(f)
+
+
+def share_is_not_mounted(f):
+    _stands_in(f, f.cluster.spare_folder())
+
+
+def share_of_another_ledger_is_mounted(f):
+    theirs = f.cluster.another_ledger(f.cluster.binary) / "objects"
+    before = _contents(theirs)
+    _stands_in(f, theirs)
+    f.undo.pop(0)()
+    f.expects("S2", "the other ledger's objects are unchanged", lambda: before.items() <= _contents(theirs).items(), 1)
+
+
+def restore_is_slower_than_retention(f):
+    """One cash replica loses its disk, and reads its backups through a slow line while its twin works on."""
+    node, cluster = f.rng.choice(REPLICAS["central"]), f.cluster
+    f.kill(node, disk="empty")
+    size = min(sum(file.stat().st_size for file in cluster.backups(twin)) for twin in REPLICAS["central"])
+    bucket, file = SlowBucket(cluster.dir / "objects", size / SLOW_RESTORE_S), cluster.home(node) / "node.toml"
+    original = file.read_text()
+    (cluster.home(node) / "keys/bucket.key").write_text("anybody:anything")
+    store = f'kind = "s3"\nbucket = "{NAME}"\nprefix = "backups"\ncredentials = "keys/bucket.key"\n'
+    store += f'endpoint = "http://127.0.0.1:{bucket.server_port}"'
+    file.write_text(re.sub(r'kind = "directory"\npath = .*', store, original))
+    f.start(node)
+
+    def caught_up():
+        at = f.trading.api.pb.ReadAt(at_least=f.trading.api.highest)
+        return f.trading.api.call(node, "party-cash", "GetBalances", 1, party="party-cash", at=at)[0]
+
+    f.expects("S1", f"{node} catches up", caught_up, 3 * SLOW_RESTORE_S + HEALING_S)
+    cluster.kill(node)
+    file.write_text(original)
+    bucket.shutdown()
+
+
+def _admits_a_member(f):
+    """`govern` starts the newcomer. It is then ended, and started with an empty disk as one of this check's own."""
+    cluster, name = f.cluster, f"newcomer-{len(f.cluster.processes)}"
+    error = govern(cluster, "admit", name, "--parties", name)[1]
+    with contextlib.suppress(OSError):
+        process = os.pidfd_open(int((cluster.home(name) / "node.pid").read_text()))
+        signal.pidfd_send_signal(process, signal.SIGKILL)
+        select.select([process], [], [])
+    if (cluster.home(name) / "node.toml").exists():
+        cluster.wipe(name)
+        cluster.start(name)
+    command = [cluster.binary, "balances", "--as", name, "--dir", cluster.dir, "--timeout", "2s"]
+
+    def answers():
+        return subprocess.run(command, capture_output=True).returncode == 0
+
+    f.expects("S3", f"a member that is admitted afterwards answers. `govern` said: {error}", answers, HEALING_S)
+
+
+def _replaced_for_good(f, folder):
+    """The operator accepts what is there, as docs/recovery.md says. In the end, only the new store has the backups."""
+    cluster, seen = f.cluster, set()
+    f.canaries.search_store()
+    f.mount(folder)
+    f.undo.pop()
+    _raises_alarms(f)
+    (cluster.dir / "objects/backups").mkdir(exist_ok=True)
+    label = [cluster.binary, "label-store", cluster.home("sequencer-0") / "node.toml"]
+    f.expects("S3", "`label-store` succeeds", lambda: not subprocess.run(label, capture_output=True).returncode, 1)
+    accepted = f.trading.api.highest
+
+    def pruned():
+        now = {file for file in _files(cluster.dir / "objects/archive/segments") if "#" not in file.name}
+        seen.update(file for file in now if int(re.match(r"\d*", file.name)[0] or 0) > accepted)
+        return seen - now
+
+    def backed_up():
+        states = {node: cluster.health(node) for node in NODES}
+        calm = all(state and not state["alarms"] for state in states.values())
+        return calm and all((states[node]["backed_up"] or 0) > accepted for node in PARTICIPANTS)
+
+    f.expects("S3", "every participant has a backup, and no alarm is left", backed_up, HEALING_S)
+    f.expects("S3", "the archive is pruned again", pruned, HEALING_S)
+    _admits_a_member(f)
+    f.kill(*PARTICIPANTS, disk="empty")
+
+
+def object_store_comes_back_empty(f):
+    _replaced_for_good(f, f.cluster.spare_folder())
+
+
+def object_store_comes_back_from_an_old_copy(f):
+    copy = f.cluster.spare_folder()
+    with contextlib.suppress(shutil.Error):  # Objects are deleted while it is made.
+        shutil.copytree(f.cluster.dir / "objects", copy, dirs_exist_ok=True)
+    time.sleep(OUTLASTS_RETENTION_S)
+    _replaced_for_good(f, copy)
+
+
+def _refuses_by_name(f, node, folder, what):
+    before = _contents(folder)
+    f.start(node)
+    f.expects("S4", f"{node} raises VERSION_MISMATCH at {what}", _alarmed(f, node, "VERSION_MISMATCH"))
+    f.expects("S4", f"{node} is not ready", lambda: (f.cluster.health(node) or {}).get("ready") is False)
+    f.cluster.kill(node)
+    f.expects("S4", f"{node} leaves {what} whole", lambda: before.items() <= _contents(folder).items(), 1)
+
+
+def backups_are_of_another_version(f):
+    """docs/versions.md: a version is believed in a name."""
+    f.kill("registry", disk="empty")
+    files = f.cluster.backups("registry")
+    names = {file: file.with_name(re.sub(r"(\.v\d+)?(\.\w+)$", r".v999\2", file.name)) for file in files}
+    for file, other in names.items():
+        file.rename(other)
+    _refuses_by_name(f, "registry", files[0].parent, "its backups")
+    for file, other in names.items():
+        if other.exists():
+            other.rename(file)
+
+
+def disks_are_of_another_build(f):
+    """Needs PROMISES_OTHER_BUILD, a binary of another format version. That one makes the disks."""
+    cluster, binary = f.cluster, os.environ["PROMISES_OTHER_BUILD"]
+    other = cluster.another_ledger(binary)
+    for node in (f.roles()[1], "central-1"):
+        f.kill(node, disk="empty")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            subprocess.run([binary, "node", other / f"nodes/{node}/node.toml"], capture_output=True, timeout=3)
+        shutil.copytree(other / f"nodes/{node}/data", cluster.home(node) / "data")
+        _refuses_by_name(f, node, cluster.home(node) / "data", "another build's disk")
+        cluster.wipe(node)
+
+
+EPISODES = [share_is_not_mounted, share_of_another_ledger_is_mounted, backups_are_of_another_version]
+EPISODES += [disks_are_of_another_build] if os.environ.get("PROMISES_OTHER_BUILD") else []
+# These need a long chain of backups, or leave none.
+LATE_EPISODES = [
+    restore_is_slower_than_retention,
+    object_store_comes_back_from_an_old_copy,
+    object_store_comes_back_empty,
+]
