@@ -126,6 +126,8 @@ class Api:
             return f"grpc:{error.code().name}"
         fields |= {"code": problem.code, "retryable": problem.retryable, "retry_after_ms": problem.retry_after_ms}
         self.record.add(event, node=node, method=method, **fields)
+        if problem.code == "OFFSET_ABANDONED":
+            self.earliest[node, party, method] = problem.earliest_offset
         if problem.code == "HISTORY_PRUNED":
             self.earliest[node, party, method] = earliest = problem.earliest_offset
             self.record.add("pruned", node=node, party=party, method=method, asked=asked, earliest=earliest)

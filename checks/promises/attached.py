@@ -66,7 +66,7 @@ def main(folder, binary, file, seed, seconds, hosts=""):
         hosts = hosts and hosts.split(",")
         cluster = Attached(str(Path(binary).resolve()), Path(file).resolve(), folder, record, hosts)
         at_least = cluster.move_in()
-        check = Check(cluster, folder, seed, extended=False, wide=True)
+        check = Check(cluster, folder, seed, ["wide"])
         for member, nodes in REPLICAS.items():
             for node, party in ((node, HOSTED[member][0]) for node in nodes):
                 at = check.api.pb.ReadAt(at_least=at_least)

@@ -23,7 +23,29 @@ def load(path):
                 for side in ("consumed", "created"):
                     update[side] = sorted(Run(*run, tuple(last), lot) for *run, last, lot in update[side])
             events[entry["event"]].append(entry)
+    for loss in events["given_up"]:
+        _undo(events, loss)
     return events
+
+
+def _undo(events, loss):
+    """As docs/recovery.md tells every member to: what it had been told of later offsets has not happened."""
+    last = loss["after"]
+
+    def void(entry, offset):
+        return entry["at"] < loss["at"] and (offset or 0) > last
+
+    loss["commits"] = 0
+    for batch in (batch for batch in events["batch"] if void(batch, batch["offset"])):
+        loss["commits"] += sum(u["offset"] > last and u["status"] == "COMMITTED" for u in batch["updates"])
+        kept = [update for update in batch["updates"] if update["offset"] <= last]
+        batch.update(after=min(batch["after"], last), offset=last, updates=kept)
+    events["answer"] = [
+        answer | {"status": None, "offset": None, "update": None} if void(answer, answer["offset"]) else answer
+        for answer in events["answer"]
+    ]
+    events["read"] = [read for read in events["read"] if not void(read, read["offsets"][0])]
+    events["exited"] = [end for end in events["exited"] if "LOG_FORKED" not in " ".join(end["said"])]
 
 
 def updates_in(entry):
@@ -73,7 +95,7 @@ class Books:
         self.trades = {trade["key"]: trade for trade in events["trade"]}
         self.end = events["closing"][0]["offset"]
         self.extended, self.wide, self.attached = (bool(events[mode]) for mode in ("extended", "wide", "attached"))
-        self.short = bool(events["short"])
+        self.short, self.lost = bool(events["short"]), bool(events["lost"])
         self.deals = {key: trade for key, trade in self.trades.items() if trade["way"] == "deal"}
         for key in self.shown if self.deals else ():
             if key not in self.trades and deal_of(key) in self.deals:

@@ -73,22 +73,29 @@ class Cluster:
         self.health_address = {node: f"127.0.0.1:{port}" for node, port in self.health_port.items()}
         self.names, self.tokens, self.governed = {member: member for member in HOSTED}, {}, self.dir
         (folder / "consortium.toml").write_text(self._consortium())
-        self._init(binary, self.dir)
+        self._init(binary, folder)
         self.relays = Relays([route for node in NODES for route in self._reroute(node, ports)])
         (self.dir / "objects").mkdir(exist_ok=True)
         (self.dir / "objects-away").write_text("A file, where a folder is expected.\n")
 
     def _init(self, binary, folder):
-        init = [binary, "init", self.dir.parent / "consortium.toml", "--dir", folder]
+        init = [binary, "init", folder / "consortium.toml", "--dir", folder / "cluster"]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
 
     def spare_folder(self):
         return Path(tempfile.mkdtemp(prefix="spare-", dir=self.dir.parent))
 
     def another_ledger(self, binary):
-        """The folder of a cluster like this one, with keys of its own, that has never run."""
-        self._init(binary, folder := self.spare_folder() / "cluster")
-        return folder
+        """The folder of a cluster like this one, with keys and ports of its own, that has run for a moment."""
+        folder, ports = self.spare_folder(), free_ports()
+        (folder / "consortium.toml").write_text(re.sub(r":\d+", lambda _: f":{next(ports)}", self._consortium()))
+        self._init(binary, folder)
+        try:
+            subprocess.run([binary, "up", "--dir", folder / "cluster"], check=True, stdout=subprocess.DEVNULL)
+            time.sleep(2)
+        finally:
+            subprocess.run([binary, "down", "--dir", folder / "cluster"], stdout=subprocess.DEVNULL)
+        return folder / "cluster"
 
     def set(self, node, name, value):
         file = self.home(node) / "node.toml"

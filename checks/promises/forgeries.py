@@ -194,6 +194,10 @@ FORGERIES = {
     "S2": lambda f: f.unmet("S2"),
     "S3": lambda f: f.unmet("S3"),
     "S4": lambda f: f.unmet("S4"),
+    "L1": lambda f: f.unmet("L1"),
+    # Needs commits that were lost, or the run has not tested the way on.
+    "L2": lambda f: f.set(loss := f.first("given_up", lambda loss: loss["commits"]), kept=loss["after"] + 1),
+    "L3": lambda f: f.set(f.first("abandoned", lambda call: call["got"] == "OFFSET_ABANDONED"), got="OK"),
     "P1": lambda f: f.set(
         u := f.payment(), legs=sorted([*u["legs"], Leg("transfer", GINA, BROKER, "CASH", 1, "", "")])
     ),

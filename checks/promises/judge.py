@@ -17,7 +17,7 @@ import rules_storage  # noqa: F401
 from books import Books, deal_of, load
 from forgeries import FORGERIES, Forger
 from forgeries_wide import WIDE_FORGERIES
-from promises import EXTENDED_ONLY, LOCAL_ONLY, NOT_IN_SHORT, PROMISES, WIDE_ONLY
+from promises import EXTENDED_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_LOST, NOT_IN_SHORT, PROMISES, WIDE_ONLY
 
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
@@ -25,10 +25,13 @@ KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
 
 def examine(rule, books):
     cases, breaches = 0, []
-    for held, words in rule(books):
-        cases += 1
-        if not held:
-            breaches.append(words)
+    try:
+        for held, words in rule(books):
+            cases += 1
+            if not held:
+                breaches.append(words)
+    except KeyError as unknown:
+        breaches.append(("a node spoke of something that no client had sent:", unknown))
     return cases, breaches
 
 
@@ -71,6 +74,8 @@ def left_out(books):
         "they need an extended run": () if books.extended else EXTENDED_ONLY,
         "they need a wide run": () if books.wide else WIDE_ONLY,
         "they need the nodes' files, or to know which fault is on": LOCAL_ONLY if books.attached else (),
+        "they need a run that loses the sequencers' disks": () if books.lost else LOST_ONLY,
+        "this run has no episodes or clients for them": NOT_IN_LOST if books.lost else (),
         **(NOT_IN_SHORT if books.short else {}),
     }
 

@@ -108,7 +108,7 @@ def limits(api, trading, rng):
 
 def wrong_units(api, trading):
     """The present, in seconds, milliseconds and nanoseconds, wherever the API takes an offset."""
-    own, legs = {"party": OWN}, api.wire_legs([Leg("transfer", OWN, NEIGHBOUR, "CASH", 1, "", "")])
+    own, legs = {"party": OWN}, api.wire_legs([Leg("transfer", OWN, NEIGHBOUR, "CASH", 10**8, "", "")])
     for unit, factor in {"seconds": 1, "milliseconds": 10**3, "nanoseconds": 10**9}.items():
         moment, trade = int((time.time() + 60) * factor), {"trade_id": "in-" + unit}
         side = own | trade | {"coordinator": OWN, "legs": legs}

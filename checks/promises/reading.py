@@ -30,6 +30,7 @@ class Reading:
                 for batch in call:
                     updates = self.note(batch, after, stream=stream, party=party, node=source)
                     after = batch.offset
+                    self.api.highest = max(self.api.highest, after)
                     if until is None:
                         self.reached[party] = after
                         self.recent[party].extend(update["key"] for update in updates)
@@ -39,7 +40,8 @@ class Reading:
                         call.cancel()
                         return
             except grpc.RpcError as error:
-                if self.api.failed(source, "FollowUpdates", error, party, after) == "HISTORY_PRUNED" and until:
+                code = self.api.failed(source, "FollowUpdates", error, party, after)
+                if code == "OFFSET_ABANDONED" or (code == "HISTORY_PRUNED" and until):
                     after = self.api.earliest[source, party, "FollowUpdates"]
                 time.sleep(0.1)
 

@@ -1,6 +1,7 @@
 """The promises about storage that is slow, absent or different. Each episode in storage.py says what it expects."""
 
 from promises import promise
+from rules_operation import NODE_AWAY
 
 
 def _expected(books, number):
@@ -27,3 +28,22 @@ def replaced_store(books):
 @promise("S4", "Data of another version is refused by name, and left whole")
 def other_version(books):
     yield from _expected(books, "S4")
+
+
+@promise("L1", "With most of their disks lost the sequencers stay unready, and say why, across restarts too")
+def halts_loudly(books):
+    yield from _expected(books, "L1")
+
+
+@promise("L2", "The operator's way on gives up nothing that a disk had kept, and brings every node back")
+def way_on(books):
+    yield from _expected(books, "L2")
+    for loss in books.events["given_up"]:
+        yield loss["after"] >= loss["kept"], ("more was given up than was lost:", loss)
+
+
+@promise("L3", "A call that names an abandoned offset is told so, and where the loss began")
+def abandoned_offsets(books):
+    for call in books.events["abandoned"]:
+        if call["got"] not in NODE_AWAY:
+            yield (call["got"], call["earliest"]) == ("OFFSET_ABANDONED", call["after"]), (call,)

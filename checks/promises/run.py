@@ -10,6 +10,7 @@ import traceback
 from pathlib import Path
 
 import exchange
+import lost
 import probes
 import short
 import storage
@@ -28,22 +29,22 @@ TRADING_CLIENTS, READING_CLIENTS, LEAST_STORMS = 20, 4, 3
 
 
 class Check:
-    def __init__(self, cluster, folder, seed, extended, wide, is_short=False):
+    def __init__(self, cluster, folder, seed, modes):
         self.cluster, self.record, self.seed = cluster, cluster.record, seed
         self.api = Api(cluster, folder)
-        self.extended, self.short = extended, is_short
-        if is_short:
-            self.record.add("short")
+        self.extended, self.short, self.lost = (mode in modes for mode in ("extended", "short", "lost"))
+        for mode in {"extended", "short", "lost"} & set(modes):
+            self.record.add(mode)
+        if self.short:
             self.api.patience, self.cases = short.PATIENCE, short.Cases(self.record)
-        if extended:
-            self.record.add("extended")
+        if self.extended:
             cluster.shorten_history()
             self.api.exchange = exchange.Exchange(self.api, self.rng("exchange"))
         self.trading = Trading(self.api)
         self.reading = Reading(self.api, self.trading)
         self.history = History(self.api, self.trading, self.reading)
         self.canaries = Canaries(cluster, self.trading.everything)
-        self.wide = Wide(self) if wide else None
+        self.wide = Wide(self) if self.short or "wide" in modes else None
         self.consent = Consent(self.api, self.trading)
         self.faults = Faults(cluster, self.trading, self.consent, self.canaries, self.rng("faults"), self.rng("probes"))
 
@@ -87,12 +88,14 @@ class Check:
         followers = [self.client(party, self.reading.follow, party, "live") for party in PARTIES]
         readers = [] if self.extended else followers
         readers += [self.client(f"reader {n}", self.reading.read_on) for n in range(self.clients(READING_CLIENTS))]
-        readers += [self.client(f"watcher {p}", self.reading.watch_mandate, p) for p in BROKER_CLIENTS]
         writers = [self.client(f"trader {n}", self.trading.trade_on) for n in range(self.clients(TRADING_CLIENTS))]
-        writers += [self.client(f"mandates {p}", self.trading.change_mandates, p) for p in BROKER_CLIENTS]
-        writers += [self.client("consent", self.consent.consent_on)]
         if not self.cluster.tokens:
             writers += [self.client("intruder", self.intrude)]
+        if self.lost:
+            return writers, readers
+        readers += [self.client(f"watcher {p}", self.reading.watch_mandate, p) for p in BROKER_CLIENTS]
+        writers += [self.client(f"mandates {p}", self.trading.change_mandates, p) for p in BROKER_CLIENTS]
+        writers += [self.client("consent", self.consent.consent_on)]
         if self.wide:
             writers += self.wide.start_clients()
         if self.extended:
@@ -135,10 +138,12 @@ class Check:
         early, late = EPISODES + storage.EPISODES, LATE_EPISODES + storage.LATE_EPISODES
         if self.short:
             early, late = short.EPISODES, [storage.object_store_comes_back_empty]
+        elif self.lost:
+            early, late = [], lost.EPISODES
         episodes, only = self.rng("order").sample(early, len(early)) + late, os.environ.get("PROMISES_EPISODES", "")
         yield from (episode for episode in episodes if re.search(only, episode.__name__.replace("_", " ")))
         storms = 0
-        while storms < (0 if only else 1 if self.short else LEAST_STORMS) or time.time() < end:
+        while storms < (0 if only or self.lost else 1 if self.short else LEAST_STORMS) or time.time() < end:
             storms += 1
             yield storm
 
@@ -189,9 +194,7 @@ def main(folder, binary, seed, seconds, *modes):
     try:
         if "relayed" in modes:
             cluster.send_through_own_site()
-        check = Check(
-            cluster, folder, seed, "extended" in modes, bool({"wide", "short"} & set(modes)), "short" in modes
-        )
+        check = Check(cluster, folder, seed, modes)
         check.open()
         check.load_and_faults(float(seconds))
         late = [lambda n=n, name=name: probes.late_mandate(check.api, name, n) for n, name in enumerate(ISSUER, 1)]

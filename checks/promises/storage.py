@@ -168,8 +168,6 @@ def disks_are_of_another_build(f):
     other = cluster.another_ledger(binary)
     for node in (f.roles()[1], "central-1"):
         f.kill(node, disk="empty")
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            subprocess.run([binary, "node", other / f"nodes/{node}/node.toml"], capture_output=True, timeout=3)
         shutil.copytree(other / f"nodes/{node}/data", cluster.home(node) / "data")
         _refuses_by_name(f, node, cluster.home(node) / "data", "another build's disk")
         cluster.wipe(node)

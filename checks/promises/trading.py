@@ -79,7 +79,7 @@ class Trading:
         """A trade with no fault on. Only the short form goes on under a new id if the machine was too slow for it."""
         for _ in range(self.api.patience):
             trade = trade or self.declare(rng, submitter, "plain", [legs], 30)
-            answer = self.insist(lambda: self.send(rng, trade, contracts=contracts))
+            answer = self.insist(lambda trade=trade: self.send(rng, trade, contracts=contracts))
             if answer["status"] != "REFUSED" and (answer["update"] or {}).get("code") != "TIMED_OUT":
                 break
             trade = None

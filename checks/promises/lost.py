@@ -1,0 +1,101 @@
+"""Most of the sequencers' disks are lost under load, and an operator takes the way on of docs/recovery.md.
+
+Commits are then lost, as they are in no other run. So these episodes have a run of their own.
+"""
+
+import re
+import subprocess
+import time
+
+from world import NODES, PARTIES, SEQUENCERS, nodes_of
+
+HALTED_S, WAY_ON_S = 6, 60  # This check's own.
+
+
+def _stays_halted(f):
+    def say_why():
+        states = [f.cluster.health(node) or {} for node in SEQUENCERS]
+        return all(state.get("ready") is False and "LOG_LOST" in state["alarms"] for state in states)
+
+    f.expects("L1", "every sequencer is unready, and raises LOG_LOST", say_why)
+    f.halts(HALTED_S, health=False)
+    f.expects("L1", "that lasts", say_why, 3)
+
+
+def _resume_log(f, *words):
+    command = [f.cluster.binary, "govern", "resume-log", *words, "--dir", f.cluster.dir]
+    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    f.record.add("resume_log", words=words, exit=done.returncode, said=done.stdout)
+    return done
+
+
+def _takes_the_way_on(f, kept):
+    """`kept` is an offset that a surviving disk has, and `told` the last that any client was shown."""
+    api, told = f.trading.api, f.trading.api.highest
+    asked = _resume_log(f)
+    named = re.search(r"after offset (\d+)", asked.stdout)
+    f.expects(
+        "L2",
+        f"`resume-log` names an offset and exits with 1: {asked.stdout}",
+        lambda: named and asked.returncode == 1,
+        1,
+    )
+    if not named:
+        return
+    f.record.add("given_up", after=int(named[1]), kept=kept, told=told)
+    f.expects("L2", "`resume-log` goes on", lambda: not _resume_log(f, "--lost-after", named[1]).returncode, WAY_ON_S)
+
+    def all_ready():
+        f.start(*f.cluster.note_exits())
+        return not f.cluster.unready()
+
+    f.expects("L2", "every node is ready", all_ready, WAY_ON_S)
+    for party in PARTIES if told > int(named[1]) else ():
+        for node in nodes_of(party):
+            calls = {"FollowUpdates": {"after": told}, "GetBalances": {"at": api.pb.ReadAt(exactly=told)}}
+            for method, fields in calls.items():
+                got = api.call(node, party, method, 20, party=party, **fields)[1] or "OK"
+                answer = {"got": got, "earliest": api.earliest.get((node, party, method))}
+                f.record.add("abandoned", node=node, method=method, after=int(named[1]), **answer)
+
+
+def _lose(f, *sequencers):
+    """One participant stops with its votes in the air. Another comes back from backups of the history that is lost."""
+    f.kill("gamma")
+    time.sleep(1.5)
+    f.kill(*sequencers, "registry", disk="empty")
+    while f.undo:
+        f.undo.pop()()
+
+
+def two_sequencers_lose_their_disks_while_the_third_is_behind(f):
+    leader, witness, behind = f.roles()
+    kept = f.trading.api.highest
+    time.sleep(3)
+    f.cut([behind])
+    f.goes_on(2)
+    _lose(f, leader, witness)
+    _stays_halted(f)
+    f.kill(*NODES)
+    f.undo.pop()()
+    _stays_halted(f)
+    _takes_the_way_on(f, kept)
+
+
+def all_sequencers_lose_their_disks(f):
+    f.goes_on(5)
+    _lose(f, *SEQUENCERS)
+    _stays_halted(f)
+    _takes_the_way_on(f, 0)
+
+
+def participants_lose_their_disks_afterwards(f):
+    f.kill("alpha", "central", "gamma", disk="empty")
+
+
+EPISODES = [
+    two_sequencers_lose_their_disks_while_the_third_is_behind,
+    participants_lose_their_disks_afterwards,
+    all_sequencers_lose_their_disks,
+    participants_lose_their_disks_afterwards,
+]
