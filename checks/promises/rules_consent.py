@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 
-from books import deal_of
 from promises import promise
 from world import BROKER, WARD
 
@@ -146,18 +145,16 @@ def whole_trade(books):
                 yield showing >= set(sides), (key, "committed at", showing, "but", party, "had named", sides)
 
 
-@promise("I10", "`GetTrade` never calls an id refused that settles by a time, and shows it committed", wide=True)
+@promise("I10", "`GetTrade` never calls an id refused that has settled by a time, or still can", wide=True)
 def settled_by_a_time(books):
     claimed = defaultdict(list)
     for seen in books.events["instruction"]:
         if seen["settle_by"] and (seen["legs"] or seen["key"].startswith(f"{seen['party']}/")):
             claimed[seen["key"], seen["party"]].append(seen["offset"])
     for asked in books.events["deal_status"]:
-        settled = books.settled(asked["key"])
-        if settled and settled["key"] != deal_of(settled["key"]):
-            if settled["offset"] <= asked["offset"]:
-                yield asked["status"] == "COMMITTED", (asked, "but it had settled as", settled["key"])
-            elif any(offset <= asked["offset"] for offset in claimed[asked["key"], asked["party"]]):
-                yield asked["status"] in ("PENDING", "UNKNOWN"), (asked, "but it then settled as", settled["key"])
-        elif not settled:
+        key, offset, settled = asked["key"], asked["offset"], books.settled(asked["key"])
+        if not settled:
             yield asked["status"] != "COMMITTED", (asked, "but it never settled")
+        elif settled["key"] != key and any(at <= offset for at in [settled["offset"], *claimed[key, asked["party"]]]):
+            held = asked["status"] == "UNKNOWN" or (key in books.shown and asked["status"] in ("PENDING", "ABORTED"))
+            yield held, (asked, "but it settles as", settled["key"], "at", settled["offset"])
