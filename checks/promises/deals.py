@@ -73,6 +73,8 @@ class Deals:
         coordinator, trade_id = deal["key"].split("/")
         node, began = rng.choice(nodes_of(party)), time.time()
         fields = {"party": party, "coordinator": coordinator, "trade_id": trade_id, "min_offset": self.api.highest}
+        if method == "CancelInstruction" and rng.random() < 0.5:
+            fields["min_offset"] = 0
         self.record.add("asked", key=deal["key"], party=party)
         reply, error = self.api.call(node, party, method, **fields)
         if method == "CancelInstruction":

@@ -60,6 +60,7 @@ WIDE_FORGERIES = {
     "I9": lambda f: [f.set(call, status="REFUSED") for call in f.books.events["deal_call"] if call["again"]],
     "I8 forgotten": claim_forgotten,
     "I10": lambda f: [f.set(asked, status="REFUSED") for asked in f.books.events["deal_status"]],
+    "I11": lambda f: [f.set(cancel, error="UNKNOWN_INSTRUCTION") for cancel in f.books.events["cancel"]],
     "V1": lambda f: f.set(r := f.first("receipt"), legs=[*r["legs"], FOREIGN_LEG]),
     "V2": lambda f: f.set(f.first("verified", lambda v: v["change"] and v["exit"]), exit=0),
     "V3": lambda f: f.set(c := f.first("compared", lambda c: c["rows"]), rows=[[*c["rows"][0][:3], False]]),

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 
 from promises import promise
-from world import FINAL_STATES, MUCH_LATER_S
+from world import FINAL_STATES, HISTORY_S, MUCH_LATER_S
 
 MOST_ATTEMPTS = 100
 LAST_WORDS = ("", "INSTRUCTION_MISMATCH", "LOT_LABEL_TAKEN")  # No attempt follows a commit, or one of these.
@@ -233,3 +233,18 @@ def given_again(books):
             yield answers[when]["PENDING"] or answers[when]["COMMITTED"], ("given again", when, dict(answers[when]))
             taken = answers[when]["PENDING"] + answers[when]["COMMITTED"]
             yield taken > answers[when]["REFUSED"], ("mostly refused", when, dict(answers[when]))
+
+
+@promise("I11", "A cancellation finds an instruction that has been confirmed, at either replica", wide=True)
+def found(books):
+    """Only those that are too young for any node to have pruned."""
+    given = _given(books)
+    for cancel in books.events["cancel"]:
+        confirmed = (
+            c for c in given[cancel["key"], cancel["party"]] if (c["method"], c["status"]) == ("Instruct", "PENDING")
+        )
+        if any(
+            call["at"] < cancel["began"] and cancel["at"] < call["began"] + min(HISTORY_S.values())
+            for call in confirmed
+        ):
+            yield cancel["error"] != "UNKNOWN_INSTRUCTION", (cancel,)

@@ -46,12 +46,12 @@ class Cases:
         "an instruction was unknown", "a trade was in flight", "an error came over HTTP", "a page of updates was full",
         "a token ended a stream", "a token ended a wait", "a token was denied", "a provider's token was refused",
         "a narrow mandate denied a trade", "a total limit was used", "the sides were muddled", "named sides committed",
-        "an id that had settled by a time was asked for",
+        "an id that had settled by a time was asked for", "a cancellation followed its instruction",
         *(f"{node} compared its books" for node in PARTICIPANTS),
     }  # fmt: skip
 
     def __init__(self, record):
-        self.met, self.trades, self.lapsed, self.settled = Counter(), {}, set(), {}
+        self.met, self.trades, self.lapsed, self.settled, self.confirmed = Counter(), {}, set(), {}, {}
         record.listeners.append(lambda entry: self.met.update(self._in(entry)))
 
     def _in(self, entry):
@@ -90,6 +90,11 @@ class Cases:
                 yield "an instruction settled under its own id"
             case {"event": "cancel", "error": "TOO_LATE"} if entry["key"] in self.settled:
                 yield "a cancellation was too late"
+            case {"event": "deal_call", "method": "Instruct", "status": "PENDING"}:
+                self.confirmed[entry["key"], entry["party"]] = entry
+            case {"event": "cancel"} if call := self.confirmed.get((entry["key"], entry["party"])):
+                if call["at"] < entry["began"] and entry["at"] < call["began"] + 10:
+                    yield "a cancellation followed its instruction"
             case {"event": "allegement", "legs": [_, *_]}:
                 yield "an allegement had legs"
             case {"event": "verified", "change": str()}:
