@@ -106,6 +106,8 @@ class Cluster:
     def shorten_history(self):
         for node, seconds in HISTORY_S.items():
             self.set(node, "history_seconds", seconds)
+        for node in SEQUENCERS:  # So that whoever is behind must read the archive.
+            self.set(node, "spare_bytes", 0)
 
     def send_through_own_site(self):
         """Deals the participants out among three sites, as `init` would with `relay = true`."""

@@ -40,7 +40,8 @@ class Cases:
     """Reads the record as it is written, for the cases that forgeries need and that a run might not meet by itself."""
 
     WANTED = {
-        "other terms committed", "an instructed trade committed", "a mandate was listed", "a later attempt committed", "a cancellation was too late",
+        "other terms committed", "an instructed trade committed", "a mandate was listed",
+        "a later attempt committed", "a cancellation was too late",
         "an instruction settled under its own id", "one that had lapsed settled", "an allegement had legs",
         "one that was left alone settled", "a changed receipt was verified", "the registry had grown",
         "an instruction was unknown", "a trade was in flight", "an error came over HTTP", "a page of updates was full",

@@ -211,11 +211,12 @@ class Trading:
         """Two groups share no leg. A coordinator that is told that it named only one may put that right."""
         muddle = rng.choice([*sides.MUDDLES, "corrected", "corrected"])
         legs, intent = sides.muddled(self, rng, muddle, canary(rng))
+        at_first = {"coordinated": intent.pop("coordinated")}
         trade = self.declare(rng, rng.choice(PARTIES), "instructed", [legs], 3, muddle == "corrected", **intent)
         for party in sides.sides_of(legs):
             self.instruct(rng, trade, party, legs)
-        if self.send(rng, trade)["error"] == "INSTRUCTION_MISMATCH" and muddle == "corrected":
-            self.settle(rng, trade | {"coordinated": None})
+        if self.send(rng, trade | at_first)["error"] == "INSTRUCTION_MISMATCH" and muddle == "corrected":
+            self.settle(rng, trade)
 
     def brokered(self, rng):
         sender, receiver = rng.sample(BROKER_CLIENTS, 2)
