@@ -1,5 +1,6 @@
 """Makes a cluster with `harbourline init`, and owns its processes and disks."""
 
+import contextlib
 import ctypes
 import http.client
 import json
@@ -208,7 +209,8 @@ class Cluster:
     def keep_disk(self, node):
         """Copies the disk of a frozen node, to be put back later."""
         self.signal(node, signal.SIGSTOP)
-        time.sleep(0.05)
+        with contextlib.suppress(KeyError, ChildProcessError):  # It has ended.
+            os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         shutil.rmtree(self.home(node) / "old-data", ignore_errors=True)
         shutil.copytree(self.home(node) / "data", self.home(node) / "old-data")
         self.signal(node, signal.SIGCONT)

@@ -9,7 +9,7 @@ from collections import Counter
 import faults
 import storage
 from sides import MUDDLES
-from world import PARTICIPANTS
+from world import BROKER, PARTICIPANTS
 
 PATIENCE = 15  # Every limit of the check's own is this many times as long, so that only a hang can reach it.
 CASES_S = 900
@@ -53,6 +53,7 @@ class Cases:
 
     def __init__(self, record):
         self.met, self.trades, self.lapsed, self.settled, self.confirmed = Counter(), {}, set(), {}, {}
+        self.granted = False  # whether the narrow trades of this round have all the mandates that they need
         record.listeners.append(lambda entry: self.met.update(self._in(entry)))
 
     def _in(self, entry):
@@ -62,7 +63,10 @@ class Cases:
                 if entry.get("muddle") in MUDDLES:
                     yield "the sides were muddled"
             case {"event": "answer", "update": {"code": "NO_MANDATE"}} if self.trades[entry["key"]].get("narrow"):
-                yield "a narrow mandate denied a trade"
+                if self.granted:
+                    yield "a narrow mandate denied a trade"
+            case {"event": "consent"}:
+                self.granted = entry["terms"] and entry["grantee"] != BROKER
             case {"event": "consents"} if any(any(row[3:]) for row in entry["rows"].values()):
                 yield "a total limit was used"
             case {"event": "deal_status"} if self.settled.get(entry["key"]) and entry["status"] != "PENDING":

@@ -84,7 +84,9 @@ def restore_is_slower_than_retention(f):
 def _admits_a_member(f):
     """`govern` starts the newcomer. It is then ended, and started with an empty disk as one of this check's own."""
     cluster, name = f.cluster, f"newcomer-{len(f.cluster.processes)}"
-    error = govern(cluster, "admit", name, "--parties", name)[1]
+    for _ in range(f.trading.api.patience):
+        if (error := govern(cluster, "admit", name, "--parties", name)[1]) != "cut short":
+            break
     with contextlib.suppress(OSError):
         process = os.pidfd_open(int((cluster.home(name) / "node.pid").read_text()))
         signal.pidfd_send_signal(process, signal.SIGKILL)
