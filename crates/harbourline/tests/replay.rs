@@ -2,16 +2,18 @@
 
 mod support;
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use cluster::{Cluster, Consortium};
+use ledger::Offset;
 use serde_json::{Value, json};
 use support::replay::{Results, replay, write_trace};
 use support::trace::{deliver, holding, lot, pay, trade, with, world};
-use support::{TestCluster, eventually, harbourline, scratch};
+use support::{TestCluster, eventually, harbourline, scratch, trading};
 
 const HUGE: u64 = i64::MAX as u64;
 
@@ -269,6 +271,94 @@ async fn a_memo_on_an_outsiders_node_breaks_the_run() {
     assert_eq!(output.status.code(), Some(1));
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["violation_counts"], json!({"leaked_canary": 1}));
+}
+
+/// Starts a driver that waits for two others, and returns it with the address at which they join.
+fn lead(command: &mut Command) -> (Child, String) {
+    command.args(["--drivers", "3", "--listen", "127.0.0.1:0"]);
+    let mut leader =
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().expect("it runs");
+    let mut lines = BufReader::new(leader.stderr.take().expect("it is piped")).lines();
+    let address = |line: String| Some(line.strip_prefix("waiting for 2 more at ")?.to_owned());
+    let address = lines.by_ref().map_while(Result::ok).find_map(address).expect("it listens");
+    std::thread::spawn(|| lines.map_while(Result::ok).for_each(|line| eprintln!("{line}")));
+    (leader, address)
+}
+
+fn join(mut command: Command, address: &str, dir: &Path) -> Child {
+    command.args(["--join", address, "--cluster"]).arg(dir.join("cluster.toml"));
+    command.stdout(Stdio::null()).spawn().expect("it runs")
+}
+
+#[test]
+fn three_drivers_share_a_bench_and_are_judged_as_one() {
+    let dir = scratch();
+    let bench = || {
+        let mut bench = small_bench("6");
+        bench.args([
+            "--replicas",
+            "2",
+            "--fault",
+            "1000:wipe:p001/1:500",
+            "--fault",
+            "2000:kill:p004:500",
+        ]);
+        bench
+    };
+    let (leader, address) = lead(bench().arg("--dir").arg(dir.path()));
+    let assistants = [(); 2].map(|()| join(bench(), &address, dir.path()));
+    let Results { report, outcomes, balances, .. } =
+        Results::after(leader.wait_with_output().unwrap(), dir.path());
+    assert!(assistants.map(|mut it| it.wait().unwrap().success()) == [true; 2]);
+
+    assert_eq!(
+        (&report["driver"]["processes"], &report["trades"]["unknown"]),
+        (&json!(3), &json!(0))
+    );
+    // Each side of a blind trade is instructed by the process that has its node.
+    assert!(report["wait_ms_by_class"]["blind"]["p50"].is_number());
+    assert_eq!(report["members"].as_object().unwrap().len(), 4);
+    assert!(report["driver"]["late_ms"]["trades"].as_u64().unwrap() >= outcomes.len() as u64);
+    let nodes: BTreeSet<_> = balances.iter().map(|line| line["node"].as_str().unwrap()).collect();
+    assert_eq!(Vec::from_iter(nodes), ["p001", "p002", "p003", "p004"]);
+}
+
+/// Only `broker` is shown the stray issue, and the leader takes `mint`, which is the busiest.
+#[tokio::test]
+async fn a_breach_that_only_an_assistant_saw_breaks_the_run() {
+    let dir = scratch();
+    let mut lines = world(&["EUR"]);
+    lines.extend([
+        json!({"type": "instrument", "name": "OWN", "kind": "fund", "issuer": "broker"}),
+        holding("mint", "EUR", 10, 1),
+        trade(8_000, "t1", "mint", &[pay("mint", "b", "EUR", 1)]),
+    ]);
+    let trace = write_trace(dir.path(), &lines);
+    let running = cluster_for(&trace).await;
+    let (leader, address) = lead(replay_on(&running, &trace, dir.path()).arg("--json"));
+    let assistants = [(); 2].map(|()| join(replay(&trace, dir.path()), &address, running.dir()));
+    eventually("the set-up has begun", async || {
+        (trading::balance(running.cluster(), "mint", "EUR", Offset::ZERO).await > 0).then_some(())
+    })
+    .await;
+    trading::issue_one(running.cluster(), "broker", "OWN", 1).await;
+
+    let output = leader.wait_with_output().unwrap();
+    assert_eq!(assistants.map(|mut it| it.wait().unwrap().code()), [Some(0); 2]);
+    assert_eq!(output.status.code(), Some(1));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["violation_counts"]["never_sent"], 1);
+    assert!(report["violation_counts"]["stale_read"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn drivers_with_different_traces_start_nothing() {
+    let dir = scratch();
+    let (leader, address) = lead(small_bench("4").arg("--dir").arg(dir.path()));
+    let assistants = ["4", "5"].map(|seconds| join(small_bench(seconds), &address, dir.path()));
+    assert_eq!(leader.wait_with_output().unwrap().status.code(), Some(2));
+    assert_eq!(assistants.map(|mut it| it.wait().unwrap().code()), [Some(2); 2]);
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
 
 #[tokio::test]

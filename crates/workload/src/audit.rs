@@ -1,11 +1,12 @@
 //! The canary audit: looks for memos wherever a node could keep or show one, from outside the node.
 //!
 //! Every replay searches the disks. An `Audit` adds what can only be caught as it goes by, or
-//! needs the nodes' keys. It searches at once and keeps nothing, so it leaves no copy of a secret.
+//! needs the nodes' keys. It searches at once and keeps only digests, so it leaves no copy of a secret.
 //!
 //! A search that sees nothing finds no leak. So whatever cannot be read is a finding, each committed
 //! canary must turn up on its stakeholders' disks, and a [`Tally`] says how much each source held.
 
+mod committed;
 mod disks;
 mod memory;
 mod objects;
@@ -18,16 +19,18 @@ use std::thread::{self, JoinHandle};
 
 use cluster::{Cluster, NodeStatus};
 use parking_lot::{Mutex, RwLock};
-use rayon::prelude::*;
 use serde::Serialize;
 use shell::Health;
 use tokio::sync::oneshot;
 
+pub use self::committed::Committed;
 pub(crate) use self::disks::search_disks;
 pub(crate) use self::wire::{Listener, Wiretap};
-use crate::check::{Breach, Canaries, Findings, Searched};
+pub use crate::check::Count;
+use crate::check::{Breach, Canaries, Findings, Place, Search};
 use crate::driver::ReplayError;
-use crate::trace::{Trace, TradeIndex};
+use crate::spill::Scratch;
+use crate::trace::Trace;
 
 const SEARCHERS: usize = 8;
 /// Beyond this, whoever has more to search waits, which slows the run and misses nothing.
@@ -59,14 +62,6 @@ pub enum Source {
     OpenedByMediators,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Count {
-    pub bytes: u64,
-    /// Sightings of a canary where it may be.
-    pub at_stakeholders: u64,
-    pub leaks: u64,
-}
-
 #[derive(Debug, Default)]
 pub struct Tally {
     pub findings: Findings,
@@ -74,12 +69,8 @@ pub struct Tally {
 }
 
 impl Tally {
-    fn add(&mut self, source: Source, searched: Searched) {
-        let count = self.sources.entry(source).or_default();
-        count.bytes += searched.bytes;
-        count.at_stakeholders += searched.at_stakeholders;
-        count.leaks += searched.findings.counts().get(&Breach::LeakedCanary).unwrap_or(&0);
-        self.findings.merge(searched.findings);
+    fn of((findings, sources): (Findings, BTreeMap<Source, Count>)) -> Self {
+        Self { findings, sources }
     }
 
     fn could_not_search(&mut self, place: &str, why: &dyn fmt::Display) {
@@ -93,11 +84,16 @@ impl Tally {
     }
 }
 
-type Search = Box<dyn FnOnce(&Canaries, &Mutex<Tally>) + Send>;
+/// It notes in the tally only what it could not search.
+type Job = Box<dyn FnOnce(&Search<Source>, &Mutex<Tally>) + Send>;
+
+fn examine(search: &Search<Source>, kind: Source, node: &str, name: &str, bytes: &[u8]) {
+    search.examine(Place { kind, node, name }, bytes).expect("reading a slice does not fail");
+}
 
 /// Takes things to search, from any task. What comes after its [`Audit`] has finished is dropped.
 #[derive(Clone)]
-pub(crate) struct Auditor(Arc<RwLock<Option<mpsc::SyncSender<Search>>>>);
+pub(crate) struct Auditor(Arc<RwLock<Option<mpsc::SyncSender<Job>>>>);
 
 pub(crate) struct Audit {
     pub auditor: Auditor,
@@ -105,19 +101,21 @@ pub(crate) struct Audit {
 }
 
 impl Audit {
-    pub fn start(trace: Arc<Trace>) -> Self {
-        let (searches, queue) = mpsc::sync_channel::<Search>(WAITING_SEARCHES);
+    pub fn start(trace: Trace, scratch: Scratch) -> Self {
+        let (searches, queue) = mpsc::sync_channel::<Job>(WAITING_SEARCHES);
         let searchers = thread::spawn(move || {
-            let trades = Vec::from_iter(&trace.trades);
-            let canaries = Canaries::new(&trace.world, &trades);
+            let canaries = Canaries::new(&trace.world, &trace, &scratch);
+            let search = Search::new(&canaries);
             let (queue, tally) = (Mutex::new(queue), Mutex::default());
             let next = || queue.lock().recv().ok();
             thread::scope(|threads| {
                 for _ in 0..SEARCHERS {
-                    threads.spawn(|| std::iter::from_fn(next).for_each(|it| it(&canaries, &tally)));
+                    threads.spawn(|| std::iter::from_fn(next).for_each(|it| it(&search, &tally)));
                 }
             });
-            tally.into_inner()
+            let mut tally = tally.into_inner();
+            tally.merge(Tally::of(search.finish(None)));
+            tally
         });
         Self { auditor: Auditor(Arc::new(RwLock::new(Some(searches)))), searchers }
     }
@@ -136,7 +134,7 @@ impl Audit {
 }
 
 impl Auditor {
-    fn hand_in(&self, search: impl FnOnce(&Canaries, &Mutex<Tally>) + Send + 'static) {
+    fn hand_in(&self, search: impl FnOnce(&Search<Source>, &Mutex<Tally>) + Send + 'static) {
         if let Some(searches) = &*self.0.read() {
             searches.send(Box::new(search)).expect("the searchers outlive their queue");
         }
@@ -145,10 +143,7 @@ impl Auditor {
     /// Searches bytes that may hold only the canaries of the node `owner`.
     fn owned_by(&self, owner: &str, source: Source, place: String, bytes: Vec<u8>) {
         let owner = owner.to_owned();
-        self.hand_in(move |canaries, tally| {
-            let searched = canaries.examine(&owner, &place, &bytes[..]);
-            tally.lock().add(source, searched.expect("reading a slice does not fail"));
-        });
+        self.hand_in(move |search, _| examine(search, source, &owner, &place, &bytes));
     }
 
     /// Searches bytes that may hold no canary at all.
@@ -182,11 +177,12 @@ impl Auditor {
     /// Returns once the search is over, so that the process may then be ended.
     pub async fn memory(&self, node: &str, pid: u32) {
         let (node, (over, is_over)) = (node.to_owned(), oneshot::channel::<()>());
-        self.hand_in(move |canaries, tally| {
-            let (_over, place) = (over, format!("{node}'s memory"));
-            match memory::search(canaries, &node, &place, pid) {
-                Ok(searched) => tally.lock().add(Source::Memory, searched),
-                Err(error) => tally.lock().could_not_search(&place, &error),
+        self.hand_in(move |search, tally| {
+            let (_over, name) = (over, &format!("{node}'s memory"));
+            if let Err(error) =
+                memory::search(search, Place { kind: Source::Memory, node: &node, name }, pid)
+            {
+                tally.lock().could_not_search(name, &error);
             }
         });
         let _ = is_over.await;
@@ -196,10 +192,11 @@ impl Auditor {
 /// Audits the nodes of a cluster that are on this machine, as they are now. They need not be running.
 pub async fn audit_machine(
     cluster: &Cluster,
-    trace: &Arc<Trace>,
-    is_committed: impl Fn(TradeIndex) -> bool + Sync,
+    trace: &Trace,
+    committed: Option<&Committed>,
+    scratch: &Scratch,
 ) -> Result<Tally, ReplayError> {
-    let audit = Audit::start(trace.clone());
+    let audit = Audit::start(trace.clone(), scratch.clone());
     for NodeStatus { node, pid, health } in cluster::status(cluster).await? {
         if let Some(pid) = pid {
             audit.auditor.memory(&node.name, pid).await;
@@ -212,8 +209,8 @@ pub async fn audit_machine(
     audit.auditor.objects(cluster).await;
     let mut tally = audit.finish(&[]);
 
-    let trades: Vec<_> = trace.trades.par_iter().collect();
-    tally.merge(search_disks(cluster, &Canaries::new(&trace.world, &trades), is_committed)?);
+    tally.merge(search_disks(cluster, &Canaries::new(&trace.world, trace, scratch), committed)?);
+    scratch.check().map_err(ReplayError::scratch)?;
     if tally.sources[&Source::Files].bytes == 0 {
         tally.could_not_search("any node", &"none has its folder on this machine");
     }

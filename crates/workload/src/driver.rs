@@ -1,25 +1,32 @@
 //! The driver: replays a trace against real nodes, as an ordinary client of their public API.
 //!
 //! It sets up the trace's world, sends each trade when it is due, does the faults, closes the books,
-//! and hands all that it sent and saw to the checker. It judges nothing itself.
+//! and hands all that it sent and saw to the checker. It judges nothing itself. It keeps neither the
+//! trace nor the record in memory, and several processes may share the sending and the following.
 //!
 //! Its own delays count against the ledger and never for it: a wait runs from when the trade was
 //! due, not sent, to when the driver had read the last party's update.
 
+mod assist;
 mod close;
 mod context;
+mod crew;
 mod earlier;
 mod error;
 mod follow;
+mod link;
 mod meters;
 pub mod names;
 mod opening;
-mod pile;
 mod play;
 mod progress;
 mod reads;
+mod scribe;
 mod send;
 mod setup;
+mod share;
+#[cfg(test)]
+mod soak;
 pub(crate) mod testbed;
 mod usage;
 
@@ -31,28 +38,29 @@ use std::time::{Duration, Instant, SystemTime};
 
 use cluster::Cluster;
 use ledger::Offset;
-use smol_str::SmolStr;
-use tokio_util::task::AbortOnDropHandle;
 
+pub use self::assist::assist;
 use self::context::{Context, Host, persist};
+pub use self::crew::Assistants;
+use self::crew::Crew;
 use self::earlier::Earlier;
 pub use self::error::ReplayError;
-use self::follow::Followers;
 use self::meters::{Disks, Meters};
 use self::play::Start;
+use self::scribe::{Note, Recording};
+use self::share::{AllTrades, Opening, Part, Played, Share, index_of_other};
 use self::testbed::Testbed;
 pub use self::testbed::consortium;
 use self::usage::Usage;
 use crate::audit::{self, Audit, Source};
-use crate::check::{self, Answer, Call, Canaries, Read, Record, Request, Said, Stream};
+use crate::check::{Answer, Call, Canaries, Request, Said};
 use crate::faults::{Faults, Struck};
-use crate::report::{Fates, Report, Run, Status, Timed};
-use crate::trace::{Trace, Trade, TradeIndex};
+use crate::report::{Gathered, Report, Run, Timed};
+use crate::spill::Scratch;
+use crate::trace::{Trace, Trade};
 
 const MEMORY_SAMPLES: u32 = 60;
 const LEAST_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// For a node that is ready again to give its first read.
-const RESTART_READ_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where a trace is replayed.
 #[derive(Clone, Debug)]
@@ -79,12 +87,10 @@ pub struct Replayed {
     context: Arc<Context>,
     dir: PathBuf,
     cluster: Cluster,
-    /// The trace's ids, if the ledger knows its trades by others.
-    own_ids: Option<Vec<SmolStr>>,
+    crew: Crew,
     /// The record's trades beyond the trace's own.
     others: Vec<Trade>,
-    streams: Vec<Stream>,
-    closing: Vec<Read>,
+    recording: Recording,
     failures: Vec<String>,
     timed: Timed,
     /// With the sources that it must have seen something of.
@@ -97,7 +103,13 @@ pub async fn replay(
     dir: PathBuf,
     venue: Venue,
     audit: bool,
+    assistants: Option<Assistants>,
+    scratch: Scratch,
 ) -> Result<Replayed, ReplayError> {
+    let crew = match assistants {
+        Some(assistants) => Crew::gather(assistants, &trace).await?,
+        None => Crew::default(),
+    };
     let began = Instant::now();
     fs::create_dir_all(&dir).map_err(ReplayError::io("create", &dir))?;
     cluster::raise_open_files_limit();
@@ -109,7 +121,8 @@ pub async fn replay(
         Venue::Running { file } => Testbed::borrow(&trace.world, file).await?,
     };
     earlier::widen(&mut trace.world, &testbed.cluster);
-    let audit = audit.then(|| (Audit::start(Arc::new(trace.clone())), venue.audited_sources()));
+    let audit =
+        audit.then(|| (Audit::start(trace.clone(), scratch.clone()), venue.audited_sources()));
     testbed.auditor = audit.as_ref().map(|(audit, _)| audit.auditor.clone());
     let mut faults = Faults::prepare(&testbed, &trace).await?;
     if let Some(supervisor) = testbed.supervisor() {
@@ -122,45 +135,52 @@ pub async fn replay(
     };
     drop(starting);
 
-    // No trace can have guessed it, so no id that starts with it is taken.
-    let tag = format!("{:016x}", rand::random::<u64>());
-    let own_ids = earlier.was_used.then(|| earlier::rename(&mut trace, &tag));
-    let context = Arc::new(Context::new(trace, hosts, testbed.auditor.clone()));
-    let mut others = earlier.commits;
+    let mut parts = Part::deal(&trace, crew.processes(), earlier.was_used);
+    let mut context = Context::new(trace, hosts, parts.remove(0), scratch, began);
+    context.auditor = testbed.auditor.clone();
+    let (context, mut others) = (Arc::new(context), earlier.commits);
     note_as_sent(&context, &others);
-    let set_up = setup::run(&context, &tag, &mut others).await;
+    let set_up = setup::run(&context, &mut others).await;
     // A node's last words say more than a call that it did not answer.
     set_up.map_err(|error| testbed.crash().map_or(error, ReplayError::from))?;
 
     let settling = progress::spinner("settling");
     faults.arm().await?;
-    let followers = Followers::start(&context, &others, earlier.until);
-    let not_ready = |message| ReplayError::new("NOT_READY", message);
-    testbed.all_catch_up(context.head().0).await.map_err(not_ready)?;
-    followers.reach(context.head()).await.map_err(not_ready)?;
+    let keys = others.iter().map(|trade| (trade.submitter, trade.id.clone())).collect();
+    let opening = Opening { others: keys, earlier: earlier.until, head: context.head() };
+    let caught_up = testbed.all_catch_up(opening.head.0).await;
+    caught_up.map_err(|message| ReplayError::new("NOT_READY", message))?;
+    let share = Share::open(context.clone(), opening.clone());
+    let (share, ()) = tokio::try_join!(share, crew.open(parts, &opening, began))?;
     let disks = Disks::read(&testbed).await;
     let (before, offset) = ((Meters::read(&testbed).await, disks), now(&context).await?);
     drop(settling);
 
-    let start = Start { moment: Instant::now(), offset };
-    let started_at = SystemTime::now();
+    let start =
+        Start { moment: Instant::now() + crew.notice(), offset: offset.plus(crew.notice()) };
+    let started_at = SystemTime::now() + crew.notice();
     // Whoever injects faults or takes a profile from outside waits for this.
     eprintln!("the clock starts at {}", humantime::format_rfc3339_millis(started_at));
     let play = async {
-        Ok((testbed.metered(play::run(&context, start)).await, Meters::read(&testbed).await))
+        let all = futures::future::try_join(share.play(start), crew.play(&context, start));
+        let (own, mut played) = testbed.metered(all).await?;
+        played.push(own);
+        Ok((played, Meters::read(&testbed).await))
     };
-    let strike = faults.run(start.moment, async |at_ms| context.reach(at_ms).await);
+    let strike = faults.run(start.moment, async |at_ms| share.reach(at_ms).await);
     let memory = async { Ok(sample_memory(&testbed, &context.trace, start.moment).await) };
-    let reader = context.clone();
-    let restarts = async move { reads::after_restarts(&reader, start.moment).await };
-    let restarts = AbortOnDropHandle::new(tokio::spawn(restarts));
     let ((played, after), struck, rss_kib) = tokio::try_join!(play, strike, memory)?;
     let ended_at = Instant::now();
-    let _ = tokio::time::timeout(RESTART_READ_PATIENCE, restarts).await;
 
-    let closing = close::run(&context, &testbed, &followers, start, &played.unknown).await;
-    let streams = followers.finish().await;
-    let mut failures = closing.failures;
+    let closing = progress::spinner("closing");
+    let offset = closing_offset(&testbed, &played).max(context.head());
+    let mut failures = Vec::from_iter(testbed.all_catch_up(offset.0).await.err());
+    let offset = failures.is_empty().then_some(offset);
+    let (mut closed, elsewhere) = tokio::join!(share.close(offset), crew.close(offset));
+    let assistants = crew.merge(&context, elsewhere?, &mut closed).await?;
+    let (recording, failed) = closed;
+    drop(closing);
+    failures.extend(failed);
     failures.extend(testbed.crash().map(|crash| crash.message));
     failures.dedup();
     let timed = Timed {
@@ -168,7 +188,8 @@ pub async fn replay(
         start_us: context.time_us(start.moment),
         ended_at,
         started_at,
-        late_ms: played.late_ms,
+        driver_cpu_ms: played.iter().map(|played| played.cpu_ms).sum(),
+        assistants,
         costs: after.since(&before, &testbed, rss_kib).await,
         faults: struck,
     };
@@ -182,32 +203,27 @@ pub async fn replay(
     if let Some(auditor) = &testbed.auditor {
         auditor.objects(&testbed.cluster).await;
     }
-    let (cluster, closing) = (testbed.cluster.clone(), closing.balances);
-    Ok(Replayed {
-        context,
-        dir,
-        cluster,
-        own_ids,
-        others,
-        streams,
-        closing,
-        failures,
-        timed,
-        audit,
-    })
+    let cluster = testbed.cluster.clone();
+    Ok(Replayed { context, dir, cluster, crew, others, recording, failures, timed, audit })
+}
+
+/// A trade is sequenced by its expiry or never, and then decided within the timeout.
+fn closing_offset(testbed: &Testbed, played: &[Played]) -> Offset {
+    let timeout = Duration::from_millis(testbed.cluster.decision_timeout_ms.into());
+    let decided_by = played.iter().filter_map(|it| it.open_until).map(|it| it.plus(timeout));
+    decided_by.chain(played.iter().map(|it| it.head)).max().unwrap_or_default()
 }
 
 /// Somebody sent the earlier trades, and what they were told is not known.
 fn note_as_sent(context: &Context, earlier: &[Trade]) {
-    let mut answers = context.answers.lock();
-    for (index, trade) in (context.trace.trades.len() as u32..).zip(earlier) {
-        answers.push(Answer {
-            trade: TradeIndex(index),
+    for (place, trade) in earlier.iter().enumerate() {
+        context.scribe.note(Note::Answer(Answer {
+            trade: index_of_other(&context.trace, place),
             party: trade.submitter,
             request: Request::Submit,
             call: Call { node: None, began_us: 0, ended_us: 0, offset: None },
             said: Said::Lost,
-        });
+        }));
     }
 }
 
@@ -221,7 +237,7 @@ async fn now(context: &Context) -> Result<Offset, ReplayError> {
 
 /// Each node's resident memory, at even intervals for as long as trades fall due.
 async fn sample_memory(testbed: &Testbed, trace: &Trace, start: Instant) -> Vec<Vec<u64>> {
-    let length = Duration::from_secs_f64(trace.sends.last().map_or(0.0, |it| it.at_ms / 1e3));
+    let length = Duration::from_secs_f64(trace.length_ms / 1e3);
     let interval = (length / MEMORY_SAMPLES).max(LEAST_SAMPLE_INTERVAL);
     let mut rss_kib = vec![Vec::new(); testbed.cluster.nodes.len()];
     for after in (0..).map(|sample| interval * sample).take_while(|&after| after < length) {
@@ -244,30 +260,19 @@ pub(crate) fn own_usage() -> Usage {
 impl Replayed {
     /// Runs the checker and the canary search, and writes the replay's files.
     /// `seed` is only noted in the report.
-    pub fn judge(self, seed: Option<u64>) -> Result<Report, ReplayError> {
+    pub fn judge(self, seed: Option<u64>, gzip_outcomes: bool) -> Result<Report, ReplayError> {
         let _spinner = progress::spinner("checking");
-        let (context, trace) = (&self.context, &self.context.trace);
-        let record = Record {
-            answers: context.answers.lock().take(),
-            streams: self.streams,
-            reads: context.reads.lock().take(),
-            closing: self.closing,
-            strangers: std::mem::take(&mut context.strangers.lock()),
-            ..Record::new(&trace.world, trace.trades.iter().chain(&self.others).collect())
-        };
-        // Each has stretches that only one thread can do.
-        let (mut findings, (fates, canaries, disks)) = rayon::join(
-            || check::check(&record),
-            || {
-                let (fates, canaries) = rayon::join(
-                    || Fates::gather(&record),
-                    || Canaries::new(&trace.world, &record.trades),
-                );
-                let is_committed = |it: TradeIndex| fates.status(it.index()) == Status::Committed;
-                let disks = audit::search_disks(&self.cluster, &canaries, is_committed);
-                (fates, canaries, disks)
-            },
-        );
+        let (trace, scratch, timed) = (&*self.context.trace, &self.context.scratch, &self.timed);
+        let trades = AllTrades { trace, others: &self.others };
+        let outcomes =
+            self.dir.join(if gzip_outcomes { "outcomes.jsonl.gz" } else { "outcomes.jsonl" });
+        let (gathered, mut findings) =
+            Gathered::from(self.recording, trace, &trades, timed, &outcomes, scratch)?;
+        let canaries = Canaries::new(&trace.world, &trades, scratch);
+        let disks = audit::search_disks(&self.cluster, &canaries, Some(&gathered.committed));
+        let canaries_searched = canaries.searched();
+        drop(canaries);
+
         let mut failures = self.failures;
         let mut tally =
             self.audit.map(|(audit, sources)| audit.finish(sources)).unwrap_or_default();
@@ -280,22 +285,21 @@ impl Replayed {
         findings.merge(tally.findings);
         findings.merge(self.timed.faults.iter().map(Struck::findings).collect());
 
+        let audit = tally.sources;
         let run = Run {
             seed,
             trace,
-            own_ids: self.own_ids.as_deref(),
-            record: &record,
-            reasons: &context.reasons,
-            timed: self.timed,
+            scratch,
+            timed,
+            gathered,
             findings,
             failures,
-            canaries_searched: canaries.searched(),
-            audit: tally.sources,
+            canaries_searched,
+            audit,
         };
-        let report = run.write(&fates, &self.dir);
-        // Freeing a hundred million small things takes long, and nobody need wait for it.
-        let spent = (record.streams, self.context.clone());
-        rayon::spawn(move || drop(spent));
+        let report = run.write(&self.dir);
+        drop(run);
+        self.crew.dismiss();
         report
     }
 }

@@ -5,4 +5,5 @@ pub mod check;
 pub mod driver;
 pub mod faults;
 pub mod report;
+pub mod spill;
 pub mod trace;

@@ -4,6 +4,7 @@ mod fates;
 mod figures;
 mod files;
 mod footprint;
+mod gather;
 mod load;
 mod plots;
 pub mod pulse;
@@ -16,27 +17,23 @@ mod waits;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
-use std::sync::OnceLock;
 use std::time::{Instant, SystemTime};
 
-use ledger::Code;
 use serde::Serialize;
-use smol_str::SmolStr;
 
-pub(crate) use self::fates::{Fates, Status};
 pub use self::footprint::Footprint;
 pub(crate) use self::footprint::Spent;
+pub(crate) use self::gather::{Gathered, LentRemarks, Remarks};
 pub use self::load::{Burst, Member, Second};
 pub use self::plots::curves::{Series, draw_wait_against_load};
 pub use self::recovery::{Dependants, Recovery, Restart, TurnedAway};
-use self::rows::Row;
 pub use self::timeline::Bystanders;
-use self::timeline::Timeline;
 pub use self::waits::{Percentiles, Window};
 use crate::audit::{Count, Source};
-use crate::check::{Breach, Findings, Record, Violation};
+use crate::check::{Breach, Findings, Read, Violation};
 use crate::driver::ReplayError;
 use crate::faults::Struck;
+use crate::spill::{Bucket, Scratch};
 use crate::trace::Trace;
 
 /// `report.json`. A figure that is infinite, or that could not be measured, is `null`.
@@ -149,7 +146,10 @@ pub struct Hot {
 /// Says whether the run measured the ledger or the driver, and how much was checked.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Driver {
-    /// Sealing included.
+    pub processes: usize,
+    /// How far another process's clock was off by the end. The waits may be wrong by as much.
+    pub clock_skew_ms: f64,
+    /// Of all processes, sealing included.
     pub cpu_ms_per_trade: Option<f64>,
     /// How long after they were due the sends began. This is part of every wait.
     pub late_ms: Percentiles,
@@ -157,19 +157,28 @@ pub struct Driver {
     pub canaries_searched: usize,
     /// From the end of the last call until the report: closing, checking, searching and writing.
     pub judging_s: f64,
-    /// Checking included.
+    /// Of the largest process, checking included.
     pub rss_mib_max: u64,
+    /// The most that the scratch files of all processes held at once.
+    pub scratch_bytes_per_trade: Option<f64>,
 }
 
 /// What the timed part cost. `None` for what could not be measured.
+#[derive(Default)]
 pub(crate) struct Costs {
     pub nodes_cpu_ms: Option<u64>,
-    pub driver_cpu_ms: Option<u64>,
     pub sequenced_bytes: Option<u64>,
     /// By place.
     pub left_bytes: Option<BTreeMap<String, i64>>,
     pub rss_kib_max: Vec<(String, u64)>,
     pub nodes: Vec<Spent>,
+}
+
+/// How one of the driver's other processes fared.
+#[derive(Clone, Copy)]
+pub(crate) struct Assisted {
+    pub clock_skew_us: i64,
+    pub rss_kib_max: u64,
 }
 
 /// What the driver measured beside the record.
@@ -180,21 +189,28 @@ pub(crate) struct Timed {
     pub ended_at: Instant,
     /// And on this machine's wall clock.
     pub started_at: SystemTime,
-    pub late_ms: Vec<f32>,
+    /// Of all of its processes.
+    pub driver_cpu_ms: Option<u64>,
+    /// The driver's other processes.
+    pub assistants: Vec<Assisted>,
     pub costs: Costs,
     /// One for each of the trace's, in its order.
     pub faults: Vec<Struck>,
 }
 
-/// All that there is to report on. The record's trades begin with the trace's.
+impl Timed {
+    fn trace_time_ms(&self, record_time_us: u64) -> f64 {
+        (record_time_us as f64 - self.start_us as f64) / 1e3
+    }
+}
+
+/// All that there is to report on.
 pub(crate) struct Run<'a> {
     pub seed: Option<u64>,
     pub trace: &'a Trace,
-    /// The ids of the trace's file, if the ledger knew its trades by others.
-    pub own_ids: Option<&'a [SmolStr]>,
-    pub record: &'a Record<'a>,
-    pub reasons: &'a [OnceLock<Code>],
-    pub timed: Timed,
+    pub scratch: &'a Scratch,
+    pub timed: &'a Timed,
+    pub gathered: Gathered,
     pub findings: Findings,
     /// What kept the books from being closed.
     pub failures: Vec<String>,
@@ -204,38 +220,29 @@ pub(crate) struct Run<'a> {
 
 impl Run<'_> {
     /// The report comes last, so that a folder which has one is complete.
-    pub fn write(&self, fates: &Fates, dir: &Path) -> Result<Report, ReplayError> {
-        let (outcomes, report) = rayon::join(
-            || files::write(&dir.join("outcomes.jsonl"), |out| files::outcomes(self, fates, out)),
-            || {
-                let hot = rows::hottest(self.trace);
-                let rows = Row::all(self, fates, hot);
-                let timeline = Timeline::new(self.trace, &rows);
-                let report = figures::report(self, &timeline, hot);
-                files::write(&dir.join("balances.jsonl"), |out| files::balances(self, out))?;
-                files::write(&dir.join(pulse::PULSE_FILE), |out| {
-                    pulse::write(&timeline, self.timed.started_at, out)
-                })?;
-                plots::write(&timeline, &report, &self.trace.faults, &dir.join("plots"))?;
-                Ok(report)
-            },
-        );
-        let mut report = outcomes.and(report)?;
-        report.driver.judging_s = self.timed.ended_at.elapsed().as_secs_f64();
-        report.driver.rss_mib_max = crate::driver::own_usage().rss_kib_max.div_ceil(1024);
+    pub fn write(&self, dir: &Path) -> Result<Report, ReplayError> {
+        let (mut report, timeline) = (figures::report(self), &self.gathered.timeline);
+        let closing = self.gathered.closing.values().flat_map(Bucket::<Read>::iter);
+        files::write(&dir.join("balances.jsonl"), |out| {
+            files::balances(&self.trace.world, closing, out)
+        })?;
+        files::write(&dir.join(pulse::PULSE_FILE), |out| {
+            pulse::write(timeline, self.timed.started_at, out)
+        })?;
+        plots::write(timeline, &report, &self.trace.faults, &dir.join("plots"))?;
+        self.scratch.check().map_err(ReplayError::scratch)?;
+
+        let driver = &mut report.driver;
+        let others_kib = self.timed.assistants.iter().map(|assistant| assistant.rss_kib_max);
+        driver.rss_mib_max =
+            others_kib.fold(crate::driver::own_usage().rss_kib_max, u64::max).div_ceil(1024);
+        driver.judging_s = self.timed.ended_at.elapsed().as_secs_f64();
+        driver.scratch_bytes_per_trade =
+            rows::ratio(self.scratch.on_disk_bytes_max() as f64, report.trades.offered);
         files::write(&dir.join("report.json"), |out| {
             serde_json::to_writer_pretty(&mut *out, &report)?;
             writeln!(out)
         })?;
         Ok(report)
-    }
-
-    fn trace_time_ms(&self, record_time_us: u64) -> f64 {
-        (record_time_us as f64 - self.timed.start_us as f64) / 1e3
-    }
-
-    fn reason(&self, trade: usize, status: Status) -> Option<&'static str> {
-        let code = self.reasons[trade].get().copied().unwrap_or(Code::Unavailable);
-        (status != Status::Committed).then(|| code.as_str())
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 
 use serde_json::Value;
 
@@ -34,7 +34,11 @@ pub struct Results {
 impl Results {
     /// Runs a command that leaves its results in `dir`. Every guarantee must hold.
     pub fn of(command: &mut Command, dir: &Path) -> Self {
-        let output = command.output().expect("the binary runs");
+        Self::after(command.output().expect("the binary runs"), dir)
+    }
+
+    /// As [`Self::of`], for a command that has ended.
+    pub fn after(output: Output, dir: &Path) -> Self {
         let [stdout, stderr] =
             [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
         assert_eq!(output.status.code(), Some(0), "{stdout}{stderr}");

@@ -185,6 +185,7 @@ impl Clients {
         let key = TradeKey { submitter: update.submitter, id: update.trade_id };
         Ok(Update {
             trade: *self.by_key.get(&key).ok_or_else(|| format!("{key:?}"))?,
+            submitter: ids.party(&key.submitter)?,
             outcome: outcome(update.outcome),
             offset: update.offset.0,
             legs: each(update.legs, |leg| Ok(Fingerprint::of(&ids.leg(leg)?)))?,

@@ -9,7 +9,8 @@ use envelope::Purpose;
 use participant::Notice;
 use seal::{Contents, View};
 use stream::{Delivery, MemberId};
-use workload::check::{Canaries, Findings};
+use workload::check::{Canaries, Findings, Owed, Place, Search};
+use workload::spill::Scratch;
 use workload::trace::{Trade, TradeIndex};
 
 use crate::consortium::member_of;
@@ -31,10 +32,11 @@ pub fn search_for_canaries(
 ) -> Checked {
     let (consortium, log) = (env.consortium, &env.witness.log);
     let world = &consortium.world;
-    let (stored, sent) = (Canaries::new(world, trades), Canaries::new(world, trades));
-    let mut findings = Findings::default();
-    let mut search = |canaries: &Canaries, node: &str, place: &str, bytes: &[u8]| {
-        findings.merge(canaries.search(node, place, bytes).expect("memory does not fail"));
+    let (trades, scratch) = (trades.to_vec(), Scratch::default());
+    let canaries = Canaries::new(world, &trades, &scratch);
+    let (stored, sent) = (Search::new(&canaries), Search::new(&canaries));
+    let search = |search: &Search<()>, node: &str, name: &str, bytes: &[u8]| {
+        search.examine(Place { kind: (), node, name }, bytes).expect("memory does not fail");
     };
 
     // The disks and the archive hold nothing that was not first in one of these.
@@ -64,10 +66,13 @@ pub fn search_for_canaries(
         search(&stored, name, &format!("the store of {name}"), &node.disk.all_written());
     }
 
-    findings.merge(stored.unseen(&is_committed));
-    findings.merge(sent.unseen(&is_committed));
+    let (hosts, is_committed) = (&Vec::from_iter(world.participant_ids()), &is_committed);
+    let finished =
+        [stored, sent].map(|it| it.finish(Some(Owed { kind: (), hosts, is_committed })).0);
+    let findings = Findings::from_iter(finished);
+    scratch.check().expect("the candidates were kept");
     require!(findings.is_clean(), "{findings}");
-    env.tally.add(Group::Checked, "canaries", stored.searched() as u64);
+    env.tally.add(Group::Checked, "canaries", canaries.searched() as u64);
     Ok(())
 }
 

@@ -7,19 +7,20 @@ use std::os::unix::fs::FileExt;
 
 use nix::unistd::{SysconfVar, sysconf};
 
-use crate::check::{Canaries, Searched};
+use super::Source;
+use crate::check::{Place, Search};
 
 /// In `pagemap`, which has eight bytes for each page: in memory, or swapped out.
 const PAGE_IN_USE: u64 = 0b11 << 62;
 
 /// Searches every page that the process has written, freed ones included. It may be running.
-pub fn search(canaries: &Canaries, node: &str, place: &str, pid: u32) -> io::Result<Searched> {
+pub fn search(search: &Search<Source>, place: Place<Source>, pid: u32) -> io::Result<()> {
     let memory = File::open(format!("/proc/{pid}/mem"))?;
-    let mut all = Searched::default();
+    let mut bytes = 0;
     for addresses in used_stretches(pid)? {
-        all.merge(canaries.examine(node, place, Stretch { memory: &memory, addresses })?);
+        bytes += search.examine(place, Stretch { memory: &memory, addresses })?;
     }
-    if all.bytes == 0 { Err(io::Error::other("no page could be read")) } else { Ok(all) }
+    if bytes == 0 { Err(io::Error::other("no page could be read")) } else { Ok(()) }
 }
 
 /// An allocator reserves gigabytes that it never touches, which would take seconds to read.

@@ -16,7 +16,7 @@ use stream::wire::Reply;
 use stream::{Delivery, MemberId};
 use tokio::net::TcpStream;
 
-use super::{Auditor, NOBODY, Source};
+use super::{Auditor, NOBODY, Source, examine};
 use crate::driver::ReplayError;
 
 /// Stands in for one node, towards whoever is at the other end of a connection.
@@ -100,7 +100,7 @@ impl Wiretap {
         };
         deliveries.iter().for_each(|delivery| keys.learn_roster(delivery));
         let keys = keys.clone();
-        self.auditor.hand_in(move |canaries, tally| {
+        self.auditor.hand_in(move |search, tally| {
             let mut plaintexts = Vec::new();
             for delivery in deliveries {
                 match keys.open(&delivery) {
@@ -111,10 +111,7 @@ impl Wiretap {
                     }
                 }
             }
-            let searched = canaries.examine(NOBODY, &place, &plaintexts[..]);
-            tally
-                .lock()
-                .add(Source::OpenedByMediators, searched.expect("reading a slice does not fail"));
+            examine(search, Source::OpenedByMediators, NOBODY, &place, &plaintexts);
         });
     }
 }

@@ -4,19 +4,18 @@
 //! runs that the node showed. After each commit the two must agree. An issuer sees every leg of
 //! its instrument, so its books also prove that nothing was created or lost on the way.
 
-use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::{
-    ContractId, Findings, Read, Record, Run, Update,
+    Contract, ContractId, Findings, Read, Run,
     contracts::{Contracts, Unspendable, covers},
     findings::report,
-    reads,
-    streams::History,
+    lanes::{Commit, Suspect},
 };
-use crate::trace::{InstrumentId, Leg, LegKind, LotName, PartyId};
+use crate::spill::Scratch;
+use crate::trace::{self, InstrumentId, Leg, LegKind, LotName, PartyId, World};
 
-pub(super) type Key = (PartyId, InstrumentId);
+pub(super) type Key = trace::Position;
 
 /// The positions that a read covers: whether as issuer, and of which instrument, if only one.
 type Scope = (bool, Option<InstrumentId>);
@@ -30,63 +29,36 @@ pub(super) struct Position {
     pub lots: i128,
     // By the runs. The count leaves lots aside.
     pub contracts: i128,
-    pub live: Contracts,
+    live: Contracts,
     /// The amount by the legs less that by the runs, which is 0 between commits.
     unexplained: i128,
 }
 
 pub(super) struct Books<'a> {
-    record: &'a Record<'a>,
-    histories: &'a [History<'a>],
+    world: &'a World,
+    scratch: &'a Scratch,
     party: PartyId,
     positions: FxHashMap<Key, Position>,
     scopes: FxHashMap<Scope, Vec<Key>>,
     /// Every lot name that a position has ever held, with its amount while it is live.
     lots: FxHashMap<(Key, LotName), Option<u64>>,
-    findings: Findings,
-}
-
-pub(super) fn check(record: &Record, histories: &[History]) -> Findings {
-    let mut reads = vec![Vec::new(); histories.len()];
-    for read in record.reads.iter().chain(&record.closing) {
-        reads[read.party.index()].push(read);
-    }
-    let parties = reads.into_par_iter().enumerate().with_max_len(1);
-    parties.map(|(party, reads)| replay(record, histories, PartyId(party as u32), reads)).collect()
-}
-
-fn replay(
-    record: &Record,
-    histories: &[History],
-    party: PartyId,
-    mut reads: Vec<&Read>,
-) -> Findings {
-    let mut books = Books {
-        record,
-        histories,
-        party,
-        positions: FxHashMap::default(),
-        scopes: FxHashMap::default(),
-        lots: FxHashMap::default(),
-        findings: Findings::default(),
-    };
-    let mut commits = histories[party.index()].commits().peekable();
-    reads.sort_by_key(|read| read.call.offset);
-    for read in reads {
-        while let Some(commit) = commits.next_if(|commit| Some(commit.offset) <= read.call.offset) {
-            books.apply(commit);
-        }
-        let findings = reads::check(record, &books, read);
-        books.findings.merge(findings);
-    }
-    commits.for_each(|commit| books.apply(commit));
-    books.findings
+    pub findings: Findings,
 }
 
 /// A lot as a commit consumes or creates it.
 type LotMove = (Key, LotName, u64);
 
 impl<'a> Books<'a> {
+    pub fn new(world: &'a World, party: PartyId, scratch: &'a Scratch) -> Self {
+        let (positions, scopes, lots, findings) = Default::default();
+        Self { world, scratch, party, positions, scopes, lots, findings }
+    }
+
+    pub fn holds(&mut self, contract: &Contract) -> bool {
+        let position = self.positions.get_mut(&(contract.owner, contract.instrument));
+        position.is_some_and(|position| position.live.holds(contract))
+    }
+
     pub fn position(&self, key: Key) -> Option<&Position> {
         self.positions.get(&key)
     }
@@ -98,7 +70,7 @@ impl<'a> Books<'a> {
 
     /// None if the party neither owns nor issues it.
     fn kept(&mut self, key @ (owner, instrument): Key) -> Option<&mut Position> {
-        let roles = [(false, owner), (true, self.record.world[instrument].issuer)];
+        let roles = [(false, owner), (true, self.world[instrument].issuer)];
         if roles.iter().all(|role| role.1 != self.party) {
             return None;
         }
@@ -112,53 +84,39 @@ impl<'a> Books<'a> {
         }))
     }
 
-    fn apply(&mut self, commit: &Update) {
-        let record = self.record;
-        let legs = &record.trades[commit.trade.index()].legs;
-        let at = Commit { record, party: self.party, update: commit };
-        let [consumed, created] =
-            [&commit.consumed, &commit.created].map(|it| Vec::from_iter(it.iter()));
+    /// Adds to `suspects` what it consumes that is not live.
+    pub fn apply(&mut self, commit: &Commit, suspects: &mut Vec<Suspect>) {
+        let (world, legs) = (self.world, &commit.legs);
+        let at = Seen { id: &commit.id, offset: commit.offset, name: &world[self.party].name };
+        let (consumed, created) = (commit.consumed.to_vec(), commit.created.to_vec());
         // All debits come before any credit: no leg may spend what another one brings.
         let lots_sent = legs.iter().filter_map(|leg| self.debit(leg, at)).collect();
         let lots_received = legs.iter().filter_map(|leg| self.credit(leg, at)).collect();
         self.compare_lots(lots_sent, &consumed, at);
         self.compare_lots(lots_received, &created, at);
 
-        let runs = || consumed.iter().chain(&created);
         if !well_formed(commit.offset, &consumed, &created) {
             report!(self.findings, Unbalanced, "{at}: a contract is empty, or its id is not new");
             return;
         }
         // A later leg may pay with an earlier one's change. The amounts were judged above.
-        created.iter().for_each(|run| self.create(run, legs));
-        consumed.iter().for_each(|run| self.consume(run, at));
-
-        let sides =
-            legs.iter().flat_map(|leg| [leg.from, leg.to].map(|side| (side, leg.instrument)));
-        let mut touched: Vec<_> = sides.chain(runs().map(key_of)).collect();
-        touched.sort_unstable();
-        touched.dedup();
-        for key in touched {
-            self.reconcile(key, &consumed, &created, at);
+        created.iter().for_each(|run| self.create(run, commit.only_issues));
+        consumed.iter().for_each(|run| self.consume(run, at, suspects));
+        for key in touched(legs, &consumed, &created) {
+            self.reconcile(key, at);
         }
     }
 
-    fn debit(&mut self, leg: &Leg, at: Commit) -> Option<LotMove> {
-        let (record, key) = (self.record, (leg.from, leg.instrument));
-        let issuer = record.world[leg.instrument].issuer;
-        let by_issuer = match leg.kind {
-            LegKind::Transfer => true,
-            LegKind::Issue => leg.from == issuer,
-            LegKind::Redeem => leg.to == issuer,
-        };
-        if !by_issuer {
+    fn debit(&mut self, leg: &Leg, at: Seen) -> Option<LotMove> {
+        let (world, key) = (self.world, (leg.from, leg.instrument));
+        if !is_authorised(world, leg) {
             report!(self.findings, Unbalanced, "{at}: only the issuer may issue or redeem");
         }
         let position = self.kept(key).filter(|_| leg.kind != LegKind::Issue)?;
         position.book(leg, -1);
         let Some(lot) = &leg.lot else {
             if position.amount < 0 {
-                let (short, position) = (-position.amount, record.position(key));
+                let (short, position) = (-position.amount, world.describe(key));
                 report!(self.findings, Overdraft, "{at}: {position} is short by {short}");
             }
             return None;
@@ -171,7 +129,7 @@ impl<'a> Books<'a> {
         Some((key, lot.clone(), leg.amount))
     }
 
-    fn credit(&mut self, leg: &Leg, at: Commit) -> Option<LotMove> {
+    fn credit(&mut self, leg: &Leg, at: Seen) -> Option<LotMove> {
         let key = (leg.to, leg.instrument);
         self.kept(key).filter(|_| leg.kind != LegKind::Redeem)?.book(leg, 1);
         let lot = leg.lot.as_ref()?;
@@ -182,7 +140,7 @@ impl<'a> Books<'a> {
         Some((key, lot, leg.amount))
     }
 
-    fn compare_lots(&mut self, mut by_legs: Vec<LotMove>, runs: &[Run], at: Commit) {
+    fn compare_lots(&mut self, mut by_legs: Vec<LotMove>, runs: &[Run], at: Seen) {
         let lot_of = |run: &Run| Some((key_of(run), run.lot.clone()?, run.amount));
         let mut by_runs: Vec<_> = runs.iter().filter_map(lot_of).collect();
         by_legs.sort_unstable();
@@ -196,7 +154,7 @@ impl<'a> Books<'a> {
         }
     }
 
-    fn consume(&mut self, run: &Run, at: Commit) {
+    fn consume(&mut self, run: &Run, at: Seen, suspects: &mut Vec<Suspect>) {
         let Some(position) = self.kept(key_of(run)) else { return };
         position.count(run, -1);
         match position.live.consume(run) {
@@ -209,38 +167,25 @@ impl<'a> Books<'a> {
                     run.first
                 );
             }
-            Err(Unspendable::NotLive(id)) => {
-                let creators = self.histories[self.party.index()].at(id.offset);
-                let was_created =
-                    creators.flat_map(|update| update.created.iter()).any(|created| {
-                        key_of(&created) == key_of(run) && covers(created.first, created.count, id)
-                    });
-                if was_created && id.offset <= at.update.offset {
-                    report!(self.findings, DoubleSpend, "{at}: {id} was consumed before");
-                } else {
-                    report!(self.findings, UnknownContract, "{at}: no earlier commit created {id}");
-                }
+            Err(Unspendable::NotLive(contract)) => {
+                let (position, party, consumer) = (key_of(run), self.party, at.id.into());
+                suspects.push(Suspect { contract, position, party, consumer, offset: at.offset });
             }
         }
     }
 
-    fn create(&mut self, run: &Run, legs: &[Leg]) {
-        let near_equal = legs.iter().all(|leg| leg.kind == LegKind::Issue);
+    fn create(&mut self, run: &Run, near_equal: bool) {
+        let scratch = self.scratch;
         if let Some(position) = self.kept(key_of(run)) {
             position.count(run, 1);
+            position.live.page_out(run.first.offset, scratch);
             position.live.create(run, near_equal);
         }
     }
 
-    /// Holds the contracts against the legs, and the owner's view against the issuer's.
-    fn reconcile(
-        &mut self,
-        key @ (owner, instrument): Key,
-        consumed: &[Run],
-        created: &[Run],
-        at: Commit,
-    ) {
-        let record = self.record;
+    /// Holds the contracts against the legs.
+    fn reconcile(&mut self, key: Key, at: Seen) {
+        let world = self.world;
         let Some(position) = self.positions.get_mut(&key) else { return };
         let unexplained = std::mem::take(&mut position.unexplained);
         if unexplained != 0 || !(0..=position.amount.max(0)).contains(&position.contracts) {
@@ -248,25 +193,10 @@ impl<'a> Books<'a> {
                 self.findings,
                 Unbalanced,
                 "{at}: the legs leave {} with {}, and its {} contracts with {}",
-                record.position(key),
+                world.describe(key),
                 position.amount,
                 position.contracts,
                 position.amount - unexplained
-            );
-        }
-
-        let other = if owner == self.party { record.world[instrument].issuer } else { owner };
-        let theirs = self.histories[other.index()].find(at.update.trade, at.update.offset);
-        // Where the other lacks the commit altogether, that is a partial commit, reported as one.
-        if theirs.is_some_and(|theirs| {
-            runs_of(key, theirs.consumed.iter()) != runs_of(key, consumed.iter().cloned())
-                || runs_of(key, theirs.created.iter()) != runs_of(key, created.iter().cloned())
-        }) {
-            let (other, position) = (record.name(other), record.position(key));
-            report!(
-                self.findings,
-                Disagreement,
-                "{at}: {other} has other contracts for {position}"
             );
         }
     }
@@ -294,31 +224,43 @@ impl Position {
 
 /// Says in a message which commit is meant, as seen by whom.
 #[derive(Clone, Copy)]
-struct Commit<'a> {
-    record: &'a Record<'a>,
-    party: PartyId,
-    update: &'a Update,
+pub(super) struct Seen<'a> {
+    pub id: &'a str,
+    pub offset: u64,
+    pub name: &'a str,
 }
 
-impl std::fmt::Display for Commit<'_> {
+impl std::fmt::Display for Seen<'_> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (id, name) = (self.record.id(self.update.trade), self.record.name(self.party));
-        write!(formatter, "{id} at {}, as {name} saw it", self.update.offset)
+        write!(formatter, "{} at {}, as {} saw it", self.id, self.offset, self.name)
     }
 }
 
-fn key_of(run: &Run) -> Key {
+pub(super) fn key_of(run: &Run) -> Key {
     (run.owner, run.instrument)
 }
 
-fn runs_of(key: Key, runs: impl Iterator<Item = Run>) -> Vec<Run> {
-    let mut runs: Vec<_> = runs.filter(|run| key_of(run) == key).collect();
-    runs.sort_unstable();
-    runs
+/// Only the issuer may issue or redeem.
+pub(super) fn is_authorised(world: &World, leg: &Leg) -> bool {
+    let issuer = world[leg.instrument].issuer;
+    match leg.kind {
+        LegKind::Transfer => true,
+        LegKind::Issue => leg.from == issuer,
+        LegKind::Redeem => leg.to == issuer,
+    }
+}
+
+/// The positions of a commit, each once.
+pub(super) fn touched(legs: &[Leg], consumed: &[Run], created: &[Run]) -> Vec<Key> {
+    let sides = legs.iter().flat_map(|leg| [leg.from, leg.to].map(|side| (side, leg.instrument)));
+    let mut touched: Vec<_> = sides.chain(consumed.iter().chain(created).map(key_of)).collect();
+    touched.sort_unstable();
+    touched.dedup();
+    touched
 }
 
 /// Ids that carry the commit's offset, and differ within it, differ from all others.
-fn well_formed(offset: u64, consumed: &[Run], created: &[Run]) -> bool {
+pub(super) fn well_formed(offset: u64, consumed: &[Run], created: &[Run]) -> bool {
     let is_sound = |run: &Run| {
         let most = if run.lot.is_some() { 1 } else { run.amount };
         (1..=most).contains(&run.count.into()) && run.first.serial.checked_add(run.count).is_some()

@@ -3,172 +3,91 @@
 //!
 //! Every memo that could not be there by chance is a canary. The search sees bytes as they are, so
 //! the caller should also hand it whatever a node keeps compressed or encoded.
+//!
+//! There may be more memos than fit in memory. So a [`Search`] only notes the candidates that pass
+//! a sieve, and when it finishes it joins them with the memos, one partition at a time.
 
-mod index;
+mod join;
+mod search;
+mod sieve;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    fs,
-    io::{self, ErrorKind},
-    path::{Path, PathBuf},
-    sync::atomic::{AtomicU8, Ordering::Relaxed},
+use rayon::prelude::*;
+use rustc_hash::FxHashSet;
+
+pub use self::join::Owed;
+pub use self::search::{Count, Place, Search};
+use self::sieve::{Bitmap, Shapes, Sieve};
+use crate::spill::{Scratch, limit};
+use crate::trace::{
+    BLOCK_TRADES, Digest, Indexed, Leg, ParticipantId, Trade, Trades, World, digest,
 };
 
-use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+/// Anything shorter turns up by chance in some gigabytes of text.
+const MIN_BYTES: usize = 8;
+/// Anything shorter may be a word of a log message, a timestamp or part of a key.
+const ORDINARY_BYTES: usize = 20;
+const MIN_DISTINCT_BYTES: usize = 5;
+const SIEVE_BYTES_PER_TRADE: usize = 16;
+/// With the memos of 72 million trades in it, one false candidate in twenty gets through.
+const MAX_SIEVE_BYTES: usize = limit(256 << 20, 16);
 
-use self::index::{Index, Use};
-use super::{Findings, findings::report};
-use crate::trace::{MAX_MEMO_BYTES, ParticipantId, Trade, TradeIndex, World};
-
-const CHUNK_BYTES: usize = 1 << 20;
-/// A node's own `memo-12`, followed by whatever it stored next, may spell another's `memo-123`.
-const CHANCE_BYTES: usize = 3;
-const LOG_FILE: &str = "node.log";
-
+/// The memos of some trades, ready to be searched for.
 pub struct Canaries<'a> {
     world: &'a World,
-    trades: &'a [&'a Trade],
-    index: Index<'a>,
-    /// For each use of a canary, a bit for each of the leg's stakeholders at whose host it was seen.
-    seen: Vec<AtomicU8>,
-}
-
-/// What a search found, and how much it had to look at.
-#[derive(Default)]
-pub(crate) struct Searched {
-    pub findings: Findings,
-    pub bytes: u64,
-    /// Sightings of a canary where it may be.
-    pub at_stakeholders: u64,
-}
-
-impl Searched {
-    pub fn merge(&mut self, other: Self) {
-        self.findings.merge(other.findings);
-        self.bytes += other.bytes;
-        self.at_stakeholders += other.at_stakeholders;
-    }
+    trades: &'a dyn Trades,
+    scratch: Scratch,
+    sieve: Sieve,
+    /// Text that nodes hold by right, and that might also be a memo.
+    public: FxHashSet<Digest>,
+    searched: usize,
+    memos: usize,
 }
 
 impl<'a> Canaries<'a> {
-    /// `trades` as in the [`Record`](super::Record): all that were sent, committed or not.
-    pub fn new(world: &'a World, trades: &'a [&'a Trade]) -> Self {
-        let index = Index::new(world, trades);
-        let seen = index.uses().iter().map(|_| AtomicU8::new(0)).collect();
-        Self { world, trades, index, seen }
+    /// `trades` are all that were sent, committed or not.
+    pub fn new(world: &'a World, trades: &'a dyn Trades, scratch: &Scratch) -> Self {
+        let bitmap = Bitmap::new(sieve_bytes(trades));
+        let survey = |block: Vec<Indexed>| {
+            let mut survey = Survey::default();
+            for (_, trade) in block {
+                survey.id_lengths.insert(trade.id.len());
+                survey.memos += trade.legs.iter().filter(|leg| !leg.memo.is_empty()).count();
+                for (_, leg) in distinctive(&trade) {
+                    survey.shapes.add(leg.memo.as_bytes(), &bitmap);
+                    survey.distinctive += 1;
+                }
+            }
+            survey
+        };
+        let Survey { shapes, id_lengths, memos, distinctive: searched } =
+            blocks(trades).map(survey).reduce(Survey::default, Survey::merge);
+        let sieve = Sieve { shapes, bitmap };
+
+        let public_memo = |text: &[u8]| sieve.may_be_memo(text).then(|| digest(text));
+        let mut public: FxHashSet<_> = public_names(world).filter_map(public_memo).collect();
+        if id_lengths.into_iter().any(|length| sieve.has_length(length)) {
+            let ids = blocks(trades).flatten_iter().map(|(_, trade)| trade.id);
+            public.par_extend(ids.filter_map(|id| public_memo(id.as_bytes())));
+        }
+        let mut canaries =
+            Self { world, trades, scratch: scratch.clone(), sieve, public, searched, memos };
+        if !canaries.public.is_empty() {
+            let trades = blocks(trades).flatten_iter();
+            canaries.searched = trades.map(|(_, trade)| canaries.of(&trade).count()).sum();
+        }
+        canaries
     }
 
     /// How many legs have a memo that is searched for.
     pub fn searched(&self) -> usize {
-        self.seen.len()
+        self.searched
     }
 
     /// How many legs have a memo that is too short or too ordinary to prove anything.
     pub fn skipped(&self) -> usize {
-        let legs = self.trades.iter().flat_map(|trade| &trade.legs);
-        legs.filter(|leg| !leg.memo.is_empty()).count() - self.searched()
-    }
-
-    /// Searches every file under `nodes/NAME`, for every `NAME`. The nodes may be running.
-    pub fn search_nodes(&self, nodes: &Path) -> io::Result<Findings> {
-        self.examine_nodes(nodes).map(|searched| searched.findings)
-    }
-
-    pub(crate) fn examine_nodes(&self, nodes: &Path) -> io::Result<Searched> {
-        let mut files = Vec::new();
-        list_files(nodes, &mut files)?;
-        files.sort();
-        let search_file = |path: &PathBuf| {
-            let place = path.strip_prefix(nodes).unwrap_or(path);
-            let holder = place.iter().next().filter(|_| !place.ends_with(LOG_FILE));
-            let node = holder.unwrap_or_default().to_string_lossy();
-            match unless_deleted(fs::File::open(path))? {
-                Some(file) => self.examine(&node, &place.to_string_lossy(), file),
-                None => Ok(Searched::default()),
-            }
-        };
-        let searched: io::Result<Vec<_>> =
-            files.par_iter().with_max_len(1).map(search_file).collect();
-        let mut all = Searched::default();
-        searched?.into_iter().for_each(|file| all.merge(file));
-        Ok(all)
-    }
-
-    /// Searches anything else that the node named `node` holds or has received, such as its
-    /// decoded store. `place` says in messages what that is. A name that is no participant's, nor
-    /// one of its replicas', may hold no canary at all.
-    pub fn search(&self, node: &str, place: &str, source: impl io::Read) -> io::Result<Findings> {
-        self.examine(node, place, source).map(|searched| searched.findings)
-    }
-
-    pub(crate) fn examine(
-        &self,
-        node: &str,
-        place: &str,
-        mut source: impl io::Read,
-    ) -> io::Result<Searched> {
-        let mut search = Search {
-            canaries: self,
-            host: self.host(node),
-            place,
-            verdicts: FxHashMap::default(),
-            own_until: 0,
-            own_count: 0,
-            findings: Findings::default(),
-        };
-        let mut buffer = Vec::new();
-        let mut buffer_start = 0;
-        loop {
-            let mut chunk = io::Read::take(&mut source, CHUNK_BYTES as u64);
-            let is_last = io::Read::read_to_end(&mut chunk, &mut buffer)? < CHUNK_BYTES;
-            // A memo that starts near the end may not be whole yet, so it waits for the next chunk.
-            let starts = if is_last { buffer.len() } else { buffer.len() - MAX_MEMO_BYTES };
-            self.index.scan(&buffer, starts, |start, matches| {
-                search.judge(buffer_start + start, matches);
-            });
-            if is_last {
-                let bytes = (buffer_start + buffer.len()) as u64;
-                return Ok(Searched {
-                    findings: search.findings,
-                    bytes,
-                    at_stakeholders: search.own_count,
-                });
-            }
-            buffer.drain(..starts);
-            buffer_start += starts;
-        }
-    }
-
-    /// Tests the search itself: by now it must have seen each canary of a committed trade at each
-    /// of its stakeholders' hosts. That holds only if it was given their stores decoded.
-    pub fn unseen(&self, is_committed: impl Fn(TradeIndex) -> bool + Sync) -> Findings {
-        self.unseen_at(|_| true, is_committed)
-    }
-
-    /// As [`Self::unseen`], for the participants whose stores were at hand.
-    pub(crate) fn unseen_at(
-        &self,
-        was_searched: impl Fn(ParticipantId) -> bool + Sync,
-        is_committed: impl Fn(TradeIndex) -> bool + Sync,
-    ) -> Findings {
-        let check = |(place, used): (usize, &Use)| {
-            let mut findings = Findings::default();
-            // A sighting of a memo that several legs share cannot be put down to one of them.
-            if is_committed(used.trade) && self.index.is_only_use(place) {
-                let seen = self.seen[place].load(Relaxed);
-                let is_missed =
-                    |&role: &usize| seen & (1 << role) == 0 && was_searched(self.hosts(used)[role]);
-                if let Some(role) = (0..3).find(is_missed) {
-                    let (leg, host) =
-                        (self.describe(used), &self.world[self.hosts(used)[role]].name);
-                    report!(findings, CanaryNotFound, "the memo of {leg} was not found on {host}");
-                }
-            }
-            findings
-        };
-        self.index.uses().par_iter().enumerate().map(check).collect()
+        self.memos - self.searched
     }
 
     pub(crate) fn host(&self, node: &str) -> Option<ParticipantId> {
@@ -179,78 +98,67 @@ impl<'a> Canaries<'a> {
         })
     }
 
-    fn hosts(&self, used: &Use) -> [ParticipantId; 3] {
-        used.leg(self.trades).stakeholders(self.world).map(|party| self.world[party].participant)
-    }
-
-    /// Leaves the memo itself out, so that a report does not leak it further.
-    fn describe(&self, used: &Use) -> String {
-        format!("leg {} of {}", used.leg + 1, self.trades[used.trade.index()].id)
+    /// The trade's legs that have a canary, each with its place and the canary's digest.
+    fn of<'t>(&self, trade: &'t Trade) -> impl Iterator<Item = (u32, &'t Leg, Digest)> {
+        let legs = distinctive(trade).map(|(place, leg)| (place, leg, digest(leg.memo.as_bytes())));
+        legs.filter(|(.., memo)| !self.public.contains(memo))
     }
 }
 
-/// One pass over one source of bytes.
-struct Search<'a> {
-    canaries: &'a Canaries<'a>,
-    host: Option<ParticipantId>,
-    place: &'a str,
-    /// Whether the node may hold a memo that many legs share, which is slow to work out.
-    verdicts: FxHashMap<usize, bool>,
-    /// Where the node's own memos end, so far. Another memo within one of those is no leak.
-    own_until: usize,
-    own_count: u64,
-    findings: Findings,
+#[derive(Default)]
+struct Survey {
+    shapes: Shapes,
+    id_lengths: FxHashSet<usize>,
+    memos: usize,
+    distinctive: usize,
 }
 
-impl Search<'_> {
-    /// `matches` are the canaries that start at `start`, each as its first use and its length.
-    fn judge(&mut self, start: usize, matches: &[(usize, usize)]) {
-        for &(first_use, length) in matches {
-            if self.may_hold(first_use) {
-                self.own_until = self.own_until.max(start + length + CHANCE_BYTES);
-                self.own_count += 1;
-            }
-        }
-        for &(first_use, _) in matches.iter().filter(|it| start + it.1 > self.own_until) {
-            let leg = self.canaries.describe(&self.canaries.index.uses()[first_use]);
-            let place = self.place;
-            report!(self.findings, LeakedCanary, "the memo of {leg} is in {place} at byte {start}");
-        }
-    }
-
-    fn may_hold(&mut self, first_use: usize) -> bool {
-        let Self { canaries, host, .. } = *self;
-        let roles = |used: &Use| {
-            let hosts = canaries.hosts(used);
-            (0..3).filter(|&role| Some(hosts[role]) == host).map(|role| 1 << role).sum::<u8>()
-        };
-        if canaries.index.is_only_use(first_use) {
-            let roles = roles(&canaries.index.uses()[first_use]);
-            canaries.seen[first_use].fetch_or(roles, Relaxed);
-            return roles != 0;
-        }
-        let any_use = || canaries.index.uses_from(first_use).any(|used| roles(used) != 0);
-        *self.verdicts.entry(first_use).or_insert_with(any_use)
+impl Survey {
+    fn merge(mut self, other: Self) -> Self {
+        self.shapes.merge(other.shapes);
+        self.id_lengths.extend(other.id_lengths);
+        self.memos += other.memos;
+        self.distinctive += other.distinctive;
+        self
     }
 }
 
-fn list_files(folder: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        // Follows links, since a data disk may be mounted elsewhere.
-        match unless_deleted(fs::metadata(&path))? {
-            Some(kind) if kind.is_dir() => _ = unless_deleted(list_files(&path, files))?,
-            Some(kind) if kind.is_file() => files.push(path),
-            _ => {}
-        }
-    }
-    Ok(())
+fn sieve_bytes(trades: &dyn Trades) -> usize {
+    let most_trades = trades.block_count() as usize * BLOCK_TRADES as usize;
+    (most_trades * SIEVE_BYTES_PER_TRADE).min(MAX_SIEVE_BYTES)
 }
 
-/// A running store deletes files as it compacts them.
-fn unless_deleted<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
+fn blocks(trades: &dyn Trades) -> impl ParallelIterator<Item = Vec<Indexed>> {
+    (0..trades.block_count()).into_par_iter().map(|number| trades.block(number))
+}
+
+fn distinctive(trade: &Trade) -> impl Iterator<Item = (u32, &Leg)> {
+    let is_telling =
+        |leg: &Leg| is_distinctive(leg.memo.as_bytes()) && !trade.id.contains(&*leg.memo);
+    (0..).zip(&trade.legs).filter(move |(_, leg)| is_telling(leg))
+}
+
+/// Whether finding this on a node would mean anything.
+fn is_distinctive(memo: &[u8]) -> bool {
+    let mut present = [false; 256];
+    let distinct =
+        memo.iter().filter(|&&byte| !std::mem::replace(&mut present[usize::from(byte)], true));
+    if memo.len() < MIN_BYTES || distinct.take(MIN_DISTINCT_BYTES).count() < MIN_DISTINCT_BYTES {
+        return false;
     }
+    let is_words = memo.iter().all(|byte| byte.is_ascii_alphabetic() || b" _".contains(byte));
+    let is_number = memo.iter().all(|byte| byte.is_ascii_hexdigit() || b" .,:-".contains(byte));
+    memo.len() >= ORDINARY_BYTES || !(is_words || is_number)
+}
+
+/// Any part of a name, and the labels of lots.
+fn public_names(world: &World) -> impl Iterator<Item = &[u8]> {
+    let participants = world.participants().iter().map(|it| it.name.as_str());
+    let parties = world.parties().iter().map(|it| it.name.as_str());
+    let instruments = world.instruments().iter().map(|it| it.name.as_str());
+    let names = participants.chain(parties).chain(instruments).map(str::as_bytes);
+    let parts =
+        names.flat_map(|name| (MIN_BYTES..=name.len()).flat_map(|length| name.windows(length)));
+    let labels = world.lots.iter().map(|lot| lot.label.as_str().as_bytes());
+    parts.chain(labels)
 }

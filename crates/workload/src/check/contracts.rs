@@ -1,12 +1,21 @@
 //! The live contracts of one position, kept as runs, since a bulk issue may have 100,000.
+//!
+//! A position that receives more contracts than it spends piles up millions. They are spent oldest
+//! first, so all but the two ends of that queue are paged out, and paged in when they are wanted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
 
 use super::{Contract, ContractId, Run};
+use crate::spill::{Block, Scratch, limit};
 use crate::trace::LotName;
 
+/// Each further page is one span longer, so that memory grows with the root of a position's size.
+const FIRST_PAGE_SPANS: usize = limit(16, 1);
+
 /// Live contracts with consecutive serial numbers.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Span {
     count: u32,
     /// Bounds on each contract's amount. An update gives only the sum of a run.
@@ -18,6 +27,19 @@ struct Span {
 #[derive(Default)]
 pub(super) struct Contracts {
     spans: BTreeMap<ContractId, Span>,
+    /// The oldest first.
+    pages: VecDeque<Page>,
+    /// Spans from before this offset have been paged out once, and stay in memory if they are back.
+    paged_to: u64,
+    /// Since the last look at whether a page is due.
+    created: usize,
+}
+
+/// All the spans but lots that were created from one offset to another, both included.
+struct Page {
+    from: u64,
+    to: u64,
+    spans: Block,
 }
 
 pub(super) enum Unspendable {
@@ -28,6 +50,36 @@ pub(super) enum Unspendable {
 }
 
 impl Contracts {
+    /// Call this before a contract is created at `offset`. None may be created before it any more.
+    pub fn page_out(&mut self, offset: u64, scratch: &Scratch) {
+        self.created += 1;
+        if self.created < FIRST_PAGE_SPANS + self.pages.len() {
+            return;
+        }
+        // A position that spends as fast as it receives would only page them in again.
+        if self.spans.len() < std::mem::take(&mut self.created) {
+            return;
+        }
+        let [from, until] =
+            [self.paged_to, offset].map(|offset| ContractId { offset, leg: 0, serial: 0 });
+        let spans =
+            Vec::from_iter(self.spans.extract_if(from..until, |_, span| span.lot.is_none()));
+        if let Some((first, last)) = spans.first().zip(spans.last()) {
+            let (from, to) = (first.0.offset, last.0.offset);
+            self.pages.push_back(Page { from, to, spans: scratch.keep(&spans) });
+        }
+        self.paged_to = offset;
+    }
+
+    /// Brings back whatever was created from one offset to the other.
+    fn page_in(&mut self, from: u64, to: u64) {
+        let first = self.pages.partition_point(|page| page.to < from);
+        while self.pages.get(first).is_some_and(|page| page.from <= to) {
+            let page = self.pages.remove(first).expect("it was just seen");
+            self.spans.extend(page.spans.items::<(ContractId, Span)>());
+        }
+    }
+
     /// The caller has checked that the run is not empty, and that its ids are new.
     pub fn create(&mut self, run: &Run, near_equal: bool) {
         let count = u64::from(run.count);
@@ -39,12 +91,15 @@ impl Contracts {
     }
 
     pub fn consume(&mut self, run: &Run) -> Result<(), Unspendable> {
+        self.page_in(run.first.offset.min(run.last.offset), run.first.offset.max(run.last.offset));
         let span_of = |id| self.span_of(id).ok_or(Unspendable::NotLive(id));
         let (start, (end, _)) = (span_of(run.first)?, span_of(run.last)?);
         let is_lot = start.1.lot.is_some();
         // Pooled contracts go oldest first, so no range can hide one that was consumed before.
         let mut pooled = self.spans.iter().filter(|(_, span)| span.lot.is_none());
-        let is_in_turn = is_lot || pooled.next().is_some_and(|(oldest, _)| *oldest == run.first);
+        let is_oldest = pooled.next().is_some_and(|(oldest, _)| *oldest == run.first)
+            && self.pages.front().is_none_or(|page| page.from > run.first.offset);
+        let is_in_turn = is_lot || is_oldest;
         let ends_agree = start.1.lot == run.lot && self.spans[&end].lot == run.lot;
         if run.first > run.last || (is_lot && run.first != run.last) {
             return Err(Unspendable::Misdescribed);
@@ -73,7 +128,8 @@ impl Contracts {
         (is_in_turn && ends_agree && adds_up).then_some(()).ok_or(Unspendable::Misdescribed)
     }
 
-    pub fn holds(&self, contract: &Contract) -> bool {
+    pub fn holds(&mut self, contract: &Contract) -> bool {
+        self.page_in(contract.id.offset, contract.id.offset);
         self.span_of(contract.id).is_some_and(|(_, span)| {
             span.lot == contract.lot && (span.least..=span.most).contains(&contract.amount)
         })
@@ -131,6 +187,21 @@ mod tests {
         }
         assert!(live.consume(&run((4, 2), (4, 2), 1, 10)).is_ok());
         assert_eq!(Vec::from_iter(live.spans.keys().map(|id| id.offset)), [2]);
+    }
+
+    #[test]
+    fn a_long_queue_is_mostly_out_of_memory_and_is_judged_as_a_short_one() {
+        let (mut live, scratch) = (Contracts::default(), Scratch::default());
+        let one = |offset| run((offset, 0), (offset, 0), 1, 5);
+        for offset in 1..=20_000 {
+            live.page_out(offset, &scratch);
+            live.create(&one(offset), true);
+        }
+        assert!(live.spans.len() + live.pages.len() < 500);
+        assert!(matches!(live.consume(&one(9_000)), Err(Unspendable::Misdescribed)));
+        assert!(live.consume(&run((1, 0), (12_000, 0), 11_999, 5 * 11_999)).is_ok());
+        assert!(matches!(live.consume(&one(3)), Err(Unspendable::NotLive(_))));
+        assert!((12_001..=20_000).all(|offset| live.consume(&one(offset)).is_ok()));
     }
 
     #[test]

@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, fmt};
 
 use rayon::prelude::*;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// One bug can break millions of trades. All are counted, and this many of a kind are described.
 const EXAMPLES_PER_BREACH: usize = 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Breach {
     /// Committed for one party or caller, and missing, aborted, refused or elsewhere for another.
@@ -48,7 +48,7 @@ pub enum Breach {
     IncompleteRecord,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {
     pub kind: Breach,
     pub message: String,
@@ -60,7 +60,7 @@ impl fmt::Display for Violation {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[must_use]
 pub struct Findings {
     counts: BTreeMap<Breach, u64>,

@@ -1,9 +1,8 @@
 //! All or nothing: everything that was said about a trade, anywhere, must tell one story.
 
-use rayon::prelude::*;
-
-use super::{Answer, Findings, Outcome, Record, Request, Said, findings::report, streams::History};
-use crate::trace::{PartyId, TradeIndex};
+use super::cases::{Case, Histories};
+use super::{Answer, Findings, Outcome, Request, Said, findings::report};
+use crate::trace::{PartyId, Trade, World};
 
 /// What was said about one trade, each with the first party that it was said to.
 #[derive(Clone, Copy, Default)]
@@ -32,15 +31,12 @@ impl Fate {
     }
 }
 
-pub(super) fn check(record: &Record, histories: &[History]) -> Findings {
-    let mut fates = vec![Fate::default(); record.trades.len()];
-    for (party, history) in record.world.party_ids().zip(histories) {
-        for update in &history.updates {
-            fates[update.trade.index()].decided(party, update.outcome, update.offset);
-        }
+pub(super) fn check(world: &World, case: Case, histories: &Histories, findings: &mut Findings) {
+    let mut fate = Fate::default();
+    for &(party, update) in &histories.updates {
+        fate.decided(party, update.outcome, update.offset);
     }
-    for &Answer { trade, party, request, said, .. } in &record.answers {
-        let fate = &mut fates[trade.index()];
+    for &Answer { party, request, said, .. } in case.answers {
         fate.sent |= request == Request::Submit && said != Said::TurnedAway;
         match said {
             Said::Decided(outcome, offset) => fate.decided(party, outcome, offset),
@@ -49,28 +45,22 @@ pub(super) fn check(record: &Record, histories: &[History]) -> Findings {
             Said::Pending | Said::Unknown | Said::TurnedAway | Said::Lost => {}
         }
     }
-
-    let mut findings = Findings::default();
-    for stranger in &record.strangers {
-        report!(findings, NeverSent, "{stranger}");
+    check_trade(world, case.trade, histories, &fate, findings);
+    for answer in case.answers {
+        check_answer(world, case.trade, histories, answer, &fate, findings);
     }
-    let trades = fates
-        .par_iter()
-        .enumerate()
-        .map(|(trade, fate)| check_trade(record, histories, TradeIndex(trade as u32), fate));
-    findings.merge(trades.collect());
-    let answers = record.answers.par_iter().map(|answer| {
-        check_answer(record, &histories[answer.party.index()], answer, &fates[answer.trade.index()])
-    });
-    findings.merge(answers.collect());
-    findings
 }
 
-fn check_trade(record: &Record, histories: &[History], trade: TradeIndex, fate: &Fate) -> Findings {
-    let mut findings = Findings::default();
-    let id = record.id(trade);
+fn check_trade(
+    world: &World,
+    trade: &Trade,
+    histories: &Histories,
+    fate: &Fate,
+    findings: &mut Findings,
+) {
+    let (id, name) = (&trade.id, |party: PartyId| &world[party].name);
     let shown_to = fate.committed.map(|(party, _)| party).or(fate.aborted);
-    match (fate.sent, shown_to.map(|party| record.name(party))) {
+    match (fate.sent, shown_to.map(name)) {
         (false, Some(name)) => {
             report!(findings, NeverSent, "{name} was shown {id}, which no node had taken");
         }
@@ -80,13 +70,13 @@ fn check_trade(record: &Record, histories: &[History], trade: TradeIndex, fate: 
         _ => {}
     }
     if let (Some(aborted), Some(refused)) = (fate.aborted, fate.refused) {
-        let (aborted, refused) = (record.name(aborted), record.name(refused));
+        let (aborted, refused) = (name(aborted), name(refused));
         report!(findings, TwoOutcomes, "{id} aborted at {aborted}, and was refused to {refused}");
     }
 
-    let Some((witness, offset)) = fate.committed else { return findings };
+    let Some((witness, offset)) = fate.committed else { return };
     let mut partial = |party, but: std::fmt::Arguments| {
-        let (witness, name) = (record.name(witness), record.name(party));
+        let (witness, name) = (name(witness), name(party));
         report!(
             findings,
             PartialCommit,
@@ -102,22 +92,27 @@ fn check_trade(record: &Record, histories: &[History], trade: TradeIndex, fate: 
     if let Some((party, other)) = fate.committed_again {
         partial(party, format_args!("was told that it committed at {other}"));
     }
-    for party in record.trades[trade.index()].parties(record.world) {
-        let history = &histories[party.index()];
-        if history.find(trade, offset).is_none() {
-            partial(party, format_args!("lacks it, having read up to {}", history.complete_to));
+    for party in trade.parties(world) {
+        if histories.find(party, offset).is_none() {
+            let complete_to = histories.complete_to(party);
+            partial(party, format_args!("lacks it, having read up to {complete_to}"));
         }
     }
-    findings
 }
 
 /// Holds an answer against the stream of the party that it was given to.
-fn check_answer(record: &Record, history: &History, answer: &Answer, fate: &Fate) -> Findings {
-    let mut findings = Findings::default();
-    let (id, name) = (record.id(answer.trade), record.name(answer.party));
+fn check_answer(
+    world: &World,
+    trade: &Trade,
+    histories: &Histories,
+    answer: &Answer,
+    fate: &Fate,
+    findings: &mut Findings,
+) {
+    let (id, party, name) = (&trade.id, answer.party, &world[answer.party].name);
     match (answer.said, answer.call.offset, fate.committed) {
         (Said::Pending | Said::Unknown, Some(reported), Some((_, offset)))
-            if offset <= reported && history.find(answer.trade, offset).is_some() =>
+            if offset <= reported && histories.find(party, offset).is_some() =>
         {
             report!(
                 findings,
@@ -127,7 +122,8 @@ fn check_answer(record: &Record, history: &History, answer: &Answer, fate: &Fate
             );
         }
         (Said::Decided(Outcome::Aborted, offset), ..)
-            if offset <= history.complete_to && history.find(answer.trade, offset).is_none() =>
+            if offset <= histories.complete_to(party)
+                && histories.find(party, offset).is_none() =>
         {
             report!(
                 findings,
@@ -137,5 +133,4 @@ fn check_answer(record: &Record, history: &History, answer: &Answer, fate: &Fate
         }
         _ => {}
     }
-    findings
 }

@@ -2,34 +2,36 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use super::{
-    Balance, Contract, Findings, Found, Read, Record,
+    Balance, Contract, Findings, Found, Read,
     books::{Books, Key, Position},
     findings::report,
-    streams::History,
+    lanes::LastCommits,
 };
+use crate::trace::{InstrumentId, PartyId, World};
 
 /// `books` must stand at the offset that the read reported.
-pub(super) fn check(record: &Record, books: &Books, read: &Read) -> Findings {
-    let mut findings = Findings::default();
-    let name = record.name(read.party);
+pub(super) fn check(world: &World, books: &mut Books, read: &Read, findings: &mut Findings) {
+    let name = &world[read.party].name;
     let Some(offset) = read.call.offset else {
         report!(findings, IncompleteRecord, "a read of {name} has no offset");
-        return findings;
+        return;
     };
     if offset < read.at_least || (read.exactly && offset != read.at_least) {
         report!(findings, OffsetWentBack, "{name} asked for {}, and got {offset}", read.at_least);
     }
 
     let in_scope = |(owner, instrument): Key| {
-        let reader = if read.as_issuer { record.world[instrument].issuer } else { owner };
+        let reader = if read.as_issuer { world[instrument].issuer } else { owner };
         reader == read.party && read.instrument.is_none_or(|only| only == instrument)
     };
     let (stray, difference) = match &read.found {
         Found::Offset => (None, None),
         Found::Balances(balances) => (
             balances.iter().map(|it| (it.owner, it.instrument)).find(|&key| !in_scope(key)),
-            compare_balances(record, books, read, balances),
+            compare_balances(world, books, read, balances),
         ),
         Found::Contracts { contracts, whole } => (
             contracts.iter().map(|it| (it.owner, it.instrument)).find(|&key| !in_scope(key)),
@@ -37,11 +39,10 @@ pub(super) fn check(record: &Record, books: &Books, read: &Read) -> Findings {
         ),
     };
     if let Some(key) = stray {
-        report!(findings, WrongView, "a read by {name} showed {}", record.position(key));
+        report!(findings, WrongView, "a read by {name} showed {}", world.describe(key));
     } else if let Some(difference) = difference {
         report!(findings, StaleRead, "{name} read at {offset}: {difference}");
     }
-    findings
 }
 
 /// Amount, contracts, amount in lots, lots.
@@ -50,7 +51,7 @@ fn figures(position: &Position) -> [i128; 4] {
 }
 
 fn compare_balances(
-    record: &Record,
+    world: &World,
     books: &Books,
     read: &Read,
     balances: &[Balance],
@@ -64,30 +65,29 @@ fn compare_balances(
             return Some(format!(
                 "{} has {shown:?} as amount, contracts, amount in lots and lots, but the commits \
                  give {expected:?}",
-                record.position(key)
+                world.describe(key)
             ));
         }
         keys.push(key);
     }
     keys.sort_unstable();
     if let Some(pair) = keys.windows(2).find(|pair| pair[0] == pair[1]) {
-        return Some(format!("{} is listed twice", record.position(pair[0])));
+        return Some(format!("{} is listed twice", world.describe(pair[0])));
     }
     let mut held = books.covered_by(read).filter(|(_, position)| figures(position) != [0; 4]);
     let (missing, _) = held.find(|(key, _)| keys.binary_search(key).is_err())?;
-    Some(format!("{} is missing", record.position(missing)))
+    Some(format!("{} is missing", world.describe(missing)))
 }
 
 fn compare_contracts(
-    books: &Books,
+    books: &mut Books,
     read: &Read,
     contracts: &[Contract],
     whole: bool,
 ) -> Option<String> {
     let mut ids = BTreeSet::new();
     for contract in contracts {
-        let position = books.position((contract.owner, contract.instrument));
-        if !position.is_some_and(|position| position.live.holds(contract)) {
+        if !books.holds(contract) {
             return Some(format!("no contract {} of {} is live", contract.id, contract.amount));
         }
         if !ids.insert(contract.id) {
@@ -106,24 +106,33 @@ fn compare_contracts(
     })
 }
 
+/// What a closing read of balances covered, and at which offset.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Closing((PartyId, bool, Option<InstrumentId>), Option<u64>);
+
+impl Closing {
+    pub fn of(read: &Read) -> Option<Self> {
+        let scope = (read.party, read.as_issuer, read.instrument);
+        matches!(read.found, Found::Balances(_)).then_some(Self(scope, read.call.offset))
+    }
+}
+
 /// Each closing read is held against the books like any other. This checks that there are enough
 /// of them, late enough: then owner and issuer both show what the committed legs add up to.
-pub(super) fn check_closing(record: &Record, histories: &[History]) -> Findings {
-    let mut closed = BTreeSet::new();
-    for read in &record.closing {
-        let last_commit = histories[read.party.index()].commits().next_back();
-        if matches!(read.found, Found::Balances(_))
-            && read.call.offset >= last_commit.map(|commit| commit.offset)
-        {
-            closed.insert((read.party, read.as_issuer, read.instrument));
-        }
-    }
+pub(super) fn check_closing(
+    world: &World,
+    closings: &[Closing],
+    last_commits: &LastCommits,
+) -> Findings {
+    let is_late =
+        |Closing((party, ..), offset): &&Closing| offset.as_ref() >= last_commits.get(party);
+    let closed: BTreeSet<_> = closings.iter().filter(is_late).map(|closing| closing.0).collect();
 
     let mut findings = Findings::default();
-    for party in record.world.party_ids().filter(|&party| !closed.contains(&(party, false, None))) {
-        report!(findings, IncompleteRecord, "no closing balances of {}", record.name(party));
+    for party in world.party_ids().filter(|&party| !closed.contains(&(party, false, None))) {
+        report!(findings, IncompleteRecord, "no closing balances of {}", world[party].name);
     }
-    for (id, instrument) in record.world.instrument_ids().zip(record.world.instruments()) {
+    for (id, instrument) in world.instrument_ids().zip(world.instruments()) {
         if ![None, Some(id)].iter().any(|&only| closed.contains(&(instrument.issuer, true, only))) {
             let name = &instrument.name;
             report!(findings, IncompleteRecord, "no closing balances of {name} from its issuer");

@@ -8,9 +8,12 @@ use std::{
     hash::{DefaultHasher, Hash, Hasher},
 };
 
+use serde::{Deserialize, Serialize};
+
 use super::Runs;
 use crate::trace::{InstrumentId, Leg, LotName, ParticipantId, PartyId, Trade, TradeIndex, World};
 
+/// A whole record in memory, as a short run may keep it.
 #[derive(Clone, Debug)]
 pub struct Record<'a> {
     /// Only names, hosts and issuers are used. The ledger starts empty, and the opening holdings
@@ -48,14 +51,14 @@ impl<'a> Record<'a> {
 }
 
 /// One process. Two replicas of a participant may be at different offsets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Node {
     pub participant: ParticipantId,
     pub replica: u8,
 }
 
 /// When a call was made, and how far its node said that it had read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     /// None if the client cannot tell which replica answered.
     pub node: Option<Node>,
@@ -68,7 +71,7 @@ pub struct Call {
 }
 
 /// What one call said about one trade.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
     pub trade: TradeIndex,
     /// For whom the call was made.
@@ -78,7 +81,7 @@ pub struct Answer {
     pub said: Said,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// `Submit`, `SubmitSealed` or `Coordinate`: a call that can put the trade into the log.
     Submit,
@@ -86,7 +89,7 @@ pub enum Request {
     GetTrade,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Said {
     /// With the offset of the update that came with it.
     Decided(Outcome, u64),
@@ -99,7 +102,7 @@ pub enum Said {
     Lost,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Committed,
     Aborted,
@@ -113,7 +116,7 @@ pub struct Stream {
     pub batches: Vec<Batch>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// None if the client cannot tell which replica sent it.
     pub node: Option<Node>,
@@ -123,9 +126,10 @@ pub struct Batch {
     pub updates: Box<[Update]>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
     pub trade: TradeIndex,
+    pub submitter: PartyId,
     pub outcome: Outcome,
     pub offset: u64,
     /// In any order.
@@ -135,18 +139,18 @@ pub struct Update {
 }
 
 /// Stands in for a leg that a node showed, memo and all, at a tenth of the memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Fingerprint(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fingerprint([u8; 8]);
 
 impl Fingerprint {
     pub fn of(leg: &Leg) -> Self {
         let mut hasher = DefaultHasher::new();
         leg.hash(&mut hasher);
-        Self(hasher.finish())
+        Self(hasher.finish().to_le_bytes())
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ContractId {
     pub offset: u64,
     pub leg: u32,
@@ -174,7 +178,7 @@ pub struct Run {
 }
 
 /// A `GetBalances`, `ListContracts` or `GetOffset` that succeeded.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
     pub party: PartyId,
     pub as_issuer: bool,
@@ -188,7 +192,7 @@ pub struct Read {
     pub found: Found,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Found {
     Offset,
     Balances(Box<[Balance]>),
@@ -199,7 +203,7 @@ pub enum Found {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Balance {
     pub owner: PartyId,
     pub instrument: InstrumentId,
@@ -210,26 +214,11 @@ pub struct Balance {
     pub lots: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contract {
     pub id: ContractId,
     pub owner: PartyId,
     pub instrument: InstrumentId,
     pub amount: u64,
     pub lot: Option<LotName>,
-}
-
-/// Names for messages.
-impl Record<'_> {
-    pub(super) fn id(&self, trade: TradeIndex) -> &str {
-        &self.trades[trade.index()].id
-    }
-
-    pub(super) fn name(&self, party: PartyId) -> &str {
-        &self.world[party].name
-    }
-
-    pub(super) fn position(&self, (owner, instrument): (PartyId, InstrumentId)) -> String {
-        format!("{}'s {}", self.name(owner), self.world[instrument].name)
-    }
 }

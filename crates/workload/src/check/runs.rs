@@ -3,11 +3,13 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use super::{ContractId, Run};
 use crate::trace::{InstrumentId, PartyId};
 
 /// Nothing is lost, so two lists are equal just if their bytes are.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Runs(Box<[u8]>);
 
 /// Its offset is XORed with the one before, which is mostly the same or close, and so is short.
@@ -17,6 +19,10 @@ type Packed<'a> = (u32, u32, PackedId, PackedId, u32, u64, Option<&'a str>);
 impl Runs {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn to_vec(&self) -> Vec<Run> {
+        self.iter().collect()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Run> {

@@ -1,122 +1,99 @@
-//! What can be judged from one party's updates alone.
+//! What can be judged from the updates alone: their order, what each shows, and that they agree.
 
-use rayon::prelude::*;
-use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 
-use super::{Findings, Fingerprint, Outcome, Record, Stream, Update, findings::report};
-use crate::trace::{PartyId, TradeIndex};
+use super::books::{self, Seen, key_of};
+use super::cases::{Case, Histories};
+use super::{Findings, Fingerprint, Outcome, Run, Update, findings::report};
+use crate::trace::{PartyId, Position, Trade, World};
 
-/// One party's updates, put in order and rid of repeats, so that a fault of its stream is
-/// reported here and does not upset every later check.
-#[derive(Default)]
-pub(super) struct History<'a> {
-    pub updates: Vec<&'a Update>,
-    /// Theirs, side by side, so that a search need not visit each update on its way.
-    offsets: Vec<u64>,
+/// How far one stream has got. Its order is judged as it comes.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Progress {
     /// The party's node has said that there is nothing else up to this offset.
     pub complete_to: u64,
+    latest: u64,
+    latest_commit: u64,
 }
 
-impl<'a> History<'a> {
-    pub fn commits(&self) -> impl DoubleEndedIterator<Item = &'a Update> {
-        self.updates.iter().copied().filter(|update| update.outcome == Outcome::Committed)
-    }
-
-    pub fn at(&self, offset: u64) -> impl Iterator<Item = &'a Update> {
-        let first = self.offsets.partition_point(|&other| other < offset);
-        let count = self.offsets[first..].iter().take_while(|&&other| other == offset).count();
-        self.updates[first..first + count].iter().copied()
-    }
-
-    pub fn find(&self, trade: TradeIndex, offset: u64) -> Option<&'a Update> {
-        self.at(offset).find(|update| update.trade == trade)
-    }
+/// How an update was out of order. It is reported with its trade, whose id is not at hand before.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Disorder {
+    After(u64),
+    InBatch { after: u64, up_to: u64 },
 }
 
-/// Returns a history for each party.
-pub(super) fn check<'a>(record: &'a Record) -> (Vec<History<'a>>, Findings) {
-    let mut by_party = vec![Vec::new(); record.world.parties().len()];
-    for stream in &record.streams {
-        by_party[stream.party.index()].push(stream);
-    }
-    let checked = by_party.par_iter().enumerate().with_max_len(1);
-    let (histories, findings): (_, Vec<_>) =
-        checked.map(|(party, streams)| check_party(record, PartyId(party as u32), streams)).unzip();
-    (histories, findings.into_iter().collect())
-}
-
-fn check_party<'a>(
-    record: &Record,
-    party: PartyId,
-    streams: &[&'a Stream],
-) -> (History<'a>, Findings) {
-    let name = record.name(party);
-    let mut findings = Findings::default();
-    let mut histories: Vec<_> =
-        streams.iter().map(|stream| check_stream(record, stream, &mut findings)).collect();
-    histories.sort_by_key(|history| history.complete_to);
-    let Some(longest) = histories.pop() else {
-        report!(findings, IncompleteRecord, "nobody followed the updates of {name}");
-        return (History::default(), findings);
-    };
-    for shorter in histories {
-        let end = longest.updates.partition_point(|update| update.offset <= shorter.complete_to);
-        if longest.updates[..end] != shorter.updates {
-            let offset = shorter.complete_to;
-            report!(findings, Disagreement, "two streams of {name} differ by offset {offset}");
+impl Progress {
+    /// `up_to` is the offset of the update's batch.
+    pub fn show(&mut self, update: &Update, up_to: u64) -> Option<Disorder> {
+        let (offset, is_commit) = (update.offset, update.outcome == Outcome::Committed);
+        // A timeout may share its offset with something else, but each verdict has its own.
+        let disorder = if offset < self.latest || (is_commit && offset == self.latest_commit) {
+            Some(Disorder::After(self.latest))
+        } else {
+            let after = self.complete_to;
+            (offset <= after || offset > up_to).then_some(Disorder::InBatch { after, up_to })
+        };
+        self.latest = offset;
+        if is_commit {
+            self.latest_commit = offset;
         }
+        disorder
     }
-    (longest, findings)
-}
 
-fn check_stream<'a>(record: &Record, stream: &'a Stream, findings: &mut Findings) -> History<'a> {
-    let name = record.name(stream.party);
-    let mut history = History::default();
-    let mut shown = FxHashSet::default();
-    let (mut latest, mut latest_commit) = (0, 0);
-    for batch in &stream.batches {
-        let complete_to = history.complete_to;
-        if batch.offset < complete_to {
-            let offset = batch.offset;
+    /// Ends a batch of the party with this name.
+    pub fn complete(&mut self, name: &str, offset: u64, findings: &mut Findings) {
+        let complete_to = self.complete_to;
+        if offset < complete_to {
             report!(findings, OutOfOrder, "{name}'s stream went from {complete_to} to {offset}");
         }
-        for update in &batch.updates {
-            let (id, offset) = (record.id(update.trade), update.offset);
-            // A timeout may share its offset with something else, but each verdict has its own.
-            let is_commit = update.outcome == Outcome::Committed;
-            if offset < latest || (is_commit && offset == latest_commit) {
-                report!(findings, OutOfOrder, "{name} was shown {id} at {offset} after {latest}");
-            } else if offset <= complete_to || offset > batch.offset {
-                report!(
+        self.complete_to = complete_to.max(offset);
+    }
+}
+
+pub(super) fn check(world: &World, case: Case, histories: &Histories, findings: &mut Findings) {
+    let id = &case.trade.id;
+    let fingerprints = Vec::from_iter(case.trade.legs.iter().map(Fingerprint::of));
+    for of_stream in case.sightings.chunk_by(|a, b| a.stream == b.stream) {
+        for (earlier, seen) in of_stream.iter().enumerate() {
+            let (party, offset) = (seen.stream.party, seen.update.offset);
+            let name = &world[party].name;
+            match seen.disorder {
+                None => {}
+                Some(Disorder::After(latest)) => {
+                    report!(
+                        findings,
+                        OutOfOrder,
+                        "{name} was shown {id} at {offset} after {latest}"
+                    );
+                }
+                Some(Disorder::InBatch { after, up_to }) => report!(
                     findings,
                     OutOfOrder,
-                    "{name} was shown {id} at {offset}, in the batch after {complete_to} up to {}",
-                    batch.offset
-                );
+                    "{name} was shown {id} at {offset}, in the batch after {after} up to {up_to}"
+                ),
             }
-            latest = offset;
-            if is_commit {
-                latest_commit = offset;
-            }
-            check_view(record, stream.party, update, findings);
-            if shown.insert(update.trade) {
-                history.updates.push(update);
-            } else {
+            check_view(world, case.trade, &fingerprints, party, &seen.update, findings);
+            if earlier > 0 {
                 report!(findings, TwoOutcomes, "{name} was shown {id} a second time, at {offset}");
             }
         }
-        history.complete_to = complete_to.max(batch.offset);
     }
-    history.updates.sort_by_key(|update| (update.offset, update.trade));
-    history.offsets = history.updates.iter().map(|update| update.offset).collect();
-    history
+    check_agreement(world, case.trade, histories, findings);
 }
 
-fn check_view(record: &Record, party: PartyId, update: &Update, findings: &mut Findings) {
-    let (world, trade) = (record.world, record.trades[update.trade.index()]);
-    let (name, id) = (record.name(party), &trade.id);
-    let own_legs = trade.legs.iter().filter(|leg| leg.stakeholders(world).contains(&party));
-    let mut unseen: Vec<_> = own_legs.map(Fingerprint::of).collect();
+fn check_view(
+    world: &World,
+    trade: &Trade,
+    fingerprints: &[Fingerprint],
+    party: PartyId,
+    update: &Update,
+    findings: &mut Findings,
+) {
+    let (name, id) = (&world[party].name, &trade.id);
+    let legs = trade.legs.iter().zip(fingerprints);
+    let own_legs = legs.filter(|(leg, _)| leg.stakeholders(world).contains(&party));
+    let mut unseen: Vec<_> = own_legs.map(|(_, fingerprint)| *fingerprint).collect();
     if unseen.is_empty() && trade.submitter != party {
         report!(findings, WrongView, "{name} was shown {id}, to which it is no party");
     }
@@ -141,7 +118,46 @@ fn check_view(record: &Record, party: PartyId, update: &Update, findings: &mut F
     }
     if let Some(run) = runs.find(|run| run.owner != party && world[run.instrument].issuer != party)
     {
-        let position = record.position((run.owner, run.instrument));
+        let position = world.describe((run.owner, run.instrument));
         report!(findings, WrongView, "{name} was shown contracts of {position} in {id}");
     }
+}
+
+/// Holds the owner's view of each position that a commit touches against the issuer's.
+fn check_agreement(world: &World, trade: &Trade, histories: &Histories, findings: &mut Findings) {
+    let unpack = |(_, update): &(_, &Update)| [update.consumed.to_vec(), update.created.to_vec()];
+    let runs = Vec::from_iter(histories.updates.iter().map(unpack));
+    for (&(party, update), ours @ [consumed, created]) in histories.updates.iter().zip(&runs) {
+        // The books report a commit that is not well formed.
+        if update.outcome != Outcome::Committed
+            || !books::well_formed(update.offset, consumed, created)
+        {
+            continue;
+        }
+        for key @ (owner, instrument) in books::touched(&trade.legs, consumed, created) {
+            let other = match world[instrument].issuer {
+                issuer if party == owner => issuer,
+                issuer if party == issuer => owner,
+                _ => continue,
+            };
+            // Where the other lacks the commit altogether, that is a partial commit, reported as one.
+            let theirs = histories
+                .updates
+                .iter()
+                .position(|it| (it.0, it.1.offset) == (other, update.offset));
+            let differ =
+                |(ours, theirs): (&Vec<_>, &Vec<_>)| runs_of(key, ours) != runs_of(key, theirs);
+            if theirs.is_some_and(|theirs| ours.iter().zip(&runs[theirs]).any(differ)) {
+                let at = Seen { id: &trade.id, offset: update.offset, name: &world[party].name };
+                let (other, position) = (&world[other].name, world.describe(key));
+                report!(findings, Disagreement, "{at}: {other} has other contracts for {position}");
+            }
+        }
+    }
+}
+
+fn runs_of(key: Position, runs: &[Run]) -> Vec<&Run> {
+    let mut runs: Vec<_> = runs.iter().filter(|run| key_of(run) == key).collect();
+    runs.sort_unstable();
+    runs
 }

@@ -1,13 +1,53 @@
 //! Each test damages a clean record in one way, and names exactly the breaches that must be found.
 
-mod honest;
+mod damage;
+pub(crate) mod honest;
 pub(super) mod story;
 
 use indicatif::ProgressBar;
 
 use self::{honest::*, story::*};
 use super::{Breach::*, Outcome::*, Request::*, *};
-use crate::trace::{Funding, Peak};
+use crate::spill::Scratch;
+use crate::trace::{Funding, PartyId, Peak, tests::Whole};
+
+/// Judges the record as three processes would have made it, each with a third of the parties.
+fn check_shared(record: &Record) -> Findings {
+    let [(scratch, mut leader), others @ ..] = [0, 1, 2].map(|process| {
+        let (mut part, is_own) = (record.clone(), |party: PartyId| party.0 % 3 == process);
+        part.streams.retain(|stream| is_own(stream.party));
+        part.answers.retain(|answer| is_own(answer.party));
+        part.reads.retain(|read| is_own(read.party));
+        part.closing.retain(|read| is_own(read.party));
+        part.strangers.retain(|_| process == 2);
+        let scratch = Scratch::default();
+        let recorder = Recorder::of(&part, &scratch);
+        (scratch, recorder)
+    });
+    for (theirs, recorder) in others {
+        let sent = postcard::to_stdvec(&recorder.lend()).unwrap();
+        leader.adopt(scratch.add_volume(theirs.own_volume()), postcard::from_bytes(&sent).unwrap());
+    }
+    let findings = leader.judge(record.world, &record.trades, |_| (), |()| ());
+    scratch.check().unwrap();
+    findings
+}
+
+/// Also holds the findings against those of the checker that keeps everything in memory.
+#[track_caller]
+fn check(record: &Record) -> Findings {
+    let (findings, expected) = (super::check(record), reference::check(record));
+    assert_eq!(findings.counts(), expected.counts(), "\n{findings}\nexpected:\n{expected}");
+    let described = |findings: &Findings| {
+        let all = findings.violations().filter(|it| findings.counts()[&it.kind] <= 20);
+        let mut messages = Vec::from_iter(all.map(ToString::to_string));
+        messages.sort();
+        messages
+    };
+    assert_eq!(described(&findings), described(&expected));
+    assert!(check_shared(record).counts().keys().eq(findings.counts().keys()), "\n{findings}");
+    findings
+}
 
 #[track_caller]
 fn assert_finds(record: &Record, expected: &[Breach]) {
@@ -57,7 +97,7 @@ fn what_failing_nodes_may_honestly_say_passes() {
 #[test]
 fn a_generated_trace_on_an_honest_ledger_passes_and_only_its_unpayable_trades_abort() {
     let mut peak = Peak { scale: 0.05, seconds: 20.0, seed: Some(1), ..Peak::default() };
-    let trace = peak.generate(&ProgressBar::hidden()).unwrap();
+    let trace = Whole::of(peak.generate(&ProgressBar::hidden()).unwrap());
     let opening = opening_trades(&trace.world);
     let mut ledger = Honest::new(&trace.world, trace.trades.iter().chain(&opening));
     // Backwards, since any order will do.
@@ -126,6 +166,13 @@ fn a_trade_that_nobody_sent_or_no_node_took_is_caught() {
     damaged(&[NeverSent], |record| record.strangers.push("bob was shown the id x9".into()));
     damaged(&[NeverSent], |record| _ = record.answers.remove(PAYMENT));
     damaged(&[NeverSent], |record| record.answers[PAYMENT].said = Said::TurnedAway);
+}
+
+#[test]
+fn a_trade_that_is_shown_under_another_submitter_is_caught() {
+    let mut record = story(None);
+    record.update(BOB, TOO_DEAR).submitter = CAROL;
+    assert_eq!(super::check(&record).counts(), &[(NeverSent, 1)].into());
 }
 
 #[test]

@@ -1,23 +1,22 @@
 //! What all of the driver's tasks share: the clients, one clock, and the notes for the checker.
 
-use std::sync::OnceLock;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use client::{Client, Profile};
 use cluster::Cluster;
 use ledger::{Code, Offset, Problem};
-use parking_lot::Mutex;
 
 use super::ReplayError;
-use super::names::{Ids, Names, Stranger};
-use super::pile::Pile;
+use super::names::{Ids, Names};
+use super::scribe::{Note, Scribe};
+use super::share::Part;
 use crate::audit::Auditor;
-use crate::check::{Answer, Call, Node, Read};
+use crate::check::{Call, Node};
+use crate::spill::Scratch;
 use crate::trace::{PartyId, Trace, TradeIndex, World};
 
-/// Enough to show what is wrong.
-const MAX_STRANGERS: usize = 100;
 const FIRST_DELAY: Duration = Duration::from_millis(20);
 const LONGEST_DELAY: Duration = Duration::from_millis(500);
 /// For a call before or after the timed part, when no fault is to be waited out.
@@ -67,53 +66,51 @@ async fn connect(profile: &Profile) -> Result<Client, Problem> {
 }
 
 pub struct Context {
-    pub trace: Trace,
+    pub trace: Arc<Trace>,
     pub names: Names,
     pub hosts: Vec<Host>,
-    pub answers: Mutex<Pile<Answer>>,
-    pub reads: Mutex<Pile<Read>>,
-    pub strangers: Mutex<Vec<Stranger>>,
-    /// For each of the trace's trades, the first word on why it will never commit.
-    pub reasons: Box<[OnceLock<Code>]>,
-    /// How many of the trace's sends have begun.
-    sends_begun: tokio::sync::watch::Sender<usize>,
-    auditor: Option<Auditor>,
-    epoch: Instant,
+    pub part: Part,
+    pub scribe: Scribe,
+    pub scratch: Scratch,
+    pub auditor: Option<Auditor>,
+    /// Zero on the clock of the checker's record.
+    pub epoch: Instant,
     head: AtomicU64,
     /// The first offset that a node reported. A read before the ledger's founding would be an error.
     pub first_head: std::sync::OnceLock<Offset>,
 }
 
 impl Context {
-    pub fn new(trace: Trace, hosts: Vec<Host>, auditor: Option<Auditor>) -> Self {
+    pub fn new(
+        mut trace: Trace,
+        hosts: Vec<Host>,
+        part: Part,
+        scratch: Scratch,
+        epoch: Instant,
+    ) -> Self {
+        part.rename_lots(&mut trace);
+        let trace = Arc::new(trace);
         Self {
             names: Names::of(&trace.world),
             hosts,
-            answers: Mutex::default(),
-            reads: Mutex::default(),
-            strangers: Mutex::default(),
-            reasons: trace.trades.iter().map(|_| OnceLock::new()).collect(),
-            sends_begun: Default::default(),
-            auditor,
-            epoch: Instant::now(),
+            part,
+            scribe: Scribe::start(trace.clone(), scratch.clone()),
+            scratch,
+            auditor: None,
+            epoch,
             head: AtomicU64::new(0),
             first_head: Default::default(),
             trace,
         }
     }
 
-    pub fn begin_send(&self) {
-        // Telling nobody is not free, and only a fault ever listens.
-        self.sends_begun.send_if_modified(|begun| {
-            *begun += 1;
-            self.sends_begun.receiver_count() > 0
-        });
+    /// Whether this process is the one that calls the party's node, and follows its updates.
+    pub fn acts_for(&self, party: PartyId) -> bool {
+        self.part.has_host[self.trace.world[party].participant.index()]
     }
 
-    /// Returns once the driver has got to as many sends as are due before `at_ms`.
-    pub async fn reach(&self, at_ms: f64) {
-        let due = self.trace.sends.partition_point(|due| due.at_ms < at_ms);
-        let _ = self.sends_begun.subscribe().wait_for(|begun| *begun >= due).await;
+    pub fn own_parties(&self) -> impl Iterator<Item = PartyId> {
+        self.trace.world.party_ids().filter(|&party| self.acts_for(party))
     }
 
     pub fn ids(&self) -> Ids<'_> {
@@ -146,11 +143,8 @@ impl Context {
         Offset(self.head.load(Relaxed))
     }
 
-    /// Only the trace's own trades have a reason in the report.
     pub fn note_reason(&self, trade: TradeIndex, code: Code) {
-        if let Some(reason) = self.reasons.get(trade.index()) {
-            reason.get_or_init(|| code);
-        }
+        self.scribe.note(Note::Reason(trade, code));
     }
 
     pub fn note_error(&self, problem: &Problem) {
@@ -158,10 +152,8 @@ impl Context {
     }
 
     pub fn note_stranger(&self, party: PartyId, stranger: &str) {
-        let mut strangers = self.strangers.lock();
-        if strangers.len() < MAX_STRANGERS {
-            strangers.push(format!("{} was shown {stranger}", self.trace.world[party].name));
-        }
+        let name = &self.trace.world[party].name;
+        self.scribe.note(Note::Stranger(format!("{name} was shown {stranger}")));
     }
 }
 

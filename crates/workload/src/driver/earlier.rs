@@ -13,9 +13,7 @@ use smol_str::SmolStr;
 use super::ReplayError;
 use super::context::{Host, persist};
 use super::names::{Ids, Names};
-use crate::trace::{
-    Instrument, InstrumentKind, Leg, LotName, Participant, Party, PartyId, Trace, Trade, World,
-};
+use crate::trace::{Instrument, InstrumentKind, Leg, Participant, Party, PartyId, Trade, World};
 
 /// Adds all that the cluster has and the trace does not, since earlier trades may name it.
 pub fn widen(world: &mut World, cluster: &Cluster) {
@@ -117,20 +115,4 @@ fn keep_issued(
         }
     }
     Ok(())
-}
-
-/// Gives every trade and lot a name that starts with `tag`, and returns the trades' own ids.
-pub fn rename(trace: &mut Trace, tag: &str) -> Vec<SmolStr> {
-    let mut labels = BTreeMap::new();
-    for (index, lot) in trace.world.lots.iter_mut().enumerate() {
-        let new = LotName::from(format!("{tag}.{index}").as_str());
-        labels.insert(std::mem::replace(&mut lot.label, new.clone()), new);
-    }
-    let rename = |(index, trade): (usize, &mut Trade)| {
-        for lot in trade.legs.iter_mut().filter_map(|leg| leg.lot.as_mut()) {
-            *lot = labels[&*lot].clone();
-        }
-        std::mem::replace(&mut trade.id, format!("{tag}.{index}").into())
-    };
-    trace.trades.iter_mut().enumerate().map(rename).collect()
 }

@@ -5,9 +5,10 @@ use std::path::Path;
 
 use cluster::ClusterError;
 use ledger::Problem;
+use serde::{Deserialize, Serialize};
 
 /// A stable code, a sentence that says what to do, and whether trying again can help.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[error("{code}: {message}")]
 pub struct ReplayError {
     pub code: String,
@@ -29,6 +30,11 @@ impl ReplayError {
             );
             Self::new("IO_FAILED", message)
         }
+    }
+
+    /// For `map_err`, after [`Scratch::check`](crate::spill::Scratch::check).
+    pub(crate) fn scratch(message: String) -> Self {
+        Self::new("IO_FAILED", message)
     }
 
     /// `task` completes "cannot ...".

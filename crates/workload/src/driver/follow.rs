@@ -13,22 +13,24 @@ use tokio_util::sync::CancellationToken;
 
 use super::context::Context;
 use super::names::{self, Stranger};
-use super::pile::Pile;
+use super::scribe::Note;
+use super::share::{Opening, index_of_other};
 use super::testbed::STALL_PATIENCE;
-use crate::check::{Batch, Fingerprint, Stream, Update};
-use crate::trace::{PartyId, Trade, TradeIndex};
+use crate::check::{Batch, Fingerprint, Update};
+use crate::trace::{PartyId, TradeIndex};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Followers {
     shared: Arc<Shared>,
-    tasks: JoinSet<Stream>,
+    tasks: JoinSet<()>,
     stop: CancellationToken,
 }
 
 struct Shared {
     context: Arc<Context>,
-    trades: FxHashMap<(PartyId, SmolStr), TradeIndex>,
+    /// The trades that are not the trace's.
+    others: FxHashMap<(PartyId, SmolStr), TradeIndex>,
     /// Aborts up to here are somebody else's, and have left nothing to explain.
     earlier: Offset,
     /// How far each party's stream has got.
@@ -36,26 +38,26 @@ struct Shared {
 }
 
 impl Followers {
-    /// From the beginning of the ledger. `others` follow the trace's trades in the record.
-    pub fn start(context: &Arc<Context>, others: &[Trade], earlier: Offset) -> Self {
-        let parties = context.trace.world.party_ids();
-        let keys =
-            context.trace.trades.iter().chain(others).map(|it| (it.submitter, it.id.clone()));
+    /// Those of this process's parties, from the beginning of the ledger.
+    pub fn start(context: &Arc<Context>, Opening { others, earlier, .. }: Opening) -> Self {
+        let indices = (0..).map(|place| index_of_other(&context.trace, place));
         let shared = Arc::new(Shared {
             context: context.clone(),
-            trades: keys.zip((0..u32::MAX).map(TradeIndex)).collect(),
+            others: others.into_iter().zip(indices).collect(),
             earlier,
-            reached: parties.clone().map(|_| AtomicU64::new(0)).collect(),
+            reached: context.trace.world.party_ids().map(|_| AtomicU64::new(0)).collect(),
         });
         let stop = CancellationToken::new();
-        let tasks = parties.map(|party| follow(shared.clone(), party, stop.clone())).collect();
+        let tasks =
+            context.own_parties().map(|it| follow(shared.clone(), it, stop.clone())).collect();
         Self { shared, tasks, stop }
     }
 
     /// Waits until every stream has got to `offset`, or says which one has stopped.
     pub async fn reach(&self, offset: Offset) -> Result<(), String> {
-        let parties = self.shared.context.trace.world.parties();
-        for (party, reached) in parties.iter().zip(&self.shared.reached) {
+        let Shared { context, reached, .. } = &*self.shared;
+        for party in context.own_parties() {
+            let (party, reached) = (&context.trace.world[party], &reached[party.index()]);
             let (mut last, mut moved_at) = (reached.load(Relaxed), Instant::now());
             while last < offset.0 {
                 if moved_at.elapsed() > STALL_PATIENCE {
@@ -70,16 +72,14 @@ impl Followers {
         Ok(())
     }
 
-    pub async fn finish(self) -> Vec<Stream> {
+    pub async fn finish(self) {
         self.stop.cancel();
-        let mut streams = self.tasks.join_all().await;
-        streams.sort_by_key(|stream| stream.party);
-        streams
+        self.tasks.join_all().await;
     }
 }
 
-async fn follow(shared: Arc<Shared>, party: PartyId, stop: CancellationToken) -> Stream {
-    let (context, mut batches) = (&shared.context, Pile::default());
+async fn follow(shared: Arc<Shared>, party: PartyId, stop: CancellationToken) {
+    let context = &shared.context;
     let line = &context.host(party).any;
     let mut stream = line.client.follow(&context.names.party(party), Offset::ZERO);
     let receive = async {
@@ -100,26 +100,29 @@ async fn follow(shared: Arc<Shared>, party: PartyId, stop: CancellationToken) ->
                 }
             }
             let (offset, updates) = (batch.offset.0, updates.into());
-            batches.push(Batch { node: line.node, received_us, offset, updates });
+            context
+                .scribe
+                .note(Note::Batch(party, Batch { node: line.node, received_us, offset, updates }));
             context.observe(batch.offset);
             shared.reached[party.index()].store(offset, Relaxed);
         }
     };
     stop.run_until_cancelled(receive).await;
-    Stream { party, batches: batches.take() }
 }
 
 impl Shared {
     fn condense(&self, update: ledger::Update) -> Result<Update, Stranger> {
         let ids = self.context.ids();
         let key = (ids.party(&update.submitter)?, SmolStr::from(update.trade_id.as_str()));
-        let &trade = (self.trades.get(&key))
+        let Context { part, trace, .. } = &*self.context;
+        let trade = (self.others.get(&key).copied().or_else(|| part.find(trace, &key.1)))
             .ok_or_else(|| format!("{}'s trade {}", update.submitter, update.trade_id))?;
         if let Outcome::Aborted(code) = update.outcome {
             self.context.note_reason(trade, code);
         }
         Ok(Update {
             trade,
+            submitter: key.0,
             outcome: names::outcome(update.outcome),
             offset: update.offset.0,
             legs: names::each(update.legs, |leg| Ok(Fingerprint::of(&ids.leg(leg)?)))?,

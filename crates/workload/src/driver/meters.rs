@@ -8,7 +8,6 @@ use std::path::Path;
 use cluster::Role;
 use futures::future::join_all;
 
-use super::own_usage;
 use super::testbed::Testbed;
 use crate::report::{Costs, Spent};
 
@@ -19,7 +18,6 @@ const OBJECT_STORE: &str = "object store";
 /// What has been spent up to one moment.
 pub struct Meters {
     nodes_cpu_ms: Vec<Option<u64>>,
-    driver_cpu_ms: Option<u64>,
     sequenced_bytes: Option<u64>,
 }
 
@@ -36,7 +34,6 @@ impl Meters {
         let nodes = 0..testbed.cluster.nodes.len();
         Self {
             nodes_cpu_ms: nodes.map(|node| testbed.sample_usage(node).cpu_ms()).collect(),
-            driver_cpu_ms: own_usage().cpu_ms(),
             sequenced_bytes: testbed.sequenced_bytes().await,
         }
     }
@@ -69,7 +66,6 @@ impl Meters {
         Costs {
             nodes_cpu_ms: nodes.iter().map(|node| node.cpu_ms).sum(),
             nodes,
-            driver_cpu_ms: spent(self.driver_cpu_ms, before.driver_cpu_ms),
             sequenced_bytes,
             left_bytes: disks.growth_since(disks_before),
             rss_kib_max: (0..testbed.cluster.nodes.len()).map(rss_kib).collect(),

@@ -112,7 +112,7 @@ impl Ids<'_> {
     }
 }
 
-/// Converts a list into one allocation of just the right size, as millions of them are kept.
+/// Converts a list into one allocation of just the right size.
 pub fn each<T, U>(
     items: Vec<T>,
     convert: impl Fn(T) -> Result<U, Stranger>,

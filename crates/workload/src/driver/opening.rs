@@ -5,7 +5,11 @@ use std::collections::BTreeMap;
 use ledger::{MAX_CONTRACTS_ISSUED, MAX_LEGS, MAX_MANDATE_CHANGES, Right, Rights};
 use rayon::prelude::*;
 
+use crate::spill::limit;
 use crate::trace::{Holding, InstrumentId, Leg, LegKind, MAX_AMOUNT, PartyId, Trace, World};
+
+/// A list of mandates is rid of its repeats once it is this long, and whenever it has grown by half.
+const FIRST_MERGE_AT: usize = limit(4096, 2);
 
 /// One trade of issues, each leg with its number of contracts.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,11 +89,8 @@ pub struct Grant {
 
 /// Exactly what the issues and the trades need. A blind trade needs none.
 pub fn grants(trace: &Trace, issues: &[Issue]) -> Vec<Grant> {
-    let issued = issues.iter().flat_map(|issue| issue.legs.iter().map(|(leg, _)| (leg.from, leg)));
-    let traded = (trace.trades.iter().filter(|trade| !trade.blind))
-        .flat_map(|trade| trade.legs.iter().map(|leg| (trade.submitter, leg)));
     let mut needed = vec![Vec::new(); trace.world.parties().len()];
-    for (submitter, leg) in issued.chain(traded) {
+    let mut need = |submitter: PartyId, leg: &Leg| {
         let of_sender = match leg.kind {
             LegKind::Transfer => Right::Send,
             LegKind::Issue => Right::Issue,
@@ -97,16 +98,20 @@ pub fn grants(trace: &Trace, issues: &[Issue]) -> Vec<Grant> {
         };
         let sides = [(leg.from, of_sender), (leg.to, Right::Receive)];
         for (side, right) in sides.into_iter().filter(|(side, _)| *side != submitter) {
-            needed[side.index()].push((submitter, leg.instrument, Rights::from(right)));
+            let pairs = &mut needed[side.index()];
+            if pairs.len() == pairs.capacity() {
+                merge(pairs);
+                pairs.reserve_exact(FIRST_MERGE_AT.max(pairs.len() / 2));
+            }
+            pairs.push((submitter, leg.instrument, Rights::from(right)));
         }
+    };
+    issues.iter().flat_map(|issue| &issue.legs).for_each(|(leg, _)| need(leg.from, leg));
+    for (_, trade) in trace.trades().filter(|(_, trade)| !trade.blind) {
+        trade.legs.iter().for_each(|leg| need(trade.submitter, leg));
     }
     needed.par_iter_mut().with_max_len(1).for_each(|pairs| {
-        pairs.par_sort_unstable();
-        pairs.dedup_by(|next, kept| {
-            let is_same = (next.0, next.1) == (kept.0, kept.1);
-            kept.2 |= if is_same { next.2 } else { Rights::default() };
-            is_same
-        });
+        merge(pairs);
         pairs.par_sort_unstable_by_key(|&(grantee, instrument, rights)| {
             (grantee, rights, instrument)
         });
@@ -115,6 +120,17 @@ pub fn grants(trace: &Trace, issues: &[Issue]) -> Vec<Grant> {
         let calls = pairs.chunks(MAX_MANDATE_CHANGES);
         calls.map(|pairs| Grant { grantor, pairs: pairs.to_vec() }).collect()
     }))
+}
+
+/// Leaves one entry for each grantee and instrument, with all of its rights.
+fn merge(pairs: &mut Vec<(PartyId, InstrumentId, Rights)>) {
+    // A stable sort is quick on what the last merge has sorted.
+    pairs.sort();
+    pairs.dedup_by(|next, kept| {
+        let is_same = (next.0, next.1) == (kept.0, kept.1);
+        kept.2 |= if is_same { next.2 } else { Rights::default() };
+        is_same
+    });
 }
 
 #[cfg(test)]

@@ -1,26 +1,38 @@
 //! The timed part: sends each trade when it falls due, whatever has become of the others.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use ledger::Offset;
+use ledger::{Offset, TradeKey};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use super::context::Context;
+use super::scribe::Note;
 use super::send::{Sending, Sent};
-use super::{progress, reads};
-use crate::trace::{Due, TradeIndex};
+use super::{ReplayError, progress, reads};
+use crate::spill::Table;
+use crate::trace::{Due, PartyId, TradeIndex};
 
 /// How long after it was due a trade is still resent, and may still be sequenced.
 const TRADE_LIFETIME: Duration = Duration::from_secs(15);
 /// How soon the pacing thread notices that the replay has been given up.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
+/// The trace is read ahead in batches of about this size, and so by some 100,000 trades.
+const BATCH_BYTES: usize = 256 << 10;
+const BATCHES_AHEAD: usize = 128;
+/// Reads go for what the latest trades have touched, where a stale answer would show.
+const RECENT_SENDS: usize = 32;
+/// Beyond this, sends are held back, which counts against the ledger as the driver being late.
+const MAX_OPEN_SENDS: usize = 200_000;
+const HOLD_BACK: Duration = Duration::from_millis(1);
 
 /// Zero on the trace's clock.
 #[derive(Clone, Copy)]
@@ -31,9 +43,8 @@ pub struct Start {
 }
 
 impl Start {
-    /// A retry keeps the expiry of the first send, even if it is a line of its own.
-    pub fn expiry(self, context: &Context, trade: TradeIndex) -> Offset {
-        self.offset.plus(since_start(context.trace.trades[trade.index()].at_ms) + TRADE_LIFETIME)
+    fn moment(self, due: &Due) -> Instant {
+        self.moment + since_start(due.at_ms)
     }
 }
 
@@ -41,111 +52,224 @@ fn since_start(at_ms: f64) -> Duration {
     Duration::from_secs_f64(at_ms / 1e3)
 }
 
-pub struct Played {
-    /// Trades that may have gone out, and whose senders were never told their fate.
-    pub unknown: BTreeSet<TradeIndex>,
-    /// For each send, how long after it was due the driver got to it.
-    pub late_ms: Vec<f32>,
+/// A trade that may have gone out, and whose sender was never told its fate.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unknown {
+    pub index: TradeIndex,
+    pub submitter: PartyId,
+    pub key: TradeKey,
+    pub expires_at: Offset,
+}
+
+/// The latest sends of all processes.
+pub type Recent = Mutex<VecDeque<Arc<Due>>>;
+
+pub struct Player {
+    shared: Arc<Shared>,
+    batches: Mutex<Option<mpsc::Receiver<Vec<Arc<Due>>>>>,
 }
 
 struct Shared {
     context: Arc<Context>,
-    start: Start,
     committed: AtomicU64,
     failed: AtomicU64,
-    played: Mutex<Played>,
+    recent: Recent,
+    /// With the last of their expiries.
+    unknown: Mutex<(Table<Unknown>, Option<Offset>)>,
+    progress: watch::Sender<Progress>,
 }
 
-impl Shared {
-    fn moment(&self, due: Due) -> Instant {
-        self.start.moment + since_start(due.at_ms)
+/// Counts only the sends in which this process has a part.
+#[derive(Default)]
+struct Progress {
+    begun: usize,
+    /// For each fault that the pacer has come to, how many sends are due before it.
+    before_faults: Vec<usize>,
+}
+
+impl Player {
+    /// Begins to read the trace ahead, on a thread of its own.
+    pub fn new(context: &Arc<Context>) -> Self {
+        let ((feed, batches), reader) = (mpsc::sync_channel(BATCHES_AHEAD), context.clone());
+        std::thread::spawn(move || read_ahead(&reader, &feed));
+        let shared = Shared {
+            context: context.clone(),
+            committed: AtomicU64::new(0),
+            failed: AtomicU64::new(0),
+            recent: Mutex::default(),
+            unknown: Mutex::new((Table::new(&context.scratch), None)),
+            progress: watch::Sender::default(),
+        };
+        Self { shared: Arc::new(shared), batches: Mutex::new(Some(batches)) }
+    }
+
+    /// Returns once every send has been answered or given up, with the last expiry of the [`Unknown`].
+    pub async fn run(&self, start: Start) -> Result<Option<Offset>, ReplayError> {
+        let (tasks, stop) = (TaskTracker::new(), CancellationToken::new());
+        let _stop_when_dropped = stop.clone().drop_guard();
+        let batches = self.batches.lock().take().expect("a trace is played once");
+        let pacer = Pacer {
+            shared: self.shared.clone(),
+            start,
+            tasks: tasks.clone(),
+            stop: stop.clone(),
+            runtime: Handle::current(),
+            handed_over: 0,
+            faults_passed: 0,
+        };
+        tasks.spawn_blocking(move || pacer.run(batches.into_iter().flatten()));
+        tasks.close();
+        let reader = self.shared.clone();
+        let reads = async move { reads::throughout(&reader.context, &reader.recent).await };
+        tokio::spawn(stop.run_until_cancelled_owned(reads));
+
+        let Shared { context, committed, failed, unknown, .. } = &*self.shared;
+        let bar = progress::bar("replaying", (context.trace.length_ms / 1e3) as u64, "s,");
+        while tokio::time::timeout(REDRAW_INTERVAL, tasks.wait()).await.is_err() {
+            context.scratch.check().map_err(ReplayError::scratch)?;
+            let (committed, failed) = (committed.load(Relaxed), failed.load(Relaxed));
+            bar.set_position(start.moment.elapsed().as_secs());
+            bar.set_message(format!("{committed} committed, {failed} not"));
+        }
+        Ok(unknown.lock().1)
+    }
+
+    /// Returns once as many sends have begun as are due before the fault at this time.
+    pub async fn reach(&self, fault_at_ms: f64) {
+        let fault = self.shared.context.trace.faults.partition_point(|it| it.at_ms < fault_at_ms);
+        let is_there =
+            |it: &Progress| it.before_faults.get(fault).is_some_and(|&due| it.begun >= due);
+        let _ = self.shared.progress.subscribe().wait_for(is_there).await;
+    }
+
+    pub fn into_unknown(self) -> Table<Unknown> {
+        std::mem::replace(
+            &mut self.shared.unknown.lock().0,
+            Table::new(&self.shared.context.scratch),
+        )
     }
 }
 
-/// Returns once every send has been answered or given up. Nothing holds a send back, so the number
-/// in flight is bounded only by the trace: by what falls due in [`TRADE_LIFETIME`].
-pub async fn run(context: &Arc<Context>, start: Start) -> Played {
-    let sends = context.trace.sends.len();
-    let played = Played { unknown: BTreeSet::new(), late_ms: Vec::with_capacity(sends) };
-    let shared = Arc::new(Shared {
-        context: context.clone(),
-        start,
-        committed: AtomicU64::new(0),
-        failed: AtomicU64::new(0),
-        played: Mutex::new(played),
-    });
-    let (tasks, stop) = (TaskTracker::new(), CancellationToken::new());
-    let _stop_when_dropped = stop.clone().drop_guard();
-
-    let (pacer, runtime) = ((shared.clone(), tasks.clone(), stop.clone()), Handle::current());
-    tasks.spawn_blocking(move || pace(&pacer.0, &pacer.1, &pacer.2, &runtime));
-    tasks.close();
-    let reader = context.clone();
-    tokio::spawn(
-        stop.run_until_cancelled_owned(
-            async move { reads::throughout(&reader, start.moment).await },
-        ),
-    );
-
-    let bar = progress::bar("replaying", sends as u64, "sent,");
-    while tokio::time::timeout(REDRAW_INTERVAL, tasks.wait()).await.is_err() {
-        let (committed, failed) = (shared.committed.load(Relaxed), shared.failed.load(Relaxed));
-        bar.set_position(shared.played.lock().late_ms.len() as u64);
-        bar.set_message(format!("{committed} committed, {failed} not"));
+/// Ends with the trace, or once nobody wants its batches.
+fn read_ahead(context: &Context, feed: &mpsc::SyncSender<Vec<Arc<Due>>>) {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    for mut due in context.trace.sends() {
+        if context.part.renames {
+            due.trade.id = context.part.tagged_id(due.index);
+        }
+        bytes += due.trade.legs.iter().map(|leg| size_of_val(leg) + leg.memo.len()).sum::<usize>();
+        batch.push(Arc::new(due));
+        if bytes >= BATCH_BYTES {
+            if feed.send(std::mem::take(&mut batch)).is_err() {
+                return;
+            }
+            bytes = 0;
+        }
     }
-    let mut played = shared.played.lock();
-    Played {
-        unknown: std::mem::take(&mut played.unknown),
-        late_ms: std::mem::take(&mut played.late_ms),
-    }
+    let _ = feed.send(batch);
 }
 
 /// Has a thread of its own, because the runtime's timers would add up to a millisecond to each wait.
-///
-/// It hands over all that is due at once. Each hand-over wakes a worker, which on a full machine may
-/// take this thread's core, so one trade at a time could never catch up.
-fn pace(shared: &Arc<Shared>, tasks: &TaskTracker, stop: &CancellationToken, runtime: &Handle) {
-    let (sends, mut next) = (&shared.context.trace.sends, 0);
-    while let Some(&first) = sends.get(next) {
-        let moment = shared.moment(first);
-        while !stop.is_cancelled()
-            && let Some(early) = moment.checked_duration_since(Instant::now())
-        {
-            std::thread::sleep(early.min(LONGEST_SLEEP));
-        }
-        if stop.is_cancelled() {
-            return;
-        }
-        let now = Instant::now();
-        let others = sends[next + 1..].iter().take_while(|&&due| shared.moment(due) <= now).count();
-        let others = next + 1..next + 1 + others;
-        next = others.end;
-        let (shared, tracker) = (shared.clone(), tasks.clone());
-        let begin = async move {
-            for &due in &shared.context.trace.sends[others] {
-                tracker.spawn(send(shared.clone(), due));
+struct Pacer {
+    shared: Arc<Shared>,
+    start: Start,
+    tasks: TaskTracker,
+    stop: CancellationToken,
+    runtime: Handle,
+    handed_over: usize,
+    faults_passed: usize,
+}
+
+impl Pacer {
+    /// It hands over all that is due at once. Each hand-over wakes a worker, which on a full machine
+    /// may take this thread's core, so one trade at a time could never catch up.
+    fn run(mut self, sends: impl Iterator<Item = Arc<Due>>) {
+        let (mut sends, start) = (sends.peekable(), self.start);
+        while let Some(next) = sends.peek() {
+            self.pass_faults(next.at_ms);
+            if !self.wait_until(start.moment(next)) {
+                return;
             }
-            send(shared, first).await;
-        };
-        tasks.spawn_on(begin, runtime);
+            let (now, mut batch) = (Instant::now(), Vec::new());
+            let room = MAX_OPEN_SENDS.saturating_sub(self.tasks.len());
+            while let Some(due) =
+                sends.next_if(|due| batch.len() < room && start.moment(due) <= now)
+            {
+                batch.extend(self.take(due));
+            }
+            let mut batch = batch.into_iter().map(|due| (due, self.tasks.token()));
+            let Some((first, token)) = batch.next() else { continue };
+            let (shared, others) = (self.shared.clone(), Vec::from_iter(batch));
+            self.runtime.spawn(async move {
+                for (due, token) in others {
+                    tokio::spawn(send(shared.clone(), start, due, token));
+                }
+                send(shared, start, first, token).await;
+            });
+        }
+        self.pass_faults(f64::INFINITY);
+    }
+
+    /// Also waits for room. False if the replay has been given up.
+    fn wait_until(&self, moment: Instant) -> bool {
+        while !self.stop.is_cancelled() {
+            match moment.checked_duration_since(Instant::now()) {
+                Some(early) => std::thread::sleep(early.min(LONGEST_SLEEP)),
+                None if self.tasks.len() >= MAX_OPEN_SENDS => std::thread::sleep(HOLD_BACK),
+                None => return true,
+            }
+        }
+        false
+    }
+
+    /// `None` if this process has no part in the send.
+    fn take(&mut self, due: Arc<Due>) -> Option<Arc<Due>> {
+        self.pass_faults(due.at_ms);
+        let mut recent = self.shared.recent.lock();
+        recent.truncate(RECENT_SENDS - 1);
+        recent.push_front(due.clone());
+        let sides =
+            due.trade.legs.iter().flat_map(|leg| [leg.from, leg.to]).filter(|_| due.trade.blind);
+        let has_part =
+            sides.chain([due.trade.submitter]).any(|it| self.shared.context.acts_for(it));
+        self.handed_over += usize::from(has_part);
+        has_part.then_some(due)
+    }
+
+    /// The next send is due at `at_ms`.
+    fn pass_faults(&mut self, at_ms: f64) {
+        let faults = &self.shared.context.trace.faults;
+        while faults.get(self.faults_passed).is_some_and(|fault| fault.at_ms <= at_ms) {
+            self.shared.progress.send_modify(|it| it.before_faults.push(self.handed_over));
+            self.faults_passed += 1;
+        }
     }
 }
 
-async fn send(shared: Arc<Shared>, due: Due) {
-    let (trade, due) = (due.trade, shared.moment(due));
-    shared.played.lock().late_ms.push(due.elapsed().as_secs_f32() * 1e3);
-    shared.context.begin_send();
-    let (context, until) = (&*shared.context, due + TRADE_LIFETIME);
-    let sending =
-        Sending { context, trade, expires_at: shared.start.expiry(context, trade), until };
-    let count = match sending.traded().await {
-        Sent::Committed => &shared.committed,
-        Sent::Failed(problem) => {
-            context.note_reason(trade, problem.code);
+/// The send counts as open for as long as `_open` lives.
+async fn send(shared: Arc<Shared>, start: Start, due: Arc<Due>, _open: TaskTrackerToken) {
+    let (context, moment, Due { index, trade, .. }) = (&*shared.context, start.moment(&due), &*due);
+    context.scribe.note(Note::Late(moment.elapsed()));
+    // Telling nobody is not free, and only a fault ever listens.
+    shared.progress.send_if_modified(|progress| {
+        progress.begun += 1;
+        shared.progress.receiver_count() > 0
+    });
+    // A retry keeps the expiry of the first send, even if it is a line of its own.
+    let expires_at = start.offset.plus(since_start(trade.at_ms) + TRADE_LIFETIME);
+    let sending = Sending { context, trade: *index, expires_at, until: moment + TRADE_LIFETIME };
+    let count = match sending.traded(trade).await {
+        None => return,
+        Some(Sent::Committed) => &shared.committed,
+        Some(Sent::Failed(problem)) => {
+            context.note_reason(*index, problem.code);
             &shared.failed
         }
-        Sent::Unknown => {
-            shared.played.lock().unknown.insert(trade);
+        Some(Sent::Unknown) => {
+            let (unknown, open_until) = &mut *shared.unknown.lock();
+            let (submitter, key) = (trade.submitter, context.names.key(trade));
+            unknown.push(Unknown { index: *index, submitter, key, expires_at });
+            *open_until = Some(expires_at).max(*open_until);
             &shared.failed
         }
     };

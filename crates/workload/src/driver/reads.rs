@@ -6,11 +6,13 @@ use client::{Holdings, PageToken, ReadAt};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use ledger::{Offset, Problem};
-use rand::{RngExt, seq::IndexedRandom};
+use rand::{RngExt, seq::IndexedRandom, seq::IteratorRandom};
 use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::context::{Context, Line};
 use super::names::{self, Stranger};
+use super::play::Recent;
+use super::scribe::Note;
 use crate::check::{Found, Read};
 use crate::trace::{Fault, InstrumentId, PartyId, Target};
 
@@ -18,8 +20,6 @@ const READ_INTERVAL: Duration = Duration::from_millis(25);
 const READS_AT_ONCE: usize = 128;
 /// A read of a node that is down is no news, and must not keep others from being read.
 const READ_PATIENCE: Duration = Duration::from_secs(3);
-/// Reads go for what the latest trades have touched, where a stale answer would show.
-const RECENT_SENDS: usize = 32;
 const FURTHEST_BACK_US: u64 = 2_000_000;
 const PAGE_CONTRACTS: u32 = 50;
 const MAX_PAGES: usize = 3;
@@ -32,19 +32,21 @@ pub struct Query {
     pub at: ReadAt,
 }
 
-/// Never returns. `start` is when the trace's clock started.
-pub async fn throughout(context: &Context, start: Instant) {
+/// Never returns.
+pub async fn throughout(context: &Context, recent: &Recent) {
     let mut ticks = interval(READ_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let ticks = stream::poll_fn(|task| ticks.poll_tick(task).map(Some));
     let read = |_| async move {
-        let Some((query, line)) = draw(context, start) else { return };
+        let Some((query, line)) = draw(context, recent) else { return };
         // Availability is not among the guarantees, so a read that fails is just left out.
         let read = timeout(READ_PATIENCE, async {
             if query.instrument.is_some() && rand::random_bool(0.3) {
                 contracts(context, line, query).await
             } else {
-                balances(context, line, query).await.map(|read| context.reads.lock().push(read))
+                balances(context, line, query)
+                    .await
+                    .map(|read| context.scribe.note(Note::Read(read.into())))
             }
         });
         if let Ok(Err(problem)) = read.await {
@@ -60,7 +62,7 @@ pub async fn after_restarts(context: &Context, start: Instant) {
     let world = &context.trace.world;
     let watch = async |fault: &Fault| {
         let participant = fault.target.participant().filter(|_| fault.action.kills())?;
-        let party = world.party_ids().find(|&party| world[party].participant == participant)?;
+        let party = context.own_parties().find(|&party| world[party].participant == participant)?;
         let replica = if let Target::Replica(_, replica) = fault.target { replica } else { 0 };
         let line = context.host(party).replicas.get(usize::from(replica))?;
         let instrument = world.instrument_ids().next();
@@ -71,7 +73,7 @@ pub async fn after_restarts(context: &Context, start: Instant) {
             let at = ReadAt::AtLeast(context.head());
             match balances(context, line, Query { party, as_issuer: false, instrument, at }).await {
                 Ok(read) => {
-                    context.reads.lock().push(read);
+                    context.scribe.note(Note::Read(read.into()));
                     return Some(());
                 }
                 Err(problem) => context.note_error(&problem),
@@ -81,14 +83,16 @@ pub async fn after_restarts(context: &Context, start: Instant) {
     join_all(context.trace.faults.iter().map(watch)).await;
 }
 
-fn draw(context: &Context, start: Instant) -> Option<(Query, &Line)> {
+/// Each process draws as often as one alone would, and makes only the reads that fall to it.
+fn draw<'a>(context: &'a Context, recent: &Recent) -> Option<(Query, &'a Line)> {
     let (trace, rng) = (&context.trace, &mut rand::rng());
-    let now_ms = start.elapsed().as_secs_f64() * 1e3;
-    let sent = trace.sends.partition_point(|due| due.at_ms <= now_ms);
-    let due = trace.sends[sent.saturating_sub(RECENT_SENDS)..sent].choose(rng)?;
-    let leg = trace.trades[due.trade.index()].legs.choose(rng)?;
+    let due = recent.lock().iter().choose(rng)?.clone();
+    let leg = due.trade.legs.choose(rng)?;
     let role = rng.random_range(0..3);
     let (party, as_issuer) = (leg.stakeholders(&trace.world)[role], role == 2);
+    if !context.acts_for(party) {
+        return None;
+    }
     // The head is whatever some node last reported, and most often not this one.
     let head = context.head();
     let at = match rng.random_range(0..4) {
@@ -120,7 +124,9 @@ async fn contracts(context: &Context, line: &Line, query: Query) -> Result<(), P
     let note = |query: Query, page: client::ContractPage, whole| {
         let contracts = names::each(page.contracts, |contract| context.ids().contract(contract));
         let found = contracts.map(|contracts| Found::Contracts { contracts, whole });
-        context.reads.lock().push(query.read(context, line, began, page.offset, found));
+        context
+            .scribe
+            .note(Note::Read(query.read(context, line, began, page.offset, found).into()));
     };
     let mut listing = fetch(None).await?;
     for _ in 1..MAX_PAGES {

@@ -3,14 +3,15 @@
 use std::time::Instant;
 
 use client::{Order, Wait};
-use futures::future::{join, join_all};
+use futures::future::{OptionFuture, join, join_all};
 use ledger::{Code, Coordination, Instruction, Offset, Problem, TradeState, TradeStatus};
 use tokio::time::{sleep, timeout_at};
 
 use super::context::{Context, Delays};
 use super::names;
+use super::scribe::Note;
 use crate::check::{Answer, Request, Said};
-use crate::trace::{Leg, PartyId, TradeIndex};
+use crate::trace::{Leg, PartyId, Trade, TradeIndex};
 
 /// How the sending of a trade ended.
 #[derive(Debug)]
@@ -34,14 +35,16 @@ pub struct Sending<'a> {
 
 impl Sending<'_> {
     /// One of the trace's trades. No node is handed a leg that does not concern it.
-    pub async fn traded(self) -> Sent {
-        let (names, trade) = (&self.context.names, &self.context.trace.trades[self.trade.index()]);
+    ///
+    /// It makes only this process's calls, and returns `None` if the submitter's is not among them.
+    pub async fn traded(self, trade: &Trade) -> Option<Sent> {
+        let names = &self.context.names;
         let legs = |wanted: &dyn Fn(&Leg) -> bool| {
             trade.legs.iter().filter(|leg| wanted(leg)).map(|leg| names.leg(leg, 1)).collect()
         };
         if !trade.blind {
             let whole = ledger::Trade { key: names.key(trade), legs: legs(&|_| true) };
-            return self.sealed(trade.submitter, whole).await;
+            return Some(self.sealed(trade.submitter, whole).await);
         }
 
         let sides = trade.sides();
@@ -54,12 +57,14 @@ impl Sending<'_> {
                 Instruction { party: names.party(side), key: names.key(trade), legs, sides };
             self.order(side, Request::Instruct, instruction.into(), Wait::No)
         };
-        let instructions = join_all(sides.iter().map(instruct));
+        let instructions =
+            join_all(sides.iter().filter(|&&it| self.context.acts_for(it)).map(instruct));
         let sides = sides.iter().map(|&side| names.party(side)).collect();
         let coordination = Coordination { key: names.key(trade), sides }.into();
         let coordination =
-            self.order(trade.submitter, Request::Submit, coordination, Wait::ForOutcome);
-        join(instructions, coordination).await.1
+            || self.order(trade.submitter, Request::Submit, coordination, Wait::ForOutcome);
+        let coordination = self.context.acts_for(trade.submitter).then(coordination);
+        join(instructions, OptionFuture::from(coordination)).await.1
     }
 
     /// Seals once, however often it has to send, unless keys are rotated meanwhile.
@@ -136,6 +141,6 @@ pub fn note(
         Err(Problem { code: Code::Unavailable | Code::Internal, .. }) => Said::Lost,
         Err(_) => Said::TurnedAway,
     };
-    context.answers.lock().push(Answer { trade, party, request, call, said });
+    context.scribe.note(Note::Answer(Answer { trade, party, request, call, said }));
     said
 }

@@ -10,8 +10,9 @@ use tokio::sync::Semaphore;
 use super::context::{Context, persist};
 use super::opening::{self, Grant, Issue};
 use super::send::{Sending, Sent};
+use super::share::index_of_other;
 use super::{ReplayError, progress};
-use crate::trace::{Trade, TradeIndex};
+use crate::trace::Trade;
 
 const CALLS_AT_ONCE: usize = 64;
 /// Issues queue at their nodes, and one that queues past the decision timeout aborts. Those
@@ -26,8 +27,7 @@ const ISSUE_ATTEMPTS: u32 = 10;
 const MANDATE_MARGIN: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// `others` are the record's trades beyond the trace's own, and gain every issue that is sent.
-/// `tag` keeps their ids apart from all others.
-pub async fn run(context: &Context, tag: &str, others: &mut Vec<Trade>) -> Result<(), ReplayError> {
+pub async fn run(context: &Context, others: &mut Vec<Trade>) -> Result<(), ReplayError> {
     let issues = opening::issues(&context.trace.world);
     let grants = opening::grants(&context.trace, &issues);
 
@@ -39,8 +39,7 @@ pub async fn run(context: &Context, tag: &str, others: &mut Vec<Trade>) -> Resul
 
     let bar = progress::bar("issuing", issues.iter().map(Issue::contracts).sum(), "contracts");
     let others = Mutex::new(others);
-    each(&issues, CONTRACTS_AT_ONCE, Issue::contracts, &bar, |it| issue(context, it, tag, &others))
-        .await
+    each(&issues, CONTRACTS_AT_ONCE, Issue::contracts, &bar, |it| issue(context, it, &others)).await
 }
 
 /// Does all the jobs, as many at once as `capacity` has room for by their weights.
@@ -65,8 +64,7 @@ where
 async fn grant(context: &Context, Grant { grantor, pairs }: &Grant) -> Result<(), ReplayError> {
     let (client, grantor) = (&context.host(*grantor).any.client, context.names.party(*grantor));
     let failed = |problem| ReplayError::call(&format!("grant {grantor}'s mandates"), &problem);
-    let length_ms = context.trace.sends.last().map_or(0.0, |last| last.at_ms);
-    let lifetime = Duration::from_secs_f64(length_ms / 1e3) + MANDATE_MARGIN;
+    let lifetime = Duration::from_secs_f64(context.trace.length_ms / 1e3) + MANDATE_MARGIN;
     let expires_at = persist(|| client.now()).await.map_err(failed)?.plus(lifetime);
     let mandates: Vec<_> = (pairs.chunk_by(|a, b| (a.0, a.2) == (b.0, b.2)))
         .map(|pairs| Mandate {
@@ -84,7 +82,6 @@ async fn grant(context: &Context, Grant { grantor, pairs }: &Grant) -> Result<()
 async fn issue(
     context: &Context,
     issue: &Issue,
-    tag: &str,
     others: &Mutex<&mut Vec<Trade>>,
 ) -> Result<(), ReplayError> {
     let client = &context.host(issue.issuer).any.client;
@@ -96,9 +93,9 @@ async fn issue(
         let expires_at = expires_at.plus(ISSUE_LIFETIME);
         let (trade, key) = {
             let mut others = others.lock();
-            let index = context.trace.trades.len() + others.len();
+            let index = index_of_other(&context.trace, others.len());
             let trade = Trade {
-                id: format!("{tag}.{index}").into(),
+                id: context.part.tagged_id(index),
                 at_ms: 0.0,
                 submitter: issue.issuer,
                 blind: false,
@@ -106,7 +103,7 @@ async fn issue(
             };
             let key = context.names.key(&trade);
             others.push(trade);
-            (TradeIndex(index as u32), key)
+            (index, key)
         };
         let legs = issue.legs.iter().map(|(leg, count)| context.names.leg(leg, *count)).collect();
         let sending =

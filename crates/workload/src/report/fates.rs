@@ -1,13 +1,12 @@
 //! What became of each trade, gathered from every party's stream and from what its sender was told.
 
-use rayon::slice::ParallelSliceMut;
-use rustc_hash::FxHashMap;
-use serde::Serialize;
+use ledger::Code;
+use serde::{Deserialize, Serialize};
 
-use crate::check::{Answer, Outcome, Record, Request, Said};
-use crate::trace::{PartyId, TradeIndex};
+use crate::check::{Answer, Case, Outcome, Request, Said, Sighting};
+use crate::trace::PartyId;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Status {
     Committed,
@@ -25,169 +24,111 @@ impl From<Outcome> for Status {
     }
 }
 
-/// One update in one party's stream.
-#[derive(Clone, Copy, Debug)]
-pub struct Sighting {
-    pub trade: TradeIndex,
-    pub party: PartyId,
-    pub outcome: Outcome,
-    pub offset: u64,
-    pub seen_us: u64,
-}
-
 /// Where the record contradicts itself this takes one side, and the checker reports it.
-pub struct Fates {
-    /// By trade, then party.
-    sightings: Vec<Sighting>,
-    /// Where each trade's sightings begin, and where the last one's end.
-    starts: Vec<usize>,
-    told: Vec<Status>,
-    /// When the last call that handed each trade in ended.
-    last_call_us: Vec<u64>,
-    /// When a call first said so, by trade.
-    told_aborted_us: FxHashMap<usize, u64>,
-    turned_away_us: FxHashMap<usize, u64>,
+pub struct Fate<'a> {
+    pub case: Case<'a>,
+    /// The first at each party, by party.
+    pub sightings: Vec<&'a Sighting>,
+    pub status: Status,
+    /// `None` if it committed.
+    pub reason: Option<Code>,
 }
 
-impl Fates {
-    pub fn gather(record: &Record) -> Self {
-        let batches = record.streams.iter().flat_map(|stream| &stream.batches);
-        let mut sightings = Vec::with_capacity(batches.map(|batch| batch.updates.len()).sum());
-        for stream in &record.streams {
-            for batch in &stream.batches {
-                sightings.extend(batch.updates.iter().map(|update| Sighting {
-                    trade: update.trade,
-                    party: stream.party,
-                    outcome: update.outcome,
-                    offset: update.offset,
-                    seen_us: batch.received_us,
-                }));
-            }
-        }
-        sightings.par_sort_unstable_by_key(|seen| (seen.trade, seen.party, seen.seen_us));
-        sightings.dedup_by_key(|seen| (seen.trade, seen.party));
-        let mut starts = vec![0; record.trades.len() + 1];
-        for seen in &sightings {
-            starts[seen.trade.index() + 1] += 1;
-        }
-        for trade in 0..record.trades.len() {
-            starts[trade + 1] += starts[trade];
-        }
-        let mut last_call_us = vec![0; record.trades.len()];
-        for answer in record.answers.iter().filter(|answer| answer.request == Request::Submit) {
-            let last_us = &mut last_call_us[answer.trade.index()];
-            *last_us = answer.call.ended_us.max(*last_us);
-        }
-        Self {
-            last_call_us,
-            sightings,
-            starts,
-            told: told(record),
-            told_aborted_us: first_said_us(record, |said| {
-                matches!(said, Said::Decided(Outcome::Aborted, _))
-            }),
-            turned_away_us: first_said_us(record, |said| {
-                matches!(said, Said::TurnedAway | Said::Refused)
-            }),
-        }
-    }
-
-    pub fn sightings(&self, trade: usize) -> &[Sighting] {
-        &self.sightings[self.starts[trade]..self.starts[trade + 1]]
-    }
-
-    pub fn status(&self, trade: usize) -> Status {
-        self.sightings(trade).first().map_or(self.told[trade], |seen| seen.outcome.into())
+impl<'a> Fate<'a> {
+    /// `reason` is the first word on why it will never commit, if there was one.
+    pub fn of(case: Case<'a>, reason: Option<Code>) -> Self {
+        let by_party = case.sightings.chunk_by(|a, b| a.stream.party == b.stream.party);
+        let sightings: Vec<_> =
+            by_party.filter_map(|all| all.iter().min_by_key(|it| it.received_us)).collect();
+        let status =
+            sightings.first().map_or_else(|| told(case.answers), |seen| seen.update.outcome.into());
+        let reason = (status != Status::Committed).then(|| reason.unwrap_or(Code::Unavailable));
+        Self { case, sightings, status, reason }
     }
 
     /// When the last of these parties showed the trade committed, if all did.
-    pub fn settled_us(&self, trade: usize, parties: &[PartyId]) -> Option<u64> {
-        parties.iter().try_fold(0, |latest, &party| {
-            let seen = self.sightings(trade).iter().find(|seen| seen.party == party)?;
-            (seen.outcome == Outcome::Committed).then_some(seen.seen_us.max(latest))
-        })
+    pub fn settled_us(&self, parties: &[PartyId]) -> Option<u64> {
+        let seen_us = |&party| self.shown_us(party, Outcome::Committed);
+        parties.iter().map(seen_us).try_fold(0, |latest, seen_us| Some(seen_us?.max(latest)))
     }
 
     /// When the submitter first learned of an abort, from its stream or from a call.
-    pub fn aborted_us(&self, trade: usize, submitter: PartyId) -> Option<u64> {
-        let seen = self.sightings(trade).iter().find(|seen| seen.party == submitter);
-        let seen_us = seen.filter(|seen| seen.outcome == Outcome::Aborted).map(|seen| seen.seen_us);
-        seen_us.into_iter().chain(self.told_aborted_us.get(&trade).copied()).min()
+    pub fn aborted_us(&self) -> Option<u64> {
+        let told_us = self.first_said_us(|said| matches!(said, Said::Decided(Outcome::Aborted, _)));
+        self.shown_us(self.case.trade.submitter, Outcome::Aborted).into_iter().chain(told_us).min()
     }
 
     /// When the last party showed an outcome or, if none did, when its sender stopped trying.
-    pub fn over_us(&self, trade: usize) -> u64 {
-        let seen_us = self.sightings(trade).iter().map(|seen| seen.seen_us);
-        seen_us.max().unwrap_or(self.last_call_us[trade])
+    pub fn over_us(&self) -> u64 {
+        let calls = self.case.answers.iter().filter(|answer| answer.request == Request::Submit);
+        let seen_us = self.sightings.iter().map(|seen| seen.received_us).max();
+        seen_us.or_else(|| calls.map(|answer| answer.call.ended_us).max()).unwrap_or(0)
     }
 
-    pub fn first_turned_away_us(&self, trade: usize) -> Option<u64> {
-        self.turned_away_us.get(&trade).copied()
+    pub fn first_turned_away_us(&self) -> Option<u64> {
+        self.first_said_us(|said| matches!(said, Said::TurnedAway | Said::Refused))
+    }
+
+    fn shown_us(&self, party: PartyId, outcome: Outcome) -> Option<u64> {
+        let seen = self.sightings.iter().find(|seen| seen.stream.party == party)?;
+        (seen.update.outcome == outcome).then_some(seen.received_us)
+    }
+
+    fn first_said_us(&self, wanted: impl Fn(Said) -> bool) -> Option<u64> {
+        let answers = to_submitter(self.case.answers).filter(|answer| wanted(answer.said));
+        answers.map(|answer| answer.call.ended_us).min()
     }
 }
 
-/// To the submitter, so the answers to a blind trade's sides do not count.
-fn first_said_us(record: &Record, wanted: impl Fn(Said) -> bool) -> FxHashMap<usize, u64> {
-    let mut first_us = FxHashMap::default();
-    for &Answer { trade, request, call, said, .. } in &record.answers {
-        if request != Request::Instruct && wanted(said) {
-            let at_us = first_us.entry(trade.index()).or_insert(u64::MAX);
-            *at_us = call.ended_us.min(*at_us);
-        }
-    }
-    first_us
+/// The answers to a blind trade's sides do not count.
+fn to_submitter(answers: &[Answer]) -> impl DoubleEndedIterator<Item = &Answer> {
+    answers.iter().filter(|answer| answer.request != Request::Instruct)
 }
 
 /// A trade is refused if a node said so, or if every send of it was turned away.
-fn told(record: &Record) -> Vec<Status> {
-    let mut told = vec![Status::Refused; record.trades.len()];
-    for answer in &record.answers {
-        if answer.request == Request::Submit && answer.said != Said::TurnedAway {
-            told[answer.trade.index()] = Status::Unknown;
-        }
-    }
-    for answer in record.answers.iter().filter(|answer| answer.request != Request::Instruct) {
-        match answer.said {
-            Said::Decided(outcome, _) => told[answer.trade.index()] = outcome.into(),
-            Said::Refused => told[answer.trade.index()] = Status::Refused,
-            Said::Pending | Said::Unknown | Said::TurnedAway | Said::Lost => {}
-        }
-    }
-    told
+fn told(answers: &[Answer]) -> Status {
+    let last_word = to_submitter(answers).rev().find_map(|answer| match answer.said {
+        Said::Decided(outcome, _) => Some(outcome.into()),
+        Said::Refused => Some(Status::Refused),
+        Said::Pending | Said::Unknown | Said::TurnedAway | Said::Lost => None,
+    });
+    let may_be_out = |it: &Answer| it.request == Request::Submit && it.said != Said::TurnedAway;
+    last_word.unwrap_or(if answers.iter().any(may_be_out) {
+        Status::Unknown
+    } else {
+        Status::Refused
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::check::{Batch, Call, Stream, Update};
-    use crate::trace::{Trade, World};
+    use crate::check::{Call, StreamId, Update};
+    use crate::trace::{Trade, TradeIndex};
 
-    const TRADE: TradeIndex = TradeIndex(0);
-
-    fn fates(answers: &[(Request, Said)], shown_us: &[u64]) -> Fates {
-        let world = World::default();
-        let (submitter, legs) = (PartyId(0), Box::default());
+    fn fate(answers: &[(Request, Said)], shown_us: &[u64]) -> Fate<'static> {
+        let (index, submitter, legs) = (TradeIndex(0), PartyId(0), Box::default());
         let trade = Trade { id: "t1".into(), at_ms: 0.0, submitter, blind: false, legs };
-        let mut record = Record::new(&world, vec![&trade]);
-        for (ended_us, &(request, said)) in (0..).zip(answers) {
+        let answers = (0..).zip(answers).map(|(ended_us, &(request, said))| {
             let call = Call { node: None, began_us: 0, ended_us, offset: None };
-            record.answers.push(Answer { trade: TRADE, party: submitter, request, call, said });
-        }
-        for (party, &received_us) in (0..).map(PartyId).zip(shown_us) {
-            let (legs, consumed, created) = Default::default();
-            let outcome = Outcome::Committed;
-            let update = Update { trade: TRADE, outcome, offset: 1, legs, consumed, created };
-            let batch = Batch { node: None, received_us, offset: 1, updates: [update].into() };
-            record.streams.push(Stream { party, batches: vec![batch] });
-        }
-        Fates::gather(&record)
+            Answer { trade: index, party: submitter, request, call, said }
+        });
+        let sightings = (0..).map(PartyId).zip(shown_us).map(|(party, &received_us)| {
+            let ((legs, consumed, created), outcome) = (Default::default(), Outcome::Committed);
+            let update =
+                Update { trade: index, submitter, outcome, offset: 1, legs, consumed, created };
+            Sighting { stream: StreamId { party, number: 0 }, received_us, disorder: None, update }
+        });
+        let (sightings, answers) =
+            (Vec::from_iter(sightings).leak(), Vec::from_iter(answers).leak());
+        Fate::of(Case { index, trade: Box::leak(trade.into()), sightings, answers }, None)
     }
 
     #[test]
     fn a_wait_ends_only_when_the_last_party_has_shown_the_commit() {
-        let fates = fates(&[], &[10, 30, 20]);
-        assert_eq!(fates.settled_us(0, &[0, 1, 2].map(PartyId)), Some(30));
-        assert_eq!(fates.settled_us(0, &[0, 1, 2, 3].map(PartyId)), None);
+        let fate = fate(&[], &[10, 30, 20]);
+        assert_eq!(fate.settled_us(&[0, 1, 2].map(PartyId)), Some(30));
+        assert_eq!(fate.settled_us(&[0, 1, 2, 3].map(PartyId)), None);
     }
 
     #[test]
@@ -195,14 +136,14 @@ mod tests {
         let (away, aborted) = (Said::TurnedAway, Said::Decided(Outcome::Aborted, 1));
         let mut answers = vec![(Request::Instruct, away)];
         answers.extend([away, away, aborted, aborted].map(|said| (Request::Submit, said)));
-        let fates = fates(&answers, &[]);
-        assert_eq!(fates.first_turned_away_us(0), Some(1));
-        assert_eq!(fates.aborted_us(0, PartyId(0)), Some(3));
+        let fate = fate(&answers, &[]);
+        assert_eq!(fate.first_turned_away_us(), Some(1));
+        assert_eq!(fate.aborted_us(), Some(3));
     }
 
     #[test]
     fn a_trade_is_not_refused_while_one_of_its_sends_may_have_gone_out() {
-        let status = |answers: &[_]| fates(answers, &[]).status(0);
+        let status = |answers: &[_]| fate(answers, &[]).status;
         let (away, lost) = ((Request::Submit, Said::TurnedAway), (Request::Submit, Said::Lost));
         assert_eq!(status(&[away, away]), Status::Refused);
         assert_eq!(status(&[lost, away]), Status::Unknown);

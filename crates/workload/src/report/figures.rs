@@ -6,20 +6,30 @@ use rayon::prelude::*;
 
 use super::fates::Status;
 use super::recovery::{self, Dependants, Recovery, Restart};
-use super::rows::{Position, Row, ratio, rounded};
+use super::rows::{Row, ratio};
 use super::timeline::Timeline;
 use super::waits::{Percentiles, Window};
 use super::{Classes, Counts, Driver, Hot, Impact, Report, Run, footprint, load};
-use crate::check::{Answer, Breach, Request, Violation};
+use crate::check::{Breach, Violation};
 use crate::faults::Struck;
 use crate::trace::{Fault, Funding};
 
-pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
-    let (trace, costs, rows) = (run.trace, &run.timed.costs, timeline.rows);
-    let count = |wanted: &dyn Fn(&Row) -> bool| rows.iter().filter(|row| wanted(row)).count();
-    let waits = |wanted: &dyn Fn(&Row) -> bool| {
-        Percentiles::of(rows.iter().filter(|row| wanted(row)).map(|row| row.wait_ms))
-    };
+pub fn report(run: &Run) -> Report {
+    let (trace, costs, timeline) = (run.trace, &run.timed.costs, &run.gathered.timeline);
+    let rows = &timeline.rows;
+    let count = |wanted: &(dyn Fn(&Row) -> bool + Sync)| rows.count(wanted);
+    let classes: [fn(&Row) -> bool; 6] = [
+        |row| row.is_fundable(),
+        |row| row.status == Status::Committed,
+        |row| row.is_fundable() && row.hot,
+        |row| row.is_fundable() && !row.hot,
+        |row| row.is_fundable() && row.blind,
+        |row| row.is_fundable() && row.wide,
+    ];
+    let waits = |class| timeline.percentiles(rows.iter().filter(class).map(|row| row.wait_ms));
+    let waits: Vec<_> = classes.into_par_iter().map(waits).collect();
+    let [wait_ms, committed_wait_ms, hot, not_hot, blind, eight_party] =
+        waits.try_into().expect("there are six");
     let with_status = |status| count(&|row| row.status == status);
     let trades = Counts {
         offered: rows.len(),
@@ -30,38 +40,34 @@ pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
         unknown: with_status(Status::Unknown),
     };
     // A handful of trades that are all due at once is not a rate of millions.
-    let seconds = trace.sends.last().map_or(0.0, |last| last.at_ms / 1e3).max(1.0);
+    let seconds = (trace.length_ms / 1e3).max(1.0);
     let per_offered = |total: Option<u64>| ratio(total? as f64, trades.offered);
-    let fundable = rows.iter().filter(|row| row.is_fundable());
-    let fundable: Vec<_> = fundable.map(|row| (row.due_ms, row.wait_ms)).collect();
+    let last_fundable_ms =
+        rows.iter().filter(Row::is_fundable).last().map_or(0.0, |row| row.due_ms);
     let prompt = count(&|row| row.is_fundable() && row.is_prompt());
     let turned_away = count(&|row| row.first_turned_away_ms.is_finite());
     let hot_trades = count(&|row| row.hot && row.is_fundable());
     let hot_aborts = count(&|row| row.hot && row.is_fundable() && row.status == Status::Aborted);
+    let skews_us = run.timed.assistants.iter().map(|assistant| assistant.clock_skew_us.abs());
 
     Report {
         seed: run.seed,
         seconds,
         setup_s: run.timed.setup_s,
-        wait_ms: waits(&|row| row.is_fundable()),
-        committed_wait_ms: waits(&|row| row.status == Status::Committed),
-        wait_ms_by_class: Classes {
-            hot: waits(&|row| row.is_fundable() && row.hot),
-            not_hot: waits(&|row| row.is_fundable() && !row.hot),
-            blind: waits(&|row| row.is_fundable() && row.blind),
-            eight_party: waits(&|row| row.is_fundable() && row.wide),
-        },
-        worst_window: Window::worst(&fundable),
-        unfundable_abort_wait_ms: unfundable_abort_waits(rows),
+        wait_ms,
+        committed_wait_ms,
+        wait_ms_by_class: Classes { hot, not_hot, blind, eight_party },
+        worst_window: Window::worst(last_fundable_ms, |time_ms| timeline.waits(&time_ms, None)),
+        unfundable_abort_wait_ms: unfundable_abort_waits(timeline),
         longest_commit_gap_ms: timeline.longest_commit_gap_ms(&(0.0..f64::INFINITY)),
         fundable_within_1s_share: ratio(prompt as f64, trades.fundable),
         goodput_per_s: count(&|row| row.is_prompt()) as f64 / seconds,
         committed_per_s: trades.committed as f64 / seconds,
-        aborts_by_reason: by_reason(run, rows, Status::Aborted),
-        refusals_by_reason: by_reason(run, rows, Status::Refused),
+        aborts_by_reason: by_reason(timeline, Status::Aborted),
+        refusals_by_reason: by_reason(timeline, Status::Refused),
         turned_away_share: ratio(turned_away as f64, trades.offered),
-        bursts: load::bursts(rows),
-        hot: hot.map(|(owner, instrument)| Hot {
+        bursts: load::bursts(rows.iter()),
+        hot: run.gathered.hot.map(|(owner, instrument)| Hot {
             owner: trace.world[owner].name.clone(),
             instrument: trace.world[instrument].name.clone(),
             abort_share: ratio(hot_aborts as f64, hot_trades),
@@ -90,43 +96,48 @@ pub fn report(run: &Run, timeline: &Timeline, hot: Option<Position>) -> Report {
             .map(|(node, rss_kib)| (node.clone(), rss_kib.div_ceil(1024)))
             .collect(),
         driver: Driver {
-            cpu_ms_per_trade: per_offered(costs.driver_cpu_ms),
-            late_ms: Percentiles::of(run.timed.late_ms.iter().map(|&late| rounded(late.into()))),
-            reads_checked: run.record.reads.len() + run.record.closing.len(),
+            processes: 1 + run.timed.assistants.len(),
+            clock_skew_ms: skews_us.max().unwrap_or(0) as f64 / 1e3,
+            cpu_ms_per_trade: per_offered(run.timed.driver_cpu_ms),
+            late_ms: run.gathered.late_ms,
+            reads_checked: run.gathered.reads,
             canaries_searched: run.canaries_searched,
             // Known only once the files are written.
             judging_s: 0.0,
             rss_mib_max: 0,
+            scratch_bytes_per_trade: None,
         },
-        faults: (trace.faults.par_iter().zip(&run.timed.faults))
-            .map(|(fault, struck)| impact(run, timeline, fault, struck))
+        faults: (trace.faults.par_iter().zip(&run.timed.faults).zip(&run.gathered.in_flight))
+            .map(|((fault, struck), &in_flight)| impact(run, fault, struck, in_flight))
             .collect(),
         audit: run.audit.clone(),
         violations: violations(run),
         violation_counts: run.findings.counts().clone(),
         nodes: footprint::by_node(&costs.nodes, trades.offered),
-        members: load::members(timeline, seconds),
+        members: load::members(&trace.world, timeline, seconds),
         by_second: load::by_second(timeline),
         trades,
     }
 }
 
 /// One that was refused never got as far as being judged. One with no outcome waits for ever.
-fn unfundable_abort_waits(rows: &[Row]) -> Percentiles {
-    let owed = rows.iter().filter(|row| {
+fn unfundable_abort_waits(timeline: &Timeline) -> Percentiles {
+    let owed = timeline.rows.iter().filter(|row| {
         row.funding == Funding::Unpayable && matches!(row.status, Status::Aborted | Status::Unknown)
     });
-    Percentiles::of(owed.map(|row| row.abort_wait_ms))
+    timeline.percentiles(owed.map(|row| row.abort_wait_ms))
 }
 
-fn impact(run: &Run, timeline: &Timeline, fault: &Fault, struck: &Struck) -> Impact {
+fn impact(run: &Run, fault: &Fault, struck: &Struck, trades_in_flight: usize) -> Impact {
+    let timeline = &run.gathered.timeline;
     let (before_ms, lasted_ms) = (recovery::before_ms(struck), struck.lasted_ms());
     let participant = fault.target.participant();
     let restart = || {
-        Restart::of(timeline, struck, fault.target, &run.record.reads, |at| run.trace_time_ms(at))
+        let reads = run.gathered.current_reads.iter();
+        Restart::of(timeline, struck, fault.target, reads, |at| run.timed.trace_time_ms(at))
     };
     Impact {
-        struck: with_flights(run, struck),
+        struck: Struck { trades_in_flight, ..struck.clone() },
         longest_commit_gap_ms: timeline.longest_commit_gap_ms(&struck.until_ready_ms()),
         recovery: Recovery::of(timeline, &before_ms, lasted_ms.end),
         bystanders: participant.map(|it| timeline.bystanders(&lasted_ms, it)),
@@ -136,18 +147,10 @@ fn impact(run: &Run, timeline: &Timeline, fault: &Fault, struck: &Struck) -> Imp
     }
 }
 
-fn with_flights(run: &Run, fault: &Struck) -> Struck {
-    let began_us = run.timed.start_us + (fault.began_ms * 1e3) as u64;
-    let in_flight = run.record.answers.iter().filter(|Answer { request, call, .. }| {
-        *request == Request::Submit && (call.began_us..call.ended_us).contains(&began_us)
-    });
-    Struck { trades_in_flight: in_flight.count(), ..fault.clone() }
-}
-
-fn by_reason(run: &Run, rows: &[Row], status: Status) -> BTreeMap<&'static str, usize> {
+fn by_reason(timeline: &Timeline, status: Status) -> BTreeMap<&'static str, usize> {
     let mut counts = BTreeMap::new();
-    let trades = rows.iter().enumerate().filter(|(_, row)| row.status == status);
-    for reason in trades.filter_map(|(trade, _)| run.reason(trade, status)) {
+    let rows = timeline.rows.iter().filter(|row| row.status == status);
+    for reason in rows.filter_map(|row| Some(row.reason?.as_str())) {
         *counts.entry(reason).or_default() += 1;
     }
     counts
@@ -177,9 +180,9 @@ mod tests {
             row(Funding::Unpayable, Status::Refused, f64::INFINITY),
             row(Funding::Fundable, Status::Aborted, 5_000.0),
         ];
-        let waits = unfundable_abort_waits(&rows);
+        let waits = unfundable_abort_waits(&Timeline::of(rows.clone()));
         assert_eq!((waits.trades, waits.p99), (1, 12.0));
         rows.push(row(Funding::Unpayable, Status::Unknown, f64::INFINITY));
-        assert_eq!(unfundable_abort_waits(&rows).p99, f64::INFINITY);
+        assert_eq!(unfundable_abort_waits(&Timeline::of(rows.clone())).p99, f64::INFINITY);
     }
 }

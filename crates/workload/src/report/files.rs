@@ -5,16 +5,13 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
-use rayon::prelude::*;
 use serde::Serialize;
 
-use super::Run;
-use super::fates::{Fates, Status};
-use crate::check::Found;
+use super::Timed;
+use super::fates::{Fate, Status};
+use crate::check::{Found, Read, Update};
 use crate::driver::ReplayError;
-
-/// Lines are made side by side, this many at a time, and written in order.
-const LINES_AT_ONCE: usize = 100_000;
+use crate::trace::World;
 
 #[derive(Serialize)]
 struct OutcomeLine<'a> {
@@ -54,32 +51,30 @@ pub fn write(
     written.map_err(ReplayError::io("write", path))
 }
 
-pub fn outcomes(run: &Run, fates: &Fates, out: &mut impl Write) -> io::Result<()> {
-    let line = |trade: usize| {
-        let parties = fates.sightings(trade).iter().map(|seen| {
-            let (status, seen_ms) = (seen.outcome.into(), run.trace_time_ms(seen.seen_us));
-            (&*run.trace.world[seen.party].name, Shown { status, offset: seen.offset, seen_ms })
-        });
-        let id = run.own_ids.map_or(&run.trace.trades[trade].id, |ids| &ids[trade]);
-        let status = fates.status(trade);
-        let reason = run.reason(trade, status);
-        serde_json::to_string(&OutcomeLine { id, status, reason, parties: parties.collect() })
-    };
-    let trades = run.trace.trades.len();
-    for first in (0..trades).step_by(LINES_AT_ONCE) {
-        let lines = (first..trades.min(first + LINES_AT_ONCE)).into_par_iter().map(line);
-        for line in lines.collect::<Result<Vec<_>, _>>()? {
-            out.write_all(line.as_bytes())?;
-            out.write_all(b"\n")?;
-        }
-    }
-    Ok(())
+/// Adds the trade's line.
+pub fn outcome(world: &World, timed: &Timed, fate: &Fate, out: &mut Vec<u8>) {
+    let parties = fate.sightings.iter().map(|seen| {
+        let (Update { outcome, offset, .. }, seen_ms) =
+            (&seen.update, timed.trace_time_ms(seen.received_us));
+        (
+            &*world[seen.stream.party].name,
+            Shown { status: (*outcome).into(), offset: *offset, seen_ms },
+        )
+    });
+    let (id, status, reason) =
+        (&fate.case.trade.id, fate.status, fate.reason.map(|it| it.as_str()));
+    let line = OutcomeLine { id, status, reason, parties: parties.collect() };
+    serde_json::to_writer(&mut *out, &line).expect("strings and numbers always encode");
+    out.push(b'\n');
 }
 
 /// From each participant's first replica. The checker has compared the others'.
-pub fn balances(run: &Run, out: &mut impl Write) -> io::Result<()> {
-    let world = &run.trace.world;
-    for read in &run.record.closing {
+pub fn balances(
+    world: &World,
+    closing: impl Iterator<Item = Read>,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    for read in closing {
         let (Found::Balances(balances), Some(node)) = (&read.found, read.call.node) else {
             continue;
         };

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::fates::Status;
 use super::rows::{Row, ratio, rounded};
 use super::timeline::Timeline;
-use super::waits::Percentiles;
+use crate::trace::World;
 
 /// So many trades that are due at the same instant are no coincidence.
 const MIN_BURST_TRADES: usize = 100;
@@ -50,7 +50,7 @@ pub fn by_second(timeline: &Timeline) -> Vec<Second> {
     let seconds = timeline.rows.last().map_or(0, |last| (last.due_ms / 1e3 + 0.1) as u32);
     let second = |second| {
         let time_ms = f64::from(second) * 1e3..f64::from(second + 1) * 1e3;
-        let waits = Percentiles::of(timeline.waits_ms(&time_ms, None));
+        let waits = timeline.waits(&time_ms, None);
         let [p50_ms, p99_ms] = [waits.p50, waits.p99].map(|it| it.is_finite().then_some(it));
         let offered = timeline.offered.per_second(&time_ms) as usize;
         Second { offered, fundable: waits.trades, p50_ms, p99_ms }
@@ -58,28 +58,27 @@ pub fn by_second(timeline: &Timeline) -> Vec<Second> {
     (0..seconds).into_par_iter().map(second).collect()
 }
 
-pub fn bursts(rows: &[Row]) -> Vec<Burst> {
-    let burst = |rows: &[Row]| {
-        let count = |status| rows.iter().filter(|row| row.status == status).count();
-        let final_after_ms = rows.iter().map(|row| row.wait_ms.min(row.abort_wait_ms));
-        Burst {
-            at_ms: rows[0].due_ms,
-            trades: rows.len(),
-            committed: count(Status::Committed),
-            aborted: count(Status::Aborted),
-            last_final_after_ms: final_after_ms.fold(0.0, f64::max),
+pub fn bursts(rows: impl Iterator<Item = Row>) -> Vec<Burst> {
+    let (mut rows, mut bursts) = (rows.peekable(), Vec::new());
+    while let Some(at_ms) = rows.peek().map(|row| row.due_ms) {
+        let mut burst =
+            Burst { at_ms, trades: 0, committed: 0, aborted: 0, last_final_after_ms: 0.0 };
+        while let Some(row) = rows.next_if(|row| row.due_ms == at_ms) {
+            burst.trades += 1;
+            burst.committed += usize::from(row.status == Status::Committed);
+            burst.aborted += usize::from(row.status == Status::Aborted);
+            let final_after_ms = row.wait_ms.min(row.abort_wait_ms);
+            burst.last_final_after_ms = burst.last_final_after_ms.max(final_after_ms);
         }
-    };
-    let instants = rows.chunk_by(|a, b| a.due_ms == b.due_ms);
-    instants.filter(|rows| rows.len() >= MIN_BURST_TRADES).map(burst).collect()
+        bursts.extend((burst.trades >= MIN_BURST_TRADES).then_some(burst));
+    }
+    bursts
 }
 
-pub fn members(Timeline { trace, rows, .. }: &Timeline, seconds: f64) -> BTreeMap<String, Member> {
-    let world = &trace.world;
+pub fn members(world: &World, timeline: &Timeline, seconds: f64) -> BTreeMap<String, Member> {
     let mut counts = vec![(Member::default(), 0, 0); world.participants().len()];
-    for (trade, row) in trace.trades.iter().zip(*rows) {
-        let (member, prompt, fundable_prompt) =
-            &mut counts[world[trade.submitter].participant.index()];
+    for row in timeline.rows.iter() {
+        let (member, prompt, fundable_prompt) = &mut counts[row.submitted_at.index()];
         member.offered += 1;
         member.fundable += usize::from(row.is_fundable());
         member.turned_away += usize::from(row.first_turned_away_ms.is_finite());
@@ -111,8 +110,9 @@ mod tests {
         let mut rows = vec![Row::waiting(1.0, 9_000.0)];
         rows.extend((0..200).map(|wait_ms| Row::waiting(5.0, wait_ms.into())));
         rows[7] = Row { abort_wait_ms: 700.0, ..Row::waiting(5.0, f64::INFINITY) };
-        let last_ms =
-            |rows: &[Row]| Vec::from_iter(bursts(rows).iter().map(|it| it.last_final_after_ms));
+        let last_ms = |rows: &[Row]| {
+            Vec::from_iter(bursts(rows.iter().cloned()).iter().map(|it| it.last_final_after_ms))
+        };
         assert_eq!(last_ms(&rows), [700.0]);
         rows[8] = Row::waiting(5.0, f64::INFINITY);
         assert_eq!(last_ms(&rows), [f64::INFINITY]);

@@ -133,7 +133,7 @@ fn waits(
 ) -> Panel {
     let percentiles = |without| -> Vec<_> {
         windows(time_ms, window_ms)
-            .map(|window| (Percentiles::of(timeline.waits_ms(&window, without)), window))
+            .map(|window| (timeline.waits(&window, without), window))
             .filter(|(waits, _)| waits.trades > 0)
             .collect()
     };
@@ -201,7 +201,6 @@ fn spelled(time_ms: f64) -> String {
 mod tests {
     use super::super::rows::Row;
     use super::*;
-    use crate::trace::Trace;
 
     #[test]
     fn of_hundreds_of_faults_those_with_the_longest_gaps_get_a_close_up() {
@@ -212,8 +211,7 @@ mod tests {
     #[test]
     fn a_wait_is_drawn_when_its_trade_was_due_and_its_commit_when_it_came() {
         let rows = [Row::waiting(100.0, 2_000.0), Row::waiting(2_100.0, f64::INFINITY)];
-        let trace = Trace::default();
-        let (timeline, time_ms) = (Timeline::new(&trace, &rows), 0.0..3_000.0);
+        let (timeline, time_ms) = (Timeline::of(rows), 0.0..3_000.0);
         let steps = |panel: Panel, name| {
             let line = panel.lines.into_iter().find(|line| line.name == name).unwrap();
             line.steps.into_iter().map(|(window, value)| (window.start, value)).collect::<Vec<_>>()
@@ -226,10 +224,10 @@ mod tests {
 
     #[test]
     fn a_run_without_trades_or_commits_or_any_wait_can_still_be_drawn() {
-        let (trace, time_ms) = (Trace::default(), 0.0..1_000.0);
+        let time_ms = 0.0..1_000.0;
         let bands = [Band { name: "kill all".into(), time_ms: 1_000.0..1_000.0 }];
         for rows in [vec![], vec![Row::waiting(0.0, f64::INFINITY)], vec![Row::waiting(0.0, 0.0)]] {
-            let timeline = Timeline::new(&trace, &rows);
+            let timeline = Timeline::of(rows.clone());
             let window_ms = window_ms(&timeline, &time_ms);
             let plot = Plot {
                 title: "title".into(),

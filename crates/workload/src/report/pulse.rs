@@ -8,6 +8,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 
 use super::timeline::Timeline;
+use crate::spill;
 
 pub const PULSE_FILE: &str = "pulse.jsonl";
 const BEAT_MS: u64 = 100;
@@ -33,17 +34,20 @@ pub(super) fn write(
     out: &mut impl Write,
 ) -> io::Result<()> {
     let start_ms = start.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
-    let last_ms = timeline.rows.last().map_or(0, |row| row.due_ms as u64);
-    for at_ms in (0..=last_ms).step_by(BEAT_MS as usize) {
+    let beat = |at_ms: u64| {
         let time_ms = at_ms as f64..(at_ms + BEAT_MS) as f64;
-        let waits_ms = || timeline.waits_ms(&time_ms, None);
-        let beat = Beat {
+        let waits_ms = Vec::from_iter(timeline.waits_ms(&time_ms, None));
+        let waits_ms = || waits_ms.iter().copied();
+        Beat {
             unix_ms: start_ms as u64 + at_ms,
             longest_commit_gap_ms: timeline.longest_commit_gap_ms(&time_ms).unwrap_or(0.0),
             fundable: waits_ms().count(),
             never_committed: waits_ms().filter(|wait| wait.is_infinite()).count(),
             longest_committed_wait_ms: waits_ms().filter(|it| it.is_finite()).fold(0.0, f64::max),
-        };
+        }
+    };
+    let times_ms = (0..=timeline.last_due_ms() as u64).step_by(BEAT_MS as usize);
+    for beat in spill::map_in_order(times_ms, beat) {
         serde_json::to_writer(&mut *out, &beat)?;
         writeln!(out)?;
     }

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::rows::{due_in, ratio, rounded};
-use super::timeline::{Timeline, needs};
+use super::rows::{ratio, rounded};
+use super::timeline::Timeline;
 use super::waits::Percentiles;
-use crate::check::Read;
+use crate::check::Call;
 use crate::faults::Struck;
 use crate::trace::{ParticipantId, Target};
 
@@ -69,15 +69,16 @@ pub fn before_ms(struck: &Struck) -> Range<f64> {
 impl Recovery {
     pub(super) fn of(timeline: &Timeline, before_ms: &Range<f64>, end_ms: f64) -> Self {
         let p99_ms = |time_ms: &Range<f64>| {
-            let waits = Percentiles::of(timeline.waits_ms(time_ms, None));
+            let waits = timeline.waits(time_ms, None);
             (waits.trades > 0).then_some(waits.p99)
         };
         let p99_before_ms = p99_ms(before_ms);
-        let earlier = &timeline.rows[due_in(timeline.rows, &(0.0..end_ms))];
-        let backlog_gone_ms = earlier.iter().map(|row| row.over_ms).fold(end_ms, f64::max);
+        let earlier = timeline.rows.partition_point(|row| row.due_ms < end_ms);
+        let last = earlier.checked_sub(1).and_then(|last| timeline.rows.starting_at(last).next());
+        let backlog_gone_ms = last.map_or(end_ms, |row| row.over_ms.max(end_ms));
         let backlog_gone_after_ms = rounded(backlog_gone_ms - end_ms);
 
-        let last_due_ms = timeline.rows.last().map_or(0.0, |row| row.due_ms);
+        let last_due_ms = timeline.last_due_ms();
         let waits_normal_after_ms = p99_before_ms.filter(|it| it.is_finite()).and_then(|usual| {
             let is_normal = |from_ms: f64| {
                 p99_ms(&(from_ms..from_ms + WINDOW_MS))
@@ -97,16 +98,13 @@ impl Recovery {
 
 impl Dependants {
     pub(super) fn of(timeline: &Timeline, lasted_ms: &Range<f64>, struck: ParticipantId) -> Self {
-        let Timeline { trace, rows, .. } = *timeline;
-        let (there, elsewhere): (Vec<_>, Vec<_>) = due_in(rows, lasted_ms)
-            .filter(|&trade| needs(trace, trade, struck))
-            .partition(|&trade| trace.world[trace.trades[trade].submitter].participant == struck);
-        let elsewhere = || elsewhere.iter().map(|&trade| &rows[trade]);
+        let needing = || timeline.due_in(lasted_ms).filter(|row| row.needs(struck));
+        let elsewhere = || needing().filter(|row| row.submitted_at != struck);
         let class = |blind| {
             let rows = || elsewhere().filter(|row| row.blind == blind);
             let after_ms = rows().map(|row| rounded(row.first_turned_away_ms - row.due_ms));
             let (trades, after_due_ms) =
-                (rows().count(), Percentiles::of(after_ms.filter(|it| it.is_finite())));
+                (rows().count(), timeline.percentiles(after_ms.filter(|it| it.is_finite())));
             TurnedAway { trades, share: ratio(after_due_ms.trades as f64, trades), after_due_ms }
         };
         Self {
@@ -116,43 +114,44 @@ impl Dependants {
             ),
             sealed: class(false),
             blind: class(true),
-            submitted_there: there.len(),
+            submitted_there: needing().filter(|row| row.submitted_at == struck).count(),
         }
     }
 }
 
 impl Restart {
-    /// `None` unless the target is a participant or its replica. `clock_ms` turns the record's
-    /// times into the trace's.
+    /// `None` unless the target is a participant or its replica. `current_reads` asked for at least
+    /// some offset, and `clock_ms` turns their times into the trace's.
     pub(super) fn of(
         timeline: &Timeline,
         struck: &Struck,
         target: Target,
-        reads: &[Read],
+        current_reads: impl Iterator<Item = Call>,
         clock_ms: impl Fn(u64) -> f64,
     ) -> Option<Self> {
-        let Timeline { trace, rows, .. } = *timeline;
         let (participant, started_ms) = (target.participant()?, struck.lasted_ms().end);
-        let since = due_in(rows, &(started_ms..f64::INFINITY));
-        let commits_ms = (since.filter(|&trade| needs(trace, trade, participant)))
-            .map(|trade| rows[trade].due_ms + rows[trade].wait_ms);
-        let is_current = |read: &&Read| {
-            let is_struck = read.call.node.is_some_and(|node| {
+        let mut first_commit_ms = f64::INFINITY;
+        for row in timeline.due_in(&(started_ms..f64::INFINITY)) {
+            if row.due_ms > first_commit_ms {
+                break;
+            } else if row.needs(participant) {
+                first_commit_ms = first_commit_ms.min(row.due_ms + row.wait_ms);
+            }
+        }
+        let is_current = |call: &Call| {
+            let is_struck = call.node.is_some_and(|node| {
                 [
                     Target::Participant(node.participant),
                     Target::Replica(node.participant, node.replica),
                 ]
                 .contains(&target)
             });
-            is_struck
-                && read.at_least > 0
-                && !read.exactly
-                && clock_ms(read.call.began_us) >= started_ms
+            is_struck && clock_ms(call.began_us) >= started_ms
         };
-        let reads_ms = reads.iter().filter(is_current).map(|read| clock_ms(read.call.ended_us));
+        let reads_ms = current_reads.filter(is_current).map(|call| clock_ms(call.ended_us));
         let speed = |ready_ms: f64| rounded((struck.for_ms + ready_ms) / ready_ms);
         Some(Self {
-            first_commit_after_ms: first_after(started_ms, commits_ms),
+            first_commit_after_ms: first_after(started_ms, [first_commit_ms].into_iter()),
             first_current_read_after_ms: first_after(started_ms, reads_ms),
             replay_speed: struck.ready_after_ms.map(speed),
         })
@@ -168,12 +167,11 @@ fn first_after(start_ms: f64, moments_ms: impl Iterator<Item = f64>) -> Option<f
 mod tests {
     use super::super::rows::Row;
     use super::*;
-    use crate::trace::Trace;
 
     /// A trade every 100 ms for 30 s, and a fault from 5 s until 10 s.
     fn recovery(wait_ms: impl Fn(u32) -> f64) -> Recovery {
         let rows = (0..30_000).step_by(100).map(|due| Row::waiting(due.into(), wait_ms(due)));
-        Recovery::of(&Timeline::new(&Trace::default(), &Vec::from_iter(rows)), &(0.0..5e3), 1e4)
+        Recovery::of(&Timeline::of(rows), &(0.0..5e3), 1e4)
     }
 
     #[test]

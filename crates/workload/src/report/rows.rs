@@ -1,21 +1,20 @@
 //! Each of the trace's trades in a few numbers, from which the figures and the plots are made.
 
-use std::ops::Range;
-
-use rayon::prelude::*;
+use ledger::Code;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
-use super::Run;
-use super::fates::{Fates, Status};
-use crate::trace::{Funding, InstrumentId, PartyId, Trace, Trade};
+use super::Timed;
+use super::fates::{Fate, Status};
+use crate::spill::Table;
+use crate::trace::{Funding, ParticipantId, Position, Trace, Trade, World};
 
 /// A trade counts towards goodput if it has committed within this.
 const PROMPT_MS: f64 = 1_000.0;
 const WIDE_PARTIES: usize = 8;
 
-pub type Position = (PartyId, InstrumentId);
-
 /// Rows come in the order of the trace's trades, which is that of their due times.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Row {
     pub due_ms: f64,
     /// Infinite unless every party showed it committed.
@@ -24,35 +23,57 @@ pub struct Row {
     pub abort_wait_ms: f64,
     /// On the trace's clock, and infinite if it never was. A resend may have committed since.
     pub first_turned_away_ms: f64,
-    /// On the trace's clock: when nobody was waiting for it any more, whatever its fate.
+    /// On the trace's clock: when nobody was waiting any more for it or an earlier one, whatever their fates.
     pub over_ms: f64,
     pub status: Status,
+    pub reason: Option<Code>,
     pub funding: Funding,
     pub hot: bool,
     pub blind: bool,
     pub wide: bool,
+    pub submitted_at: ParticipantId,
+    /// Those of all its parties.
+    pub hosts: Vec<ParticipantId>,
 }
 
 impl Row {
-    pub fn all(run: &Run, fates: &Fates, hot: Option<Position>) -> Vec<Self> {
-        let time_ms = |at_us: Option<u64>| at_us.map_or(f64::INFINITY, |at| run.trace_time_ms(at));
-        let row = |(index, (trade, funding)): (usize, (&Trade, Funding))| {
-            let parties = trade.parties(&run.trace.world);
-            let wait_ms = |until_us| rounded(time_ms(until_us) - trade.at_ms);
-            Self {
-                due_ms: trade.at_ms,
-                wait_ms: wait_ms(fates.settled_us(index, &parties)),
-                abort_wait_ms: wait_ms(fates.aborted_us(index, trade.submitter)),
-                first_turned_away_ms: time_ms(fates.first_turned_away_us(index)),
-                over_ms: run.trace_time_ms(fates.over_us(index)),
-                status: fates.status(index),
-                funding,
-                hot: debits(trade).any(|position| Some(position) == hot),
-                blind: trade.blind,
-                wide: parties.len() >= WIDE_PARTIES,
-            }
-        };
-        run.trace.trades.par_iter().zip(run.trace.funding()).enumerate().map(row).collect()
+    pub fn of(
+        world: &World,
+        timed: &Timed,
+        fate: &Fate,
+        funding: Funding,
+        hot: Option<Position>,
+    ) -> Self {
+        let (trade, parties) = (fate.case.trade, fate.case.trade.parties(world));
+        let time_ms =
+            |at_us: Option<u64>| at_us.map_or(f64::INFINITY, |at| timed.trace_time_ms(at));
+        let wait_ms = |until_us| rounded(time_ms(until_us) - trade.at_ms);
+        Self {
+            due_ms: trade.at_ms,
+            wait_ms: wait_ms(fate.settled_us(&parties)),
+            abort_wait_ms: wait_ms(fate.aborted_us()),
+            first_turned_away_ms: time_ms(fate.first_turned_away_us()),
+            over_ms: timed.trace_time_ms(fate.over_us()),
+            status: fate.status,
+            reason: fate.reason,
+            funding,
+            hot: debits(trade).any(|position| Some(position) == hot),
+            blind: trade.blind,
+            wide: parties.len() >= WIDE_PARTIES,
+            submitted_at: world[trade.submitter].participant,
+            hosts: trade.hosts(world),
+        }
+    }
+
+    /// Has its `over_ms` take in the rows before it.
+    pub fn append_to(mut self, rows: &mut Table<Self>) {
+        self.over_ms = rows.last().map_or(self.over_ms, |last| last.over_ms.max(self.over_ms));
+        rows.push(self);
+    }
+
+    /// Whether the trade has a party at this participant.
+    pub fn needs(&self, host: ParticipantId) -> bool {
+        self.hosts.contains(&host)
     }
 
     pub fn is_fundable(&self) -> bool {
@@ -73,24 +94,23 @@ impl Row {
             first_turned_away_ms: f64::INFINITY,
             over_ms: due_ms + wait_ms.min(15_000.0),
             status: if wait_ms.is_finite() { Status::Committed } else { Status::Unknown },
+            reason: None,
             funding: Funding::Fundable,
             hot: false,
             blind: false,
             wide: false,
+            submitted_at: ParticipantId(0),
+            hosts: Vec::new(),
         }
     }
-}
-
-/// The places of the rows that fell due in this time.
-pub fn due_in(rows: &[Row], time_ms: &Range<f64>) -> Range<usize> {
-    let before = |at_ms: f64| rows.partition_point(|row| row.due_ms < at_ms);
-    before(time_ms.start)..before(time_ms.end)
 }
 
 /// A trace does not say which holding is the hot one, so it is the one that is debited most often.
 pub fn hottest(trace: &Trace) -> Option<Position> {
     let mut counts = FxHashMap::<Position, u64>::default();
-    trace.trades.iter().flat_map(debits).for_each(|debit| *counts.entry(debit).or_default() += 1);
+    for (_, trade) in trace.trades() {
+        debits(&trade).for_each(|debit| *counts.entry(debit).or_default() += 1);
+    }
     counts.into_iter().max_by_key(|&(position, count)| (count, position)).map(|most| most.0)
 }
 

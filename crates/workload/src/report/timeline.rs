@@ -2,22 +2,21 @@
 
 use std::ops::Range;
 
-use rayon::slice::ParallelSliceMut;
+use rayon::prelude::*;
 use serde::Serialize;
 
-use super::rows::{Row, due_in, rounded};
-use super::waits::Percentiles;
-use crate::trace::{ParticipantId, Trace};
+use super::rows::{Row, ratio, rounded};
+use super::waits::{self, Percentiles};
+use crate::spill::{Scratch, Table};
+use crate::trace::ParticipantId;
 
 /// The moments at which one kind of thing happened, in order, on the trace's clock.
-pub struct Moments(Vec<f64>);
+pub struct Moments(Table<f64>);
 
 impl Moments {
-    fn of(rows: &[Row], moment_ms: impl Fn(&Row) -> f64) -> Self {
-        let mut moments_ms: Vec<_> =
-            rows.iter().map(moment_ms).filter(|it| it.is_finite()).collect();
-        moments_ms.par_sort_unstable_by(f64::total_cmp);
-        Self(moments_ms)
+    fn of(rows: &Table<Row>, moment_ms: fn(Row) -> f64, scratch: &Scratch) -> Self {
+        let moments_ms = rows.iter().map(moment_ms).filter(|it| it.is_finite());
+        Self(Table::of(waits::sorted(moments_ms, scratch).1, scratch))
     }
 
     pub fn per_second(&self, time_ms: &Range<f64>) -> f64 {
@@ -33,9 +32,9 @@ pub struct Bystanders {
     pub committed_share: Option<f64>,
 }
 
-pub struct Timeline<'a> {
-    pub trace: &'a Trace,
-    pub rows: &'a [Row],
+pub struct Timeline {
+    scratch: Scratch,
+    pub rows: Table<Row>,
     pub offered: Moments,
     /// When the last party showed it.
     pub committed: Moments,
@@ -43,16 +42,41 @@ pub struct Timeline<'a> {
     pub turned_away: Moments,
 }
 
-impl<'a> Timeline<'a> {
-    pub fn new(trace: &'a Trace, rows: &'a [Row]) -> Self {
-        Self {
-            trace,
-            rows,
-            offered: Moments::of(rows, |row| row.due_ms),
-            committed: Moments::of(rows, |row| row.due_ms + row.wait_ms),
-            aborted: Moments::of(rows, |row| row.due_ms + row.abort_wait_ms),
-            turned_away: Moments::of(rows, |row| row.first_turned_away_ms),
-        }
+impl Timeline {
+    pub fn new(rows: Table<Row>, scratch: &Scratch) -> Self {
+        let kinds: [fn(Row) -> f64; 4] = [
+            |row| row.due_ms,
+            |row| row.due_ms + row.wait_ms,
+            |row| row.due_ms + row.abort_wait_ms,
+            |row| row.first_turned_away_ms,
+        ];
+        let moments: Vec<_> =
+            kinds.into_par_iter().map(|kind| Moments::of(&rows, kind, scratch)).collect();
+        let [offered, committed, aborted, turned_away] =
+            moments.try_into().ok().expect("there are four");
+        Self { scratch: scratch.clone(), rows, offered, committed, aborted, turned_away }
+    }
+
+    #[cfg(test)]
+    pub fn of(rows: impl IntoIterator<Item = Row>) -> Self {
+        let scratch = Scratch::default();
+        let mut table = Table::new(&scratch);
+        rows.into_iter().for_each(|row| row.append_to(&mut table));
+        Self::new(table, &scratch)
+    }
+
+    /// When the last trade fell due.
+    pub fn last_due_ms(&self) -> f64 {
+        self.rows.last().map_or(0.0, |row| row.due_ms)
+    }
+
+    pub fn due_in(&self, time_ms: &Range<f64>) -> impl Iterator<Item = Row> + use<'_> {
+        let Range { start, end } = *time_ms;
+        self.rows.skipping(move |row| row.due_ms < start).take_while(move |row| row.due_ms < end)
+    }
+
+    pub fn percentiles(&self, waits_ms: impl Iterator<Item = f64>) -> Percentiles {
+        Percentiles::of(waits_ms, &self.scratch)
     }
 
     /// When the last thing happened to a trade.
@@ -66,22 +90,20 @@ impl<'a> Timeline<'a> {
         &self,
         time_ms: &Range<f64>,
         without: Option<ParticipantId>,
-    ) -> impl Iterator<Item = f64> + use<'a> {
-        let (rows, trace) = (self.rows, self.trace);
-        due_in(rows, time_ms)
-            .filter(move |&trade| rows[trade].is_fundable())
-            .filter(move |&trade| !without.is_some_and(|host| needs(trace, trade, host)))
-            .map(move |trade| rows[trade].wait_ms)
+    ) -> impl Iterator<Item = f64> + use<'_> {
+        let counts = move |row: &Row| row.is_fundable() && !without.is_some_and(|it| row.needs(it));
+        self.due_in(time_ms).filter(counts).map(|row| row.wait_ms)
+    }
+
+    /// The percentiles of [those](Self::waits_ms).
+    pub fn waits(&self, time_ms: &Range<f64>, without: Option<ParticipantId>) -> Percentiles {
+        self.percentiles(self.waits_ms(time_ms, without))
     }
 
     pub fn bystanders(&self, time_ms: &Range<f64>, struck: ParticipantId) -> Bystanders {
-        let waits_ms: Vec<_> = self.waits_ms(time_ms, Some(struck)).collect();
-        let committed = waits_ms.iter().filter(|wait_ms| wait_ms.is_finite()).count();
-        Bystanders {
-            committed_share: (!waits_ms.is_empty())
-                .then(|| committed as f64 / waits_ms.len() as f64),
-            wait_ms: Percentiles::of(waits_ms.into_iter()),
-        }
+        let committed = self.waits_ms(time_ms, Some(struck)).filter(|it| it.is_finite()).count();
+        let wait_ms = self.waits(time_ms, Some(struck));
+        Bystanders { committed_share: ratio(committed as f64, wait_ms.trades), wait_ms }
     }
 
     /// The whole length of the longest stretch without a commit that overlaps this time.
@@ -90,36 +112,30 @@ impl<'a> Timeline<'a> {
     /// of that, and a ledger that never commits again must not get away with no gap at all.
     pub fn longest_commit_gap_ms(&self, time_ms: &Range<f64>) -> Option<f64> {
         let (first_ms, last_ms) = (self.rows.first()?.due_ms, self.rows.last()?.due_ms);
-        let commits_ms = &self.committed.0;
-        let commits_ms = &commits_ms[..commits_ms.partition_point(|&at_ms| at_ms < last_ms)];
-        let (earlier, later) =
-            commits_ms.split_at(commits_ms.partition_point(|&at_ms| at_ms <= time_ms.start));
-        let starts_ms = [earlier.last().unwrap_or(&first_ms)].into_iter().chain(later);
-        starts_ms
-            .zip(later.iter().chain([&last_ms]))
-            .take_while(|&(&start_ms, _)| start_ms <= time_ms.end)
-            .filter(|&(_, &end_ms)| end_ms >= time_ms.start)
+        let is_earlier = |&at_ms: &f64| at_ms < last_ms && at_ms <= time_ms.start;
+        let earlier = self.committed.0.partition_point(is_earlier);
+        let mut commits_ms = self.committed.0.starting_at(earlier.saturating_sub(1));
+        let from_ms = if earlier == 0 { first_ms } else { commits_ms.next()? };
+        let ends_ms = commits_ms.take_while(|&at_ms| at_ms < last_ms).chain([last_ms]);
+        ends_ms
+            .scan(from_ms, |start_ms, end_ms| Some((std::mem::replace(start_ms, end_ms), end_ms)))
+            .take_while(|&(start_ms, _)| start_ms <= time_ms.end)
+            .filter(|&(_, end_ms)| end_ms >= time_ms.start)
             .map(|(start_ms, end_ms)| rounded(end_ms - start_ms))
             .reduce(f64::max)
     }
 }
 
-/// Whether the trade has a party at this participant.
-pub fn needs(Trace { world, trades, .. }: &Trace, trade: usize, host: ParticipantId) -> bool {
-    let stakeholders = trades[trade].legs.iter().flat_map(|leg| leg.stakeholders(world));
-    stakeholders.chain([trades[trade].submitter]).any(|party| world[party].participant == host)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::trace::Funding;
+    use crate::trace::{Funding, Trace};
 
     const NEVER: f64 = f64::INFINITY;
 
     fn gap_ms(waits: &[(f64, f64)], time_ms: Range<f64>) -> Option<f64> {
         let rows: Vec<_> = waits.iter().map(|&(due, wait)| Row::waiting(due, wait)).collect();
-        Timeline::new(&Trace::default(), &rows).longest_commit_gap_ms(&time_ms)
+        Timeline::of(rows).longest_commit_gap_ms(&time_ms)
     }
 
     #[test]
@@ -172,10 +188,13 @@ mod tests {
         }
         rows[6].funding = Funding::Unpayable;
         let trace = Trace::read(lines.as_bytes()).unwrap();
+        rows.iter_mut()
+            .zip(trace.trades())
+            .for_each(|(row, it)| row.hosts = it.1.hosts(&trace.world));
         let struck = trace.world.participant_id("struck").unwrap();
 
         let Bystanders { wait_ms, committed_share } =
-            Timeline::new(&trace, &rows).bystanders(&(1.0..7.0), struck);
+            Timeline::of(rows).bystanders(&(1.0..7.0), struck);
         assert_eq!((wait_ms.trades, wait_ms.p50, wait_ms.p99), (2, 7.0, NEVER));
         assert_eq!(committed_share, Some(0.5));
     }

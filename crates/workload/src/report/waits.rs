@@ -1,7 +1,11 @@
 //! Exact percentiles of waits, some of which never ended. JSON has `null` for infinity.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 use serde::Serialize;
+
+use crate::spill::{Scratch, Sorter};
 
 const WINDOW_MS: f64 = 10_000.0;
 const WINDOW_STEP_MS: f64 = 1_000.0;
@@ -18,18 +22,28 @@ pub struct Percentiles {
 
 impl Percentiles {
     /// By nearest rank, so that each is a wait that some trade really had.
-    pub fn of(waits_ms: impl Iterator<Item = f64>) -> Self {
-        let mut waits_ms: Vec<_> = waits_ms.collect();
-        let trades = waits_ms.len();
-        if trades == 0 {
-            return Self::default();
-        }
+    pub(super) fn of(waits_ms: impl Iterator<Item = f64>, scratch: &Scratch) -> Self {
+        let (trades, waits_ms) = sorted(waits_ms, scratch);
+        let mut ranked = waits_ms.zip(1..).peekable();
         let [p50, p99, p999, max] = [500, 990, 999, 1000].map(|per_mille: usize| {
             let rank = (trades * per_mille).div_ceil(1000);
-            *waits_ms.select_nth_unstable_by(rank - 1, f64::total_cmp).1
+            while ranked.next_if(|&(_, other)| other < rank).is_some() {}
+            ranked.peek().map_or(0.0, |&(wait_ms, _)| wait_ms)
         });
         Self { trades, p50, p99, p999, max }
     }
+}
+
+/// Returns how many there are, and all of them in ascending order.
+pub(super) fn sorted(
+    times_ms: impl Iterator<Item = f64>,
+    scratch: &Scratch,
+) -> (usize, impl Iterator<Item = f64>) {
+    // Inverting all but the sign of a negative number gives bits that sort as the numbers do.
+    let flip = |bits: i64| if bits < 0 { bits ^ i64::MAX } else { bits };
+    let mut sorter = Sorter::new(scratch);
+    let count = times_ms.map(|time_ms| sorter.push(flip(time_ms.to_bits() as i64))).count();
+    (count, sorter.sorted().map(move |bits| f64::from_bits(flip(bits) as u64)))
 }
 
 /// The ten seconds whose trades had the highest p99.
@@ -40,14 +54,12 @@ pub struct Window {
 }
 
 impl Window {
-    /// Takes each trade's due time and wait, in order of the first. Of equals it gives the earliest.
-    pub fn worst(waits: &[(f64, f64)]) -> Self {
-        let before = |at_ms: f64| waits.partition_point(|&(due_ms, _)| due_ms < at_ms);
-        let window = |from_ms: f64| {
-            let inside = &waits[before(from_ms)..before(from_ms + WINDOW_MS)];
-            Self { from_ms, wait_ms: Percentiles::of(inside.iter().map(|&(_, wait_ms)| wait_ms)) }
-        };
-        let last_due_ms = waits.last().map_or(0.0, |&(due_ms, _)| due_ms);
+    /// `waits` gives those of the trades that fell due in some time. Of equals this gives the earliest.
+    pub(super) fn worst(
+        last_due_ms: f64,
+        waits: impl Fn(Range<f64>) -> Percentiles + Sync,
+    ) -> Self {
+        let window = |from_ms: f64| Self { from_ms, wait_ms: waits(from_ms..from_ms + WINDOW_MS) };
         let starts_ms = (0..).map(|step| f64::from(step) * WINDOW_STEP_MS).take_while(|&from_ms| {
             from_ms == 0.0 || from_ms + WINDOW_MS - WINDOW_STEP_MS <= last_due_ms
         });
@@ -65,7 +77,7 @@ mod tests {
     fn the_p99_is_infinite_once_more_than_one_trade_in_a_hundred_is_unfinished() {
         let with_unfinished = |unfinished: u32| {
             let wait_ms = |n| if n <= 1000 - unfinished { f64::from(n) } else { f64::INFINITY };
-            Percentiles::of((1..=1000).rev().map(wait_ms))
+            Percentiles::of((1..=1000).rev().map(wait_ms), &Scratch::default())
         };
         let ten = with_unfinished(10);
         assert_eq!((ten.p50, ten.p99, ten.p999), (500.0, 990.0, f64::INFINITY));
@@ -77,8 +89,12 @@ mod tests {
     fn a_bad_stretch_at_the_very_end_is_in_the_worst_window() {
         let wait = |n| (f64::from(n) * 10.0, if n >= 5950 { 700.0 } else { 5.0 });
         let waits: Vec<_> = (0..6000).map(wait).collect();
-        let worst = Window::worst(&waits);
+        let percentiles = |time_ms: Range<f64>| {
+            let inside = waits.iter().filter(|wait| time_ms.contains(&wait.0));
+            Percentiles::of(inside.map(|wait| wait.1), &Scratch::default())
+        };
+        let worst = Window::worst(waits[5999].0, percentiles);
         assert_eq!((worst.from_ms, worst.wait_ms.p99), (50_000.0, 700.0));
-        assert_eq!(Percentiles::of(waits.iter().map(|wait| wait.1)).p99, 5.0);
+        assert_eq!(percentiles(0.0..f64::INFINITY).p99, 5.0);
     }
 }

@@ -13,15 +13,24 @@
 //! 2. A position never holds less than its opening balance minus the debits of admitted trades. If
 //!    that is not negative for any position that a trade debits, and no other admitted trade wants
 //!    one of its lots, the trade is *fundable*.
+//!
+//! Both bounds are kept by position, so memory follows the world and not the number of trades.
+
+#[cfg(test)]
+mod reference;
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
-use super::{InstrumentId, LotName, PartyId, Trace, Trade};
+use super::{LotName, PartyId, Position, Trace, Trade};
+use crate::spill::{Scratch, Table, limit};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// This many trades wait in memory for a ceiling to rise. The rest wait for another round.
+const MAX_WAITING: usize = limit(100_000, 2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Funding {
     /// Funded under every ordering of the trace's trades.
     Fundable,
@@ -31,38 +40,154 @@ pub enum Funding {
     Unpayable,
 }
 
-type Position = (PartyId, InstrumentId);
+/// The bounds that a whole trace gives, by which each of its trades can then be judged.
+#[derive(Default)]
+pub struct Funds {
+    /// By instrument.
+    supply: Vec<u128>,
+    positions: FxHashMap<Position, Bounds>,
+    /// Each lot's first owner, and how many admitted trades want it.
+    lots: FxHashMap<LotName, (PartyId, u32)>,
+    /// Of the bids for one lot at most one commits, so only the highest weighs on a position.
+    highest_bids: FxHashMap<(LotName, Position), u128>,
+}
 
-impl Trace {
-    /// One answer for each of [`Trace::trades`], so a retried trade counts once.
-    pub fn funding(&self) -> Vec<Funding> {
-        let mut opening = FxHashMap::<Position, u128>::default();
-        for holding in &self.world.holdings {
-            *opening.entry((holding.owner, holding.instrument)).or_default() +=
-                u128::from(holding.amount);
-        }
-        let admitted = admit(self, &opening);
-        let demand = Demand::of(
-            self.trades
-                .iter()
-                .zip(&admitted)
-                .filter_map(|(trade, &admitted)| admitted.then_some(trade)),
-        );
-        let judge = |(trade, admitted): (&Trade, bool)| {
-            let covered = trade.legs.iter().all(|leg| match &leg.lot {
-                Some(lot) => demand.lots.get(lot) == Some(&1),
-                None => {
-                    let position = (leg.from, leg.instrument);
-                    demand.positions.get(&position) <= opening.get(&position)
-                }
-            });
-            match (admitted, covered) {
-                (false, _) => Funding::Unpayable,
-                (true, false) => Funding::Contingent,
-                (true, true) => Funding::Fundable,
-            }
+#[derive(Clone, Copy, Default)]
+struct Bounds {
+    opening: u128,
+    /// With the credits of admitted trades.
+    ceiling: u128,
+    /// The most that admitted trades could take.
+    demand: u128,
+}
+
+/// The trades that need more than a position's ceiling.
+#[derive(Default)]
+struct Waiting {
+    trades: Vec<Option<Trade>>,
+    /// Each need with its place in `trades`, the smallest first.
+    needs: FxHashMap<Position, BinaryHeap<Reverse<(u128, usize)>>>,
+}
+
+enum Fit {
+    Admitted,
+    Short(Position, u128),
+    Never,
+}
+
+impl Funds {
+    pub fn of(trace: &Trace, scratch: &Scratch) -> Self {
+        let world = &trace.world;
+        let mut funds = Self {
+            supply: vec![0; world.instruments().len()],
+            lots: world.lots.iter().map(|lot| (lot.label.clone(), (lot.owner, 0))).collect(),
+            ..Self::default()
         };
-        self.trades.par_iter().zip(admitted).map(judge).collect()
+        for holding in &world.holdings {
+            let bounds = funds.positions.entry((holding.owner, holding.instrument)).or_default();
+            bounds.opening += u128::from(holding.amount);
+            bounds.ceiling = bounds.opening;
+            funds.supply[holding.instrument.index()] += u128::from(holding.amount);
+        }
+        let mut left = funds.round(trace.trades().map(|(_, trade)| trade), scratch);
+        loop {
+            let before = left.len();
+            left = funds.round(left.into_items(), scratch);
+            if left.len() == before {
+                return funds;
+            }
+        }
+    }
+
+    /// For one of the trace's trades.
+    pub fn funding(&self, trade: &Trade) -> Funding {
+        let is_covered = || {
+            trade.legs.iter().all(|leg| match &leg.lot {
+                Some(lot) => self.lots[lot].1 == 1,
+                None => {
+                    let bounds = self.bounds((leg.from, leg.instrument));
+                    bounds.demand <= bounds.opening
+                }
+            })
+        };
+        match self.fit(trade) {
+            Fit::Admitted if is_covered() => Funding::Fundable,
+            Fit::Admitted => Funding::Contingent,
+            Fit::Short(..) | Fit::Never => Funding::Unpayable,
+        }
+    }
+
+    /// Admits the trades that fit, and returns those that may yet do so.
+    fn round(&mut self, trades: impl Iterator<Item = Trade>, scratch: &Scratch) -> Table<Trade> {
+        let (mut waiting, mut left) = (Waiting::default(), Table::new(scratch));
+        let mut give_up = |waiting: Waiting| {
+            waiting.trades.into_iter().flatten().for_each(|trade| left.push(trade));
+        };
+        let mut candidates = Vec::new();
+        for trade in trades {
+            candidates.push(trade);
+            while let Some(mut trade) = candidates.pop() {
+                match self.fit(&trade) {
+                    Fit::Admitted => self.admit(&trade, &mut waiting, &mut candidates),
+                    Fit::Short(position, need) => {
+                        let needs = waiting.needs.entry(position).or_default();
+                        needs.push(Reverse((need, waiting.trades.len())));
+                        trade.legs.iter_mut().for_each(|leg| leg.memo = Box::default());
+                        waiting.trades.push(Some(trade));
+                    }
+                    Fit::Never => {}
+                }
+            }
+            if waiting.trades.len() >= MAX_WAITING {
+                give_up(std::mem::take(&mut waiting));
+            }
+        }
+        give_up(waiting);
+        left
+    }
+
+    fn bounds(&self, position: Position) -> Bounds {
+        self.positions.get(&position).copied().unwrap_or_default()
+    }
+
+    fn fit(&self, trade: &Trade) -> Fit {
+        // A label names the contract as first issued: only its first owner can send it, once.
+        let lots_are_held = lots(trade).enumerate().all(|(place, (lot, sender))| {
+            self.lots[lot].0 == sender && lots(trade).take(place).all(|other| other.0 != lot)
+        });
+        let debits = debits(trade);
+        if !lots_are_held || debits.iter().any(|(at, need)| *need > self.supply[at.1.index()]) {
+            return Fit::Never;
+        }
+        let short = debits.into_iter().find(|&(at, need)| self.bounds(at).ceiling < need);
+        short.map_or(Fit::Admitted, |(position, need)| Fit::Short(position, need))
+    }
+
+    /// Moves the trades whose needs it meets from `waiting` to `candidates`.
+    fn admit(&mut self, trade: &Trade, waiting: &mut Waiting, candidates: &mut Vec<Trade>) {
+        for (lot, _) in lots(trade) {
+            self.lots.entry(lot.clone()).and_modify(|(_, bids)| *bids += 1);
+        }
+        for (position, amount) in debits(trade) {
+            let added = lots(trade).next().map_or(amount, |(lot, _)| {
+                let highest = self.highest_bids.entry((lot.clone(), position)).or_default();
+                let raise = amount.saturating_sub(*highest);
+                *highest += raise;
+                raise
+            });
+            self.positions.entry(position).or_default().demand += added;
+        }
+        for leg in trade.legs.iter().filter(|leg| leg.lot.is_none()) {
+            let bounds = self.positions.entry((leg.to, leg.instrument)).or_default();
+            bounds.ceiling += u128::from(leg.amount);
+            let Some(needs) = waiting.needs.get_mut(&(leg.to, leg.instrument)) else { continue };
+            while let Some(&Reverse((need, place))) = needs.peek()
+                && need <= bounds.ceiling
+            {
+                needs.pop();
+                candidates.extend(waiting.trades[place].take());
+            }
+        }
     }
 }
 
@@ -82,88 +207,4 @@ fn debits(trade: &Trade) -> Vec<(Position, u128)> {
 
 fn lots(trade: &Trade) -> impl Iterator<Item = (&LotName, PartyId)> {
     trade.legs.iter().filter_map(|leg| Some((leg.lot.as_ref()?, leg.from)))
-}
-
-#[derive(Default)]
-struct Ceiling {
-    amount: u128,
-    /// Trades that need more than that, the smallest need first.
-    waiting: BinaryHeap<Reverse<(u128, usize)>>,
-}
-
-/// For each trade, whether some ordering might fund it.
-fn admit(trace: &Trace, opening: &FxHashMap<Position, u128>) -> Vec<bool> {
-    let owners: FxHashMap<_, _> = trace.world.lots.iter().map(|l| (&l.label, l.owner)).collect();
-    let mut supply = vec![0; trace.world.instruments().len()];
-    let mut ceilings = FxHashMap::<Position, Ceiling>::default();
-    for (&position, &amount) in opening {
-        supply[position.1.index()] += amount;
-        ceilings.entry(position).or_default().amount = amount;
-    }
-
-    let mut admitted = vec![false; trace.trades.len()];
-    let mut candidates: Vec<usize> = (0..trace.trades.len()).rev().collect();
-    while let Some(index) = candidates.pop() {
-        let trade = &trace.trades[index];
-        let debits = debits(trade);
-        // A label names the contract as first issued: only its first owner can send it, once.
-        let lots_are_held = lots(trade).enumerate().all(|(place, (lot, sender))| {
-            owners.get(lot) == Some(&sender) && lots(trade).take(place).all(|other| other.0 != lot)
-        });
-        if !lots_are_held
-            || debits.iter().any(|(position, need)| *need > supply[position.1.index()])
-        {
-            continue;
-        }
-        let short = debits.into_iter().find(|(position, need)| {
-            ceilings.get(position).is_none_or(|ceiling| ceiling.amount < *need)
-        });
-        if let Some((position, need)) = short {
-            ceilings.entry(position).or_default().waiting.push(Reverse((need, index)));
-            continue;
-        }
-        admitted[index] = true;
-        for leg in trade.legs.iter().filter(|leg| leg.lot.is_none()) {
-            let ceiling = ceilings.entry((leg.to, leg.instrument)).or_default();
-            ceiling.amount += u128::from(leg.amount);
-            while let Some(&Reverse((need, waiter))) = ceiling.waiting.peek()
-                && need <= ceiling.amount
-            {
-                ceiling.waiting.pop();
-                candidates.push(waiter);
-            }
-        }
-    }
-    admitted
-}
-
-/// The most that admitted trades could take.
-#[derive(Default)]
-struct Demand<'a> {
-    positions: FxHashMap<Position, u128>,
-    /// How many trades want each lot.
-    lots: FxHashMap<&'a LotName, u32>,
-}
-
-impl<'a> Demand<'a> {
-    fn of(admitted: impl Iterator<Item = &'a Trade>) -> Self {
-        let mut demand = Self::default();
-        // Of the bids for one lot at most one commits, so only the highest weighs on a position.
-        let mut highest_bids = FxHashMap::<(&LotName, Position), u128>::default();
-        for trade in admitted {
-            for (lot, _) in lots(trade) {
-                *demand.lots.entry(lot).or_default() += 1;
-            }
-            for (position, amount) in debits(trade) {
-                let added = lots(trade).next().map_or(amount, |(lot, _)| {
-                    let highest = highest_bids.entry((lot, position)).or_default();
-                    let raise = amount.saturating_sub(*highest);
-                    *highest += raise;
-                    raise
-                });
-                *demand.positions.entry(position).or_default() += added;
-            }
-        }
-        demand
-    }
 }

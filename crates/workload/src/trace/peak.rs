@@ -2,8 +2,12 @@
 //!
 //! The trades are drawn first, and the opening holdings are then sized to pay for them. The other
 //! way round, a long run would drain its busiest parties, and stop being the load that it claims.
+//!
+//! No trade is kept. The generator's state is saved at the start of each block, and a block is drawn
+//! again from there whenever it is needed.
 
 mod arrivals;
+mod checkpoints;
 mod faults;
 mod holdings;
 mod market;
@@ -11,12 +15,15 @@ mod market;
 mod tests;
 mod trades;
 
+use std::sync::Arc;
+
 use indicatif::ProgressBar;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use self::{holdings::Positions, market::Market, trades::Dealer};
-use super::{Due, Trace, TraceCode, TraceError, TradeIndex};
+use self::checkpoints::{Checkpoint, Generated, Retries};
+use self::{arrivals::Arrivals, holdings::Positions, market::Market, trades::Dealer};
+use super::{BLOCK_TRADES, Trace, TraceCode, TraceError};
 
 const PARTICIPANTS: f64 = 150.0;
 const CONTRACTS: f64 = 50_000_000.0;
@@ -26,8 +33,8 @@ const UNPAYABLE_SHARE: f64 = 0.02;
 const RETRIED_SHARE: f64 = 0.01;
 /// Some retries meet their trade in flight, and some long after its outcome.
 const RETRY_DELAY_MS: (f64, f64) = (1.0, 2_000.0);
-/// A trace is held in memory, at about 400 bytes a trade.
-const MAX_TRADES: f64 = 200_000_000.0;
+/// More than a whole day at the peak. The saved states take a third of a byte a trade.
+const MAX_TRADES: f64 = 500_000_000.0;
 
 /// The options of the workload `peak`.
 #[derive(Clone, Debug, PartialEq, clap::Args)]
@@ -118,33 +125,43 @@ impl Peak {
         };
         let length_ms = self.seconds * 1000.0;
 
-        let market = Market::new(participants, self.replicas);
+        let market = Arc::new(Market::new(participants, self.replicas));
         let mut positions = Positions::new(&market, contracts)?;
-        let mut times_ms = arrivals::draw(rate, length_ms, rng(Part::Arrivals));
-        for burst in &self.bursts {
-            arrivals::add_burst(&mut times_ms, burst, length_ms)?;
+        let arrivals = Arrivals::new(rate, length_ms, &self.bursts, rng(Part::Arrivals))?;
+        progress.set_length(arrivals.expected() as u64);
+        let dealer = Dealer::new(market.clone(), self.hot, rng(Part::Trades));
+        let retries = Retries::new(length_ms, rng(Part::Retries));
+        let mut generated = Generated::new(retries.clone());
+        let (mut state, mut retries, mut last_ms) = (Checkpoint { arrivals, dealer }, retries, 0.0);
+        loop {
+            let number = generated.trade_count;
+            let checkpoint = number.is_multiple_of(BLOCK_TRADES).then(|| state.clone());
+            let Some(at_ms) = state.arrivals.next() else { break };
+            generated.checkpoints.extend(checkpoint);
+            if generated.stock.is_none() {
+                generated.stock = positions.final_stock().map(|stock| (number, stock));
+            }
+            let (trade, _) = state.dealer.deal(at_ms, generated.stock_for(number));
+            trade.legs.iter().for_each(|leg| positions.debit(leg));
+            last_ms = retries.of(at_ms).into_iter().fold(at_ms.max(last_ms), f64::max);
+            generated.trade_count += 1;
+            progress.inc(1);
         }
-        progress.set_length(times_ms.len() as u64);
-        let mut dealer = Dealer::new(&market, &mut positions, self.hot, rng(Part::Trades));
-        let dealt = progress.wrap_iter(times_ms.iter()).map(|&at_ms| dealer.deal(at_ms));
-        let mut trades: Vec<_> = dealt.collect();
-        let doomed = dealer.into_doomed_legs();
-        let faults = faults::schedule(self, &market.world, &trades, length_ms, rng(Part::Faults))?;
 
-        let holdings = positions.into_holdings(&market, rng(Part::Holdings))?;
-        let mut supply = vec![0; market.world.instruments().len()];
-        for holding in &holdings {
-            supply[holding.instrument.index()] += holding.amount;
+        let mut world = market.world.clone();
+        world.holdings = positions.into_holdings(&market, rng(Part::Holdings))?;
+        generated.supply = vec![0; world.instruments().len()];
+        for holding in &world.holdings {
+            generated.supply[holding.instrument.index()] += holding.amount;
         }
-        // More than exists, so that no ordering and no proceeds can ever pay for it.
-        for (trade, leg) in doomed {
-            let leg = &mut trades[trade.index()].legs[leg];
-            leg.amount += supply[leg.instrument.index()];
-        }
-
-        let mut world = market.world;
-        world.holdings = holdings;
-        Ok(Trace { world, trades, sends: sends(&times_ms, length_ms, rng(Part::Retries)), faults })
+        Ok(Trace {
+            faults: faults::schedule(self, &world, &generated, length_ms, rng(Part::Faults))?,
+            world,
+            trade_count: generated.trade_count as usize,
+            length_ms: last_ms,
+            source: Arc::new(generated),
+            relabelled: Default::default(),
+        })
     }
 
     fn validate(&self, participants: u16, rate: f64) -> Result<(), TraceError> {
@@ -158,7 +175,7 @@ impl Peak {
                 "give --seconds above 0, up to a day.",
             ),
             (self.replicas > 0, "give at least 1 for --replicas."),
-            (rate * self.seconds <= MAX_TRADES, "keep --rate times --seconds within 200 million."),
+            (rate * self.seconds <= MAX_TRADES, "keep --rate times --seconds within 500 million."),
         ];
         rules.into_iter().find(|rule| !rule.0).map_or(Ok(()), |rule| Err(bad_options(rule.1)))
     }
@@ -168,27 +185,13 @@ fn bad_options(message: impl Into<String>) -> TraceError {
     TraceError::new(TraceCode::BadOptions, message)
 }
 
-fn sends(times_ms: &[f64], length_ms: f64, mut rng: ChaCha8Rng) -> Vec<Due> {
-    let mut retried = Share::new(RETRIED_SHARE);
-    let mut sends = Vec::with_capacity(times_ms.len());
-    for (index, &at_ms) in times_ms.iter().enumerate() {
-        let trade = TradeIndex(index as u32);
-        sends.push(Due { at_ms, trade });
-        if retried.next(&mut rng) {
-            let again_ms = (at_ms + log_uniform(RETRY_DELAY_MS, &mut rng)).min(length_ms);
-            sends.push(Due { at_ms: arrivals::to_microsecond(again_ms), trade });
-        }
-    }
-    sends.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
-    sends
-}
-
 fn log_uniform((low, high): (f64, f64), rng: &mut ChaCha8Rng) -> f64 {
     rng.random_range(low.ln()..high.ln()).exp()
 }
 
 /// Says yes to a share of each hundred calls, in a shuffled order. Unlike tossing a coin, this
 /// gives a short run the same mix as a long one.
+#[derive(Clone)]
 struct Share {
     share: f64,
     hundreds: f64,

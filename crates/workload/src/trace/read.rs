@@ -1,23 +1,24 @@
 //! Reads a trace file, and refuses a broken one before anything is started on its behalf.
 
 use std::{
-    collections::hash_map::Entry,
     fs::File,
     io::{self, BufRead, BufReader, Read},
     path::Path,
+    sync::Arc,
 };
 
 use flate2::read::MultiGzDecoder;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use smol_str::SmolStr;
 
 use super::{
-    Due, Fault, Holding, Instrument, InstrumentId, Leg, LegKind, Lot, MAX_AMOUNT, MAX_LEGS,
+    Fault, Holding, Instrument, InstrumentId, Leg, LegKind, Lot, MAX_AMOUNT, MAX_LEGS,
     MAX_MEMO_BYTES, Participant, Party, PartyId, Severity, Target, Trace, TraceCode, TraceError,
-    Trade, TradeIndex, World,
+    Trade, World,
     line::{LegLine, Line, LineType, MAX_MS, required, required_text},
+    spool::Spooler,
 };
+use crate::spill::Scratch;
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// Room for 64 memos of 4 KiB in which every byte is escaped.
@@ -26,26 +27,35 @@ const MAX_LINE_BYTES: u64 = 2 << 20;
 const BLOCK_BYTES: usize = 16 << 20;
 
 impl Trace {
-    /// Reads a file, which may be gzipped whatever its name.
-    pub fn load(path: &Path) -> Result<Self, TraceError> {
+    /// Reads a file, which may be gzipped whatever its name. Its trades go to `scratch`.
+    pub fn load(path: &Path, scratch: &Scratch) -> Result<Self, TraceError> {
         let file = File::open(path).map_err(|error| {
             let message = format!("cannot open {}: {error}. Check the path.", path.display());
             TraceError::new(TraceCode::Unreadable, message)
         })?;
-        Self::read(file)
+        Self::spool(file, scratch)
     }
 
     /// Reads JSON Lines, plain or gzipped.
-    pub fn read(mut source: impl Read) -> Result<Self, TraceError> {
-        let mut start = Vec::new();
-        source.by_ref().take(2).read_to_end(&mut start).map_err(unreadable)?;
-        let whole = start.as_slice().chain(source);
-        if start == GZIP_MAGIC {
-            read_lines(BufReader::new(MultiGzDecoder::new(whole)))
-        } else {
-            read_lines(BufReader::new(whole))
-        }
+    pub fn read(source: impl Read) -> Result<Self, TraceError> {
+        Self::spool(source, &Scratch::default())
     }
+
+    fn spool(source: impl Read, scratch: &Scratch) -> Result<Self, TraceError> {
+        read_lines(unzipped(source).map_err(unreadable)?, scratch)
+    }
+}
+
+/// Decompresses what is gzipped, and passes anything else on as it is.
+pub(crate) fn unzipped<'a>(mut source: impl Read + 'a) -> io::Result<Box<dyn BufRead + 'a>> {
+    let mut start = Vec::new();
+    source.by_ref().take(2).read_to_end(&mut start)?;
+    let is_gzipped = start == GZIP_MAGIC;
+    let whole = io::Cursor::new(start).chain(source);
+    Ok(match is_gzipped {
+        true => Box::new(BufReader::new(MultiGzDecoder::new(whole))),
+        false => Box::new(BufReader::new(whole)),
+    })
 }
 
 fn unreadable(error: io::Error) -> TraceError {
@@ -80,7 +90,7 @@ impl<R: BufRead> Lines<R> {
     }
 }
 
-fn read_lines(source: impl BufRead) -> Result<Trace, TraceError> {
+fn read_lines(source: impl BufRead, scratch: &Scratch) -> Result<Trace, TraceError> {
     let mut lines = Lines { source, number: 0 };
     let mut world_lines = Vec::new();
     let mut block = Vec::new();
@@ -101,15 +111,18 @@ fn read_lines(source: impl BufRead) -> Result<Trace, TraceError> {
         let declared = Line::parse(&bytes).and_then(|line| reader.declare(&line));
         declared.map_err(|error| error.on_line(number))?;
     }
-    if reader.trace.world.participants().is_empty() {
+    if reader.world.participants().is_empty() {
         let message = "no participant comes before the first event. Start with the world.";
         return Err(TraceError::new(TraceCode::Malformed, message).on_line(lines.number));
     }
 
+    let mut spooler = Spooler::new(scratch);
     while !block.is_empty() {
         let events: Vec<_> = block.par_iter().map(|(_, bytes)| reader.event(bytes)).collect();
         for ((number, _), event) in block.drain(..).zip(events) {
-            event.and_then(|event| reader.append(event)).map_err(|error| error.on_line(number))?;
+            event
+                .and_then(|event| reader.append(event, number, &mut spooler))
+                .map_err(|error| error.on_line(number))?;
         }
         let mut block_bytes = 0;
         while block_bytes < BLOCK_BYTES
@@ -119,7 +132,11 @@ fn read_lines(source: impl BufRead) -> Result<Trace, TraceError> {
             block.push(line);
         }
     }
-    Ok(reader.trace)
+    let spool = spooler.finish();
+    scratch.check().map_err(|message| TraceError::new(TraceCode::Unreadable, message))?;
+    let (spool, Reader { world, faults, length_ms, .. }) = (spool?, reader);
+    let (trade_count, source) = (spool.trade_count(), Arc::new(spool));
+    Ok(Trace { world, faults, trade_count, length_ms, source, relabelled: Default::default() })
 }
 
 enum Event {
@@ -129,16 +146,17 @@ enum Event {
 
 #[derive(Default)]
 struct Reader {
-    trace: Trace,
+    world: World,
+    faults: Vec<Fault>,
     lots: FxHashMap<String, usize>,
     opening: FxHashMap<(PartyId, InstrumentId), u64>,
-    ids: FxHashMap<SmolStr, TradeIndex>,
     latest_ms: f64,
+    length_ms: f64,
 }
 
 impl Reader {
     fn declare(&mut self, line: &Line) -> Result<(), TraceError> {
-        let world = &mut self.trace.world;
+        let world = &mut self.world;
         match line.r#type {
             LineType::Participant => {
                 let name = member_name(required_text(&line.name, "name")?)?;
@@ -199,7 +217,7 @@ impl Reader {
                     mbit_s: line.mbit_s,
                     runs_percent: line.runs_percent,
                 },
-                &self.trace.world,
+                &self.world,
             )
             .map(Event::Fault),
             _ => Err(TraceError::new(
@@ -217,14 +235,14 @@ impl Reader {
         Ok(Trade {
             id: label(required_text(&line.id, "id")?)?.into(),
             at_ms: required(line.at_ms, "at_ms")?,
-            submitter: party(&self.trace.world, required_text(&line.submitter, "submitter")?)?,
+            submitter: party(&self.world, required_text(&line.submitter, "submitter")?)?,
             blind: line.blind.unwrap_or(false),
             legs: legs.iter().map(|leg| self.leg(leg)).collect::<Result<_, _>>()?,
         })
     }
 
     fn leg(&self, leg: &LegLine) -> Result<Leg, TraceError> {
-        let world = &self.trace.world;
+        let world = &self.world;
         let (instrument, amount, lot) = match (&leg.instrument, leg.amount, &leg.lot) {
             (Some(name), Some(amount), None) => {
                 (instrument(world, &name.0)?, checked_amount(amount)?, None)
@@ -243,7 +261,7 @@ impl Reader {
         Ok(Leg { kind: LegKind::Transfer, from, to, instrument, amount, lot, memo: memo.into() })
     }
 
-    fn append(&mut self, event: Event) -> Result<(), TraceError> {
+    fn append(&mut self, event: Event, line: u64, spooler: &mut Spooler) -> Result<(), TraceError> {
         let (Event::Trade(Trade { at_ms, .. }) | Event::Fault(Fault { at_ms, .. })) = event;
         if !(self.latest_ms..=MAX_MS).contains(&at_ms) {
             let message = format!(
@@ -254,35 +272,13 @@ impl Reader {
         }
         self.latest_ms = at_ms;
         match event {
-            Event::Fault(fault) => self.trace.faults.push(fault),
+            Event::Fault(fault) => self.faults.push(fault),
             Event::Trade(trade) => {
-                let trade = self.first_or_retry(trade)?;
-                self.trace.sends.push(Due { at_ms, trade });
+                self.length_ms = at_ms;
+                spooler.push(line, trade);
             }
         }
         Ok(())
-    }
-
-    fn first_or_retry(&mut self, trade: Trade) -> Result<TradeIndex, TraceError> {
-        let trades = &mut self.trace.trades;
-        match self.ids.entry(trade.id.clone()) {
-            Entry::Vacant(entry) => {
-                trades.push(trade);
-                Ok(*entry.insert(TradeIndex(trades.len() as u32 - 1)))
-            }
-            Entry::Occupied(entry) => {
-                let first = &trades[entry.get().index()];
-                if *first == (Trade { at_ms: first.at_ms, ..trade }) {
-                    return Ok(*entry.get());
-                }
-                let message = format!(
-                    "the id `{}` was used at {} ms for other terms. Repeat that trade exactly, \
-                     or give this one an id of its own.",
-                    first.id, first.at_ms
-                );
-                Err(TraceError::new(TraceCode::IdReused, message))
-            }
-        }
     }
 }
 

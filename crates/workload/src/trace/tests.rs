@@ -5,6 +5,7 @@ use indicatif::ProgressBar;
 use proptest::prelude::*;
 
 use super::{Funding::*, *};
+use crate::spill::Scratch;
 
 const WORLD: &str = r#"{"type":"participant","name":"p001"}
 {"type":"participant","name":"p002","replicas":2}
@@ -20,8 +21,63 @@ const WORLD: &str = r#"{"type":"participant","name":"p001"}
 "#;
 const FIRST_EVENT_LINE: u64 = 12;
 
-fn read(events: &str) -> Result<Trace, TraceError> {
-    Trace::read(format!("{WORLD}{events}").as_bytes())
+/// A short trace with all of its trades in memory.
+pub struct Whole {
+    trace: Trace,
+    pub trades: Vec<Trade>,
+    /// Each with its time and its place in `trades`.
+    pub sends: Vec<(f64, usize)>,
+}
+
+impl Whole {
+    pub fn read(bytes: &[u8]) -> Result<Self, TraceError> {
+        Trace::read(bytes).map(Self::of)
+    }
+
+    pub fn of(trace: Trace) -> Self {
+        let (indices, trades): (Vec<_>, Vec<_>) = trace.trades().unzip();
+        let send = |due: Due| {
+            let place = indices.binary_search(&due.index).unwrap();
+            assert_eq!((&due.trade, trace.find(&due.trade.id)), (&trades[place], Some(due.index)));
+            (due.at_ms, place)
+        };
+        let sends: Vec<_> = trace.sends().map(send).collect();
+        assert_eq!(trace.trade_count, trades.len());
+        assert_eq!(trace.length_ms, sends.last().map_or(0.0, |last| last.0));
+        Self { trace, trades, sends }
+    }
+
+    pub fn funding(&self) -> Vec<Funding> {
+        let funds = Funds::of(self, &Scratch::default());
+        let funding: Vec<_> = self.trades.iter().map(|trade| funds.funding(trade)).collect();
+        assert_eq!(funding, self.reference_funding());
+        funding
+    }
+}
+
+impl std::ops::Deref for Whole {
+    type Target = Trace;
+
+    fn deref(&self) -> &Trace {
+        &self.trace
+    }
+}
+
+impl PartialEq for Whole {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.world, &self.trades, &self.sends, &self.faults)
+            == (&other.world, &other.trades, &other.sends, &other.faults)
+    }
+}
+
+impl std::fmt::Debug for Whole {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (&self.trades, &self.sends, &self.faults).fmt(formatter)
+    }
+}
+
+fn read(events: &str) -> Result<Whole, TraceError> {
+    Whole::read(format!("{WORLD}{events}").as_bytes())
 }
 
 /// A leg is written `FROM TO AMOUNT` for euros, or `FROM TO LOT`.
@@ -39,7 +95,7 @@ fn trade(id: &str, legs: &str) -> String {
     format!(r#"{{"type":"trade","at_ms":5,"id":"{id}","submitter":"a","legs":[{legs}]}}"#) + "\n"
 }
 
-fn trace_of(trades: &[impl AsRef<str>]) -> Trace {
+fn trace_of(trades: &[impl AsRef<str>]) -> Whole {
     let lines = trades.iter().enumerate().map(|(n, legs)| trade(&format!("t{n}"), legs.as_ref()));
     read(&lines.collect::<String>()).unwrap()
 }
@@ -68,22 +124,21 @@ fn every_kind_of_line_is_understood_and_written_back() {
     assert_eq!(&*memo_leg.memo, "say \"é\"");
     assert_eq!((trace.trades[0].blind, trace.trades[1].blind), (false, true));
     assert_eq!(trace.trades[1].parties(world).len(), 4);
-    let sends: Vec<_> = trace.sends.iter().map(|due| (due.at_ms, due.trade.0)).collect();
-    assert_eq!(sends, [(5.0, 0), (5.0, 0), (12.5, 1)]);
+    assert_eq!(trace.sends, [(5.0, 0), (5.0, 0), (12.5, 1)]);
     let target = Target::Replica(world.participant_id("p002").unwrap(), 1);
     let severity = Severity::default();
     assert_eq!(
         trace.faults,
         [Fault { at_ms: 5.0, action: Action::Wipe, target, for_ms: 9.0, severity }]
     );
-    assert_eq!(Trace::read(&written(&trace)[..]).unwrap(), trace);
+    assert_eq!(Whole::read(&written(&trace)[..]).unwrap(), trace);
 }
 
 #[test]
 fn the_examples_in_the_documentation_make_a_trace() {
     let page = include_str!("../../../../docs/traces.md");
     let lines: Vec<_> = page.lines().filter(|line| line.starts_with('{')).collect();
-    let trace = Trace::read(lines.join("\n").as_bytes()).unwrap();
+    let trace = Whole::read(lines.join("\n").as_bytes()).unwrap();
     assert_eq!((trace.funding(), trace.faults.len()), (vec![Fundable], 1));
 }
 
@@ -93,8 +148,8 @@ fn a_gzipped_trace_reads_the_same_and_a_truncated_one_is_refused() {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
     encoder.write_all(&written(&trace)).unwrap();
     let gzipped = encoder.finish().unwrap();
-    assert_eq!(Trace::read(&gzipped[..]).unwrap(), trace);
-    let truncated = Trace::read(&gzipped[..gzipped.len() - 20]);
+    assert_eq!(Whole::read(&gzipped[..]).unwrap(), trace);
+    let truncated = Whole::read(&gzipped[..gzipped.len() - 20]);
     assert_eq!(truncated.unwrap_err().code, TraceCode::Unreadable);
 }
 
@@ -138,8 +193,29 @@ fn a_broken_line_is_refused_with_its_code_and_number() {
         let last_line = FIRST_EVENT_LINE + events.lines().count() as u64 - 1;
         assert_eq!((error.code, error.line), (code, Some(last_line)), "{error}");
     }
-    assert_eq!(Trace::read(&b""[..]).unwrap_err().code, Malformed);
-    assert_eq!(Trace::load("no/such/trace".as_ref()).unwrap_err().code, Unreadable);
+    assert_eq!(Whole::read(&b""[..]).unwrap_err().code, Malformed);
+    assert_eq!(
+        Trace::load("no/such/trace".as_ref(), &Scratch::default()).err().unwrap().code,
+        Unreadable
+    );
+}
+
+#[test]
+fn an_id_is_known_again_however_long_ago_it_came() {
+    let many: String = (0..500).map(|n| trade(&format!("t{n}"), "a b 1")).collect();
+    let later = |legs| trade("t3", legs).replace(":5,", ":9,");
+    let trace = read(&(many.clone() + &later("a b 1"))).unwrap();
+    assert_eq!((trace.trades.len(), trace.sends.last()), (500, Some(&(9.0, 3))));
+    assert_eq!((trace.find("t0"), trace.find("t500")), (Some(TradeIndex(0)), None));
+    let error = read(&(many + &later("a b 2"))).unwrap_err();
+    assert_eq!((error.code, error.line), (TraceCode::IdReused, Some(FIRST_EVENT_LINE + 500)));
+}
+
+#[test]
+fn proceeds_fund_a_chain_that_is_longer_than_what_may_wait_in_memory() {
+    let growing = (0..30).map(|n| format!("b c {0}, b b {0}", 1 << (n % 9))).rev();
+    let trace = trace_of(&Vec::from_iter(growing.chain(["a b 2".to_owned()])));
+    assert!(!trace.funding().contains(&Unpayable));
 }
 
 #[test]
@@ -181,7 +257,7 @@ fn a_contested_lot_has_no_sure_winner_and_only_one_bid_is_ever_paid() {
 }
 
 /// Tries every ordering, and notes for each trade whether it ever commits and ever aborts.
-fn explore(trace: &Trace, left: &[usize], held: ([u64; 4], bool), seen: &mut [[bool; 2]]) {
+fn explore(trace: &Whole, left: &[usize], held: ([u64; 4], bool), seen: &mut [[bool; 2]]) {
     for &next in left {
         let (mut euros, mut has_lot) = held;
         let legs = &trace.trades[next].legs;
@@ -221,11 +297,16 @@ proptest! {
     }
 
     #[test]
+    fn both_analyses_agree_on_longer_traces(trades in prop::collection::vec(any_trade(), 1..40)) {
+        trace_of(&trades).funding();
+    }
+
+    #[test]
     fn no_damaged_byte_crashes_the_reader(place: prop::sample::Index, byte: u8) {
         let text = [WORLD, &trade("t1", "a b 9, b a L1"), &fault("cut", "p002/1")].concat();
         let mut bytes = text.into_bytes();
         *place.get_mut(&mut bytes) = byte;
-        if let Err(error) = Trace::read(&bytes[..]) {
+        if let Err(error) = Whole::read(&bytes[..]) {
             prop_assert!(error.line.is_some());
         }
     }

@@ -11,7 +11,9 @@ use super::LotName;
 macro_rules! named {
     ($id:ident, $item:ident, $list:ident, $by_name:ident, $add:ident, $find:ident, $ids:ident) => {
         #[doc = concat!("A place in [`World::", stringify!($list), "`].")]
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(
+            Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+        )]
         pub struct $id(pub u32);
 
         impl $id {
@@ -88,7 +90,15 @@ named!(
     instrument_ids
 );
 
+/// An owner and an instrument.
+pub type Position = (PartyId, InstrumentId);
+
 impl World {
+    /// For messages.
+    pub fn describe(&self, (owner, instrument): Position) -> String {
+        format!("{}'s {}", self[owner].name, self[instrument].name)
+    }
+
     pub fn set_replicas(&mut self, participant: ParticipantId, replicas: u8) {
         self.participants[participant.index()].replicas = replicas;
     }

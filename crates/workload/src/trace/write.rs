@@ -3,16 +3,16 @@
 use std::io::{self, Write};
 
 use indicatif::ProgressBar;
-use rayon::prelude::*;
 use serde::Serialize;
 
 use super::{
     Due, Fault, InstrumentKind, Leg, Severity, Trace,
     line::{LegLine, Text},
 };
+use crate::spill;
 
-/// This many trades are encoded on all cores, then written.
-const BLOCK_TRADES: usize = 16_384;
+/// One core encodes this many trades at a time.
+const TRADES_AT_ONCE: usize = 256;
 
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "lowercase")]
@@ -70,24 +70,26 @@ impl Line<'_> {
 }
 
 impl Trace {
-    /// `progress` counts trade lines.
+    /// `progress` counts trades, and retries too.
     pub fn write(&self, out: impl Write, progress: &ProgressBar) -> io::Result<()> {
         let mut out = io::BufWriter::with_capacity(1 << 20, out);
-        progress.set_length(self.sends.len() as u64);
+        progress.set_length(self.trade_count as u64);
         progress.set_position(0);
         for line in self.world_lines() {
             out.write_all(&line.encode())?;
         }
         let mut faults = self.faults.iter().peekable();
-        for block in self.sends.chunks(BLOCK_TRADES) {
-            let lines: Vec<_> = block.par_iter().map(|due| self.trade_line(due).encode()).collect();
-            for (due, line) in block.iter().zip(lines) {
-                while let Some(fault) = faults.next_if(|fault| fault.at_ms <= due.at_ms) {
-                    out.write_all(&self.fault_line(fault).encode())?;
-                }
-                out.write_all(&line)?;
+        let mut sends = self.sends();
+        let some = || Some(Vec::from_iter(sends.by_ref().take(TRADES_AT_ONCE)));
+        let batches = std::iter::from_fn(some).take_while(|batch| !batch.is_empty());
+        let encode = |batch: Vec<Due>| {
+            Vec::from_iter(batch.iter().map(|due| (due.at_ms, self.trade_line(due).encode())))
+        };
+        for (at_ms, line) in progress.wrap_iter(spill::map_in_order(batches, encode).flatten()) {
+            while let Some(fault) = faults.next_if(|fault| fault.at_ms <= at_ms) {
+                out.write_all(&self.fault_line(fault).encode())?;
             }
-            progress.inc(block.len() as u64);
+            out.write_all(&line)?;
         }
         for fault in faults {
             out.write_all(&self.fault_line(fault).encode())?;
@@ -125,8 +127,8 @@ impl Trace {
         participants.chain(parties).chain(instruments).chain(holdings).chain(lots)
     }
 
-    fn trade_line(&self, due: &Due) -> Line<'_> {
-        let trade = &self.trades[due.trade.index()];
+    fn trade_line<'a>(&'a self, due: &'a Due) -> Line<'a> {
+        let trade = &due.trade;
         Line::Trade {
             at_ms: due.at_ms,
             id: &trade.id,

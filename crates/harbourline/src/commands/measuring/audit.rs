@@ -1,16 +1,12 @@
 //! `harbourline audit`: searches the nodes on this machine for the memos of a trace.
 
-use std::collections::HashSet;
-use std::fs::File;
-use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
 
-use serde::Deserialize;
 use serde_json::json;
-use workload::audit::{self, Source, Tally};
-use workload::trace::{Peak, Trace, TradeIndex};
+use workload::audit::{self, Committed, Source, Tally};
+use workload::spill::Scratch;
+use workload::trace::{Peak, Trace};
 
 use super::replay::COULD_NOT_RUN;
 use crate::cluster_dir::ClusterDir;
@@ -38,21 +34,22 @@ const NOT_CHECKED: &str =
 pub fn run(mut arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let mut audit = || {
         let cluster = arguments.cluster.load()?;
-        let trace = Arc::new(match &arguments.trace {
-            Some(file) => Trace::load(file)?,
+        let scratch = Scratch::default();
+        let trace = match &arguments.trace {
+            Some(file) => Trace::load(file, &scratch)?,
             None => super::trace::generate(&mut arguments.peak)?,
-        });
+        };
         let read = |file: &Path| {
-            committed_ids(file).map_err(|error| {
+            Committed::read(file, &trace).map_err(|error| {
                 let file = file.display();
                 let message = format!("Cannot read {file}: {error}. Name a replay's outcomes.");
                 Failure::new("IO_FAILED", message)
             })
         };
-        let committed = arguments.outcomes.as_deref().map(read).transpose()?.unwrap_or_default();
-        let is_committed = |trade: TradeIndex| committed.contains(&*trace.trades[trade.index()].id);
-        let Tally { findings, sources } =
-            block_on(async { Ok(audit::audit_machine(&cluster, &trace, is_committed).await?) })?;
+        let committed = arguments.outcomes.as_deref().map(read).transpose()?;
+        let Tally { findings, sources } = block_on(async {
+            Ok(audit::audit_machine(&cluster, &trace, committed.as_ref(), &scratch).await?)
+        })?;
 
         // Without outcomes, only this tells a clean machine from a search for the wrong memos.
         let not_checked = arguments.outcomes.is_none().then_some(NOT_CHECKED);
@@ -74,15 +71,4 @@ pub fn run(mut arguments: Arguments, output: Output) -> Result<ExitCode, Failure
         Ok(if findings.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     };
     audit().map_err(|failure: Failure| failure.exit_code(COULD_NOT_RUN))
-}
-
-fn committed_ids(outcomes: &Path) -> io::Result<HashSet<String>> {
-    #[derive(Deserialize)]
-    struct Line {
-        id: String,
-        status: String,
-    }
-    let lines = serde_json::Deserializer::from_reader(BufReader::new(File::open(outcomes)?));
-    let lines = lines.into_iter::<Line>().collect::<Result<Vec<_>, _>>()?;
-    Ok(lines.into_iter().filter(|line| line.status == "committed").map(|line| line.id).collect())
 }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use tempfile::TempDir;
+use workload::spill::Scratch;
 use workload::trace::Peak;
 
 use super::replay::{COULD_NOT_RUN, Setting, replay};
@@ -24,7 +25,10 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let Arguments { dir, setting, mut peak } = arguments;
     let trace = super::trace::generate(&mut peak)?;
-    let replay = |dir| replay(trace, peak.seed, dir, setting, output);
+    let replay = |dir: PathBuf| {
+        let scratch = Scratch::in_folder(&dir);
+        replay(trace, peak.seed, (dir, scratch), setting, output)
+    };
     match dir {
         Some(dir) => replay(dir),
         None => {

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use cluster::Fleet;
 use workload::driver;
+use workload::spill::Scratch;
 use workload::trace::Trace;
 
 use super::replay::SEQUENCERS;
@@ -26,7 +27,7 @@ pub struct Arguments {
 /// Without machines, the addresses are free ones on this one.
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let fleet = arguments.machines.as_deref().map(Fleet::load).transpose()?;
-    let trace = Trace::load(&arguments.trace)?;
+    let trace = Trace::load(&arguments.trace, &Scratch::default())?;
     let mut consortium = driver::consortium(&trace.world, arguments.sequencers)?;
     if let Some(fleet) = fleet {
         let legs = legs_by_participant(&trace);
@@ -40,9 +41,10 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 }
 
 /// How often one of each participant's parties is a stakeholder of a leg.
-fn legs_by_participant(Trace { world, trades, .. }: &Trace) -> Vec<u64> {
+fn legs_by_participant(trace: &Trace) -> Vec<u64> {
+    let world = &trace.world;
     let mut legs = vec![0; world.participants().len()];
-    for leg in trades.iter().flat_map(|trade| &trade.legs) {
+    for leg in trace.trades().flat_map(|(_, trade)| trade.legs) {
         for party in leg.stakeholders(world) {
             legs[world[party].participant.index()] += 1;
         }

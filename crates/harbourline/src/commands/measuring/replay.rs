@@ -1,10 +1,12 @@
 //! `harbourline replay`: runs a trace against real nodes, and judges what their clients saw.
 
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use workload::driver::{self, ReplayError, Venue};
+use workload::driver::{self, Assistants, ReplayError, Venue};
+use workload::spill::Scratch;
 use workload::trace::Trace;
 
 use crate::failure::Failure;
@@ -42,21 +44,39 @@ pub struct Setting {
     /// Also search memory, traffic, backups, health checks and errors for canaries. This is slower
     #[arg(long)]
     audit: bool,
+    /// Write outcomes.jsonl.gz instead of outcomes.jsonl, at an eighth of the size
+    #[arg(long)]
+    gzip_outcomes: bool,
+    /// Share the work among this many processes: this one, which judges, and others with --join
+    #[arg(long, value_name = "COUNT", requires = "listen", conflicts_with = "audit")]
+    drivers: Option<NonZero<u8>>,
+    /// Where those others reach this one. Only they should be able to
+    #[arg(long, value_name = "ADDRESS", requires = "drivers")]
+    listen: Option<SocketAddr>,
+    /// Do a share of the work for the driver that listens there, with the same trace
+    #[arg(long, value_name = "ADDRESS", requires = "cluster", conflicts_with_all = ["drivers", "audit", "gzip_outcomes"])]
+    join: Option<String>,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let Arguments { trace, dir, setting } = arguments;
-    replay(Trace::load(&trace)?, None, dir, setting, output)
+    let scratch = Scratch::in_folder(&dir);
+    replay(Trace::load(&trace, &scratch)?, None, (dir, scratch), setting, output)
 }
 
 /// `seed` is only noted in the report.
 pub fn replay(
     trace: Trace,
     seed: Option<u64>,
-    dir: PathBuf,
-    Setting { cluster, sequencers, history, audit }: Setting,
+    (dir, scratch): (PathBuf, Scratch),
+    setting: Setting,
     output: Output,
 ) -> Result<ExitCode, Failure> {
+    let Setting { cluster, sequencers, history, audit, gzip_outcomes, drivers, listen, join } =
+        setting;
+    let assistants = drivers
+        .zip(listen)
+        .map(|(drivers, listen)| Assistants { count: usize::from(drivers.get()) - 1, listen });
     let replay = || {
         let venue = match cluster {
             Some(file) => Venue::Running { file },
@@ -71,13 +91,23 @@ pub fn replay(
         let runtime = runtime.worker_threads(threads).enable_all().build();
         let runtime = runtime.map_err(Failure::no_runtime)?;
         let report = runtime.block_on(unless_interrupted(async {
-            let replayed = driver::replay(trace, dir, venue, audit).await?;
-            let judging = tokio::task::spawn_blocking(move || replayed.judge(seed));
-            Ok(judging.await.expect("the checker does not panic")?)
+            if let (Some(leader), Venue::Running { file }) = (&join, &venue) {
+                driver::assist(trace, leader, file, scratch).await?;
+                return Ok(None);
+            }
+            let replayed = driver::replay(trace, dir, venue, audit, assistants, scratch).await?;
+            let judging = tokio::task::spawn_blocking(move || replayed.judge(seed, gzip_outcomes));
+            Ok(Some(judging.await.expect("the checker does not panic")?))
         }));
         // After Ctrl-C, the checker is not waited for.
         runtime.shutdown_background();
-        let report = report?;
+        let Some(report) = report? else {
+            output.print(
+                "this share is done, and the driver that it joined has the verdict",
+                serde_json::json!({"joined": join}),
+            )?;
+            return Ok(ExitCode::SUCCESS);
+        };
 
         let json = serde_json::to_value(&report).expect("a report is plain data");
         output.print(&report, json)?;

@@ -2,9 +2,10 @@ use std::fs;
 
 use proptest::prelude::*;
 
-use super::{CHUNK_BYTES, Canaries};
+use super::{Canaries, Owed, Place, Search, search::CHUNK_BYTES};
 use crate::{
-    check::{Breach, Findings, tests::story::*},
+    check::{Breach, Findings, reference, tests::story::*},
+    spill::Scratch,
     trace::{MAX_MEMO_BYTES, PartyId, Trade},
 };
 
@@ -18,7 +19,7 @@ fn with_canaries<T>(payments: &[(PartyId, &str)], test: impl FnOnce(&Canaries) -
         trade
     };
     let trades: Vec<_> = payments.iter().map(payment).collect();
-    test(&Canaries::new(&WORLD, &trades.iter().collect::<Vec<_>>()))
+    test(&Canaries::new(&WORLD, &trades, &Scratch::default()))
 }
 
 fn count(findings: &Findings, kind: Breach) -> u64 {
@@ -26,7 +27,40 @@ fn count(findings: &Findings, kind: Breach) -> u64 {
 }
 
 fn leaks(canaries: &Canaries, node: &str, bytes: impl AsRef<[u8]>) -> u64 {
-    count(&canaries.search(node, "its store", bytes.as_ref()).unwrap(), Breach::LeakedCanary)
+    count(&search_stores(canaries, &[(node, bytes.as_ref())], false), Breach::LeakedCanary)
+}
+
+/// Searches these nodes' stores, and holds all participants to having the memos if `committed`.
+fn search_stores(canaries: &Canaries, stores: &[(&str, &[u8])], committed: bool) -> Findings {
+    let search = Search::new(canaries);
+    for &(node, bytes) in stores {
+        search.examine(Place { kind: (), node, name: "its store" }, bytes).unwrap();
+    }
+    let hosts = Vec::from_iter(WORLD.participant_ids());
+    let (findings, counts) =
+        search.finish(Some(Owed { kind: (), hosts: &hosts, is_committed: &|_| committed }));
+
+    let trades = Vec::from_iter(canaries.trades.iter().map(|(_, trade)| trade));
+    let trades = Vec::from_iter(&trades);
+    let reference = reference::canaries::Canaries::new(&WORLD, &trades);
+    let mut expected = reference::canaries::Searched::default();
+    for &(node, bytes) in stores {
+        expected.merge(reference.examine(node, "its store", bytes).unwrap());
+    }
+    expected.findings.merge(reference.unseen(|_| committed));
+    assert_eq!(findings.counts(), expected.findings.counts());
+    assert_eq!(counts.values().map(|it| it.at_stakeholders).sum::<u64>(), expected.at_stakeholders);
+    assert_eq!(
+        (canaries.searched(), canaries.skipped()),
+        (reference.searched(), reference.skipped())
+    );
+    findings
+}
+
+fn search_nodes(canaries: &Canaries, nodes: &std::path::Path) -> std::io::Result<Findings> {
+    let search = Search::new(canaries);
+    search.examine_nodes((), nodes)?;
+    Ok(search.finish(None).0)
 }
 
 #[test]
@@ -40,7 +74,7 @@ fn a_leaked_canary_is_caught_on_every_node_but_its_stakeholders() {
         fs::create_dir_all(&data).unwrap();
         fs::write(data.join("7.log"), [b"\0\xff", CANARY.as_bytes()].concat()).unwrap();
     }
-    let findings = with_canaries(&[(BOB, CANARY)], |it| it.search_nodes(nodes.path()).unwrap());
+    let findings = with_canaries(&[(BOB, CANARY)], |it| search_nodes(it, nodes.path()).unwrap());
     let expected = others.map(|node| {
         format!("the memo of leg 1 of order-2027-17 is in {node}/data/deep/7.log at byte 2")
     });
@@ -52,13 +86,13 @@ fn a_canary_in_a_log_is_a_leak_even_at_its_stakeholder() {
     let nodes = tempfile::tempdir().unwrap();
     fs::create_dir(nodes.path().join("p3")).unwrap();
     fs::write(nodes.path().join("p3/node.log"), CANARY).unwrap();
-    let findings = with_canaries(&[(BOB, CANARY)], |it| it.search_nodes(nodes.path()).unwrap());
+    let findings = with_canaries(&[(BOB, CANARY)], |it| search_nodes(it, nodes.path()).unwrap());
     assert_eq!(count(&findings, Breach::LeakedCanary), 1);
 }
 
 #[test]
 fn a_missing_folder_is_an_error_and_not_a_clean_search() {
-    assert!(with_canaries(&[(BOB, CANARY)], |it| it.search_nodes("no/nodes".as_ref()).is_err()));
+    assert!(with_canaries(&[(BOB, CANARY)], |it| search_nodes(it, "no/nodes".as_ref()).is_err()));
 }
 
 #[test]
@@ -117,15 +151,38 @@ fn memos_that_could_be_there_by_chance_are_skipped_and_counted() {
 #[test]
 fn a_search_that_misses_a_canary_at_a_stakeholder_is_caught() {
     with_canaries(&[(BOB, CANARY)], |canaries| {
-        let unseen = |committed| count(&canaries.unseen(|_| committed), Breach::CanaryNotFound);
-        assert_eq!(leaks(canaries, "p0", CANARY) + leaks(canaries, "p2", CANARY), 0);
-        assert_eq!((unseen(true), unseen(false)), (1, 0));
-        assert_eq!(leaks(canaries, "p3-1", CANARY), 0);
-        assert_eq!(unseen(true), 0);
+        let stores = ["p0", "p2", "p3-1"].map(|node| (node, CANARY.as_bytes()));
+        let found = |nodes: usize, committed| search_stores(canaries, &stores[..nodes], committed);
+        assert_eq!(found(2, true).counts(), &[(Breach::CanaryNotFound, 1)].into());
+        assert!(found(2, false).is_clean());
+        assert!(found(3, true).is_clean());
+    });
+}
+
+#[test]
+fn a_memo_in_another_kind_of_place_does_not_stand_in_for_the_one_that_is_owed() {
+    with_canaries(&[(BOB, CANARY)], |canaries| {
+        let search = Search::new(canaries);
+        search
+            .examine(Place { kind: "file", node: "p3", name: "a file" }, CANARY.as_bytes())
+            .unwrap();
+        let owed =
+            Owed { kind: "store", hosts: &[WORLD[BOB].participant], is_committed: &|_| true };
+        assert_eq!(count(&search.finish(Some(owed)).0, Breach::CanaryNotFound), 1);
     });
 }
 
 proptest! {
+    #[test]
+    fn both_searches_agree_on_memos_that_overlap_and_are_shared(
+        memos in prop::collection::vec((2..5_u32, "(re )?canary-1[12]{0,4}(, again)?|order-2027-17"), 1..20),
+        stores in prop::collection::vec(("p[0-5]|mediator", "((re )?canary-1[12]{0,5}(, again)? ?){0,8}"), 0..8),
+    ) {
+        let memos: Vec<_> = memos.iter().map(|(to, memo)| (PartyId(*to), memo.as_str())).collect();
+        let stores: Vec<_> = stores.iter().map(|(node, text)| (node.as_str(), text.as_bytes())).collect();
+        let _ = with_canaries(&memos, |canaries| search_stores(canaries, &stores, true));
+    }
+
     #[test]
     fn the_search_finds_what_a_naive_one_does(
         memos in prop::collection::btree_set("(wxyz-)?[xy]{3,9}(é|wxyz-)vwxz-", 1..20),

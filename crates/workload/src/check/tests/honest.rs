@@ -15,13 +15,29 @@ pub struct Honest<'a> {
     pub record: Record<'a>,
     held: BTreeMap<(PartyId, InstrumentId), VecDeque<Contract>>,
     now: u64,
+    /// How many contracts an issue makes, for the positions where that is not three.
+    pub issued_as: BTreeMap<(PartyId, InstrumentId), u32>,
 }
 
 impl<'a> Honest<'a> {
     pub fn new(world: &'a World, trades: impl IntoIterator<Item = &'a Trade>) -> Self {
         let mut record = Record::new(world, trades.into_iter().collect());
         record.streams = world.party_ids().map(|party| Stream { party, batches: vec![] }).collect();
-        Self { record, held: BTreeMap::new(), now: 0 }
+        Self { record, held: BTreeMap::new(), now: 0, issued_as: BTreeMap::new() }
+    }
+
+    /// Settles some more trades, and hands over their record instead of keeping it.
+    pub fn settle_apart<'b>(&mut self, trades: &'b [Trade]) -> Record<'b>
+    where
+        'a: 'b,
+    {
+        let (held, issued_as) =
+            (std::mem::take(&mut self.held), std::mem::take(&mut self.issued_as));
+        let mut apart =
+            Honest { held, issued_as, now: self.now, ..Honest::new(self.record.world, trades) };
+        (0..trades.len()).for_each(|trade| apart.settle(trade));
+        (self.held, self.issued_as, self.now) = (apart.held, apart.issued_as, apart.now);
+        apart.record
     }
 
     fn call(&self, party: PartyId) -> Call {
@@ -81,7 +97,11 @@ impl<'a> Honest<'a> {
             let legs = trade.legs.iter().filter(|leg| leg.stakeholders(world).contains(&party));
             let (consumed, created) = (visible(&consumed).into(), visible(&created).into());
             let legs = legs.map(Fingerprint::of).collect();
-            self.show(party, [Update { trade: index, outcome, offset, legs, consumed, created }]);
+            let submitter = trade.submitter;
+            self.show(
+                party,
+                [Update { trade: index, submitter, outcome, offset, legs, consumed, created }],
+            );
         }
         let (party, said) = (trade.submitter, Said::Decided(outcome, offset));
         let call = self.call(party);
@@ -112,7 +132,8 @@ impl<'a> Honest<'a> {
             lot,
         };
         if leg.kind == LegKind::Issue {
-            let count = if leg.lot.is_some() { 1 } else { amount.min(3) as u32 };
+            let most = self.issued_as.get(&(leg.to, instrument)).copied().unwrap_or(3);
+            let count = if leg.lot.is_some() { 1 } else { amount.min(most.into()) as u32 };
             let last = ContractId { serial: count - 1, ..first };
             return created.push(Run {
                 last,

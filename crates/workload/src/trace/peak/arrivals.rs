@@ -13,31 +13,73 @@ const SWING: f64 = 0.5;
 /// Long enough that a ledger cannot hide a crest in its queues.
 const PERIOD_MS: f64 = 20_000.0;
 
-/// In order, within `0..length_ms`.
-pub(super) fn draw(mean_per_second: f64, length_ms: f64, mut rng: ChaCha8Rng) -> Vec<f64> {
-    // A whole number of periods, so that the mean over the run is the rate that was asked for.
-    let period_ms = length_ms / (length_ms / PERIOD_MS).round().max(1.0);
-    let crest_per_ms = mean_per_second * (1.0 + SWING) / 1000.0;
-    let mut times_ms = Vec::new();
-    let mut now_ms = 0.0;
-    // Draw at the crest's rate, and thin that to the rate of the moment.
-    loop {
-        now_ms += rng.sample::<f64, _>(Exp1) / crest_per_ms;
-        if now_ms >= length_ms {
-            return times_ms;
+/// Yields the times in order, within `0..length_ms`.
+#[derive(Clone)]
+pub(super) struct Arrivals {
+    mean_per_second: f64,
+    length_ms: f64,
+    rng: ChaCha8Rng,
+    /// Of the last arrival that was drawn. It has not been yielded yet.
+    now_ms: f64,
+    /// Each with the trades that it has left, the latest first.
+    bursts: Vec<(f64, u32)>,
+}
+
+impl Arrivals {
+    pub fn new(
+        mean_per_second: f64,
+        length_ms: f64,
+        bursts: &[String],
+        rng: ChaCha8Rng,
+    ) -> Result<Self, TraceError> {
+        let bursts = bursts.iter().map(|burst| parse_burst(burst, length_ms));
+        let mut bursts = bursts.collect::<Result<Vec<_>, _>>()?;
+        bursts.retain(|&(_, trades)| trades > 0);
+        bursts.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let mut arrivals = Self { mean_per_second, length_ms, rng, now_ms: 0.0, bursts };
+        if arrivals.expected() > MAX_TRADES {
+            return Err(bad_options("keep all trades, bursts included, within 500 million."));
         }
-        if rng.random_range(0.0..1.0 + SWING) < 1.0 + SWING * (TAU * now_ms / period_ms).sin() {
-            times_ms.push(to_microsecond(now_ms));
+        arrivals.draw();
+        Ok(arrivals)
+    }
+
+    /// About how many there are in all. Ask before the first is taken.
+    pub fn expected(&self) -> f64 {
+        let in_bursts: f64 = self.bursts.iter().map(|burst| f64::from(burst.1)).sum();
+        self.mean_per_second * self.length_ms / 1000.0 + in_bursts
+    }
+
+    fn draw(&mut self) {
+        // A whole number of periods, so that the mean over the run is the rate that was asked for.
+        let period_ms = self.length_ms / (self.length_ms / PERIOD_MS).round().max(1.0);
+        let crest_per_ms = self.mean_per_second * (1.0 + SWING) / 1000.0;
+        // Draw at the crest's rate, and thin that to the rate of the moment.
+        loop {
+            self.now_ms += self.rng.sample::<f64, _>(Exp1) / crest_per_ms;
+            let rate = 1.0 + SWING * (TAU * self.now_ms / period_ms).sin();
+            if self.now_ms >= self.length_ms || self.rng.random_range(0.0..1.0 + SWING) < rate {
+                return;
+            }
         }
     }
 }
 
-/// `burst` is `AT_MS:TRADES`. The times stay in order.
-pub(super) fn add_burst(
-    times_ms: &mut Vec<f64>,
-    burst: &str,
-    length_ms: f64,
-) -> Result<(), TraceError> {
+impl Iterator for Arrivals {
+    type Item = f64;
+
+    fn next(&mut self) -> Option<f64> {
+        let drawn_ms = (self.now_ms < self.length_ms).then(|| to_microsecond(self.now_ms));
+        if let Some((at_ms, left)) = self.bursts.pop_if(|it| drawn_ms.is_none_or(|at| it.0 < at)) {
+            self.bursts.extend((left > 1).then_some((at_ms, left - 1)));
+            return Some(at_ms);
+        }
+        drawn_ms.inspect(|_| self.draw())
+    }
+}
+
+/// `burst` is `AT_MS:TRADES`.
+fn parse_burst(burst: &str, length_ms: f64) -> Result<(f64, u32), TraceError> {
     let parse = |(at_ms, trades): (&str, &str)| at_ms.parse().ok().zip(trades.parse::<u32>().ok());
     let Some((at_ms, trades)) = burst.split_once(':').and_then(parse) else {
         return Err(bad_options(format!(
@@ -49,13 +91,7 @@ pub(super) fn add_burst(
             "the burst `{burst}` is outside the run. Give an AT_MS from 0 to below {length_ms}."
         )));
     }
-    if times_ms.len() as f64 + f64::from(trades) > MAX_TRADES {
-        return Err(bad_options("keep all trades, bursts included, within 200 million."));
-    }
-    let at_ms = to_microsecond(at_ms);
-    let place = times_ms.partition_point(|&time_ms| time_ms <= at_ms);
-    times_ms.splice(place..place, std::iter::repeat_n(at_ms, trades as usize));
-    Ok(())
+    Ok((to_microsecond(at_ms), trades))
 }
 
 /// Keeps the file short, and lets every JSON reader get the very same number back.

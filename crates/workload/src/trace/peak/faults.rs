@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Peak, bad_options, log_uniform, market::zipf};
 use crate::trace::{
-    Action, Fault, InstrumentKind, ParticipantId, Severity, Target, TraceError, Trade, World,
+    Action, Fault, InstrumentKind, ParticipantId, Severity, Target, TraceError, Trades, World,
 };
 
 /// From the start of one fault to the start of the next, so the longer ones overlap.
@@ -20,7 +20,7 @@ const CASH_ISSUER: ParticipantId = ParticipantId(0);
 pub(super) fn schedule(
     options: &Peak,
     world: &World,
-    trades: &[Trade],
+    trades: &dyn Trades,
     length_ms: f64,
     rng: ChaCha8Rng,
 ) -> Result<Vec<Fault>, TraceError> {
@@ -33,7 +33,7 @@ pub(super) fn schedule(
     Ok(faults)
 }
 
-fn parse(text: &str, world: &World, trades: &[Trade]) -> Result<Fault, TraceError> {
+fn parse(text: &str, world: &World, trades: &dyn Trades) -> Result<Fault, TraceError> {
     let parts: Vec<_> = text.split(':').collect();
     if let [at_ms, action, node, for_ms, ref settings @ ..] = parts[..]
         && let Some(severity) = severity(settings)
@@ -77,14 +77,10 @@ fn random_severity(action: Action, rng: &mut ChaCha8Rng) -> Severity {
 
 /// The participant in the most trades, of those that host no issuer. In a small world every one
 /// hosts a registrar, so there only the issuers of cash are passed over.
-fn busiest(world: &World, trades: &[Trade]) -> Result<ParticipantId, TraceError> {
+fn busiest(world: &World, trades: &dyn Trades) -> Result<ParticipantId, TraceError> {
     let mut counts = vec![0_usize; world.participants().len()];
-    for trade in trades {
-        let mut hosts: Vec<_> =
-            trade.parties(world).iter().map(|&it| world[it].participant).collect();
-        hosts.sort_unstable();
-        hosts.dedup();
-        hosts.iter().for_each(|host| counts[host.index()] += 1);
+    for (_, trade) in trades.iter() {
+        trade.hosts(world).iter().for_each(|host| counts[host.index()] += 1);
     }
     let issued =
         |host| world.instruments().iter().filter(move |it| world[it.issuer].participant == host);

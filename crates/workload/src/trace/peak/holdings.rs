@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     bad_options,
@@ -31,6 +31,28 @@ pub(super) struct Positions {
     opened: Vec<Holding>,
     places: FxHashMap<(PartyId, InstrumentId), usize>,
     securities_by_owner: Vec<Vec<InstrumentId>>,
+}
+
+/// The securities that each party has a position in.
+pub(super) struct Stock {
+    positions: FxHashSet<(PartyId, InstrumentId)>,
+    by_owner: Vec<Vec<InstrumentId>>,
+}
+
+impl Stock {
+    /// The security that was drawn if the seller has it, and otherwise any that it has.
+    pub fn to_sell(
+        &self,
+        seller: PartyId,
+        drawn: InstrumentId,
+        rng: &mut ChaCha8Rng,
+    ) -> InstrumentId {
+        if self.positions.contains(&(seller, drawn)) {
+            return drawn;
+        }
+        let held = &self.by_owner[seller.index()];
+        held[rng.random_range(0..held.len())]
+    }
 }
 
 impl Positions {
@@ -67,21 +89,13 @@ impl Positions {
         })
     }
 
-    /// Any security by its popularity, unless there are too few contracts for another position.
-    /// Then the seller sells something that it already has.
-    pub fn security_to_sell(
-        &self,
-        seller: PartyId,
-        market: &Market,
-        rng: &mut ChaCha8Rng,
-    ) -> InstrumentId {
-        let security = market.security(rng);
+    /// Once there are too few contracts for another position, sellers must sell what they have.
+    pub fn final_stock(&self) -> Option<Stock> {
         let is_full = self.opened.len() as u64 >= self.contracts / 2;
-        if is_full && !self.places.contains_key(&(seller, security)) {
-            let held = &self.securities_by_owner[seller.index()];
-            return held[rng.random_range(0..held.len())];
-        }
-        security
+        is_full.then(|| Stock {
+            positions: self.places.keys().copied().collect(),
+            by_owner: self.securities_by_owner.clone(),
+        })
     }
 
     /// Counts the legs of unpayable trades too: they may be locked until the trade aborts, and a

@@ -9,22 +9,22 @@ use super::{
     Peak,
     market::{CENTRAL_BANK, MAIN_CURRENCY},
 };
-use crate::trace::{Funding, InstrumentKind, Leg, Trace, TraceCode, Trade};
+use crate::trace::{Funding, InstrumentKind, Leg, TraceCode, Trade, digest, tests::Whole};
 
-fn generate(mut options: Peak) -> Trace {
+fn generate(mut options: Peak) -> Whole {
     options.seed.get_or_insert(1);
-    options.generate(&ProgressBar::hidden()).unwrap()
+    Whole::of(options.generate(&ProgressBar::hidden()).unwrap())
 }
 
 fn small() -> Peak {
     Peak { scale: 0.02, seconds: 10.0, ..Peak::default() }
 }
 
-static FULL: LazyLock<Trace> =
+static FULL: LazyLock<Whole> =
     LazyLock::new(|| generate(Peak { seconds: 20.0, ..Peak::default() }));
 
 /// The full scale, and smaller and odder ones under several seeds.
-static OTHERS: LazyLock<Vec<Trace>> = LazyLock::new(|| {
+static OTHERS: LazyLock<Vec<Whole>> = LazyLock::new(|| {
     let shapes = [
         Peak { scale: 0.1, seconds: 10.0, ..Peak::default() },
         Peak { scale: 0.005, seconds: 30.0, ..Peak::default() },
@@ -35,11 +35,11 @@ static OTHERS: LazyLock<Vec<Trace>> = LazyLock::new(|| {
     shapes.iter().flat_map(|shape| (0..3).map(move |seed| seeded(shape, seed))).collect()
 });
 
-fn every_scale<'a>() -> impl Iterator<Item = &'a Trace> {
+fn every_scale<'a>() -> impl Iterator<Item = &'a Whole> {
     OTHERS.iter().chain([&*FULL])
 }
 
-fn legs(trace: &Trace) -> impl Iterator<Item = &Leg> {
+fn legs(trace: &Whole) -> impl Iterator<Item = &Leg> {
     trace.trades.iter().flat_map(|trade| &trade.legs)
 }
 
@@ -47,13 +47,13 @@ fn is_hot(trade: &Trade) -> bool {
     trade.legs.iter().any(|leg| (leg.from, leg.instrument) == (CENTRAL_BANK, MAIN_CURRENCY))
 }
 
-fn contracts(trace: &Trace) -> impl Iterator<Item = u64> {
+fn contracts(trace: &Whole) -> impl Iterator<Item = u64> {
     trace.world.holdings.iter().map(|holding| holding.contracts.into())
 }
 
 /// A share is exact in every whole hundred, so only the last part of one can be off.
 #[track_caller]
-fn assert_share(trace: &Trace, count: usize, share: f64) {
+fn assert_share(trace: &Whole, count: usize, share: f64) {
     let expected = trace.trades.len() as f64 * share;
     assert!((count as f64 - expected).abs() <= 100.0 * share * (1.0 - share), "{count} {expected}");
 }
@@ -221,16 +221,29 @@ fn a_generated_trace_survives_its_file() {
     let trace = generate(faulty);
     let mut bytes = Vec::new();
     trace.write(&mut bytes, &ProgressBar::hidden()).unwrap();
-    assert!(Trace::read(&bytes[..]).unwrap() == trace);
+    assert!(Whole::read(&bytes[..]).unwrap() == trace);
 }
 
 #[test]
 fn a_seed_fixes_the_trace_and_each_run_takes_a_new_one() {
     let (mut first, mut second) = (small(), small());
-    let trace = first.generate(&ProgressBar::hidden()).unwrap();
-    assert!(trace != second.generate(&ProgressBar::hidden()).unwrap());
+    let trace = Whole::of(first.generate(&ProgressBar::hidden()).unwrap());
+    assert!(trace != Whole::of(second.generate(&ProgressBar::hidden()).unwrap()));
     assert!(trace == generate(Peak { seed: first.seed, ..small() }));
     assert!(trace.trades == generate(Peak { random_faults: true, ..first }).trades);
+}
+
+/// Figures from different commits can be compared only as long as this holds.
+#[test]
+fn a_seed_gives_the_trace_that_it_always_has() {
+    let bursts = vec!["7000:300".into(), "0:50".into()];
+    let odd = Peak { contracts: Some(500), replicas: 2, bursts, ..small() };
+    let digests = [small(), odd].map(|options| {
+        let mut bytes = Vec::new();
+        generate(options).write(&mut bytes, &ProgressBar::hidden()).unwrap();
+        format!("{:032x}", u128::from_be_bytes(digest(&bytes)))
+    });
+    assert_eq!(digests, ["ccc159b66fe5a335d3aac612796691c1", "acd6a1552bd9801c156dce53a05b3401"]);
 }
 
 #[test]
@@ -262,7 +275,7 @@ fn a_burst_adds_funded_trades_of_the_same_mix_at_one_instant() {
     assert_share(&trace, trace.trades.iter().filter(|trade| trade.blind).count(), 0.25);
     let mut bytes = Vec::new();
     trace.write(&mut bytes, &ProgressBar::hidden()).unwrap();
-    assert!(Trace::read(&bytes[..]).unwrap() == trace);
+    assert!(Whole::read(&bytes[..]).unwrap() == trace);
 }
 
 #[test]
@@ -280,7 +293,7 @@ fn the_busiest_participant_hosts_no_issuer_or_in_a_small_world_none_of_cash() {
 fn random_faults_cover_every_kind_and_role_and_overlap() {
     for seed in (0..5).map(Some) {
         let long = Peak { seconds: 1_800.0, rate: Some(0.1), replicas: 2, seed, ..small() };
-        let faults = generate(Peak { random_faults: true, ..long }).faults;
+        let faults = generate(Peak { random_faults: true, ..long }).faults.clone();
         let pairs = faults.iter().map(|it| (it.action, std::mem::discriminant(&it.target)));
         assert_eq!(pairs.collect::<HashSet<_>>().len(), 7 * 5 + 3 * 3);
         assert!(faults.windows(2).any(|pair| pair[1].at_ms < pair[0].at_ms + pair[0].for_ms));

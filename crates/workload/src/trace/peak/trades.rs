@@ -3,15 +3,18 @@
 //! The submitter is a dealer who settles one to four deals at once. In each, a security goes one
 //! way and its price the other. A trade with an odd number of legs also pays a fee to an agent.
 
+use std::sync::Arc;
+
 use rand::{RngExt, distr::Alphanumeric, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use smol_str::SmolStr;
 
 use super::{
     BLIND_SHARE, Share, UNPAYABLE_SHARE,
-    holdings::Positions,
+    holdings::Stock,
     market::{CENTRAL_BANK, MAIN_CURRENCY, Market, log_normal},
 };
-use crate::trace::{InstrumentId, Leg, LegKind, PartyId, Trade, TradeIndex};
+use crate::trace::{InstrumentId, Leg, LegKind, PartyId, Trade};
 
 /// How many of each hundred trades have 2, 3 ... 8 legs: 3.5 on average.
 const TRADES_BY_LEGS: [usize; 7] = [39, 20, 17, 10, 7, 4, 3];
@@ -27,30 +30,23 @@ const PRICE_SIGMA: f64 = 0.25;
 const FEE_SHARE: f64 = 0.001;
 const CANARY_CHARACTERS: usize = 32;
 
-pub(super) struct Dealer<'a> {
-    market: &'a Market,
-    positions: &'a mut Positions,
+#[derive(Clone)]
+pub(super) struct Dealer {
+    market: Arc<Market>,
     rng: ChaCha8Rng,
     hot: Share,
     blind: Share,
     unpayable: Share,
-    leg_counts: Vec<usize>,
+    leg_counts: Vec<u8>,
     /// The rows of `LEGS_FOR_PARTIES` whose number of parties no trade has had yet.
     missing_sizes: Vec<(usize, usize)>,
     dealt: u32,
-    doomed: Vec<(TradeIndex, usize)>,
 }
 
-impl<'a> Dealer<'a> {
-    pub fn new(
-        market: &'a Market,
-        positions: &'a mut Positions,
-        hot: f64,
-        rng: ChaCha8Rng,
-    ) -> Self {
+impl Dealer {
+    pub fn new(market: Arc<Market>, hot: f64, rng: ChaCha8Rng) -> Self {
         Self {
             market,
-            positions,
             rng,
             hot: Share::new(hot),
             blind: Share::new(BLIND_SHARE),
@@ -58,33 +54,23 @@ impl<'a> Dealer<'a> {
             leg_counts: Vec::new(),
             missing_sizes: LEGS_FOR_PARTIES.to_vec(),
             dealt: 0,
-            doomed: Vec::new(),
         }
     }
 
-    /// One leg of each trade that is to be unpayable, to be raised once the supply is known.
-    pub fn into_doomed_legs(self) -> Vec<(TradeIndex, usize)> {
-        self.doomed
-    }
-
-    pub fn deal(&mut self, at_ms: f64) -> Trade {
-        let index = TradeIndex(self.dealt);
-        self.dealt += 1;
+    /// If the trade is to be unpayable, also returns the leg that must be raised beyond the supply.
+    pub fn deal(&mut self, at_ms: f64, stock: Option<&Stock>) -> (Trade, Option<usize>) {
         let (legs, hot) = (self.leg_count(), self.hot.next(&mut self.rng));
-        let mut trade = self.draw_within_bounds(legs, hot);
-        trade.id = smol_str::format_smolstr!("t{}", self.dealt);
-        trade.at_ms = at_ms;
+        let mut trade = self.draw_within_bounds(legs, hot, stock);
+        (trade.id, trade.at_ms) = (id_of(self.dealt), at_ms);
+        self.dealt += 1;
         trade.blind = self.blind.next(&mut self.rng);
-        for leg in &mut trade.legs {
-            leg.memo = self.canary();
-            self.positions.debit(leg);
-        }
-        if self.unpayable.next(&mut self.rng) {
+        trade.legs.iter_mut().for_each(|leg| leg.memo = self.canary());
+        let doomed = self.unpayable.next(&mut self.rng).then(|| {
             let candidates: Vec<_> =
                 (0..legs).filter(|&leg| trade.legs[leg].from != CENTRAL_BANK).collect();
-            self.doomed.push((index, candidates[self.rng.random_range(0..candidates.len())]));
-        }
-        trade
+            candidates[self.rng.random_range(0..candidates.len())]
+        });
+        (trade, doomed)
     }
 
     fn leg_count(&mut self) -> usize {
@@ -94,18 +80,18 @@ impl<'a> Dealer<'a> {
             }
             self.leg_counts.shuffle(&mut self.rng);
         }
-        self.leg_counts.pop().expect("just refilled")
+        self.leg_counts.pop().expect("just refilled").into()
     }
 
     /// Draws again until the trade has 3 to 8 parties. Early on it holds out for a number of
     /// parties that has not come up yet, so that even a short trace has every size.
-    fn draw_within_bounds(&mut self, legs: usize, hot: bool) -> Trade {
+    fn draw_within_bounds(&mut self, legs: usize, hot: bool, stock: Option<&Stock>) -> Trade {
         let wanted = self.missing_sizes.iter().find(|size| size.0 == legs).map(|size| size.1);
         // The central bank is both payer and issuer, so a hot trade has one party fewer.
         let wanted = wanted.filter(|&parties| !hot || parties == *PARTIES.start());
         let mut draws = 0;
         loop {
-            let trade = self.draw(legs, hot);
+            let trade = self.draw(legs, hot, stock);
             let parties = trade.parties(&self.market.world).len();
             draws += 1;
             let holding_out = wanted.is_some_and(|wanted| wanted != parties);
@@ -116,7 +102,7 @@ impl<'a> Dealer<'a> {
         }
     }
 
-    fn draw(&mut self, leg_count: usize, hot: bool) -> Trade {
+    fn draw(&mut self, leg_count: usize, hot: bool, stock: Option<&Stock>) -> Trade {
         let submitter = self.market.trader(&mut self.rng);
         let currency = if hot { MAIN_CURRENCY } else { self.market.currency(&mut self.rng) };
         let mut legs = Vec::with_capacity(leg_count);
@@ -132,7 +118,8 @@ impl<'a> Dealer<'a> {
                 (false, true) => (submitter, counterparty),
                 (false, false) => (counterparty, submitter),
             };
-            let security = self.positions.security_to_sell(seller, self.market, &mut self.rng);
+            let drawn = self.market.security(&mut self.rng);
+            let security = stock.map_or(drawn, |stock| stock.to_sell(seller, drawn, &mut self.rng));
             let quantity = log_normal(MEDIAN_QUANTITY, QUANTITY_SIGMA, &mut self.rng);
             let cost = quantity * log_normal(MEDIAN_PRICE, PRICE_SIGMA, &mut self.rng);
             legs.push(transfer(seller, buyer, security, quantity));
@@ -161,6 +148,10 @@ impl<'a> Dealer<'a> {
         let characters = (0..CANARY_CHARACTERS).map(|_| char::from(self.rng.sample(Alphanumeric)));
         characters.collect()
     }
+}
+
+pub(super) fn id_of(index: u32) -> SmolStr {
+    smol_str::format_smolstr!("t{}", index + 1)
 }
 
 fn transfer(from: PartyId, to: PartyId, instrument: InstrumentId, amount: f64) -> Leg {

@@ -1,0 +1,175 @@
+//! Takes the record piece by piece, and deals it out into the buckets in which it will be judged.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::cases::{self, Case, Event, Sighting};
+use super::findings::report;
+use super::lanes::{self, Entry};
+use super::offsets::Offsets;
+use super::reads::{self, Closing};
+use super::streams::Progress;
+use super::{Answer, Batch, Findings, Read, Record};
+use crate::spill::{self, Buckets, Lent, Scratch};
+use crate::trace::{PartyId, Trades, World};
+
+/// A party may be followed more than once, and its streams are numbered from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct StreamId {
+    pub party: PartyId,
+    pub number: u32,
+}
+
+pub(super) type Streams = BTreeMap<StreamId, Progress>;
+
+/// It must be given what a [`Record`] holds. Only a stream's batches need be in order.
+pub(crate) struct Recorder {
+    scratch: Scratch,
+    by_trade: Buckets<Event>,
+    by_lane: Buckets<Entry>,
+    offsets: Offsets,
+    kept: Kept,
+}
+
+/// What does not grow with the run.
+#[derive(Default, Serialize, Deserialize)]
+struct Kept {
+    streams: Streams,
+    closings: Vec<Closing>,
+    findings: Findings,
+}
+
+/// One process's part of a record, for another to judge with the rest.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LentRecord {
+    by_trade: Lent,
+    by_lane: Lent,
+    by_time: Lent,
+    kept: Kept,
+}
+
+impl Recorder {
+    pub fn new(scratch: &Scratch) -> Self {
+        Self {
+            scratch: scratch.clone(),
+            by_trade: Buckets::new(scratch),
+            by_lane: Buckets::new(scratch),
+            offsets: Offsets::new(scratch),
+            kept: Kept::default(),
+        }
+    }
+
+    /// Has been given all of that record.
+    pub fn of(record: &Record, scratch: &Scratch) -> Self {
+        let mut recorder = Self::new(scratch);
+        for stream in &record.streams {
+            let id = recorder.open_stream(stream.party);
+            stream.batches.iter().for_each(|batch| recorder.batch(record.world, id, batch.clone()));
+        }
+        record.answers.iter().for_each(|answer| recorder.answer(*answer));
+        record.reads.iter().for_each(|read| recorder.read(read.clone()));
+        record.closing.iter().for_each(|read| recorder.closing_read(read.clone()));
+        record.strangers.iter().for_each(|stranger| recorder.stranger(stranger));
+        recorder
+    }
+
+    pub fn open_stream(&mut self, party: PartyId) -> StreamId {
+        let id = StreamId { party, number: of_party(&self.kept.streams, party).count() as u32 };
+        self.kept.streams.insert(id, Progress::default());
+        id
+    }
+
+    pub fn batch(&mut self, world: &World, stream: StreamId, batch: Batch) {
+        let progress = self.kept.streams.get_mut(&stream).expect("the stream was opened");
+        self.offsets.note_batch(&batch);
+        let Batch { received_us, offset, updates, .. } = batch;
+        for update in updates {
+            let (key, disorder) = (update.trade.block().into(), progress.show(&update, offset));
+            self.by_trade
+                .push(key, &Event::Shown(Sighting { stream, received_us, disorder, update }));
+        }
+        progress.complete(&world[stream.party].name, offset, &mut self.kept.findings);
+    }
+
+    pub fn answer(&mut self, answer: Answer) {
+        self.offsets.note_call(answer.call, true);
+        self.by_trade.push(answer.trade.block().into(), &Event::Told(answer));
+    }
+
+    pub fn read(&mut self, read: Read) {
+        self.offsets.note_call(read.call, !read.exactly);
+        let entry = Entry::Read(read);
+        self.by_lane.push(entry.bucket(), &entry);
+    }
+
+    pub fn closing_read(&mut self, read: Read) {
+        self.kept.closings.extend(Closing::of(&read));
+        self.read(read);
+    }
+
+    pub fn stranger(&mut self, stranger: &str) {
+        report!(self.kept.findings, NeverSent, "{stranger}");
+    }
+
+    pub fn lend(self) -> LentRecord {
+        let (by_trade, by_lane) = (self.by_trade.lend(), self.by_lane.lend());
+        LentRecord { by_trade, by_lane, by_time: self.offsets.by_time.lend(), kept: self.kept }
+    }
+
+    /// The other process must have followed other parties, and its blocks must be on `volume`.
+    pub fn adopt(&mut self, volume: u16, lent: LentRecord) {
+        self.by_trade.adopt(volume, lent.by_trade);
+        self.by_lane.adopt(volume, lent.by_lane);
+        self.offsets.by_time.adopt(volume, lent.by_time);
+        self.kept.streams.extend(lent.kept.streams);
+        self.kept.closings.extend(lent.kept.closings);
+        self.kept.findings.merge(lent.kept.findings);
+    }
+
+    /// On the way, `describe` is shown the cases of each block of trades, and `take` is handed its
+    /// results in the order of the blocks. The findings count only if the scratch file has not failed.
+    pub fn judge<T: Send>(
+        self,
+        world: &World,
+        trades: &dyn Trades,
+        describe: impl Fn(&[Case]) -> T + Sync,
+        mut take: impl FnMut(T),
+    ) -> Findings {
+        let Self { scratch, by_trade, by_lane, offsets, kept } = self;
+        let Kept { streams, closings, mut findings } = kept;
+        findings.merge(offsets.check(world));
+
+        let mut by_trade = by_trade.close();
+        let blocks = (0..trades.block_count()).map(|it| (it, by_trade.remove(&it.into())));
+        let judged = spill::map_in_order(blocks, |(number, events)| {
+            let (trades, events) = (trades.block(number), events.unwrap_or_default().into_items());
+            cases::judge(world, &streams, &trades, events, &by_lane, &describe)
+        });
+        let mut verdicts = cases::Verdicts::default();
+        for (of_block, described) in judged {
+            verdicts.merge(of_block);
+            take(described);
+        }
+        assert!(by_trade.is_empty(), "the record speaks only of trades that it has");
+        findings.merge(verdicts.conclude(world, &streams));
+
+        let (of_books, last_commits) = lanes::replay(world, by_lane, &scratch);
+        findings.merge(of_books);
+        findings.merge(reads::check_closing(world, &closings, &last_commits));
+        findings
+    }
+}
+
+pub(super) fn of_party(
+    streams: &Streams,
+    party: PartyId,
+) -> impl Iterator<Item = (StreamId, u64)> + Clone {
+    let all = StreamId { party, number: 0 }..=StreamId { party, number: u32::MAX };
+    streams.range(all).map(|(&id, progress)| (id, progress.complete_to))
+}
+
+/// The stream that stands for the party's history, with the offset up to which it is complete.
+pub(super) fn longest(streams: &Streams, party: PartyId) -> Option<(StreamId, u64)> {
+    of_party(streams, party).max_by_key(|&(_, complete_to)| complete_to)
+}
