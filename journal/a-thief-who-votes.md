@@ -13,7 +13,7 @@ both, one dishonest mediator replica and any member could take every holding on 
 
 ## Telling a thief from a lying mediator
 
-Only the last was built. The others were argued.
+Only the last was built (`2b4489b`). The others were argued.
 
 | | why, or why not |
 | --- | --- |

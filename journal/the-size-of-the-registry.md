@@ -10,7 +10,7 @@ in memory and in its snapshot, which travelled as one frame of 1 GiB at most. So
 sequencer could not rejoin. We suspected this from reading, and measured the bytes on the simulator's stage. The test showed a second
 ceiling: a directory of more than 4 MiB fitted in no submission, and from then on no party, instrument or participant could be added.
 
-| bytes kept for ever | at `33de29a` | now |
+| bytes kept for ever | at `33de29a` | with deltas |
 | --- | --- | --- |
 | `add-instrument` | 137,593 | 123 |
 | `add-party` | 137,596 | 111 |
@@ -18,13 +18,15 @@ ceiling: a directory of more than 4 MiB fitted in no submission, and from then o
 | `rotate-keys` | 32,122 | 639 |
 | `set-timeout` | 32,122 | 97 |
 
+The format's version mark has since added a few bytes to each change of the roster.
+
 ```sh
 cargo test --workspace --test governance what_the_log_keeps -- --nocapture
 ```
 
 ## Options
 
-Only the last was built. The others were argued.
+Only the last was built (`f392fad`). The others were argued.
 
 | | why, or why not |
 | --- | --- |

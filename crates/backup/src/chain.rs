@@ -14,6 +14,7 @@ pub type Hash = [u8; 20];
 pub const NO_PARENT: Hash = [0; 20];
 
 /// `replica-R/OFFSET-HASH-PARENT.vVERSION.backup`, or `.part` for a piece at which a restore cannot stop.
+/// After a rotation, `-KEY_EPOCH` follows the parent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Name {
     pub replica: u8,
@@ -22,6 +23,8 @@ pub struct Name {
     pub hash: Hash,
     pub parent: Hash,
     pub is_backup: bool,
+    /// How often the member's keys had been rotated, which says what key it is under.
+    pub key_epoch: u32,
 }
 
 impl Name {
@@ -29,7 +32,13 @@ impl Name {
         let (hash, parent) = (hex::encode(self.hash), hex::encode(self.parent));
         let kind = if self.is_backup { "backup" } else { "part" };
         let (replica, offset, version) = (self.replica, self.offset.0, Version::CURRENT.0);
-        format!("replica-{replica}/{offset:020}-{hash}-{parent}.v{version}.{kind}")
+        let epoch = if self.key_epoch > 0 { format!("-{}", self.key_epoch) } else { String::new() };
+        format!("replica-{replica}/{offset:020}-{hash}-{parent}{epoch}.v{version}.{kind}")
+    }
+
+    /// A backup under later keys outranks any under earlier ones, which a thief may have made.
+    pub fn rank(&self) -> (u32, Timestamp) {
+        (self.key_epoch, self.offset)
     }
 
     pub fn from_path(path: &str) -> Option<Self> {
@@ -40,6 +49,7 @@ impl Name {
             hash: Hash::from_hex(fields.next()?).ok()?,
             parent: Hash::from_hex(fields.next()?).ok()?,
             is_backup: fields.next_back()? == "backup",
+            key_epoch: fields.next()?.parse().unwrap_or(0),
         };
         (name.to_path() == path).then_some(name)
     }

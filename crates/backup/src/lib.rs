@@ -21,6 +21,10 @@
 //! A [`Keeper`] drives the writer and decides what the sequencer is promised. A [`Holder`] keeps a
 //! replica's twins from promising or deleting what it still needs.
 //!
+//! **Why a stolen seed forges nothing after a rotation:** a restore ends only at a piece under the
+//! announced keys, whose hashes fix all that comes before it. A replica adds one as soon as it has
+//! read the rotation, to the chain that its own disk names.
+//!
 //! Nothing here has a clock, a thread or a runtime. Over an in-memory object store, every future is
 //! ready at its first poll.
 

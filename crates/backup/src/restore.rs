@@ -23,7 +23,8 @@ pub struct Restored<S> {
     pub damage: Vec<Damage>,
 }
 
-/// Restores the newest sound backup, provided that it reaches `at_least`.
+/// Restores the newest sound backup, provided that it reaches `at_least`. It must be under the keys
+/// that the vault has as announced, or else be one that an operator [vouches for](Vault::vouching_for).
 ///
 /// `empty_store` is called for each backup that is tried. A store that is not returned holds a
 /// mixture of times, so the caller must keep it from ever being used, even after a crash.
@@ -72,8 +73,13 @@ fn choose(
 ) -> (Vec<Piece>, Option<Damage>) {
     let mut tips: Vec<_> =
         listing.names().filter(|name| name.is_backup && name.offset >= at_least).collect();
+    let has_any = !tips.is_empty();
+    tips.retain(|tip| vault.trusts(tip));
+    if has_any && tips.is_empty() {
+        return (Vec::new(), Some(Damage::Unvouched));
+    }
     // A chain of its own is one that the replica can carry on with.
-    tips.sort_by_key(|name| Reverse((name.offset, name.replica == vault.replica)));
+    tips.sort_by_key(|name| Reverse((name.rank(), name.replica == vault.replica)));
     let mut gap = None;
     for tip in tips {
         match listing.take_chain(&tip) {

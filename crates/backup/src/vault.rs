@@ -25,6 +25,11 @@ pub enum Damage {
     Altered(String),
     #[error("{CODE}: no backup reaches {0}")]
     NoneReaches(Timestamp),
+    #[error(
+        "BACKUP_UNVOUCHED: the only backups are under retired keys, which a thief may have; name \
+         one that you trust as `vouch_for` in node.toml"
+    )]
+    Unvouched,
 }
 
 /// Members may share an object store: each keeps to its own folder.
@@ -36,6 +41,9 @@ pub struct Vault {
     key: SymmetricKey,
     /// A chain may be older than a rotation.
     other_keys: Vec<SymmetricKey>,
+    /// Of `key`.
+    pub(crate) key_epoch: u32,
+    is_vouched_for: Arc<dyn Fn(&str) -> bool + Send + Sync>,
     /// A node always has one. A tool that only reads can do without.
     guard: Option<Arc<Guard>>,
 }
@@ -54,6 +62,8 @@ impl Vault {
             replica,
             key: keys.own_key(KEY),
             other_keys: Vec::new(),
+            key_epoch: 0,
+            is_vouched_for: Arc::new(|_| false),
             guard: None,
         }
     }
@@ -65,11 +75,21 @@ impl Vault {
     }
 
     /// Reads with any of the member's keys, and writes with those that the registry announces, which
-    /// all of its replicas must have.
-    pub fn with_keys(self, all: &Keychain, announced: &SecretKeys) -> Self {
+    /// all of its replicas must have. `key_epoch` is how many others it has announced before them.
+    pub fn with_keys(self, all: &Keychain, announced: &SecretKeys, key_epoch: u32) -> Self {
         let others = all.iter().rev().filter(|it| it.public() != announced.public());
         let other_keys = others.map(|it| it.own_key(KEY)).collect();
-        Self { key: announced.own_key(KEY), other_keys, ..self }
+        Self { key: announced.own_key(KEY), other_keys, key_epoch, ..self }
+    }
+
+    /// Lets a restore end at a backup under retired keys, if the operator trusts the object of that name.
+    pub fn vouching_for(self, trusts: impl Fn(&str) -> bool + Send + Sync + 'static) -> Self {
+        Self { is_vouched_for: Arc::new(trusts), ..self }
+    }
+
+    /// Whether a restore may end at this piece. It names its parent's hash, and so vouches for its chain.
+    pub(crate) fn trusts(&self, tip: &Name) -> bool {
+        tip.key_epoch == self.key_epoch || (self.is_vouched_for)(&tip.to_path())
     }
 
     /// For an audit: the plaintext of each of this replica's pieces, whether or not a restore needs it.
@@ -117,7 +137,8 @@ impl Vault {
         rows: &[u8],
     ) -> Result<Piece, Error> {
         let parent = tip.map_or(NO_PARENT, |tip| tip.hash);
-        let name = Name { replica: self.replica, offset, hash: Hash::default(), parent, is_backup };
+        let (replica, key_epoch) = (self.replica, self.key_epoch);
+        let name = Name { replica, offset, hash: Hash::default(), parent, is_backup, key_epoch };
         let ciphertext = self.key.encrypt(&self.context(&name), rows);
         let piece = Piece {
             name: Name { hash: hash(&ciphertext), ..name },
@@ -177,7 +198,9 @@ impl Vault {
             Err(Error::NotFound { .. }) => return Ok(Err(Damage::Missing(path.into()))),
             found => found?.bytes().await?,
         };
-        let mut keys = std::iter::once(&self.key).chain(&self.other_keys);
+        // A piece that claims to be under the announced keys must be.
+        let others = self.other_keys.iter().filter(|_| name.key_epoch != self.key_epoch);
+        let mut keys = std::iter::once(&self.key).chain(others);
         let rows = keys.find_map(|key| key.decrypt(&self.context(name), &ciphertext).ok());
         Ok(rows.filter(|_| hash(&ciphertext) == name.hash).ok_or_else(|| self.altered(name)))
     }

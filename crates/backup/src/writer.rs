@@ -100,7 +100,7 @@ impl Writer {
             bookmark = Bookmark::new_chain(bookmark.journal_from);
         }
         // Storing a piece checks as much.
-        if self.chain.is_none() || is_idle(store, &bookmark)? {
+        if self.chain.is_none() || is_idle(vault, store, &bookmark)? {
             let mut lost_through = Timestamp::ZERO;
             if let Some(tip) = bookmark.tip
                 && !vault.has(&tip).await?
@@ -118,12 +118,14 @@ impl Writer {
             },
         };
 
-        if self.is_stale(&chain) || (self.is_long(&chain, store) && !is_idle(store, &bookmark)?) {
+        if self.is_stale(&chain)
+            || (self.is_long(&chain, store) && !is_idle(vault, store, &bookmark)?)
+        {
             self.removed_bytes = 0;
             (bookmark, chain) = (Bookmark::new_chain(bookmark.journal_from), Vec::new());
         }
         let is_first = !chain.iter().any(|piece| piece.name.is_backup);
-        if !is_idle(store, &bookmark)? {
+        if !is_idle(vault, store, &bookmark)? {
             let piece = self.extend(vault, store, &mut bookmark).await?;
             chain.push(piece);
             if !piece.name.is_backup {
@@ -250,12 +252,12 @@ async fn survey(
     let Some(tip) = tip else { return Ok(Ok(Vec::new())) };
     let is_own = |name: &Name| name.replica == vault.replica;
     let reach = listing.names().filter(|name| is_own(name) && name.is_backup);
-    let reach = reach.map(|name| name.offset).max();
+    let reach = reach.map(|name| name.rank()).max();
     let chain = match listing.take_chain(&tip) {
         Ok(chain) => chain,
         Err(hash) => return Ok(Err(vault.missing(tip.replica, hash))),
     };
-    if !keeps_old_chains && tip.is_backup && Some(tip.offset) >= reach {
+    if !keeps_old_chains && tip.is_backup && Some(tip.rank()) >= reach {
         // No backup is given up for one that has not been read back.
         if listing.names().any(|name| is_own(&name) && name.is_backup)
             && let Err(damage) = read_back(vault, &chain).await?
@@ -293,9 +295,11 @@ async fn abandon(
     Ok(Advanced::Found(damage))
 }
 
-fn is_idle(store: &dyn Store, bookmark: &Bookmark) -> Result<bool, StoreError> {
+/// After a rotation a piece is due even if nothing has changed, to vouch for the chain under the new keys.
+fn is_idle(vault: &Vault, store: &dyn Store, bookmark: &Bookmark) -> Result<bool, StoreError> {
     let is_new = bookmark.journal_from.offset == Timestamp::ZERO;
-    let is_whole = is_new || bookmark.tip.is_some_and(|tip| tip.is_backup);
+    let is_whole =
+        is_new || bookmark.tip.is_some_and(|tip| tip.is_backup && tip.key_epoch >= vault.key_epoch);
     let db = store.snapshot();
     let next = journal::entries(&*db, bookmark.journal_from).next().transpose()?;
     Ok(is_whole && next.is_none())

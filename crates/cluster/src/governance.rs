@@ -14,7 +14,7 @@ use envelope::SecretKeys;
 use ledger::{Instrument, InstrumentKind, Offset, Party};
 use seal::{Change, Governor, Listing, Standing, Unreadable};
 use shell::version::{self, Mismatch};
-use shell::{DataDir, TlsFiles};
+use shell::{DataDir, Health, TlsFiles};
 use stream::Event;
 
 pub use self::admission::Application;
@@ -22,7 +22,7 @@ pub use self::rotation::{NewKeys, new_keys};
 use crate::files::{self, Readers};
 use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, NODE_FILE, OWNER_FILE};
 use crate::processes::POLL_INTERVAL;
-use crate::{Cluster, ClusterError, Consortium, InstrumentPlan, Role};
+use crate::{Cluster, ClusterError, Consortium, InstrumentPlan};
 
 /// For the log to take a change. It covers two sends that expire, and an election.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -134,7 +134,7 @@ impl Governance {
         loop {
             match self.governor.advance(change, &mut rand::rng())? {
                 Standing::Done(offset) => {
-                    self.let_nodes_read(offset).await?;
+                    self.let_participants_catch_up(|_, health| health.offset >= offset.0).await?;
                     return Ok(offset);
                 }
                 Standing::Send(submission) => {
@@ -176,13 +176,19 @@ impl Governance {
     }
 
     /// A node that is down or behind reads the change when it gets there, and is not waited for.
-    async fn let_nodes_read(&self, offset: Offset) -> Result<(), ClusterError> {
+    async fn let_participants_catch_up(
+        &self,
+        is_done: impl Fn(&str, &Health) -> bool,
+    ) -> Result<(), ClusterError> {
         let all_have_read = async {
             loop {
                 let statuses = crate::status(&self.cluster).await?;
-                let participants = statuses.iter().filter(|it| it.node.role == Role::Participant);
-                let mut healths = participants.filter_map(|status| status.health.as_ref());
-                if healths.all(|health| !health.ready || health.offset >= offset.0) {
+                let mut healths = statuses
+                    .iter()
+                    .filter_map(|it| it.node.participant.as_deref().zip(it.health.as_ref()));
+                if healths
+                    .all(|(participant, health)| !health.ready || is_done(participant, health))
+                {
                     return Ok(());
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;

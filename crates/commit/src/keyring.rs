@@ -102,6 +102,11 @@ impl Keyring {
         &self.secrets[0]
     }
 
+    /// How often this member's keys have been rotated.
+    pub fn key_epoch(&self) -> u32 {
+        self.roster.keys_ever(self.me).skip(1).count() as u32
+    }
+
     /// For what must come out the same before a rotation and after it.
     pub fn first_secret(&self) -> &SecretKeys {
         let first = self.roster.keys_ever(self.me).next();

@@ -335,7 +335,13 @@ impl Replica {
             self.cadence.note_entry(now.monotonic, entry.data.len());
         }
         if self.history.head.registry_count != registry_count {
-            self.passes = self.history.passes();
+            let earlier = std::mem::replace(&mut self.passes, self.history.passes());
+            // What was promised under a member's old keys may have been a thief's lie.
+            for (member, _) in
+                self.passes.iter().filter(|(member, pass)| earlier.get(member) != Some(pass))
+            {
+                self.archiving.backed_up(*member, Timestamp::ZERO);
+            }
             self.connections.close_those_without_pass(&self.passes);
             self.forget_closed();
             self.readers.wake_all();

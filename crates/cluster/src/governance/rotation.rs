@@ -107,6 +107,12 @@ impl Governance {
             return Err(ClusterError::config(message));
         }
         let change = Change::RotateKeys { name: name.to_owned(), to: keys.announcement, overlap };
-        Ok(Made { offset: self.make(&change).await?, ..Made::default() })
+        let offset = self.make(&change).await?;
+        // Until a participant has a backup under its new keys, a lost disk needs its operator.
+        self.let_participants_catch_up(|participant, health| {
+            participant != name || health.backed_up >= offset.0
+        })
+        .await?;
+        Ok(Made { offset, ..Made::default() })
     }
 }

@@ -208,6 +208,7 @@ impl<'a> Provisioner<'a> {
                     replica: node.replica as u8,
                     interval_ms: self.consortium.backup_interval_ms,
                     ledger: self.cluster.id.clone(),
+                    vouch_for: None,
                     store: self.objects(node, &keys, Some(id))?,
                 },
             };

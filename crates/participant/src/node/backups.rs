@@ -8,6 +8,7 @@ use std::num::NonZero;
 use std::time::{Duration, Instant};
 
 use backup::{HOLD_LAPSES_AFTER, Keeper, Limits, RENEW_EVERY, Turn, Vault};
+use commit::Keyring;
 use envelope::Keychain;
 use serde::{Deserialize, Serialize};
 use shell::{Alarm, ObjectStoreConfig};
@@ -32,6 +33,9 @@ pub struct BackupConfig {
     /// A file from before versions lacks it, and must load so that its data can be refused by name.
     #[serde(default)]
     pub ledger: String,
+    /// A backup under retired keys that may be restored all the same, as `replica-R/NAME.backup`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vouch_for: Option<String>,
     /// The same place for all of the member's replicas, since a backup by one lets the log be
     /// pruned for all.
     pub store: ObjectStoreConfig,
@@ -46,7 +50,12 @@ pub fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, String> {
     let BackupConfig { store, replica, ledger, .. } = &config.backup;
     let objects = store.open().map_err(|error| error.message)?;
     let vault = Vault::new(objects, config.member, *replica, keys.first()).guarded(ledger);
-    Ok(vault.with_keys(keys, keys.first()))
+    let trusted = config.backup.vouch_for.clone();
+    Ok(vault.vouching_for(move |name| trusted.as_deref() == Some(name)))
+}
+
+pub fn with_keys(vault: Vault, keyring: &Keyring) -> Vault {
+    vault.with_keys(keyring.keychain(), keyring.secret(), keyring.key_epoch())
 }
 
 /// Renews the replica's hold for as long as it needs one. It is a task of its own, since a restore
@@ -93,7 +102,7 @@ pub async fn keep_backing_up(
         }
         keeper.writer.note_removed(serving.sweeper.take_removed_bytes());
         vault = vault.or_else(|_| open_vault(config, keyring.keychain()));
-        vault = vault.map(|vault| vault.with_keys(keyring.keychain(), keyring.secret()));
+        vault = vault.map(|vault| with_keys(vault, &keyring));
         let step = keeper.take_turn(started.elapsed(), vault.as_ref().map_err(Clone::clone), disk);
         let (began, mut step) = (Instant::now(), std::pin::pin!(step));
         let turn = match tokio::time::timeout(STALLED_AFTER, &mut step).await {
@@ -129,6 +138,7 @@ pub async fn keep_backing_up(
         }
         // Even a pause of no length lets the thread be stopped.
         tokio::task::yield_now().await;
-        tokio::time::sleep(pause).await;
+        // Until a backup is under the new keys, none can be restored.
+        let _ = tokio::time::timeout(pause, serving.has_rotated.notified()).await;
     }
 }

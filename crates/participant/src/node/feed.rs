@@ -57,12 +57,16 @@ pub async fn feed(
             Some(Event::Batch(mut batch)) => {
                 next = merge_waiting(&mut batch, &mut events);
                 let is_governed = batch.is_governed();
+                let key_epoch = is_governed.then(|| core.context().keyring.key_epoch());
                 if is_governed {
                     core.on_keys(commit::read_keys(&config.seed)?)?;
                 }
                 apply(&mut core, &batch, &own_votes, serving, shared)?;
                 if is_governed {
                     serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
+                    if key_epoch != Some(core.context().keyring.key_epoch()) {
+                        serving.has_rotated.notify_one();
+                    }
                 }
             }
             Some(Event::Disconnected) => is_connected = false,

@@ -151,6 +151,7 @@ fn run_threads(
         reconciliation: Reconciliation::default(),
         link,
         context,
+        has_rotated: Default::default(),
         failure,
         stop,
     });

@@ -8,15 +8,19 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use backup::{BackupError, Damage, Need, Restored};
+use commit::codec::decode;
+use commit::{Keyring, Message, Roster};
 use envelope::Keychain;
 use ledger::Offset;
 use shell::Alarm;
 use store::{RocksStore, StoreError};
+use stream::{Event, Start, StreamError};
 use tokio_util::sync::CancellationToken;
 
-use super::backups::open_vault;
+use super::backups::{open_vault, with_keys};
 use super::reader::Stop;
 use super::shared::Shared;
 use super::threads::block_until;
@@ -82,6 +86,7 @@ async fn restore(
         remove(&restoring)?;
         RocksStore::open(&restoring)
     };
+    let vault = with_keys(vault, &announced_keys(config, keys, shared).await?);
     // The hold comes before the choice of a backup, so that no twin can overtake that choice.
     shared.set_need(Need::Backups);
     let restored = async {
@@ -121,6 +126,54 @@ async fn restore(
             )))
         }
     }
+}
+
+/// Asks the log which of the node's keys count now. No backup can say, since it may be a forgery from
+/// a thief with the old ones.
+async fn announced_keys(
+    config: &Config,
+    keys: &Keychain,
+    shared: &Shared,
+) -> Result<Keyring, Stop> {
+    let keyring = Keyring::new(config.member, keys.clone());
+    if keys.iter().len() == 1 {
+        return Ok(keyring);
+    }
+    shared.report(Offset::ZERO, Some("a sequencer"));
+    let (passes, start) = (commit::passes_in(&config.seed), Start::Recent(Duration::ZERO));
+    let (_link, mut events) =
+        stream::connect_near(config.sequencers.clone(), None, &config.tls, passes, start)?;
+    let (mut roster, mut head, mut offset) = (Roster::default(), Offset::MAX, Offset::ZERO);
+    while offset < head {
+        match events.recv().await {
+            Some(Event::Head(confirmed)) => head = confirmed,
+            Some(Event::Batch(batch)) => {
+                for delivery in &batch.deliveries {
+                    if let Ok(Message::Roster { roster: delta, signature }) =
+                        decode(&delivery.common)
+                        && let Some(next) = roster.amended(
+                            delivery.sender,
+                            &delta,
+                            &signature,
+                            &config.governance,
+                        )?
+                    {
+                        roster = next;
+                    }
+                }
+                offset = batch.through.offset;
+            }
+            Some(Event::Broken(error @ StreamError::KeysRetired)) => {
+                return Err(Stop::Node(error.into()));
+            }
+            Some(Event::Disconnected) => {}
+            _ => return Err(Stop::Wait("a sequencer".to_owned())),
+        }
+    }
+    if !roster.members.contains_key(&config.member) {
+        return Ok(keyring);
+    }
+    keyring.with_roster(roster).map_err(|missing| Stop::Node(missing.into()))
 }
 
 /// Durably gives `source` the name `target`, unless there is no `source`.

@@ -45,6 +45,8 @@ pub struct Serving {
     pub reconciliation: Reconciliation,
     pub link: stream::Sender,
     pub context: RwLock<Context>,
+    /// The context has new keys for this member.
+    pub has_rotated: Notify,
     /// What a client's read or a backup ran into. The reader deals with it as if it had met it itself.
     pub failure: OnceLock<StoreError>,
     pub stop: CancellationToken,

@@ -249,6 +249,26 @@ fn a_member_reads_every_change_to_the_registry_in_its_place_among_its_own_envelo
 }
 
 #[test]
+fn a_promise_of_backups_that_was_made_before_a_rotation_lets_nothing_be_pruned_after_it() {
+    let mut world = World::new(3, Retention { archive_ms: 5000, ..SMALL }, 0);
+    let [governance, thief] = [0, 2].map(|id| world.join_from_the_beginning(id, 0));
+    (0..20).for_each(|n| world.say(thief, &format!("{n} {}", "x".repeat(4 << 10))));
+    world.until("some is archived", |world| archived_segments(world) >= 3);
+    let position = world.members[thief].position;
+    world.members[thief].outbox.backed_up(position.offset);
+    world.run_ms(200);
+    let kept = archived_segments(&world);
+
+    world.members[thief].is_frozen = true;
+    let passes = stream::PassHashes::from([(MemberId(2), stream::Pass([7; 32]).hash())]);
+    let mut rotation = submission(Class::Registry, "rotation", &[]);
+    rotation.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&passes).unwrap().into()));
+    world.send(governance, rotation);
+    world.run_ms(10_000);
+    assert!(archived_segments(&world) >= kept);
+}
+
+#[test]
 fn a_large_common_part_for_many_is_archived_once_and_read_by_each() {
     let mut world = World::new(3, SMALL, 0);
     let sender = world.join_from_the_beginning(2, 0);

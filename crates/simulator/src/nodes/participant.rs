@@ -4,7 +4,8 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backup::{BackupError, Holder, Keeper, Need, RENEW_EVERY, Restored, Turn, Vault};
+use backup::{BackupError, Damage, Holder, Keeper, Need, RENEW_EVERY, Restored, Turn, Vault};
+use commit::Keyring;
 use ledger::{Code, Problem};
 use participant::{Desk, DeskError, Participant, Reconciler, Sweep, Topic};
 use rand::SeedableRng;
@@ -110,6 +111,8 @@ pub struct ParticipantNode {
     vault: Vault,
     /// `None` while it is at work.
     holder: Option<Holder>,
+    /// The node has said that it waits for its operator, who knows that no backup here is forged.
+    operator_vouches: bool,
     phase: Phase,
     errands: Errands<Done>,
     /// For what the node seals by itself.
@@ -127,6 +130,7 @@ impl ParticipantNode {
             disk: StoreDisk::default(),
             vault: Vault::new(Arc::new(backups), member, node.replica, env.consortium.keys(member)),
             holder: None,
+            operator_vouches: false,
             phase: Phase::Down,
             errands: Errands::new(process),
             salts: ChaCha8Rng::seed_from_u64(u64::from(member.0) << 8 | node.replica as u64),
@@ -182,16 +186,27 @@ impl ParticipantNode {
 
     /// Whether the object store has every backup that the member ever reported, or a later one.
     pub fn check_backups(&self, env: &Environment) -> Checked {
-        env.witness.promises.check_kept(member_of(self.node.participant), &self.vault(env))
+        env.witness
+            .promises
+            .check_kept(member_of(self.node.participant), &self.vault(env).vouching_for(|_| true))
     }
 
     fn vault(&self, env: &Environment) -> Vault {
-        let keys = &env.seed_files[&member_of(self.node.participant)];
-        let announced = match &self.phase {
-            Phase::Reading(reading) => reading.core.context().keyring.secret(),
-            _ => keys.first(),
+        let member = member_of(self.node.participant);
+        let with_keys = |keyring: &Keyring| {
+            self.vault.clone().with_keys(
+                &env.seed_files[&member],
+                keyring.secret(),
+                keyring.key_epoch(),
+            )
         };
-        self.vault.clone().with_keys(keys, announced)
+        match &self.phase {
+            Phase::Reading(reading) => with_keys(&reading.core.context().keyring),
+            _ if env.witness.log.roster.members.contains_key(&member) => {
+                with_keys(&env.keyring(member))
+            }
+            _ => self.vault.clone(),
+        }
     }
 
     fn halted(&self, error: impl std::fmt::Display) -> Breach {
@@ -242,6 +257,8 @@ impl ParticipantNode {
         let vault = self.vault(env);
         match &mut self.phase {
             &mut Phase::Restoring(at_least) => {
+                let is_vouched_for = std::mem::take(&mut self.operator_vouches);
+                let vault = vault.vouching_for(move |_| is_vouched_for);
                 let (stall, restore_time) = (Stall::default(), env.scenario.restore_time);
                 self.errands.start_with_stalls(env, stall.clone(), async move {
                     // The time passes after it has chosen a backup, and before it has read any of it.
@@ -305,6 +322,11 @@ impl ParticipantNode {
             (Done::Restore(Ok(_)), Phase::Restoring(Timestamp::ZERO)) => {
                 self.disk.install(ForgetfulStore::default());
                 self.open(env)?;
+            }
+            (Done::Restore(Ok(restored)), _) if restored.damage.contains(&Damage::Unvouched) => {
+                env.tally.count(Group::Recovery, "backups that an operator had to vouch for");
+                self.operator_vouches = true;
+                self.wake_after(env, RETRY_RESTORE);
             }
             // No backup reaches far enough, but the log may have got its segments back.
             (Done::Restore(Ok(_)), _) => self.open(env)?,

@@ -53,7 +53,7 @@ impl Auditor {
         let Some(config) = participant else { return Ok(()) };
         let keys = commit::read_keys(&folder.join(config.seed))?;
         let vault = Vault::new(store.open()?, config.member, config.backup.replica, keys.first());
-        let vault = vault.with_keys(&keys, keys.first());
+        let vault = vault.with_keys(&keys, keys.first(), 0);
         let place = || format!("{}'s backups", node.name);
         let search = |piece| match piece {
             Ok(rows) => self.owned_by(&node.name, Source::Backups, place(), rows),

@@ -1,0 +1,94 @@
+//! A thief has a member's old seed and can write to its object store.
+
+use std::fs;
+
+use backup::{Advanced, Limits, Vault, Writer};
+use cluster::{NodeFile, RoleConfig};
+use envelope::Keychain;
+use ledger::Offset;
+use shell::ObjectStoreConfig;
+use store::{Changes, MemoryStore, Store};
+
+use crate::market::Market;
+use crate::support::eventually;
+use crate::support::trading::{balance, fund};
+
+const VICTIM: &str = "bank-c";
+const FUNDS: u64 = 50;
+
+/// The victim has funds, of which the log no longer tells. Returns a copy of its seed file.
+async fn robbed_market() -> (Market, Keychain) {
+    let market = Market::open().await;
+    fund(&market.cluster(), VICTIM, "EUR", FUNDS).await;
+    market.pruned_past(market.buyer.offset().await.unwrap()).await;
+    let stolen = commit::read_keys(&market.cluster().node_dir(VICTIM).join("keys/seed")).unwrap();
+    (market, stolen)
+}
+
+/// Stores a backup in which the victim holds nothing, and which claims to be later than any other.
+async fn forge(market: &Market, stolen: &Keychain, replica: u8) {
+    let file = NodeFile::load(&market.cluster().node_file(VICTIM)).unwrap();
+    let RoleConfig::Participant(config) = file.role else { panic!() };
+    let backups =
+        ObjectStoreConfig::Directory { path: market.cluster().objects_dir().join("backups") };
+    let vault = Vault::new(backups.open().unwrap(), config.member, replica, stolen.first());
+    let restored = backup::restore(&vault, Offset::ZERO, || Ok(MemoryStore::default())).await;
+    let (store, offset) = restored.unwrap().backup.unwrap();
+    let holdings = store.snapshot().scan(vec![b'h']..vec![b'i']).collect::<Vec<_>>();
+    let mut changes = Changes::from_iter(holdings.into_iter().map(|row| (row.unwrap().0, None)));
+    backup::record(&mut changes, Offset(offset.0 + 3_600_000_000));
+    store.write(&changes).unwrap();
+    let mut writer = Writer::new(Limits::default());
+    while writer.advance(&vault, &store).await.unwrap() == Advanced::Partly {}
+}
+
+fn wipe(market: &Market) {
+    market.test.nodes.kill(VICTIM).unwrap();
+    fs::remove_dir_all(market.cluster().data_dir(VICTIM)).unwrap();
+}
+
+async fn assert_has_its_funds(market: Market) {
+    market.test.bring_up(VICTIM).await;
+    let at = market.buyer.offset().await.unwrap();
+    assert_eq!(balance(&market.cluster(), VICTIM, "EUR", at).await, FUNDS);
+    market.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_backup_that_was_forged_before_a_rotation_or_after_it_is_restored() {
+    let (market, stolen) = robbed_market().await;
+    forge(&market, &stolen, 8).await;
+    market.govern("rotate-keys bank-c").await;
+    forge(&market, &stolen, 9).await;
+    wipe(&market);
+    assert_has_its_funds(market).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_no_backup_under_its_new_keys_waits_until_its_operator_names_one() {
+    let (market, stolen) = robbed_market().await;
+    let cluster = market.cluster();
+    wipe(&market);
+    let file = NodeFile::load(&cluster.node_file(VICTIM)).unwrap();
+    let RoleConfig::Participant(config) = file.role else { panic!() };
+    let folder = cluster.objects_dir().join(format!("backups/{}/replica-0", config.member));
+    let names =
+        fs::read_dir(folder).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let genuine = names.filter(|name| name.ends_with(".backup")).max().unwrap();
+    forge(&market, &stolen, 9).await;
+    market.govern("rotate-keys bank-c").await;
+
+    market.test.nodes.start_node(VICTIM).unwrap();
+    eventually("it says what it waits for", async || {
+        let health = shell::health::probe(&cluster.node(VICTIM).unwrap().health).await.ok()?;
+        assert!(!health.ready, "it has restored a backup for which nobody vouches");
+        health.waiting_for.filter(|it| it.contains("BACKUP_UNVOUCHED"))
+    })
+    .await;
+
+    market.test.nodes.kill(VICTIM).unwrap();
+    let text = fs::read_to_string(cluster.node_file(VICTIM)).unwrap();
+    let setting = format!("backup]\nvouch_for = \"replica-0/{genuine}\"\n");
+    fs::write(cluster.node_file(VICTIM), text.replacen("backup]\n", &setting, 1)).unwrap();
+    assert_has_its_funds(market).await;
+}

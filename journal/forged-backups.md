@@ -1,0 +1,48 @@
+# Forged backups
+
+**After a rotation, a node restores only a chain that ends in a piece under the announced keys. If there is none it waits, until its
+operator names the backup to trust.**
+
+## The problem
+
+A restore took the backup with the latest offset that opened under *any* of the member's seeds. So a thief with the old seed and the object
+store could plant one, before the rotation or after it, and wait for a disk to be lost. On real processes, a node that held 50 EUR came back
+ready with 0.
+
+## Options
+
+Only the last was built. The others were argued.
+
+| | why, or why not |
+| --- | --- |
+| Refuse old keys only for backups whose offset is past the rotation | The forger chooses the offset |
+| Take a full backup under the new keys | It takes minutes for a large node, with nothing to restore meanwhile. One piece is enough, since each names its parent's hash |
+| Put each backup's hash in the log | Until the rotation the thief writes to the log as the member, too |
+| Trust the newest seed in the file, without asking the log | New keys are to do nothing until they are announced, and a twin may not have them yet |
+| **Ask the log which keys are announced, and require the last piece to be under them** | A running node stores that piece as it reads the rotation, and `govern rotate-keys` waits for it. A node that never made new keys asks nothing |
+
+A piece's name now has the number of rotations, so that a restore need not open every old backup to find that it trusts none. A backup under
+later keys outranks any under earlier ones, so a forgery with an offset far ahead no longer stops old chains from being deleted.
+
+## The price
+
+If the disk is lost before the node has read the rotation, nothing tells its last backup from a forgery: both were made by somebody with the
+old seed. That is also so after a routine rotation, since a node cannot know that nobody stole anything. It waits with `BACKUP_UNVOUCHED`, and
+[an operator decides](../docs/recovery.md#after-a-rotation). The simulator plays that operator.
+
+## False promises
+
+A thief can also tell the sequencer that backups exist. The leader kept that word after the rotation, and went on pruning up to it. It now
+forgets it. Before the rotation the thief *is* the member, and can delete the backups too. A node that then lacks both log and backup waits, and says so.
+
+## A row that was altered on the disk
+
+We had left as known that a full backup can copy an altered row. We flipped bits at about 40 places in a store's table and write-ahead files. Every scan
+gave the true rows, an earlier state, or `STORE_DAMAGED`, and a backup that meets the last ends in a restore. So a damaged disk gives no wrong
+backup. It takes a write with valid checksums, which reconciliation is there to find. Nothing was changed.
+
+```sh
+cargo test --workspace --test governance forged_backups
+cargo test --workspace --lib a_promise_of_backups
+cargo test --workspace --test bit_rot
+```
