@@ -11,7 +11,7 @@ ready with 0.
 
 ## Options
 
-Only the last was built. The others were argued.
+Only the last was built (`dbcf4a2`). The others were argued.
 
 | | why, or why not |
 | --- | --- |
