@@ -36,6 +36,7 @@ tests:
       - { series: 'up{job="harbourline", role="sequencer", instance="s0"}', values: 0x20 }
       - { series: 'harbourline_ready{instance="s1"}', values: 0x20 }
       - { series: 'harbourline_leader{instance="s1"}', values: 1x20 }
+      - { series: 'harbourline_alarm{instance="s1", code="LOG_LOST"}', values: 1x20 }
       - { series: 'harbourline_sequencer_elections_won_total{instance="s1"}', values: 0+1x20 }
       - { series: 'harbourline_ready{instance="a"}', values: 1x20 }
       - { series: 'harbourline_alarm{instance="a", code="NO_MEDIATOR"}', values: 1x20 }
@@ -43,6 +44,7 @@ tests:
       - expr: &firing count by (alertname, instance, member) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples:
+          - { labels: '{alertname="LOG_LOST"}', value: 1 }
           - { labels: '{alertname="NO_LEADER"}', value: 1 }
           - { labels: '{alertname="NO_MEDIATOR"}', value: 1 }
           - { labels: '{alertname="LEADER_UNSTABLE"}', value: 1 }

@@ -4,6 +4,14 @@ groups:
   - name: harbourline
     rules:
       # ---- The whole ledger
+      - alert: LOG_LOST
+        expr: max(harbourline_alarm{code="LOG_LOST"}) == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The sequencers have halted, because their log may lack commits."
+          runbook: docs/runbook.md#log_lost
+
       - alert: NO_LEADER
         expr: count(up{job="harbourline", role="sequencer"}) unless count(harbourline_leader == 1 and harbourline_ready == 1)
         for: 15s

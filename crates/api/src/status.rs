@@ -64,7 +64,7 @@ fn grpc_code(code: Code) -> tonic::Code {
         Code::InvalidName | Code::InvalidAmount | Code::InvalidTime | Code::InvalidRequest => {
             Grpc::InvalidArgument
         }
-        Code::TooLarge | Code::HistoryPruned => Grpc::OutOfRange,
+        Code::TooLarge | Code::HistoryPruned | Code::OffsetAbandoned => Grpc::OutOfRange,
         Code::UnknownParty | Code::UnknownInstrument | Code::UnknownInstruction => Grpc::NotFound,
         Code::Unauthenticated => Grpc::Unauthenticated,
         Code::PermissionDenied => Grpc::PermissionDenied,

@@ -28,6 +28,7 @@
 //! Nothing here has a clock, a thread or a runtime. Over an in-memory object store, every future is
 //! ready at its first poll.
 
+mod abandoned;
 mod chain;
 mod hold;
 mod journal;
@@ -37,6 +38,7 @@ mod rows;
 mod vault;
 mod writer;
 
+pub use abandoned::AbandonedHistories;
 pub use hold::{Holder, Need, RENEW_EVERY};
 pub use journal::{OWN_ROWS, record};
 pub use keeper::{HOLD_LAPSES_AFTER, Keeper, Turn};

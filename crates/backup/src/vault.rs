@@ -8,10 +8,10 @@ use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
 use shell::objects::Guard;
 use shell::version;
-use stream::{MemberId, Timestamp};
+use stream::{Abandoned, MemberId, Timestamp};
 
-use crate::BackupError;
 use crate::chain::{self, Hash, Listing, NO_PARENT, Name, Piece};
+use crate::{AbandonedHistories, BackupError};
 
 const KEY: Purpose = "harbourline backup";
 const CODE: &str = "BACKUP_DAMAGED";
@@ -46,6 +46,7 @@ pub struct Vault {
     is_vouched_for: Arc<dyn Fn(&str) -> bool + Send + Sync>,
     /// A node always has one. A tool that only reads can do without.
     guard: Option<Arc<Guard>>,
+    abandoned: Vec<Abandoned>,
 }
 
 impl Vault {
@@ -64,6 +65,7 @@ impl Vault {
             other_keys: Vec::new(),
             key_epoch: 0,
             is_vouched_for: Arc::new(|_| false),
+            abandoned: Vec::new(),
             guard: None,
         }
     }
@@ -72,6 +74,11 @@ impl Vault {
     pub fn guarded(self, ledger: &str) -> Self {
         let guard = Guard::new(ledger, &self.member.to_string(), self.replica);
         Self { guard: Some(Arc::new(guard)), ..self }
+    }
+
+    /// For a restore, which then passes over every piece of those histories.
+    pub fn without(self, abandoned: &AbandonedHistories) -> Self {
+        Self { abandoned: abandoned.ranges().to_vec(), ..self }
     }
 
     /// Reads with any of the member's keys, and writes with those that the registry announces, which
@@ -121,7 +128,9 @@ impl Vault {
             if let Some(version) = chain::version_of(path) {
                 version.check(format_args!("a backup in {folder}"))?;
             }
-            if let Some(name) = Name::from_path(path) {
+            if let Some(name) = Name::from_path(path)
+                && !self.abandoned.iter().any(|range| range.contains(name.offset))
+            {
                 listing.insert(Piece { name, bytes: object.size });
             }
         }

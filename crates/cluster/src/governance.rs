@@ -5,6 +5,7 @@
 
 mod admission;
 mod moving;
+mod resuming;
 mod rotation;
 
 use std::path::{Path, PathBuf};
@@ -18,6 +19,7 @@ use shell::{DataDir, Health, TlsFiles};
 use stream::Event;
 
 pub use self::admission::Application;
+pub use self::resuming::{Resumed, resume_log};
 pub use self::rotation::{NewKeys, new_keys};
 use crate::files::{self, Readers};
 use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, NODE_FILE, OWNER_FILE};
@@ -50,30 +52,35 @@ pub struct Made {
     pub to_start: Vec<String>,
 }
 
+/// Those in `folder`, if it is this cluster's governance folder.
+fn credentials(cluster: &Cluster, folder: &Path) -> Result<(SecretKeys, TlsFiles), ClusterError> {
+    let keys = commit::read_keys(&folder.join("seed")).map_err(|_| {
+        let message = format!(
+            "there is no governance key in {}. Name the folder that `init` made as governance/.",
+            folder.display()
+        );
+        ClusterError::new("NOT_GOVERNANCE", message)
+    })?;
+    let id = std::fs::read_to_string(folder.join(OWNER_FILE)).unwrap_or_default();
+    if id.trim() != cluster.id {
+        let message =
+            format!("{} belongs to another `init`. Name this cluster's own.", folder.display());
+        return Err(ClusterError::new("NOT_GOVERNANCE", message));
+    }
+    let tls = TlsFiles {
+        authority: folder.join("authority.pem"),
+        certificate: folder.join("member.pem"),
+        key: folder.join("member.key"),
+    };
+    Ok((SecretKeys::clone(keys.first()), tls))
+}
+
 impl Governance {
     /// Reads the registry from the log. `folder` is the one that `init` made as `governance`.
     pub async fn open(cluster: Cluster, folder: &Path) -> Result<Self, ClusterError> {
-        let keys = commit::read_keys(&folder.join("seed")).map_err(|_| {
-            let message = format!(
-                "there is no governance key in {}. Name the folder that `init` made as governance/.",
-                folder.display()
-            );
-            ClusterError::new("NOT_GOVERNANCE", message)
-        })?;
-        let keys = SecretKeys::clone(keys.first());
-        let id = std::fs::read_to_string(folder.join(OWNER_FILE)).unwrap_or_default();
-        if id.trim() != cluster.id {
-            let message =
-                format!("{} belongs to another `init`. Name this cluster's own.", folder.display());
-            return Err(ClusterError::new("NOT_GOVERNANCE", message));
-        }
+        let (keys, tls) = credentials(&cluster, folder)?;
         let _alone = DataDir::lock(folder)?;
         let consortium: Consortium = files::read_toml(&folder.join(CONSORTIUM_FILE))?;
-        let tls = TlsFiles {
-            authority: folder.join("authority.pem"),
-            certificate: folder.join("member.pem"),
-            key: folder.join("member.key"),
-        };
         let (link, events) =
             stream::connect(consortium.sequencer_addresses(), &tls, Governor::START)?;
         let (governor, folder) = (Governor::new(keys.clone()), folder.to_owned());
@@ -161,7 +168,7 @@ impl Governance {
                 self.link.has_read(&batch);
             }
             Ok(Some(Event::Broken(error))) => return Err(shell::NodeError::from(error).into()),
-            Ok(Some(Event::Disconnected)) if Instant::now() < deadline => {}
+            Ok(Some(Event::Abandoned(_) | Event::Disconnected)) if Instant::now() < deadline => {}
             _ => {
                 if let Some(refusals) = version::alarm() {
                     let message = format!("{refusals}. Use a build of the sequencers' version.");

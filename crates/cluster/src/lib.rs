@@ -25,7 +25,7 @@ pub use consortium::{
     ParticipantPlan, ReplicaPlan, ServerPlan,
 };
 pub use error::ClusterError;
-pub use governance::{Application, Governance, Made, NewKeys, new_keys};
+pub use governance::{Application, Governance, Made, NewKeys, Resumed, new_keys, resume_log};
 pub use init::{init, init_disposable};
 pub use layout::{Cluster, Node, Participant, Role};
 pub use ledger::InstrumentKind;

@@ -164,8 +164,8 @@ pub mod archive_objects {
     const FIRST: &str = "segments/00000000000000000000";
 
     pub fn run(input: &[u8]) -> bool {
-        let (member, check) = (MEMBER, Some(Default::default()));
-        let read = Task::Read { connection: ConnectionId(0), member, from: Timestamp::ZERO, check };
+        let member = MEMBER;
+        let read = Task::Read { connection: ConnectionId(0), member, from: Timestamp::ZERO };
         let pruning =
             Pruning { backups: [(member, Timestamp::MAX)].into(), older_than: Timestamp::MAX };
         let prune = Task::Review { serial: Some(0), pruning: Some(pruning) };

@@ -49,7 +49,9 @@ fn http_status(code: Code) -> StatusCode {
         Grpc::PermissionDenied => StatusCode::FORBIDDEN,
         Grpc::NotFound => StatusCode::NOT_FOUND,
         Grpc::AlreadyExists => StatusCode::CONFLICT,
-        Grpc::OutOfRange if code == Code::HistoryPruned => StatusCode::GONE,
+        Grpc::OutOfRange if matches!(code, Code::HistoryPruned | Code::OffsetAbandoned) => {
+            StatusCode::GONE
+        }
         Grpc::OutOfRange => StatusCode::PAYLOAD_TOO_LARGE,
         Grpc::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
         Grpc::Internal => StatusCode::INTERNAL_SERVER_ERROR,

@@ -51,6 +51,7 @@ codes! {
     ForeignLeg "FOREIGN_LEG" false "Seal the trade with the client library, or have each side instruct its own node.",
     IdConflict "ID_CONFLICT" false "To retry, send the same terms with the same sealing key. The first trade may have settled, or may yet. Ask for its outcome before you take a new id.",
     HistoryPruned "HISTORY_PRUNED" false "Ask from the earliest offset given or a later one. To start afresh, list the contracts, and follow the updates after that listing's offset.",
+    OffsetAbandoned "OFFSET_ABANDONED" false "The sequencers lost what followed the offset given, and the ledger has gone on without it. Undo all that you were told of later offsets, and ask from that one.",
     NotCommitted "NOT_COMMITTED" false "Only a committed trade has a receipt. Check the submitter and the id, which for an instruction with a settle-by time is that of an attempt, such as `t1~1`. Or ask what became of it, and give its offset as the minimum.",
     InvalidReceipt "INVALID_RECEIPT" false "Do not rely on it. If it is newer than your public keys, fetch those again.",
     UnknownInstruction "UNKNOWN_INSTRUCTION" false "Check the coordinator and the id. An instruction is known once `Instruct` has answered.",
@@ -114,6 +115,7 @@ pub struct Problem {
     pub message: String,
     pub retry_after: Option<Duration>,
     /// With [`Code::HistoryPruned`], the lowest offset for which the node can still answer the call.
+    /// With [`Code::OffsetAbandoned`], the last offset before the history that was lost.
     pub earliest_offset: Option<Offset>,
 }
 
@@ -135,6 +137,11 @@ impl Problem {
     pub fn history_pruned(earliest: Offset) -> Self {
         let what = format!("This node's history now begins at offset {earliest}");
         Self { earliest_offset: Some(earliest), ..Self::new(Code::HistoryPruned, what) }
+    }
+
+    pub fn offset_abandoned(offset: Offset, lost_after: Offset) -> Self {
+        let what = format!("Offset {offset} is in a history that was given up after {lost_after}");
+        Self { earliest_offset: Some(lost_after), ..Self::new(Code::OffsetAbandoned, what) }
     }
 
     pub fn retry_after(self, delay: Duration) -> Self {

@@ -34,7 +34,8 @@ pub async fn run(
     Ok(())
 }
 
-/// Also returns if the log is pruned past this replica. It then begins again, as after a crash.
+/// Also returns if the log is pruned past this replica, or what it has read has been abandoned. It then
+/// begins again, as after a crash.
 async fn mediate(
     config: &Config,
     health: &watch::Sender<Health>,
@@ -88,8 +89,9 @@ async fn mediate(
                 }
             }
             Event::Disconnected => is_connected = false,
-            Event::Broken(StreamError::Pruned { through }) => {
-                tracing::warn!(%through, "the log has been pruned past this replica: starting afresh");
+            Event::Abandoned(_) => {}
+            Event::Broken(error @ (StreamError::Pruned { .. } | StreamError::Abandoned(_))) => {
+                tracing::warn!(%error, "starting afresh");
                 return Ok(());
             }
             Event::Broken(error) => return Err(error.into()),

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use commit::Keyring;
-use ledger::{Instrument, Party};
+use ledger::{Instrument, Offset, Party, Problem};
 use seal::{Directory, Registry};
-use stream::MemberId;
+use stream::{Abandoned, MemberId};
 
 #[derive(Clone)]
 pub struct Context {
     pub keyring: Arc<Keyring>,
     pub directory: Arc<Directory>,
+    /// As the sequencer last listed them. No vote depends on it.
+    pub abandoned: Arc<[Abandoned]>,
 }
 
 impl Context {
@@ -20,6 +22,14 @@ impl Context {
 
     pub fn registry(&self) -> Registry {
         Registry { roster: self.keyring.roster().clone(), directory: (*self.directory).clone() }
+    }
+
+    /// A client that names an abandoned offset may believe in commits that the ledger no longer has.
+    pub fn check_not_abandoned(&self, offset: Offset) -> Result<(), Problem> {
+        match self.abandoned.iter().find(|range| range.contains(offset)) {
+            Some(range) => Err(Problem::offset_abandoned(offset, range.after)),
+            None => Ok(()),
+        }
     }
 
     pub fn hosts(&self, party: &Party) -> bool {

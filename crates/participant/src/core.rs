@@ -49,7 +49,7 @@ use ledger::{Offset, Outcome, Party, TradeKey};
 use rand::CryptoRng;
 use shell::version::Mismatch;
 use store::{Store, StoreError, Transaction};
-use stream::{Batch, MemberId, Position, Submission, Work};
+use stream::{Abandoned, Batch, MemberId, Position, Submission, Work};
 
 use self::allegements::Allegements;
 use self::cache::Cache;
@@ -150,7 +150,11 @@ impl Participant {
         Ok(Self {
             state: State::new(store, position.offset).into(),
             governance,
-            context: Context { keyring: keyring.into(), directory: directory.into() },
+            context: Context {
+                keyring: keyring.into(),
+                directory: directory.into(),
+                abandoned: Arc::default(),
+            },
             position,
             flights,
             queues,
@@ -188,6 +192,10 @@ impl Participant {
     pub fn on_head(&mut self, head: Offset) {
         self.head = Some(head);
         self.flights.mark_all_unsent();
+    }
+
+    pub fn on_abandoned(&mut self, ranges: Vec<Abandoned>) {
+        self.context.abandoned = ranges.into();
     }
 
     pub fn in_flight(&self) -> usize {

@@ -145,7 +145,8 @@ impl World {
 
     fn mediate(&mut self) {
         let deliveries = self.unread.remove(&MemberId::MEDIATOR).unwrap_or_default();
-        let batch = Batch { deliveries, through: Position { offset: self.now, chain: [0; 16] } };
+        let batch =
+            Batch { deliveries, through: Position { offset: self.now, ..Position::default() } };
         for verdict in self.meter.time("mediator", || self.mediator.on_batch(&batch).unwrap()) {
             self.sequence("verdict", MemberId::MEDIATOR, verdict);
         }

@@ -10,6 +10,7 @@
 //! ledger's own store. Every segment is a function of the committed log and never changes, so
 //! replicas that race, or a deposed leader, can only repeat each other's work.
 
+mod ends;
 mod jobs;
 mod pruning;
 
@@ -28,6 +29,7 @@ use shell::objects::{Guard, WrongStore};
 use shell::version::Mismatch;
 use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
+pub use self::ends::End;
 pub use self::jobs::{Job, Outcome, Review, Session, Stored, Stretch, Task};
 pub(crate) use self::pruning::is_covered;
 pub use self::pruning::{Backups, Pruning};
@@ -79,7 +81,6 @@ struct Directory {
     /// Where the segment begins.
     boundary: Boundary,
     through: Position,
-    positions: Range<u64>,
     shares: BTreeMap<MemberId, Share>,
     /// Common parts that are stored once, and left empty in the shares.
     commons: BTreeMap<Timestamp, Range<u64>>,
@@ -125,8 +126,6 @@ fn encode(segment: &Segment) -> [Bytes; 2] {
         start..body.len() as u64
     }
     let (mut body, through) = (Vec::with_capacity(segment.weight()), segment.through());
-    let positions = [segment.after().stamp.position].into_iter().chain(segment.positions());
-    let positions = section(&mut body, &positions.collect::<Vec<_>>());
     let commons = segment.bulky_commons().map(|(time, common)| (time, section(&mut body, &common)));
     let commons: BTreeMap<_, _> = commons.collect();
     let mut shares = BTreeMap::new();
@@ -144,7 +143,7 @@ fn encode(segment: &Segment) -> [Bytes; 2] {
     }
     let mut head = Vec::new();
     let boundary = Boundary::clone(segment.boundary());
-    checked::put_value(&mut head, &Directory { boundary, through, positions, shares, commons });
+    checked::put_value(&mut head, &Directory { boundary, through, shares, commons });
     [head.into(), body.into()]
 }
 
@@ -172,22 +171,10 @@ impl Archive<'_> {
         Ok(Some(path))
     }
 
-    async fn read(
-        &self,
-        member: MemberId,
-        from: Timestamp,
-        check: Option<Position>,
-    ) -> Result<Stretch, Error> {
-        let fork = Stretch::Broken(StreamError::Fork { at: from });
+    async fn read(&self, member: MemberId, from: Timestamp) -> Result<Stretch, Error> {
         let Some(opened) = self.open_containing(from).await? else {
             return self.skip(member, from).await;
         };
-        let positions = &opened.directory.positions;
-        if let Some(position) = check
-            && !self.section::<Vec<Position>>(&opened, positions).await?.contains(&position)
-        {
-            return Ok(fork);
-        }
         let segments = self.with_successors(opened, member).await;
         let shares = join_all(segments.iter().map(|opened| self.share(opened, member, from))).await;
         let mut batches = Vec::new();
@@ -247,7 +234,6 @@ impl Archive<'_> {
     }
 
     /// No segment holds what follows `from`, so the reader skips ahead if none of that was its own.
-    /// A position in what is missing cannot be checked for a fork.
     async fn skip(&self, member: MemberId, from: Timestamp) -> Result<Stretch, Error> {
         let (mut next, pruned) = (self.end_of_missing(from).await?, self.pruned().await?);
         if from < pruned.at && pruned.at < next.at {

@@ -10,8 +10,10 @@ mod fail_slow;
 mod hand_over;
 mod message;
 mod pace;
+mod recovery;
 mod restart;
 mod shortcut;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -29,9 +31,10 @@ use raft::eraftpb::ConfState;
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 use restart::Restart;
 use shortcut::Shortcut;
+pub use survey::Loss;
 
-use crate::entry::{Base, Entry, LogId};
-use crate::{Now, Output, Seat, Write};
+use crate::entry::{Base, Checkpoint, Entry, LogId};
+use crate::{Now, Output, Recovered, Seat, Write};
 
 const HEARTBEAT: Duration = Duration::from_millis(50);
 /// In ticks: how long a leader is believed, and how long it may go without hearing a majority.
@@ -46,6 +49,8 @@ const NEARLY_CAUGHT_UP: u64 = 64;
 const WRONG_CLOCK_FOR: Duration = Duration::from_secs(2);
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 const MAX_UNSYNCED_ITEMS: usize = 4096;
+/// How often a write also notes how far the disk reaches. Damage beyond that passes for a torn tail.
+const MARK_EVERY: Duration = Duration::from_millis(100);
 
 /// Raft's ids count from one.
 fn raft_id(replica: u8) -> u64 {
@@ -95,11 +100,22 @@ pub struct Consensus {
     unsynced: VecDeque<Unsynced>,
     synced: LogId,
     disk_problem: Option<String>,
+    /// The disk was found new or damaged, and has not reached a floor since.
+    is_suspect: bool,
+    /// The write that records that it has, until that is done.
+    repaired_by: Option<u64>,
+    mark_at: Duration,
+    /// The latest, even if the log has been resumed since.
+    loss: Option<Loss>,
+    /// The entry with which an operator has resumed the log here, until this replica is elected.
+    chosen: Option<LogId>,
     outputs: Vec<Output>,
 }
 
 impl Consensus {
-    pub fn new(seat: Seat, term: u64, base: LogId, entries: Vec<Entry>, seed: u64) -> Self {
+    pub fn new(recovered: Recovered, seed: u64) -> Self {
+        let Recovered { seat, term, base, entries, is_intact, loss } = recovered;
+        let Checkpoint { id: base, stamp: base_stamp } = base.checkpoint;
         let election_ticks =
             ELECTION_TICKS + ELECTION_TICKS_PER_REPLICA * usize::from(seat.replica);
         let shortcut = Shortcut::new(seat);
@@ -120,7 +136,8 @@ impl Consensus {
             ..raft::Config::default()
         };
         let voters = ConfState::from(((0..seat.replica_count).map(raft_id), []));
-        let entries = Entries { voters, term_at_start: term, base, entries: entries.into() };
+        let entries =
+            Entries { voters, term_at_start: term, base, base_stamp, entries: entries.into() };
         let synced = entries.last();
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let mut restart = Restart::new(seat, seed);
@@ -143,8 +160,22 @@ impl Consensus {
             unsynced: VecDeque::new(),
             synced,
             disk_problem: None,
+            is_suspect: !is_intact,
+            repaired_by: None,
+            mark_at: Duration::ZERO,
+            loss,
+            chosen: None,
             outputs: Vec::new(),
         }
+    }
+
+    pub fn seat(&self) -> Seat {
+        self.seat
+    }
+
+    /// A number that neither this run nor any other has used.
+    pub fn fresh(&mut self) -> u64 {
+        self.restart.fresh()
     }
 
     /// The term in which this replica leads.
@@ -224,18 +255,25 @@ impl Consensus {
         self.node.raft.raft_log.last_index()
     }
 
+    /// Whom the restart rule is waiting for, in words, unless Raft is running.
+    pub fn unanswered(&self) -> Option<String> {
+        let names = survey::names(self.restart.waiting_for()?);
+        Some(format!("{names} to answer, as all must after a start"))
+    }
+
     pub fn waiting_for(&self) -> Option<String> {
         if let Some(problem) = &self.disk_problem {
             Some(format!("its disk, which cannot be written ({problem})"))
-        } else if let Some(peers) = self.restart.waiting_for() {
-            let names: Vec<_> = peers.iter().map(|peer| format!("sequencer-{peer}")).collect();
-            Some(format!("{} to answer, as all must after a start", names.join(" and ")))
-        } else if !self.restart.is_electable(self.synced) {
+        } else if self.halt().is_some_and(|survey| survey.last_index() == 0) {
+            Some("a founded log, or an operator to resume one: no replica has any".to_owned())
+        } else if let Some(survey) = self.halt() {
+            Some(format!("an operator, as {}", survey.cause()))
+        } else if let Some(peers) = self.unanswered() {
+            Some(peers)
+        } else if !self.restart.is_electable(self.synced) || self.repaired_by.is_some() {
             Some("a leader to supply entries that other replicas have".to_owned())
         } else if self.wrong_clock_until.is_some() {
             Some("its clock to be set".to_owned())
-        } else if self.synced.index == 0 {
-            Some("a founded log, which only `init` makes: no replica has one".to_owned())
         } else if self.node.raft.leader_id == INVALID_ID {
             Some("a majority of replicas to elect a leader".to_owned())
         } else {
@@ -254,7 +292,7 @@ impl Consensus {
     }
 
     /// A follower that falls behind `base` will be sent a snapshot.
-    pub fn forget_through(&mut self, base: LogId) {
+    pub fn forget_through(&mut self, base: Checkpoint) {
         self.node.mut_store().forget_through(base);
     }
 
@@ -266,42 +304,19 @@ impl Consensus {
         let is_current = self.restart.check_passes(from, message.shown, message.issued);
         match message.body {
             Body::Greeting => {}
-            Body::Question { nonce } => {
-                if self.restart.asked(from, nonce) {
-                    self.forget_progress(from);
-                    self.shortcut.forget(from);
+            Body::Question { nonce, is_halted, loss } => {
+                loss.into_iter().for_each(|loss| self.note_loss(now.monotonic, loss));
+                if is_halted && self.node.raft.leader_id == INVALID_ID {
+                    self.restart.look_into_it();
                 }
-                let (term, synced) = (self.node.raft.term, self.synced);
-                self.send(now, from, Body::Answer { nonce, term, synced });
+                self.on_question(now, from, nonce);
             }
-            Body::Answer { nonce, term, synced } => {
-                if let Some(all) = self.restart.answer(now.monotonic, from, nonce, term, synced) {
-                    all.adopt.into_iter().for_each(|term| self.adopt(term));
-                    self.restart.synced(self.synced);
-                    self.seat.others().for_each(|peer| self.send(now, peer, Body::Greeting));
-                }
-            }
+            Body::Answer { nonce, report } => self.on_answer(now, from, nonce, report),
             _ if self.restart.waiting_for().is_some() => {}
             _ if !is_current => self.send(now, from, Body::Greeting),
             Body::Synced(synced) => self.shortcut.hear(from, synced),
             Body::Probe(probe) => self.detector.hear(now.monotonic, from, probe),
             Body::Raft { term, call } => self.step(now, from, term, call, has_room),
-        }
-    }
-
-    fn adopt(&mut self, heard: u64) {
-        let raft = &mut self.node.raft;
-        raft.become_follower(heard.max(raft.term), INVALID_ID);
-        raft.vote = raft.id;
-        self.pace.adopt(raft.term);
-    }
-
-    fn forget_progress(&mut self, peer: u8) {
-        let next_index = self.last_index() + 1;
-        self.node.raft.msgs.retain(|message| message.to != raft_id(peer));
-        if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) {
-            progress.become_probe();
-            (progress.matched, progress.next_idx) = (0, next_index);
         }
     }
 
@@ -349,10 +364,11 @@ impl Consensus {
             }
             self.detector.note_sync(now.monotonic - write.began);
             self.synced = write.last;
-            self.restart.synced(write.last);
             self.node.on_persist_ready(write.ready);
             self.outputs.extend(write.held);
         }
+        self.repaired_by.take_if(|write| *write <= number);
+        self.check_floor(now.monotonic);
         if self.shortcut.is_open && self.leading() == Some(self.synced.term) {
             self.seat.others().for_each(|peer| self.send(now, peer, Body::Synced(self.synced)));
         }
@@ -365,7 +381,7 @@ impl Consensus {
     pub fn tick(&mut self, now: Now) {
         let has_leader = self.node.raft.leader_id != INVALID_ID;
         for (peer, nonce) in self.restart.questions(now.monotonic, has_leader) {
-            self.send(now, peer, Body::Question { nonce });
+            self.ask(now, peer, nonce);
         }
         if self.restart.waiting_for().is_some() {
             return;
@@ -434,6 +450,7 @@ impl Consensus {
     /// One turn of Raft. The caller must apply what it returns before the next call of any method.
     pub fn turn(&mut self, now: Now, base: impl Fn() -> Base) -> Progress {
         self.shortcut.commit(&mut self.node.raft);
+        self.chosen.take_if(|_| self.node.raft.state == StateRole::Leader);
         if !self.node.has_ready() {
             return Progress::default();
         }
@@ -491,22 +508,35 @@ impl Consensus {
         } else if snapshot.is_none() && entries.is_empty() {
             return;
         }
+        let is_mark_due = !self.is_suspect && now.monotonic >= self.mark_at;
+        if is_mark_due {
+            self.mark_at = now.monotonic + MARK_EVERY;
+        }
+        let intact_through = is_mark_due.then(|| self.mark());
         let store = self.node.mut_store();
-        snapshot.iter().for_each(|base| store.restart_at(base.checkpoint.id));
+        snapshot.iter().for_each(|base| store.restart_at(base.checkpoint));
         store.append(&entries);
+        let snapshot = snapshot.map(Box::new);
+        self.submit(
+            now.monotonic,
+            Write { term, snapshot, entries, intact_through, ..Write::default() },
+        );
+    }
+
+    /// Hands `write` to the disk, and returns its number.
+    fn submit(&mut self, now: Duration, write: Write) -> u64 {
         self.writes += 1;
         self.unsynced.push_back(Unsynced {
             write: self.writes,
-            began: now.monotonic,
-            bytes: entries.iter().map(|entry| entry.data.len()).sum(),
+            began: now,
+            bytes: write.entries.iter().map(|entry| entry.data.len()).sum(),
+            last: self.node.store().last(),
             term: self.written_term,
-            last: store.last(),
             ready: 0,
             held: Vec::new(),
         });
-        let snapshot = snapshot.map(Box::new);
-        let write = Write { number: self.writes, term, snapshot, entries, discard: None };
-        self.outputs.push(Output::Write(write));
+        self.outputs.push(Output::Write(Write { number: self.writes, ..write }));
+        self.writes
     }
 
     fn head_in(&self, state: &raft::ReadState) -> Option<(u64, u64)> {

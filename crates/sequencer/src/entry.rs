@@ -6,6 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Position, Submission, Timestamp};
 
+use crate::lineage::Epoch;
+
 /// What an entry costs to keep even when it is empty.
 pub const ENTRY_WEIGHT: usize = 192;
 
@@ -33,10 +35,53 @@ impl std::fmt::Debug for Entry {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub position: Position,
+    /// A hash chained over the whole log.
+    pub chain: [u8; 16],
+    /// Authenticates positions. It never changes, and no member is ever sent it.
+    pub key: [u8; 16],
     pub sequenced_bytes: u64,
     pub registry_count: u64,
+    pub epoch_count: u64,
+    pub resumed: Resumed,
     /// The leader decides, so that every replica cuts the log in the same places.
     pub closes_segment: bool,
+}
+
+/// The last time that an operator resumed the log, or by default never.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resumed {
+    pub at: Timestamp,
+    /// Where the history that was given up had left this log.
+    pub lost_after: Timestamp,
+}
+
+impl Stamp {
+    /// What comes before the first entry. The key is a hash of the founding submissions, which no
+    /// participant can know: they include a directory that is encrypted for governance alone.
+    pub fn founding(submissions: &[Submission], at: Timestamp) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("harbourline position key");
+        postcard::to_io(&(submissions, at), &mut hasher).expect("it serialises");
+        Self { key: truncated(&hasher), ..Self::default() }.in_new_epoch(0)
+    }
+
+    /// What to draft the first entry of a spell of leadership from.
+    pub fn in_new_epoch(self, id: u64) -> Self {
+        let position = Position { epoch: id.to_le_bytes(), ..self.position };
+        Self { position, epoch_count: self.epoch_count + 1, ..self }
+    }
+
+    /// Whether a leader of this ledger made `position`, on this log or on one that has been lost.
+    pub fn authenticates(&self, position: Position) -> bool {
+        // Compared as numbers, so that the time taken says nothing about which bytes are right.
+        u64::from_le_bytes(self.mac(position.offset, position.epoch))
+            == u64::from_le_bytes(position.mac)
+    }
+
+    fn mac(&self, offset: Timestamp, epoch: [u8; 8]) -> [u8; 8] {
+        let mut key = [0; blake3::KEY_LEN];
+        key[..self.key.len()].copy_from_slice(&self.key);
+        truncated(blake3::Hasher::new_keyed(&key).update(&offset.0.to_le_bytes()).update(&epoch))
+    }
 }
 
 /// Who sent a submission, and which of theirs it is.
@@ -87,20 +132,21 @@ impl Entry {
     }
 
     /// Whether this was made to come straight after `previous`, and so belongs to the same log.
-    pub fn follows(&self, previous: Position) -> bool {
+    pub fn follows(&self, previous: &Stamp) -> bool {
         postcard::take_from_bytes::<Stamp>(&self.data).is_ok_and(|(stamp, body)| {
             let offset = stamp.position.offset;
-            offset > previous.offset && stamp.position == chain(previous, offset, body)
+            offset > previous.position.offset && stamp.chain == chain(previous, offset, body)
         })
     }
 }
 
-fn chain(previous: Position, offset: Timestamp, body: &[u8]) -> Position {
+fn chain(previous: &Stamp, offset: Timestamp, body: &[u8]) -> [u8; 16] {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(&previous.chain).update(&offset.0.to_le_bytes()).update(body);
-    let mut chain = [0; 16];
-    hasher.finalize_xof().fill(&mut chain);
-    Position { offset, chain }
+    truncated(hasher.update(&previous.chain).update(&offset.0.to_le_bytes()).update(body))
+}
+
+fn truncated<const BYTES: usize>(hasher: &blake3::Hasher) -> [u8; BYTES] {
+    *hasher.finalize().as_bytes().first_chunk().expect("it has 32 bytes")
 }
 
 /// An entry in the making. It gives each submission the next microsecond.
@@ -138,11 +184,14 @@ impl Draft {
 
     pub fn finish(self, closes_segment: bool) -> (Stamp, Vec<u8>) {
         let offset = if self.body.is_empty() { self.next } else { Timestamp(self.next.0 - 1) };
+        let epoch = self.previous.position.epoch;
         let stamp = Stamp {
-            position: chain(self.previous.position, offset, &self.body),
+            position: Position { offset, epoch, mac: self.previous.mac(offset, epoch) },
+            chain: chain(&self.previous, offset, &self.body),
             sequenced_bytes: self.previous.sequenced_bytes + self.body.len() as u64,
             registry_count: self.previous.registry_count + u64::from(self.has_registry),
             closes_segment,
+            ..self.previous
         };
         let mut data = postcard::to_stdvec(&stamp).expect("it serialises");
         data.reserve_exact(self.body.len());
@@ -221,6 +270,7 @@ pub struct Base {
     pub checkpoint: Checkpoint,
     /// It has no bound, so on a disk or a connection each change is a record of its own.
     pub registry: Vec<RegistryChange>,
+    pub epochs: Vec<Epoch>,
     /// Those that were still within their window when this was made.
     pub tags: Vec<Tagged>,
     pub outboxes: Vec<Reached>,

@@ -11,6 +11,7 @@ mod checked;
 mod config;
 mod consensus;
 mod entry;
+mod lineage;
 mod node;
 mod replica;
 mod segment;
@@ -20,7 +21,7 @@ mod tests;
 
 pub use config::{Config, Retention, Seat};
 pub use consensus::PeerMessage;
-pub use entry::Entry;
+pub use entry::{Entry, Stamp};
 pub use node::run;
 pub use replica::{ConnectionId, Input, Now, Output, Replica, TICK};
 pub use storage::{Directory, Disk, Log, Recovered, Sequenced, Write, found, inspect};

@@ -23,6 +23,7 @@ mod once;
 mod pacing;
 mod readers;
 mod resends;
+mod resuming;
 mod roll;
 mod unread;
 
@@ -38,6 +39,7 @@ use history::History;
 use leader::Leader;
 use lobby::Lobby;
 use readers::Readers;
+use resuming::ArchiveEnd;
 use shell::{Alarm, Health, NodeError};
 use stream::wire::{Refusal, Reply, Request};
 use stream::{MemberId, PassHashes, Position, StreamError, Timestamp};
@@ -135,6 +137,7 @@ pub struct Replica {
     cadence: Cadence,
     heads: Heads,
     archiving: Archiving,
+    archive_end: ArchiveEnd,
     connections: Connections,
     /// As of [`History::head`].
     passes: PassHashes,
@@ -149,21 +152,20 @@ pub struct Replica {
 impl Replica {
     /// `seed` must differ at every start, since it is all that tells this run from earlier ones.
     pub fn new(recovered: Recovered, retention: Retention, seed: u64) -> Self {
-        let Recovered { seat, term, base, entries } = recovered;
+        let (seat, history) = (recovered.seat, History::new(recovered.base.clone()));
         let mut heads = Heads::default();
         // For its own sake: a replica is not ready until it has caught up.
         heads.want();
-        let consensus = Consensus::new(seat, term, base.checkpoint.id, entries, seed);
-        let history = History::new(base);
         Self {
             retention,
-            consensus,
+            consensus: Consensus::new(recovered, seed),
             passes: history.passes(),
             history,
             clock: Clock::new(seat),
             cadence: Cadence::default(),
             heads,
             archiving: Archiving::new(retention),
+            archive_end: ArchiveEnd::new(),
             connections: Connections::default(),
             readers: Readers::default(),
             leader: None,
@@ -208,12 +210,10 @@ impl Replica {
                 self.archiving.reviewed(now.monotonic, review, &self.history);
             }
             Input::Archive(Outcome::Read(connection, stretch)) => {
-                self.readers.fetched(
-                    connection,
-                    stretch,
-                    self.history.offset(),
-                    &mut self.connections,
-                );
+                self.readers.fetched(connection, stretch, &self.history, &mut self.connections);
+            }
+            Input::Archive(Outcome::End(found)) => {
+                self.archive_end.found(now.monotonic, found, &mut self.heads);
             }
         }
         self.forget_closed();
@@ -240,6 +240,7 @@ impl Replica {
                 return Err(Refusal::OutOfTurn);
             }
             (Request::Show(passes), None) => self.connections.show(connection, &passes),
+            (Request::BasedOn(position), None) => self.connections.base_on(connection, position),
             _ if self.connections.lacks_pass(connection, &self.passes) => {
                 self.connections.close_with(connection, Reply::Broken(StreamError::KeysRetired));
             }
@@ -251,6 +252,11 @@ impl Replica {
             }
             (Request::OpenOutbox { outbox }, None) => self.lobby.enter(connection, outbox, false),
             (Request::OpenRelay { outbox }, None) => self.lobby.enter(connection, outbox, true),
+            (Request::Resume { lost_after }, None) if member == MemberId::GOVERNANCE => {
+                let reply = self.resume(now, lost_after);
+                self.connections.close_with(connection, reply);
+            }
+            (Request::Resume { .. }, None) => return Err(Refusal::NotGovernance),
             _ => return Err(Refusal::OutOfTurn),
         }
         Ok(())
@@ -282,6 +288,7 @@ impl Replica {
             leader.resign(self.consensus.successor(), &mut self.connections);
         }
         self.turn(now)?;
+        self.check_archive(now.monotonic);
         if self.lead(now) {
             self.turn(now)?;
         }
@@ -297,7 +304,7 @@ impl Replica {
         let (history, is_leader) = (&mut self.history, self.leader.is_some());
         if let Some(start) = self.archiving.advance(now.monotonic, is_leader, history, &mut outputs)
         {
-            self.consensus.forget_through(start.id);
+            self.consensus.forget_through(start);
         }
         self.forget_closed();
         Ok(outputs)
@@ -358,8 +365,12 @@ impl Replica {
     fn lead(&mut self, now: Now) -> bool {
         let Some(term) = self.consensus.leading() else { return false };
         let last_index = self.consensus.last_index();
-        if self.leader.is_none() && self.history.applied_index == last_index {
-            self.leader = Some(Leader::new(term, &self.history, self.retention.segment_bytes));
+        if self.leader.is_none()
+            && self.history.applied_index == last_index
+            && self.archive_end.allows_leading(now.monotonic)
+        {
+            let (epoch, segment_bytes) = (self.consensus.fresh(), self.retention.segment_bytes);
+            self.leader = Some(Leader::new(term, epoch, &self.history, segment_bytes));
         }
         let Some(leader) = &mut self.leader else { return false };
         leader.settle(now.monotonic, &self.history, &mut self.connections);
@@ -385,15 +396,22 @@ impl Replica {
         }
         if let Some(leader) = self.leader.as_mut().filter(|_| is_moving) {
             while let Some((connection, outbox)) = self.lobby.next() {
-                leader.welcome(now, connection, outbox, time, connections);
+                if leader.builds_on(connections.basis(connection), &self.history) {
+                    leader.welcome(now, connection, outbox, time, connections);
+                } else {
+                    connections.close(connection);
+                }
             }
         } else if let Some(leader) = self.consensus.fresh_leader() {
             self.lobby.send_on(leader, can_relay, connections);
         }
-        if self.consensus.stands_aside(now) {
+        if self.consensus.stands_aside(now) || self.consensus.halt().is_some() {
             self.readers.dismiss(connections);
         }
-        self.readers.admit(self.heads.reached(), &self.history, connections);
+        for (through, after) in self.readers.admit(self.heads.reached(), &self.history, connections)
+        {
+            self.consensus.declare_loss(now, through, Some(after));
+        }
         if is_moving && now >= self.heartbeat_at {
             self.heartbeat_at = now + TICK / 2;
             self.readers.heartbeat(now, time, connections);
@@ -423,7 +441,8 @@ impl Replica {
         });
         let head = if has_caught_up { self.history.head } else { Default::default() };
         let limp = self.consensus.limp().map(|limp| (Alarm::SequencerSlow, limp.to_string()));
-        let alarms = self.archiving.alarms().chain(limp);
+        let loss = self.consensus.halt().map(|survey| (Alarm::LogLost, survey.cause()));
+        let alarms = self.archiving.alarms().chain(limp).chain(loss);
         Health {
             ready: waiting_for.is_none(),
             waiting_for,

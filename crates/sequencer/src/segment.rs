@@ -124,15 +124,6 @@ impl Segment {
         self.weight
     }
 
-    pub(crate) fn positions(&self) -> impl Iterator<Item = Position> {
-        self.entries.iter().map(|(position, _)| *position)
-    }
-
-    pub(crate) fn contains(&self, position: Position) -> bool {
-        let found = self.entries.binary_search_by_key(&position.offset, |(at, _)| at.offset);
-        found.map_or(self.after.stamp.position, |index| self.entries[index].0) == position
-    }
-
     /// Each recipient, with the time of its last envelope.
     pub(crate) fn recipients(&self) -> impl Iterator<Item = (MemberId, Timestamp)> {
         let members = (0..=u16::MAX).map(MemberId).zip(&self.by_recipient);

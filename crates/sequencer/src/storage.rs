@@ -5,6 +5,8 @@
 //! | `term` | the highest term. No vote: after a start, a replica counts itself as having voted |
 //! | `base` | the registry, and the checkpoint that it was complete at |
 //! | `start-0`, `start-1` | in turn, where the last two discards ended, and each member's last envelope before there |
+//! | `intact` | committed indices that the log has reached. Without it, the disk may have lost entries |
+//! | `loss` | the latest proof that committed entries were lost, if there has been any |
 //! | `N.log` | a header naming the checkpoint at index `N`, then the entries of one segment |
 //!
 //! Files are read only at a start. From then on the replica serves from memory.

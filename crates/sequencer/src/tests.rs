@@ -4,6 +4,7 @@ mod archive;
 mod disk;
 mod faults;
 mod limping;
+mod lost_disks;
 mod ordering;
 mod overload;
 mod recovery;

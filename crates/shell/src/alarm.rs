@@ -15,6 +15,8 @@ pub enum Alarm {
     IdentityProviderFailing,
     /// A trade has committed that this member's keys approved, and this node did not.
     KeysStolen,
+    /// The sequencer has halted, because its log may lack committed entries.
+    LogLost,
     NoMediator,
     /// The node has refused a link or some data of another format version.
     VersionMismatch,
@@ -23,13 +25,14 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::ArchiveFailing,
         Self::ArchiveGap,
         Self::BackupFailing,
         Self::BooksDiffer,
         Self::IdentityProviderFailing,
         Self::KeysStolen,
+        Self::LogLost,
         Self::NoMediator,
         Self::VersionMismatch,
         Self::SequencerSlow,
@@ -43,6 +46,7 @@ impl Alarm {
             Self::BooksDiffer => "BOOKS_DIFFER",
             Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",
             Self::KeysStolen => "KEYS_STOLEN",
+            Self::LogLost => "LOG_LOST",
             Self::NoMediator => "NO_MEDIATOR",
             Self::VersionMismatch => "VERSION_MISMATCH",
             Self::SequencerSlow => "SEQUENCER_SLOW",

@@ -117,6 +117,8 @@ pub struct Clients {
     answers: Vec<(Option<usize>, Answer)>,
     streams: Vec<Stream>,
     reads: Vec<Read>,
+    /// Whether what they were told may have been undone, so that no record is worth keeping.
+    is_written_off: bool,
 }
 
 impl Clients {
@@ -173,6 +175,7 @@ impl Clients {
             answers: Vec::new(),
             streams: parties.map(|party| Stream { party, batches: Vec::new() }).collect(),
             reads: Vec::new(),
+            is_written_off: false,
         }
     }
 
@@ -213,7 +216,9 @@ impl Clients {
                 self.advance_calls(env, nodes, |_| true)?;
                 self.advance_remainders(env, nodes)?;
                 self.mandates.advance(env, nodes)?;
-                self.read_something(env, nodes)?;
+                if !self.is_written_off {
+                    self.read_something(env, nodes)?;
+                }
             }
         }
         Ok(())
@@ -247,6 +252,14 @@ impl Clients {
         let id = order.map(|order| &self.deals[order.deal.index()].terms[0].id);
         id.map(|id| format!("an outcome of {id}"))
             .or_else(|| self.mandates.is_pending().then(|| "a change of mandates".to_owned()))
+    }
+
+    /// They give up all that they have handed in so far.
+    pub fn write_off(&mut self) {
+        self.is_written_off = true;
+        self.orders.iter_mut().for_each(|order| order.is_answered = true);
+        self.calls.clear();
+        self.remainders.clear();
     }
 
     /// Places a trade that needs every participant, and that nothing can stand in the way of.

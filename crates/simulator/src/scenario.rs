@@ -3,6 +3,7 @@
 //! Each seed enables only some kinds of fault (swarm testing). With all of them at once the ledger
 //! would mostly be down, and the bugs that need a long run of one kind would never be reached.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use backup::Limits;
@@ -32,6 +33,9 @@ pub const FIRST_BINDING_SEED: u64 = 12_000_000_000;
 pub const FIRST_STORAGE_SEED: u64 = 9_000_000_000;
 /// From this seed on, thieves also vote with the keys of two participants.
 pub const FIRST_THIEVING_SEED: u64 = 13_000_000_000;
+
+/// These seeds end with the loss of a majority of the sequencers' disks, and an operator's recovery.
+pub const DISASTER_SEEDS: Range<u64> = 10_000_000_000..11_000_000_000;
 
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
@@ -86,6 +90,8 @@ pub struct Scenario {
     pub fault_count: usize,
     /// Whether one mediator is also cut off from the first trade until the calm.
     pub strands_a_mediator: bool,
+    /// Whether most of the sequencers' disks are lost, after the calm.
+    pub loses_a_majority: bool,
     /// How many of the faults that need a victim choose a sequencer.
     pub sequencer_percent: u32,
     pub longest_fault: Duration,
@@ -120,6 +126,9 @@ impl Scenario {
     }
 
     pub fn draw(seed: u64, dice: &mut Dice) -> Self {
+        if DISASTER_SEEDS.contains(&seed) {
+            return Self::draw(seed - DISASTER_SEEDS.start, dice).lose_a_majority(dice);
+        }
         let participants = dice.between(2, 5);
         let twin_percent = dice.pick(&[0, 25, 60]);
         let fault_percent = dice.pick(&[15, 35, 70]);
@@ -174,6 +183,7 @@ impl Scenario {
             has_flood: dice.chance(15),
             fault_count: dice.between(2, 6 + calm_at.as_secs() as usize),
             strands_a_mediator: false,
+            loses_a_majority: false,
             sequencer_percent: dice.pick(&[15, 50, 90]),
             longest_fault: calm_at / dice.pick(&[2, 4, 12]),
             lingering_percent: dice.pick(&[0, 0, 8, 25]),
@@ -215,6 +225,24 @@ impl Scenario {
             backup_interval: self.backup_interval.min(millis(700)),
             sequencer_percent: dice.pick(&[15, 50]),
             calm_at: self.calm_at.max(millis(7_000)),
+            ..self
+        }
+    }
+
+    /// The clocks are right, which is what keeps abandoned offsets from being used again. The registry
+    /// stays as it was founded, since a change that is lost would have to be made again.
+    fn lose_a_majority(mut self, dice: &mut Dice) -> Self {
+        self.faults.retain(|fault| *fault != Fault::ClockJump);
+        self.faults.push(Fault::Kill);
+        Self {
+            loses_a_majority: true,
+            clock_skew: Duration::ZERO,
+            amendments: 0,
+            attacks: Vec::new(),
+            relays: dice.chance(30),
+            calm_at: self.calm_at.min(millis(4_000)),
+            longest_fault: self.longest_fault.min(millis(1_500)),
+            fault_count: self.fault_count.min(6),
             ..self
         }
     }

@@ -1,5 +1,7 @@
 //! One run: a storm of faults and trades, then calm, in which everything must come to an end.
 
+mod disaster;
+
 use std::time::Duration;
 
 use rand::RngExt;
@@ -67,6 +69,12 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     let clients = Clients::new(&mut env, &moments);
 
     let mut simulation = Simulation { env, nodes, clients };
+    if scenario.loses_a_majority {
+        simulation.run_through_a_disaster()?;
+        let Simulation { mut env, nodes, .. } = simulation;
+        count_the_run(&mut env, &nodes);
+        return Ok(Run { digest: digest(&mut env, &nodes), tally: env.tally });
+    }
     let ended = simulation.run_to_the_end();
     let Simulation { mut env, mut nodes, clients } = simulation;
     narrate!(env, "the run is over");
@@ -215,7 +223,7 @@ fn count_the_run(env: &mut Environment, nodes: &Nodes) {
 /// Any two runs that differ in an event differ in how they threw the dice from then on.
 fn digest(env: &mut Environment, nodes: &Nodes) -> u128 {
     let mut hasher = blake3::Hasher::new();
-    hasher.update(&env.dice.0.random::<[u8; 32]>()).update(&env.witness.log.head().chain);
+    hasher.update(&env.dice.0.random::<[u8; 32]>()).update(&env.witness.log.head().mac);
     hasher.update(format!("{:?} {:?}", env.now(), env.tally).as_bytes());
     for disk in &env.witness.log.disks {
         disk.0.borrow().contents().for_each(|file| _ = hasher.update(file));

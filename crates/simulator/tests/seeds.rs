@@ -3,9 +3,9 @@
 use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
-    FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED,
-    FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_THIEVING_SEED, Fault,
-    Group, Sweep, sweep,
+    DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
+    FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED,
+    FIRST_THIEVING_SEED, Fault, Group, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -162,4 +162,21 @@ fn a_seed_replays_exactly_whatever_ran_before_or_beside_it() {
     let alone = passing(1000..1024, 1);
     assert_eq!(alone, passing((1000..1024).rev(), 4));
     assert_ne!(alone.digest, passing(1000..1023, 4).digest);
+}
+
+#[test]
+fn after_most_disks_are_lost_the_ledger_stops_loudly_and_an_operator_brings_all_to_agree() {
+    let tally = passing(DISASTER_SEEDS.take(150), 4).tally;
+    for name in [
+        "halts for a majority of empty disks",
+        "members that found the log forked",
+        "offers to resume from a replica's log",
+        "offers to resume from the archive",
+        "stores of an abandoned history set aside",
+        "disasters that lost commits",
+    ] {
+        assert!(tally.get(Group::Recovery, name) > 0, "no run exercised: {name}");
+    }
+    let recovered = tally.get(Group::Recovery, "disasters after which trades commit");
+    assert!(recovered > 120, "too few recovered: {tally:?}");
 }

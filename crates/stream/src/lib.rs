@@ -22,7 +22,7 @@ pub mod wire;
 pub use addresses::Addresses;
 pub use attendance::Attendance;
 pub use door::{Outline, Shut, Work};
-pub use link::{Home, Receiver, Sender, connect, connect_near};
+pub use link::{Home, Receiver, Sender, ask_once, connect, connect_near};
 pub use log::*;
 pub use outbox::{Busy, Outbox};
 pub use pass::{MAX_PASSES, Pass, PassHash, PassHashes};

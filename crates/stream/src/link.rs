@@ -90,6 +90,7 @@ pub fn connect_near(
     let home = home.map(|home| home.replica % replica_count);
     let route = Route::new(replica_count, home.unwrap_or(rand::random_range(..replica_count)));
     let outbox = Outbox::new(route.clone(), rand::random()).at_home(home.filter(|_| relays));
+    let outbox = outbox.based_on(start.position());
     let link = Arc::new(Link {
         member: MemberId(member),
         sequencers: Addresses::new(sequencers),
@@ -111,6 +112,19 @@ pub fn connect_near(
     tokio::spawn(link.clone().keep_sending(abandoned));
     tokio::spawn(link.clone().keep_reading(Subscription::new(route, start).at_home(home), events));
     Ok((Sender { link, _alive: alive }, receiver))
+}
+
+/// Puts one request to one replica, on a connection of its own, and returns the first reply.
+pub async fn ask_once(
+    sequencers: &Addresses,
+    tls: &Tls,
+    replica: u8,
+    request: &Request,
+) -> io::Result<Reply> {
+    let (mut connection, mut buffer) = (sequencers.dial(tls, replica).await?, Vec::new());
+    frame::put(&mut buffer, request);
+    frame::flush(&mut connection, &mut buffer).await?;
+    frame::Reader::new(connection, MAX_REPLY_BYTES).next().await
 }
 
 impl Sender {

@@ -222,9 +222,26 @@ impl fmt::Debug for Delivery {
 pub struct Position {
     /// The timestamp of a committed entry.
     pub offset: Timestamp,
-    /// A hash chained over the log up to that entry. A reader that comes back presents it, so that
-    /// it cannot resume on a fork.
-    pub chain: [u8; 16],
+    /// Names the spell of leadership in which that entry was made. It is drawn at random, so a reader
+    /// that comes back with it cannot resume on a fork.
+    pub epoch: [u8; 8],
+    /// Authenticates the other two under a key that only the replicas have. So a position that is not
+    /// on their log proves to them that they have lost entries, whoever presents it.
+    pub mac: [u8; 8],
+}
+
+/// The offsets of a history that was lost with the sequencers' disks, and that an operator has given
+/// up. Neither end is among them. The log goes straight from one end to the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abandoned {
+    pub after: Timestamp,
+    pub before: Timestamp,
+}
+
+impl Abandoned {
+    pub fn contains(&self, offset: Timestamp) -> bool {
+        self.after < offset && offset < self.before
+    }
 }
 
 /// The next stretch of one reader's stream. Without deliveries, it is a heartbeat.
@@ -252,4 +269,14 @@ pub enum Start {
     /// this long before the head, or as far back as the log still goes. It serves a reader that keeps
     /// no disk.
     Recent(Duration),
+}
+
+impl Start {
+    /// What the reader has read already.
+    pub fn position(self) -> Position {
+        match self {
+            Self::After(position) => position,
+            Self::Recent(_) => Position::default(),
+        }
+    }
 }

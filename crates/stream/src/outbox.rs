@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::door::Door;
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
-use crate::{Batch, MemberId, Outline, Route, Shut, Submission, Timestamp, Work};
+use crate::{Batch, MemberId, Outline, Position, Route, Shut, Submission, Timestamp, Work};
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
 const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
@@ -46,6 +46,7 @@ struct Queue {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Dialled,
+    Introduced,
     Opened,
     Welcomed,
 }
@@ -63,6 +64,8 @@ pub struct Outbox {
     backed_up: Timestamp,
     is_promise_due: bool,
     read_through: Timestamp,
+    /// Of the log on which all that it sends rests.
+    position: Position,
     unreported_deliveries: usize,
     unreported_for: Duration,
     door: Door,
@@ -84,6 +87,7 @@ impl Outbox {
             backed_up: Timestamp::ZERO,
             is_promise_due: false,
             read_through: Timestamp::ZERO,
+            position: Position::default(),
             unreported_deliveries: 0,
             unreported_for: Duration::ZERO,
             door: Door::default(),
@@ -96,6 +100,11 @@ impl Outbox {
     pub fn at_home(mut self, home: Option<u8>) -> Self {
         self.route.home = home;
         self
+    }
+
+    /// For a member that begins with a state, and not from nothing.
+    pub fn based_on(self, position: Position) -> Self {
+        Self { position, ..self }
     }
 
     /// Where to open a connection on the side and what to ask there, if it is time to.
@@ -143,7 +152,7 @@ impl Outbox {
 
     /// Returns whether a report is due.
     pub fn has_read(&mut self, batch: &Batch) -> bool {
-        self.read_through = batch.through.offset;
+        (self.read_through, self.position) = (batch.through.offset, batch.through);
         self.unreported_deliveries += batch.deliveries.len();
         self.is_report_due()
     }
@@ -226,7 +235,11 @@ impl Outbox {
     pub fn next_request(&mut self) -> Option<Request> {
         match self.stage {
             _ if !self.route.is_open() => None,
-            Stage::Dialled => {
+            Stage::Dialled if self.position != Position::default() => {
+                self.stage = Stage::Introduced;
+                Some(Request::BasedOn(self.position))
+            }
+            Stage::Dialled | Stage::Introduced => {
                 self.stage = Stage::Opened;
                 Some(match self.route.is_at_home() {
                     true => Request::OpenRelay { outbox: self.id },

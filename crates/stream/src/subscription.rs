@@ -1,19 +1,21 @@
 //! A member's reading of its own stream.
 //!
 //! **Invariant.** The batches handed on have no gap and no repeat, and all come from one log. It
-//! holds because each must begin at the very position where the last one ended, chain hash
+//! holds because each must begin at the very position where the last one ended, epoch
 //! included, and a replica checks that position against its own log before it resumes there.
 
 use std::time::Duration;
 
 use crate::wire::{Reply, Request};
-use crate::{Batch, Pass, Position, Route, Start, StreamError, Timestamp};
+use crate::{Abandoned, Batch, Pass, Position, Route, Start, StreamError, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// The head of the log as a quorum confirmed it, once after each connection and before that
     /// connection's batches.
     Head(Timestamp),
+    /// Just before a head, if any history has ever been abandoned: all of it.
+    Abandoned(Vec<Abandoned>),
     /// An empty one comes at least every 100 ms while the log is alive.
     Batch(Batch),
     /// The connection that gave the last head is lost. The link reconnects by itself.
@@ -69,7 +71,7 @@ impl Subscription {
     /// The first reply to a scout, whose connection should then be closed. A replica gives a head
     /// only once it has caught up with a quorum.
     pub fn scouted(&mut self, now: Duration, reply: &Reply) {
-        if let (Reply::Head(_), Some(_)) = (reply, self.head) {
+        if let (Reply::Abandoned(_) | Reply::Head(_), Some(_)) = (reply, self.head) {
             self.route.go_home(now);
         }
     }
@@ -119,6 +121,7 @@ impl Subscription {
                 None
             }
             (Reply::Broken(error), _) => Some(self.stop(now, error)),
+            (Reply::Abandoned(ranges), None) => Some(Event::Abandoned(ranges)),
             (Reply::Head(head), None) if head < self.position.offset => Some(self.stop(now, fork)),
             (Reply::Head(head), None) => {
                 (self.head, self.was_refused) = (Some(head), false);
@@ -160,7 +163,7 @@ mod tests {
     const NOW: Duration = Duration::ZERO;
 
     fn at(offset: u8) -> Position {
-        Position { offset: Timestamp(offset.into()), chain: [offset; 16] }
+        Position { offset: Timestamp(offset.into()), epoch: [offset; 8], mac: [0; 8] }
     }
 
     fn batch(after: Position, through: Position) -> Reply {
@@ -176,7 +179,7 @@ mod tests {
 
     #[test]
     fn a_batch_after_a_gap_or_on_another_chain_is_never_handed_on() {
-        for wrong in [at(6), at(4), Position { chain: [9; 16], ..at(5) }] {
+        for wrong in [at(6), at(4), Position { epoch: [9; 8], ..at(5) }] {
             let mut subscription = subscribed(Start::After(at(5)), 9);
             assert_eq!(subscription.receive(NOW, batch(wrong, at(8))), None);
             assert_eq!(subscription.tick(NOW), Some(Event::Disconnected));

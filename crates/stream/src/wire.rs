@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attendance, Batch, Class, MAX_SUBMISSION_BYTES, MemberId, Pass, Position, Submission, Timestamp,
+    Abandoned, Attendance, Batch, Class, MAX_SUBMISSION_BYTES, MemberId, Pass, Position,
+    Submission, Timestamp,
 };
 
 /// Room for the largest submission and its recipients.
@@ -58,6 +59,12 @@ pub enum Request {
     OpenRelay { outbox: u64 },
     /// Read what has been sent to the mediator in this member's name since then, by whoever it was.
     ReadSent { after: Timestamp },
+    /// Before an outbox opens: how far the member has read. The leader takes nothing from a member
+    /// that has read a history which the log does not have, since its votes rest on that history.
+    BasedOn(Position),
+    /// From governance, to a replica that has halted for lost entries. Without `lost_after` it asks
+    /// what would be lost. With the offset that it was told, it orders the log to go on.
+    Resume { lost_after: Option<Timestamp> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +87,23 @@ pub enum Reply {
     Broken(StreamError),
     /// From the leader, whenever it changes.
     Attendance(Attendance),
+    /// Just before a head, if any history has ever been abandoned: all of it.
+    Abandoned(Vec<Abandoned>),
+    /// The last word, in answer to [`Request::Resume`].
+    Resumption(Resumption),
+}
+
+/// How far an operator's order to resume the log has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resumption {
+    /// This replica knows of no loss.
+    NotHalted,
+    /// Ask again: the replica is waiting for this.
+    Waiting(String),
+    /// Nothing has been given up yet. The log would go on from this replica's, or from the archive.
+    Proposed { lost_after: Timestamp, from_archive: bool },
+    /// The log goes on at this offset, once the other replicas have been supplied.
+    Begun { at: Timestamp },
 }
 
 /// The leader's report on one connection's submissions. It stops coming when commits stop.
@@ -114,7 +138,7 @@ pub enum Refusal {
     TooLarge,
     #[error("BAD_RECIPIENTS: name at least one recipient, each once, in ascending order")]
     BadRecipients,
-    #[error("NOT_GOVERNANCE: only governance may change the registry")]
+    #[error("NOT_GOVERNANCE: only governance may change the registry, or resume the log")]
     NotGovernance,
     #[error("WINDOW_EXCEEDED: wait for earlier submissions to settle before sending more")]
     WindowExceeded,
@@ -127,7 +151,8 @@ pub enum Refusal {
 pub enum StreamError {
     #[error(
         "LOG_FORKED: the sequencer's log does not contain this node's position {at}; \
-         check that this data directory and these sequencers belong to the same ledger"
+         if the sequencers report LOG_LOST, start this node again once the log has been resumed; \
+         if not, check that this data directory and these sequencers belong to the same ledger"
     )]
     Fork { at: Timestamp },
     #[error(
@@ -140,6 +165,12 @@ pub enum StreamError {
          new ones; give it the seed file to which they were added"
     )]
     KeysRetired,
+    #[error(
+        "LOG_ABANDONED: this node has read a history after {} that an operator has given up; \
+         go back to a state at or before that offset",
+        .0.after
+    )]
+    Abandoned(Abandoned),
 }
 
 impl From<StreamError> for shell::NodeError {
@@ -155,6 +186,7 @@ impl StreamError {
             Self::Fork { .. } => "LOG_FORKED",
             Self::Pruned { .. } => "LOG_PRUNED",
             Self::KeysRetired => "MISSING_KEY",
+            Self::Abandoned(_) => "LOG_ABANDONED",
         }
     }
 }

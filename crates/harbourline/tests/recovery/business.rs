@@ -196,7 +196,7 @@ impl Business {
     }
 }
 
-fn time_in_name(file: impl AsRef<std::path::Path>) -> Option<u64> {
+pub fn time_in_name(file: impl AsRef<std::path::Path>) -> Option<u64> {
     file.as_ref().file_name()?.to_str()?.parse().ok()
 }
 

@@ -6,6 +6,7 @@ mod catching_up;
 mod disks;
 mod history;
 mod instructions;
+mod lost_majority;
 mod mediators;
 mod object_store;
 mod participants;

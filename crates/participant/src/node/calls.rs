@@ -90,9 +90,15 @@ impl Shared {
     ) -> Result<(), Problem> {
         let mut listener = self.signals.listen(Topic::Updates(party.clone()));
         self.reach(after).await?;
+        let mut abandoned = None;
         loop {
             claims.may_read(party)?;
             let (updates, (allegements, through), offset) = self.ask(|desk| {
+                // The stream of a slow client may outlast the history that it was showing.
+                let known = &desk.context().abandoned;
+                if abandoned.replace(known.clone()).as_ref() != Some(known) {
+                    desk.context().check_not_abandoned(after)?;
+                }
                 let (mut updates, through) = desk.updates(party, after)?;
                 let alleged = match with_allegements {
                     true => desk.allegements(party, after, through)?,

@@ -54,6 +54,10 @@ pub async fn feed(
                 is_connected = true;
                 core.on_head(head);
             }
+            Some(Event::Abandoned(ranges)) => {
+                core.on_abandoned(ranges);
+                *serving.context.write() = core.context().clone();
+            }
             Some(Event::Batch(mut batch)) => {
                 next = merge_waiting(&mut batch, &mut events);
                 let is_governed = batch.is_governed();
@@ -72,6 +76,9 @@ pub async fn feed(
             Some(Event::Disconnected) => is_connected = false,
             Some(Event::Broken(StreamError::Pruned { through })) => {
                 return Err(Stop::Pruned(through));
+            }
+            Some(Event::Broken(StreamError::Abandoned(range))) => {
+                return Err(Stop::Abandoned(range));
             }
             Some(Event::Broken(error)) => return Err(Stop::Node(error.into())),
         }

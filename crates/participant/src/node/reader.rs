@@ -7,13 +7,14 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use backup::AbandonedHistories;
 use envelope::Keychain;
 use ledger::Offset;
 use parking_lot::RwLock;
 use shell::NodeError;
 use shell::version::Mismatch;
 use store::{Store, StoreError};
-use stream::{Home, Start};
+use stream::{Abandoned, Home, Start};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -41,13 +42,15 @@ pub enum Stop {
     Pruned(Offset),
     /// Neither the log nor a backup has what the node needs. Either may get it back.
     Stranded(String),
+    /// The store holds some of this history, which an operator has given up.
+    Abandoned(Abandoned),
     /// For this, which may come by itself.
     Wait(String),
     Node(NodeError),
 }
 
 /// A store that cannot be written, such as on a full disk, is closed and tried again. One that is
-/// damaged, or older than the log, is replaced from a backup. Meanwhile the node neither votes nor
+/// damaged, older than the log, or of an abandoned history, is replaced from a backup. Meanwhile the node neither votes nor
 /// answers, and the log keeps whatever it has yet to read.
 pub async fn keep_reading(
     config: &Config,
@@ -68,10 +71,18 @@ pub async fn keep_reading(
 
 fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Result<(), NodeError> {
     let (mut finding, mut asked_at) = (Finding::Nothing, Instant::now());
+    let mut abandoned = AbandonedHistories::default();
     shared.report(Offset::ZERO, Some("its store to open"));
     while !stop.is_cancelled() {
         let keys = commit::read_keys(&config.seed)?;
-        let waiting_for = match open_and_read(config, &keys, &mut finding, shared, stop) {
+        let waiting_for = match open_and_read(
+            config,
+            &keys,
+            &mut finding,
+            &mut abandoned,
+            shared,
+            stop,
+        ) {
             Ok(()) => continue,
             Err(Stop::Node(error)) => return Err(error),
             Err(Stop::Wait(what)) => what,
@@ -86,6 +97,13 @@ fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Res
                 tracing::error!(code = "STORE_DAMAGED", why, "setting the store aside");
                 finding = Finding::Damaged;
                 "a backup, as its store is damaged".to_owned()
+            }
+            Err(Stop::Abandoned(range)) => {
+                let lost_after = range.after;
+                tracing::error!(code = "LOG_ABANDONED", %lost_after, "setting the store aside");
+                finding = Finding::Abandoned(lost_after);
+                abandoned.add(range);
+                format!("a backup, as the history after {lost_after} has been abandoned")
             }
             Err(Stop::Pruned(through)) => {
                 tracing::warn!(code = "LOG_PRUNED", %through, "the store is older than the log");
@@ -104,10 +122,11 @@ fn open_and_read(
     config: &Config,
     keys: &Keychain,
     finding: &mut Finding,
+    abandoned: &mut AbandonedHistories,
     shared: &Shared,
     stop: &CancellationToken,
 ) -> Result<(), Stop> {
-    let Some(store) = recovery::open_store(config, keys, finding, shared, stop)? else {
+    let Some(store) = recovery::open_store(config, keys, finding, abandoned, shared, stop)? else {
         return Ok(());
     };
     let store: Arc<dyn Store> = Arc::new(store);

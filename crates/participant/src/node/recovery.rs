@@ -7,10 +7,10 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use backup::{BackupError, Damage, Need, Restored};
+use backup::{AbandonedHistories, BackupError, Damage, Need, Restored};
 use commit::codec::decode;
 use commit::{Keyring, Message, Roster};
 use envelope::Keychain;
@@ -30,6 +30,8 @@ const RESTORING_DIRECTORY: &str = "restoring";
 const OUTDATED_DIRECTORY: &str = "outdated";
 /// The last store that was found damaged, for whoever wants to know why.
 const DAMAGED_DIRECTORY: &str = "damaged";
+/// Holds each store of an abandoned history, as evidence, until an operator removes it.
+const ABANDONED_DIRECTORY: &str = "abandoned";
 
 /// What the last reader learned about the store.
 #[derive(Clone, Copy, Default)]
@@ -39,19 +41,28 @@ pub enum Finding {
     Damaged,
     /// The log no longer has this node's envelopes up to here.
     OlderThan(Offset),
+    /// It has read beyond here, in a history that has been given up.
+    Abandoned(Offset),
 }
 
-/// Acts on the finding, and clears it once that is done. `None` if it was told to stop.
+/// Acts on the finding, and clears it once that is done. `None` if it was told to stop. No backup of
+/// an `abandoned` history is restored.
 pub fn open_store(
     config: &Config,
     keys: &Keychain,
     finding: &mut Finding,
+    abandoned: &mut AbandonedHistories,
     shared: &Shared,
     stop: &CancellationToken,
 ) -> Result<Option<RocksStore>, Stop> {
     let directory = config.data_dir.join(STORE_DIRECTORY);
-    if let Finding::Damaged = finding {
-        replace(&config.data_dir.join(DAMAGED_DIRECTORY), &directory)?;
+    let aside = match *finding {
+        Finding::Damaged => Some(config.data_dir.join(DAMAGED_DIRECTORY)),
+        Finding::Abandoned(lost_after) => Some(place_for_evidence(&config.data_dir, lost_after)?),
+        _ => None,
+    };
+    if let Some(aside) = aside {
+        replace(&aside, &directory)?;
         *finding = Finding::Nothing;
     }
     let needed = match *finding {
@@ -59,7 +70,8 @@ pub fn open_store(
         _ => (!directory.try_exists().map_err(unavailable)?).then_some(Offset::ZERO),
     };
     if let Some(at_least) = needed {
-        let Some(restored) = block_until(stop, restore(config, keys, at_least, shared)) else {
+        let Some(restored) = block_until(stop, restore(config, keys, at_least, abandoned, shared))
+        else {
             return Ok(None);
         };
         restored?;
@@ -76,10 +88,11 @@ async fn restore(
     config: &Config,
     keys: &Keychain,
     at_least: Offset,
+    abandoned: &mut AbandonedHistories,
     shared: &Shared,
 ) -> Result<(), Stop> {
     let away = |why: String| Stop::Wait(format!("the object store with its backups ({why})"));
-    let vault = open_vault(config, keys).map_err(away)?;
+    let vault = open_vault(config, keys).map_err(away)?.without(abandoned);
     let restoring = config.data_dir.join(RESTORING_DIRECTORY);
     let empty_store = || {
         shared.report(Offset::ZERO, Some("its backup to be restored"));
@@ -110,6 +123,7 @@ async fn restore(
             let directory = config.data_dir.join(STORE_DIRECTORY);
             replace(&config.data_dir.join(OUTDATED_DIRECTORY), &directory)?;
             replace(&directory, &restoring)?;
+            abandoned.note_restored(offset);
             tracing::info!(%offset, "restored a backup");
             Ok(())
         }
@@ -166,7 +180,7 @@ async fn announced_keys(
             Some(Event::Broken(error @ StreamError::KeysRetired)) => {
                 return Err(Stop::Node(error.into()));
             }
-            Some(Event::Disconnected) => {}
+            Some(Event::Abandoned(_) | Event::Disconnected) => {}
             _ => return Err(Stop::Wait("a sequencer".to_owned())),
         }
     }
@@ -174,6 +188,14 @@ async fn announced_keys(
         return Ok(keyring);
     }
     keyring.with_roster(roster).map_err(|missing| Stop::Node(missing.into()))
+}
+
+/// A name that no earlier store has taken.
+fn place_for_evidence(data_dir: &Path, lost_after: Offset) -> Result<PathBuf, StoreError> {
+    let folder = data_dir.join(ABANDONED_DIRECTORY);
+    fs::create_dir_all(&folder).map_err(unavailable)?;
+    let mut names = (1..).map(|number| folder.join(format!("after-{lost_after}-{number}")));
+    Ok(names.find(|name| !name.exists()).expect("there is no end of numbers"))
 }
 
 /// Durably gives `source` the name `target`, unless there is no `source`.

@@ -214,12 +214,13 @@ impl Shared {
         Ok(self.serving()?.link.log_time())
     }
 
-    /// Returns once the node has read this far, however long that takes.
+    /// Returns once the node has read this far, however long that takes, unless the offset turns out
+    /// to have been abandoned.
     pub async fn reach(&self, offset: Offset) -> Result<(), Problem> {
         self.serving()?;
         let mut offsets = self.offset.subscribe();
         offsets.wait_for(|reached| *reached >= offset).await.expect("`self` holds the sender");
-        Ok(())
+        self.serving()?.context.read().check_not_abandoned(offset)
     }
 
     fn serving(&self) -> Result<Arc<Serving>, Problem> {

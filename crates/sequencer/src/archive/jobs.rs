@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
-use stream::{Batch, MemberId, Position, StreamError, Timestamp};
+use stream::{Batch, MemberId, StreamError, Timestamp};
 
-use super::{Archive, Boundary, Directories, Error, Pruning};
+use super::{Archive, Boundary, Directories, End, Error, Pruning};
 use crate::ConnectionId;
+use crate::entry::Base;
 use crate::segment::Segment;
 
 /// Work for [`Session::perform`].
@@ -22,11 +23,12 @@ pub struct Job {
 /// A `serial` is that of the store's label, as the last review found it.
 #[derive(Clone)]
 pub enum Task {
-    /// Segments that follow one another.
-    Store { serial: u64, segments: Vec<Arc<Segment>> },
-    /// What `member` has after `from`, to the end of that segment or a later one, provided `check` is
-    /// on the log.
-    Read { connection: ConnectionId, member: MemberId, from: Timestamp, check: Option<Position> },
+    /// Segments that follow one another, and the base at the end of the last.
+    Store { serial: u64, segments: Vec<Arc<Segment>>, end: Box<Base> },
+    /// How far the archive reaches.
+    FindEnd,
+    /// What `member` has after `from`, to the end of that segment or a later one.
+    Read { connection: ConnectionId, member: MemberId, from: Timestamp },
     /// Checks the store. Under a new label it looks for a gap, and under the same one it may prune.
     Review { serial: Option<u64>, pruning: Option<Pruning> },
 }
@@ -36,6 +38,7 @@ pub enum Outcome {
     Stored(Result<Stored, String>),
     Read(ConnectionId, Result<Stretch, String>),
     Reviewed(Result<Review, String>),
+    End(Result<Box<End>, String>),
 }
 
 pub struct Stored {
@@ -63,6 +66,7 @@ impl Job {
     pub fn failed(&self, problem: String) -> Outcome {
         match self.task {
             Task::Store { .. } => Outcome::Stored(Err(problem)),
+            Task::FindEnd => Outcome::End(Err(problem)),
             Task::Read { connection, .. } => Outcome::Read(connection, Err(problem)),
             Task::Review { .. } => Outcome::Reviewed(Err(problem)),
         }
@@ -93,17 +97,25 @@ impl Session {
             Task::Store { serial, .. } if *serial != found => {
                 Err(Error::Store(WrongStore::Changed.into()))
             }
-            Task::Store { segments, .. } => {
+            Task::Store { segments, end, .. } => {
                 let (mut paths, mut through) = (Vec::new(), job.local.at);
                 for segment in segments {
+                    archive.set_aside_abandoned(segment, end).await?;
                     paths.extend(archive.store(segment).await?);
                     through = segment.through().offset;
                 }
                 guard.confirm(store, found, through.0, &paths).await?;
+                // After the mark, or a log that went on from it would take the store for an older copy.
+                archive.store_end(end).await?;
                 Ok(Outcome::Stored(Ok(Stored { serial: found, through })))
             }
-            Task::Read { connection, member, from, check } => {
-                let stretch = archive.read(*member, *from, *check).await?;
+            Task::FindEnd => {
+                let end = archive.end().await?;
+                guard.check_unchanged(store, found).await?;
+                Ok(Outcome::End(Ok(end.into())))
+            }
+            Task::Read { connection, member, from } => {
+                let stretch = archive.read(*member, *from).await?;
                 guard.check_unchanged(store, found).await?;
                 Ok(Outcome::Read(*connection, Ok(stretch)))
             }

@@ -10,11 +10,10 @@ use std::collections::BTreeMap;
 use object_store::ObjectStoreExt;
 use stream::{MemberId, Timestamp};
 
-use super::{ARCHIVE, Archive, Error, SEGMENTS, if_found, path};
-use crate::checked;
+use super::{Archive, Error, SEGMENTS, if_found, path};
 use crate::entry::Boundary;
 
-const PRUNED: &str = "pruned";
+pub(super) const PRUNED: &str = "pruned";
 const GAPS: &str = "gaps";
 const MAX_PRUNED_AT_ONCE: usize = 256;
 
@@ -111,7 +110,7 @@ impl Archive<'_> {
     async fn review_gaps(&self, backups: &Backups) -> Result<(Vec<MemberId>, Timestamp), Error> {
         let (mut exposed, mut end) = (Vec::new(), Timestamp::ZERO);
         for time in self.list(GAPS).await? {
-            let mut lost = self.boundary(GAPS, time).await?.last_envelopes;
+            let mut lost = self.get_value::<Boundary>(GAPS, time).await?.last_envelopes;
             lost.retain(|member, last| !is_covered(backups, *member, *last));
             if lost.is_empty() {
                 if_found(self.store.delete(&path(GAPS, time)).await)?;
@@ -132,22 +131,18 @@ impl Archive<'_> {
 
     pub(super) async fn pruned(&self) -> Result<Boundary, Error> {
         match self.list(PRUNED).await?.last() {
-            Some(latest) => self.boundary(PRUNED, *latest).await,
+            Some(latest) => self.get_value(PRUNED, *latest).await,
             None => Ok(Boundary::default()),
         }
     }
 
-    async fn boundary(&self, folder: &str, time: Timestamp) -> Result<Boundary, Error> {
-        let path = path(folder, time);
-        let mut bytes = self.store.get(&path).await?.bytes().await?;
-        checked::take_value(&mut bytes, ARCHIVE)?.ok_or(Error::Damaged(path))
-    }
-
-    async fn put_boundary(&self, folder: &str, boundary: &Boundary) -> Result<(), Error> {
-        let mut bytes = Vec::new();
-        checked::put_value(&mut bytes, boundary);
+    pub(super) async fn put_boundary(
+        &self,
+        folder: &str,
+        boundary: &Boundary,
+    ) -> Result<(), Error> {
+        self.put_value(folder, boundary.at, boundary).await?;
         let path = path(folder, boundary.at);
-        self.store.put(&path, bytes.into()).await?;
         Ok(self.guard.confirm(self.store, self.serial, self.local.at.0, &[path]).await?)
     }
 }

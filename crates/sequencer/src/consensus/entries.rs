@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{self, ConfState, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::entry::{Entry, LogId};
+use crate::entry::{Checkpoint, Entry, LogId, Stamp};
 
 pub fn to_raft(entry: &Entry) -> eraftpb::Entry {
     let LogId { term, index } = entry.id;
@@ -20,12 +20,19 @@ pub struct Entries {
     pub voters: ConfState,
     pub term_at_start: u64,
     pub base: LogId,
+    pub base_stamp: Stamp,
     pub entries: VecDeque<Entry>,
 }
 
 impl Entries {
     pub fn last(&self) -> LogId {
         self.entries.back().map_or(self.base, |entry| entry.id)
+    }
+
+    /// The state of the log after the entry at `index`.
+    pub fn stamp_at(&self, index: u64) -> Stamp {
+        let through = self.entries.iter().rev().skip_while(|entry| entry.id.index > index);
+        through.filter_map(Entry::stamp).next().unwrap_or(self.base_stamp)
     }
 
     pub fn append(&mut self, entries: &[Entry]) {
@@ -35,14 +42,14 @@ impl Entries {
         }
     }
 
-    pub fn forget_through(&mut self, base: LogId) {
-        self.entries.drain(..=self.slot(base.index));
-        self.base = base;
+    pub fn forget_through(&mut self, base: Checkpoint) {
+        self.entries.drain(..=self.slot(base.id.index));
+        (self.base, self.base_stamp) = (base.id, base.stamp);
     }
 
-    pub fn restart_at(&mut self, base: LogId) {
+    pub fn restart_at(&mut self, base: Checkpoint) {
         self.entries.clear();
-        self.base = base;
+        (self.base, self.base_stamp) = (base.id, base.stamp);
     }
 
     fn slot(&self, index: u64) -> usize {

@@ -9,6 +9,7 @@ use stream::Timestamp;
 
 use super::entries::{from_raft, to_raft};
 use super::fail_slow::Probe;
+use super::survey::{Loss, Report};
 use crate::entry::{Base, Entry, LogId};
 
 /// It may be lost, delayed, repeated or overtaken.
@@ -60,11 +61,14 @@ pub(super) enum Body {
     Greeting,
     Question {
         nonce: u64,
+        /// Whether the asker's last round found that entries may have been lost.
+        is_halted: bool,
+        /// The proof of that, if it has any.
+        loss: Option<Loss>,
     },
     Answer {
         nonce: u64,
-        term: u64,
-        synced: LogId,
+        report: Report,
     },
     Raft {
         term: u64,

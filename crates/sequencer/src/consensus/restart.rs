@@ -1,7 +1,7 @@
 //! The restart rule. Raft assumes that a disk never forgets; ours may have been wiped or rolled
 //! back, and the replica cannot tell.
 //!
-//! **Invariant.** With one damaged disk at a time, a forgotten vote or acknowledgement never elects
+//! **Invariant.** While fewer than a majority of the disks are damaged, a forgotten vote or acknowledgement never elects
 //! a leader that lacks a committed entry. So after *every* start:
 //!
 //! 1. The replica ignores Raft until all the others have answered it twice, each round under a
@@ -12,6 +12,8 @@
 //!    greatest synced entry is its *floor*.
 //! 3. Below the floor it accepts entries, but does not campaign, nor vote for a log below it.
 //! 4. Below the floor with no leader, it asks again and replaces the floor.
+//! 5. If a round shows that entries may have been lost ([`super::survey`]), it *halts*: it takes no
+//!    floor, ignores Raft, and keeps asking.
 //!
 //! A line is drawn with *passes*. A Raft message counts only if it shows the pass that its receiver
 //! last issued to its sender. Whoever is asked issues a new one, which no earlier run of the asker
@@ -23,12 +25,14 @@
 
 use std::time::Duration;
 
+use super::survey::{Report, Survey};
 use crate::Seat;
 use crate::entry::LogId;
 
 const REPEAT_QUESTION: Duration = Duration::from_millis(50);
 /// Long enough for an election to finish, which new lines would interrupt.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
+const ASK_AGAIN_WHILE_HALTED: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
@@ -41,8 +45,7 @@ struct Round {
     purpose: Purpose,
     nonce: u64,
     unanswered: Vec<u8>,
-    term: u64,
-    floor: LogId,
+    survey: Survey,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,10 +55,14 @@ struct Line {
     answered_nonce: u64,
 }
 
-/// A round is complete, and everybody should be greeted with a new pass.
-pub struct Answered {
-    /// The term to adopt, and to count as voted in.
-    pub adopt: Option<u64>,
+/// A round is complete.
+pub enum Answered {
+    /// Everybody should be greeted with a new pass.
+    GoOn {
+        /// The term to adopt, and to count as voted in.
+        adopt: Option<u64>,
+    },
+    Halt,
 }
 
 pub struct Restart {
@@ -66,13 +73,15 @@ pub struct Restart {
     round: Option<Round>,
     floor: Option<LogId>,
     ask_at: Duration,
+    /// Of the last round that was complete.
+    survey: Option<Survey>,
 }
 
 impl Restart {
     pub fn new(seat: Seat, seed: u64) -> Self {
         let lines = vec![Line::default(); seat.replica_count.into()];
-        let ask_at = Duration::ZERO;
-        let mut restart = Self { seat, seed, drawn: 0, lines, round: None, floor: None, ask_at };
+        let (round, floor, ask_at, survey) = Default::default();
+        let mut restart = Self { seat, seed, drawn: 0, lines, round, floor, ask_at, survey };
         restart.issue_passes();
         restart.begin(Purpose::DrawLines);
         restart
@@ -96,8 +105,32 @@ impl Restart {
 
     fn begin(&mut self, purpose: Purpose) {
         let (nonce, unanswered) = (self.fresh(), self.seat.others().collect());
-        self.round = Some(Round { purpose, nonce, unanswered, term: 0, floor: LogId::default() });
+        let survey = Survey(vec![Report::default(); self.lines.len()]);
+        self.round = Some(Round { purpose, nonce, unanswered, survey });
         self.ask_at = Duration::ZERO;
+    }
+
+    /// Ignores Raft from now on, until a round that begins after this finds that the log may go on.
+    pub fn suspend(&mut self) {
+        if self.round.as_ref().is_none_or(|round| round.purpose != Purpose::DrawLines) {
+            self.begin(Purpose::Rejoin);
+        }
+    }
+
+    /// Another replica has halted, so this one finds out for itself whether it must.
+    pub fn look_into_it(&mut self) {
+        if self.round.is_none() {
+            self.begin(Purpose::ReplaceFloor);
+        }
+    }
+
+    pub fn survey(&self) -> Option<&Survey> {
+        self.survey.as_ref()
+    }
+
+    /// The round for which it has halted, if it has.
+    pub fn halt(&self) -> Option<&Survey> {
+        self.survey().filter(|survey| survey.must_halt())
     }
 
     /// Whose answers Raft is waiting for, unless it is running.
@@ -111,10 +144,13 @@ impl Restart {
         self.waiting_for().is_none() && self.floor.is_none_or(|floor| last >= floor)
     }
 
-    pub fn synced(&mut self, last: LogId) {
-        if self.is_electable(last) {
+    /// Returns whether the log has reached the floor, and so lacks nothing that it once acknowledged.
+    pub fn synced(&mut self, last: LogId) -> bool {
+        let has_reached = self.is_electable(last);
+        if has_reached {
             (self.floor, self.round) = (None, None);
         }
+        has_reached
     }
 
     /// The questions to send now, as peer and nonce.
@@ -149,20 +185,28 @@ impl Restart {
         now: Duration,
         peer: u8,
         nonce: u64,
-        term: u64,
-        synced: LogId,
+        report: Report,
+        own: Report,
     ) -> Option<Answered> {
         let round = self.round.as_mut().filter(|round| round.nonce == nonce)?;
         round.unanswered.retain(|unanswered| *unanswered != peer);
-        (round.term, round.floor) = (round.term.max(term), round.floor.max(synced));
+        round.survey.0[usize::from(peer)] = report;
+        round.survey.0[usize::from(self.seat.replica)] = own;
         let round = self.round.take_if(|round| round.unanswered.is_empty())?;
         if round.purpose == Purpose::DrawLines {
             self.begin(Purpose::Rejoin);
             return None;
         }
-        (self.floor, self.ask_at) = (Some(round.floor), now + ASK_AGAIN);
+        let survey = self.survey.insert(round.survey);
+        if survey.must_halt() {
+            self.begin(Purpose::Rejoin);
+            self.ask_at = now + ASK_AGAIN_WHILE_HALTED;
+            return Some(Answered::Halt);
+        }
+        let adopt = (round.purpose == Purpose::Rejoin).then_some(survey.term());
+        (self.floor, self.ask_at) = (Some(survey.floor()), now + ASK_AGAIN);
         self.issue_passes();
-        Some(Answered { adopt: (round.purpose == Purpose::Rejoin).then_some(round.term) })
+        Some(Answered::GoOn { adopt })
     }
 
     /// For a message to `peer`: the pass to show, and the one to issue.

@@ -4,10 +4,15 @@ use std::time::Duration;
 
 use stream::Timestamp;
 
+use super::survey::Report;
 use super::*;
 
 const NOW: Now = Now { monotonic: Duration::ZERO, wall: Timestamp::ZERO };
 const LAST: LogId = LogId { term: 1, index: 1 };
+
+fn question(nonce: u64) -> Body {
+    Body::Question { nonce, is_halted: false, loss: None }
+}
 
 /// Replica 0 of three, with the other two played by the test.
 struct Subject {
@@ -21,8 +26,11 @@ struct Subject {
 
 impl Subject {
     fn started() -> Self {
-        let consensus =
-            Consensus::new(Seat { replica: 0, replica_count: 3 }, 1, LAST, Vec::new(), 0);
+        let (seat, mut base) = (Seat { replica: 0, replica_count: 3 }, Base::default());
+        base.checkpoint.id = LAST;
+        let recovered =
+            Recovered { seat, term: 1, base, entries: Vec::new(), is_intact: true, loss: None };
+        let consensus = Consensus::new(recovered, 0);
         Self { consensus, passes: [0; 3], nonce: 0, committed: LAST, is_disk_stuck: false }
     }
 
@@ -45,7 +53,7 @@ impl Subject {
             let Output::Peer { to, message } = output else { continue };
             self.passes[usize::from(to)] = message.issued;
             match message.body {
-                Body::Question { nonce } => self.nonce = nonce,
+                Body::Question { nonce, .. } => self.nonce = nonce,
                 Body::Raft { call, .. } => calls.push(call),
                 _ => {}
             }
@@ -62,8 +70,8 @@ impl Subject {
 
     fn answer_round(&mut self, term: u64, synced: LogId) {
         self.settle();
-        let nonce = self.nonce;
-        (1..3).for_each(|peer| _ = self.hear(peer, 0, Body::Answer { nonce, term, synced }));
+        let (nonce, report) = (self.nonce, Report { term, synced, ..Report::default() });
+        (1..3).for_each(|peer| _ = self.hear(peer, 0, Body::Answer { nonce, report }));
     }
 
     /// From replica 1, as the leader of `term`.
@@ -118,7 +126,7 @@ fn nothing_counts_that_was_made_before_its_questions_were_answered() {
 #[test]
 fn nothing_counts_from_a_peers_earlier_run_even_after_a_late_question_of_that_run() {
     let mut subject = Subject::rejoined(1);
-    let (earlier_run, later_run) = (Body::Question { nonce: 7 }, Body::Question { nonce: 8 });
+    let (earlier_run, later_run) = (question(7), question(8));
     subject.hear(1, 0, earlier_run.clone());
     let earlier_pass = subject.passes[1];
     for question in [later_run, earlier_run] {
@@ -149,7 +157,7 @@ fn a_leaders_word_is_void_once_it_has_asked_for_a_floor() {
         subject.hear(1, pass, Body::Synced(NEXT));
         assert_eq!(subject.committed, LAST);
         if has_restarted {
-            subject.hear(1, 0, Body::Question { nonce: 7 });
+            subject.hear(1, 0, question(7));
             subject.hear(1, pass, Body::Synced(NEXT));
         }
         assert_eq!(subject.committed_once_synced(), committed);

@@ -217,7 +217,8 @@ impl Archiving {
             return None;
         }
         self.store_at = None;
-        Some(Task::Store { serial, segments })
+        let end = history.lasting_base_before(stored + segments.len()).into();
+        Some(Task::Store { serial, segments, end })
     }
 
     fn review(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {
@@ -229,7 +230,9 @@ impl Archiving {
             let covered = covered.last().map(|segment| segment.through().offset);
             self.covered_through = self.covered_through.max(covered.unwrap_or_default());
             let archive_time = Duration::from_millis(self.retention.archive_ms);
-            let older_than = history.offset().minus(archive_time);
+            // A segment that this replica has yet to compare with its own may be an abandoned one.
+            let compared = Timestamp(self.archived_through.0 + 1);
+            let older_than = history.offset().minus(archive_time).min(compared);
             Pruning { backups: self.backups.clone(), older_than }
         });
         Some(Task::Review { serial: self.serial, pruning })

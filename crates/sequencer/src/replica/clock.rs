@@ -2,8 +2,9 @@
 //!
 //! **Invariant.** While the log is alive, time runs within one per cent of real speed, whatever the
 //! wall clocks say. It holds because a leader counts on from the last timestamp that it saw, on its
-//! monotonic clock. Wall clocks only steer, by their median. Time jumps in one case alone: after
-//! every replica has been down, to a time that all their clocks agree has passed.
+//! monotonic clock. Wall clocks only steer, by their median. Time jumps in two cases alone: after
+//! every replica has been down, to a time that all their clocks agree has passed, and when an operator
+//! resumes the log.
 
 use std::time::Duration;
 
@@ -71,11 +72,23 @@ impl Clock {
         self.log = Some(Reading { time, at: now.monotonic });
     }
 
-    /// The time for a leader whose log ends at `last`.
-    pub fn read(&mut self, now: Now, last: Timestamp) -> Timestamp {
+    /// In ascending order.
+    fn walls(&self, now: Now) -> Vec<Timestamp> {
         let walls = self.peers.iter().flatten().map(|peer| peer.projected(now));
         let mut walls: Vec<_> = walls.chain([now.wall]).collect();
         walls.sort_unstable();
+        walls
+    }
+
+    /// The latest time that a lost history can have reached, unless most clocks are wrong.
+    pub fn latest(&self, now: Now) -> Timestamp {
+        let walls = self.walls(now);
+        walls[walls.len() / 2].max(self.log.map_or(Timestamp::ZERO, |log| log.projected(now)))
+    }
+
+    /// The time for a leader whose log ends at `last`.
+    pub fn read(&mut self, now: Now, last: Timestamp) -> Timestamp {
+        let walls = self.walls(now);
         let time = self.log.map_or(walls[0], |log| {
             let (time, leeway) = (log.projected(now), log.elapsed(now) / STEERING_DIVISOR);
             walls[(walls.len() - 1) / 2].clamp(time.minus(leeway), time.plus(leeway))

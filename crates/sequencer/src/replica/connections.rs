@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stream::wire::{Reply, Request};
-use stream::{Delivery, MAX_PASSES, MemberId, Pass, PassHashes};
+use stream::{Delivery, MAX_PASSES, MemberId, Pass, PassHashes, Position};
 
 use crate::Output;
 
@@ -22,6 +22,7 @@ pub struct ConnectionId(pub u64);
 struct Connection {
     member: MemberId,
     shown: Vec<Pass>,
+    basis: Position,
     unflushed_weight: usize,
 }
 
@@ -43,7 +44,8 @@ impl Connections {
             let stranger = existing.iter().find(|it| self.lacks_pass(**it, wanted));
             self.close(*stranger.unwrap_or(&existing[0]));
         }
-        self.open.insert(connection, Connection { member, shown: Vec::new(), unflushed_weight: 0 });
+        let (shown, basis, unflushed_weight) = Default::default();
+        self.open.insert(connection, Connection { member, shown, basis, unflushed_weight });
         self.by_member.insert((member, connection));
     }
 
@@ -60,6 +62,17 @@ impl Connections {
         if let Some(open) = self.open.get_mut(&connection) {
             open.shown = passes.iter().take(MAX_PASSES).cloned().collect();
         }
+    }
+
+    pub fn base_on(&mut self, connection: ConnectionId, position: Position) {
+        if let Some(open) = self.open.get_mut(&connection) {
+            open.basis = position;
+        }
+    }
+
+    /// See [`Request::BasedOn`].
+    pub fn basis(&self, connection: ConnectionId) -> Position {
+        self.open.get(&connection).map(|open| open.basis).unwrap_or_default()
     }
 
     pub fn lacks_pass(&self, connection: ConnectionId, wanted: &PassHashes) -> bool {
@@ -113,7 +126,11 @@ impl Connections {
     /// The leader's bounds and checks hold for it from now on.
     pub fn relay(&mut self, connection: ConnectionId, outbox: u64, leader: u8) {
         let Some(open) = self.open.get(&connection) else { return };
-        let opening = vec![Request::Show(open.shown.clone()), Request::OpenOutbox { outbox }];
+        let opening = vec![
+            Request::Show(open.shown.clone()),
+            Request::BasedOn(open.basis),
+            Request::OpenOutbox { outbox },
+        ];
         self.let_go(connection, Output::Relay { connection, opening, leader });
     }
 

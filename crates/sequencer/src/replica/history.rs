@@ -5,11 +5,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use shell::NodeError;
-use stream::{Class, MemberId, ONCE_WINDOW, PassHashes, Position, Timestamp};
+use stream::{Abandoned, Class, MemberId, ONCE_WINDOW, PassHashes, Position, Timestamp};
 
 use super::once::OnceTags;
 use super::resends::Resends;
 use crate::entry::{Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
+use crate::lineage::{self, Epoch, Placement};
 use crate::segment::Segment;
 
 pub struct History {
@@ -21,6 +22,7 @@ pub struct History {
     pub open: Segment,
     closed_weight: usize,
     registry: Vec<RegistryChange>,
+    epochs: Vec<Epoch>,
 }
 
 impl History {
@@ -40,6 +42,7 @@ impl History {
             open: Segment::new(base.checkpoint, boundary),
             closed_weight: 0,
             registry: base.registry,
+            epochs: base.epochs,
         }
     }
 
@@ -55,7 +58,7 @@ impl History {
             return Ok(());
         }
         let contents = entry.stamp().zip(entry.records());
-        let Some((stamp, records)) = contents.filter(|_| entry.follows(self.head.position)) else {
+        let Some((stamp, records)) = contents.filter(|_| entry.follows(&self.head)) else {
             let message = format!(
                 "entry {} does not continue this replica's log, so the two were founded apart; \
                  check the data directory, and empty it to have it filled from the others",
@@ -74,6 +77,7 @@ impl History {
                 self.registry.push(RegistryChange { position: stamp.position, submission });
             }
         }
+        lineage::extend(&mut self.epochs, &self.head, &stamp);
         self.head = stamp;
         self.tags.forget_through(self.offset().minus(ONCE_WINDOW));
         self.open.push(stamp.position, &entry.data, &records, addressed);
@@ -114,15 +118,26 @@ impl History {
     }
 
     pub fn base_at(&self, checkpoint: Checkpoint, boundary: &Boundary) -> Base {
-        let registry = self.registry[..checkpoint.stamp.registry_count as usize].to_vec();
         let time = checkpoint.offset();
+        let (tags, outboxes) = (self.tags.through(time), self.resends.through(time));
+        Base { tags, outboxes, ..self.lasting_base_at(checkpoint, boundary) }
+    }
+
+    /// Without what matters only for [`ONCE_WINDOW`] after the checkpoint.
+    fn lasting_base_at(&self, checkpoint: Checkpoint, boundary: &Boundary) -> Base {
         Base {
             checkpoint,
-            registry,
-            tags: self.tags.through(time),
-            outboxes: self.resends.through(time),
+            registry: self.registry[..checkpoint.stamp.registry_count as usize].to_vec(),
+            epochs: self.epochs[..checkpoint.stamp.epoch_count as usize].to_vec(),
             last_envelopes: boundary.last_envelopes.clone(),
+            ..Base::default()
         }
+    }
+
+    /// Where the closed segment at `index` begins, or else the open one.
+    pub fn lasting_base_before(&self, index: usize) -> Base {
+        let segment = self.closed.get(index).map_or(&self.open, |segment| segment);
+        self.lasting_base_at(segment.after(), segment.boundary())
     }
 
     /// The segment that holds what comes after `from`, which must not be before [`Self::start`].
@@ -131,14 +146,16 @@ impl History {
         self.closed.get(index).map_or(&self.open, |segment| segment)
     }
 
-    /// Whether `position` is on this log, if that can be told without the archive.
-    pub fn contains(&self, position: Position) -> Option<bool> {
-        if position.offset >= self.start().offset() {
-            return Some(self.segment_after(position.offset).contains(position));
-        }
-        let changes = self.registry.iter().map(|change| change.position);
-        let mut known = changes.chain([Position::default()]);
-        known.find(|known| known.offset == position.offset).map(|known| known == position)
+    pub fn place(&self, position: Position) -> Placement {
+        lineage::place(&self.epochs, &self.head, position)
+    }
+
+    pub fn contains(&self, position: Position) -> bool {
+        self.place(position) == Placement::OnLog
+    }
+
+    pub fn abandoned(&self) -> Vec<Abandoned> {
+        lineage::abandoned(&self.epochs)
     }
 
     /// The first change to the registry that is later than `after`.

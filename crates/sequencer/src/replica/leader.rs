@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use stream::wire::{Lane, Pace, Refusal, Reply, Status, WINDOW_WEIGHT};
-use stream::{MemberId, Submission, Timestamp};
+use stream::{MemberId, Position, Submission, Timestamp};
 
 use super::HEARTBEAT;
 use super::archiving::Backlog;
@@ -93,7 +93,7 @@ pub struct Leader {
 
 impl Leader {
     /// `history` must have applied the whole of this leader's log.
-    pub fn new(term: u64, history: &History, segment_bytes: usize) -> Self {
+    pub fn new(term: u64, epoch: u64, history: &History, segment_bytes: usize) -> Self {
         Self {
             term,
             roll: Roll::default(),
@@ -106,12 +106,18 @@ impl Leader {
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
             resends: history.resends.clone(),
-            tip: history.head,
+            tip: history.head.in_new_epoch(epoch),
             segment_bytes,
             open_segment_weight: history.open.weight(),
             idle_entry_at: Duration::ZERO,
             backlog: Backlog::Clear,
         }
+    }
+
+    /// Whether what a member has read is all on this leader's log. A follower's reader may have read
+    /// entries of this epoch that `history` has yet to apply.
+    pub fn builds_on(&self, read: Position, history: &History) -> bool {
+        read.epoch == self.tip.position.epoch || history.contains(read)
     }
 
     pub fn welcome(

@@ -19,6 +19,7 @@ use super::history::History;
 use super::{HEARTBEAT, TICK};
 use crate::Output;
 use crate::archive::{Job, Stretch, Task};
+use crate::lineage::Placement;
 
 /// A batch of this many deliveries is worth waking its reader for, and so the next will be.
 const WORTH_A_WAKE_UP: usize = 32;
@@ -43,8 +44,6 @@ struct Reader {
     from: Timestamp,
     /// It asked only for the recent past and has had none of it, so it can as well begin later.
     may_begin_later: bool,
-    /// Whether the position that it came with is known to be on this log.
-    is_checked: bool,
     is_fetching: bool,
     /// At most its share of one archived segment, or a few megabytes from several.
     fetched: VecDeque<Batch>,
@@ -105,21 +104,40 @@ impl Readers {
         self.due.extend(self.readers.keys());
     }
 
-    /// Starts those who were waiting for `history` to reach a confirmed head.
-    pub fn admit(&mut self, reached: u64, history: &History, connections: &mut Connections) {
+    /// Starts those who were waiting for `history` to reach a confirmed head. Returns the losses that
+    /// their positions prove: how far each lost history reached, and where it left the log.
+    pub fn admit(
+        &mut self,
+        reached: u64,
+        history: &History,
+        connections: &mut Connections,
+    ) -> Vec<(Timestamp, Timestamp)> {
+        let mut losses = Vec::new();
         if std::mem::replace(&mut self.admitted_through, reached) == reached {
-            return;
+            return losses;
         }
         let admitted = self.arrivals.extract_if(.., |_, arrival| arrival.question <= reached);
         for (connection, Arrival { after, recent, reads_sent, .. }) in admitted {
             let Some(member) = connections.member(connection) else { continue };
-            let head = history.offset();
-            // One that reads back what it sent names only a time.
-            let is_on_log = if reads_sent { Some(true) } else { history.contains(after) };
-            if is_on_log == Some(false) {
-                let fork = StreamError::Fork { at: after.offset };
-                connections.close_with(connection, Reply::Broken(fork));
+            let fork = StreamError::Fork { at: after.offset };
+            let error = match history.place(after) {
+                // One that reads back what it sent names only a time.
+                _ if reads_sent => None,
+                Placement::OnLog => None,
+                Placement::Foreign => Some(fork),
+                Placement::Abandoned(range) => Some(StreamError::Abandoned(range)),
+                Placement::Missing { after: forked_at } => {
+                    losses.push((after.offset, forked_at));
+                    Some(fork)
+                }
+            };
+            if let Some(error) = error {
+                connections.close_with(connection, Reply::Broken(error));
                 continue;
+            }
+            let (head, abandoned) = (history.offset(), history.abandoned());
+            if !abandoned.is_empty() && !reads_sent {
+                connections.send(connection, Reply::Abandoned(abandoned));
             }
             connections.send(connection, Reply::Head(head));
             let reader = Reader {
@@ -128,7 +146,6 @@ impl Readers {
                 position: after,
                 from: recent.map_or(after.offset, |span| after.offset.max(head.minus(span))),
                 may_begin_later: recent.is_some(),
-                is_checked: is_on_log.is_some(),
                 is_fetching: false,
                 fetched: VecDeque::new(),
                 sent_at: Duration::ZERO,
@@ -137,6 +154,7 @@ impl Readers {
             self.readers.insert(connection, reader);
             self.due.insert(connection);
         }
+        losses
     }
 
     /// Only while the log is moving. Silence is how readers learn to try another replica.
@@ -158,17 +176,18 @@ impl Readers {
         &mut self,
         connection: ConnectionId,
         stretch: Result<Stretch, String>,
-        head: Timestamp,
+        history: &History,
         connections: &mut Connections,
     ) {
         let Some(reader) = self.readers.get_mut(&connection) else { return };
-        (reader.is_fetching, reader.is_checked) = (false, true);
+        reader.is_fetching = false;
         self.due.insert(connection);
         match stretch {
             // The archive may be ahead of this replica, and past a rotation that shuts the reader out.
+            // It may also still hold the beginning of a history that was abandoned.
             Ok(Stretch::Batches(batches)) => {
                 reader.fetched =
-                    batches.into_iter().filter(|it| it.through.offset <= head).collect();
+                    batches.into_iter().take_while(|it| history.contains(it.through)).collect();
             }
             Ok(Stretch::NothingLost { through }) => reader.from = through,
             Ok(Stretch::Broken(StreamError::Pruned { through })) if reader.may_begin_later => {
@@ -216,9 +235,7 @@ impl Readers {
                     }
                 } else if reader.from < history.start().offset() {
                     reader.is_fetching = true;
-                    let Reader { member, from, position, is_checked, .. } = *reader;
-                    let check = Some(position).filter(|it| !is_checked && it.offset == from);
-                    let task = Task::Read { connection, member, from, check };
+                    let task = Task::Read { connection, member: reader.member, from: reader.from };
                     let job = Job { local: history.boundary().clone(), task };
                     connections.outputs.push(Output::Archive(job));
                 } else {

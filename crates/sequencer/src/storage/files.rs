@@ -9,6 +9,7 @@ use shell::version::Mismatch;
 
 use super::Disk;
 use super::log::unusable;
+use crate::consensus::Loss;
 use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId};
 use crate::{Seat, checked};
 
@@ -16,7 +17,9 @@ pub const TERM: &str = "term";
 pub const BASE: &str = "base";
 /// Each discard overwrites the one that the last did not. That needs no room on a full disk.
 pub const STARTS: [&str; 2] = ["start-0", "start-1"];
-/// Where the term or the base is written before it is renamed into place.
+pub const INTACT: &str = "intact";
+pub const LOSS: &str = "loss";
+/// Where a file is written before it is renamed into place.
 pub const DRAFT: &str = "draft";
 const WHAT: &str = "the sequencer's data directory";
 
@@ -96,6 +99,8 @@ pub struct Contents {
     pub base: Base,
     /// What the files in [`STARTS`] hold.
     pub starts: [(Checkpoint, LastEnvelopes); 2],
+    pub intact_through: Option<u64>,
+    pub loss: Option<Loss>,
     /// Those from the base on, in order, whether or not they join up.
     pub segments: Vec<SegmentFile>,
 }
@@ -106,6 +111,12 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     let base = read_value(disk, BASE, take_base)?;
     let [first, second] = STARTS.map(|name| read_value(disk, name, checked::take_value));
     let starts = [first?, second?];
+    let loss = read_value(disk, LOSS, checked::take_value)?;
+    let (mut marks, mut intact_through) =
+        (read_if_present(disk, INTACT)?.unwrap_or_default(), None);
+    while let Some(mark) = checked::take_value(&mut marks, WHAT)? {
+        intact_through = Some(mark);
+    }
     let names = disk.list().map_err(unusable)?;
     let mut indices: Vec<u64> = names.iter().filter_map(|n| segment_index(n)).collect();
     indices.sort_unstable();
@@ -115,7 +126,7 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
         let segment = SegmentFile::parse(bytes)?.filter(|_| index >= base.checkpoint.id.index);
         segments.extend(segment.filter(|segment| segment.header.after.id.index == index));
     }
-    Ok(Contents { term, base, starts, segments })
+    Ok(Contents { term, base, starts, intact_through, loss, segments })
 }
 
 /// The base without its registry, the number of changes to that, and then each of them.

@@ -5,7 +5,9 @@
 //! because entries are only appended or cut from the end, each cut is synced before anything is
 //! written over it, and recovery keeps only an unbroken run of entries from a whole base.
 //!
-//! Recovery cannot tell a torn tail from damage, and does not try: the restart rule treats every
+//! A torn tail looks like damage, so a high-water mark is kept in a file of its own. A log that ends
+//! short of the mark, or has none, is known to be damaged or new, and stays so across restarts until
+//! it is marked again. A disk that is merely old looks intact, so the restart rule still treats every
 //! disk as one that may have forgotten something.
 
 use std::collections::VecDeque;
@@ -15,9 +17,17 @@ use shell::NodeError;
 use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
-use super::files::{self, BASE, DRAFT, Header, STARTS, SegmentFile, TERM, segment_name};
+use super::files::{
+    self, BASE, DRAFT, Header, INTACT, LOSS, STARTS, SegmentFile, TERM, segment_name,
+};
+use crate::consensus::Loss;
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
 use crate::{Seat, checked};
+
+/// The file of marks is begun afresh once it holds this many.
+const MAX_MARKS: usize = 4096;
+/// Marks come ten times a second at most, so this costs at most one write in ten a second sync.
+const MARKS_PER_SYNC: usize = 10;
 
 /// Changes to make durable. They must be made in order, alone or [merged](Self::merge).
 #[derive(Clone, Debug, Default)]
@@ -30,6 +40,9 @@ pub struct Write {
     pub(crate) entries: Vec<Entry>,
     /// What comes before this is archived, and may go.
     pub(crate) discard: Option<Box<Base>>,
+    /// The disk lacks nothing that it has acknowledged, and will never hold less than this index.
+    pub(crate) intact_through: Option<u64>,
+    pub(crate) loss: Option<Loss>,
 }
 
 impl Write {
@@ -46,6 +59,8 @@ impl Write {
     pub fn merge(&mut self, mut later: Self) {
         self.number = self.number.max(later.number);
         self.term = later.term.or(self.term);
+        self.intact_through = later.intact_through.or(self.intact_through);
+        self.loss = later.loss.or(self.loss);
         if later.snapshot.is_some() {
             (self.snapshot, self.discard) = (later.snapshot, None);
             self.entries.clear();
@@ -65,6 +80,9 @@ pub struct Recovered {
     pub(crate) term: u64,
     pub(crate) base: Base,
     pub(crate) entries: Vec<Entry>,
+    /// False if the disk is known to be new or damaged, and has not been repaired since.
+    pub(crate) is_intact: bool,
+    pub(crate) loss: Option<Loss>,
 }
 
 impl Recovered {
@@ -89,8 +107,10 @@ pub struct Log<D> {
     disk: D,
     seat: Seat,
     segments: VecDeque<OpenSegment>,
-    /// How many changes to the registry the base file holds.
-    base_registry_count: u64,
+    /// The stamp of the checkpoint in the base file.
+    base_stamp: Stamp,
+    /// How many more marks may be appended to their file.
+    marks_left: usize,
     /// Which of [`STARTS`] a recovery does not need.
     unused_start: usize,
 }
@@ -107,7 +127,7 @@ impl<D: Disk> Log<D> {
             let message = "the sequencer's data directory is not empty; choose a new one";
             return Err(NodeError::permanent("ALREADY_FOUNDED", message));
         }
-        let (mut stamp, mut entries) = (Stamp::default(), Vec::new());
+        let (mut stamp, mut entries) = (Stamp::founding(founding, at), Vec::new());
         // The last entry is empty, so that even a log with no founding submissions has one.
         for (index, submission) in (1..).zip(founding.iter().map(Some).chain([None])) {
             let mut draft = Draft::new(stamp, at);
@@ -124,13 +144,16 @@ impl<D: Disk> Log<D> {
             entries.push(Entry { id: LogId { term: 1, index }, data: data.into() });
         }
         let (mut log, _) = Self::open(disk, seat)?;
-        log.write(&Write { term: Some(1), entries, ..Write::default() }).map_err(unusable)?;
+        let intact_through = Some(entries.len() as u64);
+        let write = Write { term: Some(1), entries, intact_through, ..Write::default() };
+        log.write(&write).map_err(unusable)?;
         Ok(log)
     }
 
     /// Keeps what is intact, and removes the rest for the other replicas to supply again.
     pub fn open(mut disk: D, seat: Seat) -> Result<(Self, Recovered), NodeError> {
-        let files::Contents { term, mut base, starts, mut segments } = files::read(&mut disk)?;
+        let files::Contents { term, mut base, starts, intact_through, loss, mut segments } =
+            files::read(&mut disk)?;
         let mut seats = segments.iter().map(|segment| segment.header.seat);
         if let Some(Seat { replica, replica_count }) = seats.find(|written_by| *written_by != seat)
         {
@@ -142,7 +165,7 @@ impl<D: Disk> Log<D> {
         }
         let joined = |pair: &[SegmentFile]| pair[0].end() == Some(pair[1].header.after);
         segments.truncate(1 + segments.windows(2).take_while(|pair| joined(pair)).count());
-        let base_registry_count = base.checkpoint.stamp.registry_count;
+        let base_stamp = base.checkpoint.stamp;
         // The log begins at the first segment that the base or a discard speaks of.
         let start_of = |file: &SegmentFile| starts.iter().position(|it| it.0 == file.header.after);
         let is_base = |file: &SegmentFile| file.header.after == base.checkpoint;
@@ -157,13 +180,21 @@ impl<D: Disk> Log<D> {
             Some(_) => segments.clear(),
         }
 
+        let last = segments.iter().flat_map(|segment| &segment.entries).next_back();
+        let last = last.map_or(base.checkpoint.id, |entry| entry.id);
+        let is_intact = term > 0 && intact_through.is_some_and(|mark| mark <= last.index);
+        if !is_intact {
+            // Or a repair that got past the mark, and no further, would pass for a whole one.
+            disk.remove(INTACT).map_err(unusable)?;
+        }
+
         let unused_start = used_start.map_or(0, |used| 1 - used);
         let mut log =
-            Self { disk, seat, segments: VecDeque::new(), base_registry_count, unused_start };
+            Self { disk, seat, segments: VecDeque::new(), base_stamp, unused_start, marks_left: 0 };
         log.tidy(base.checkpoint, &segments).map_err(unusable)?;
         let entries: Vec<_> = segments.into_iter().flat_map(|segment| segment.entries).collect();
-        let term = term.max(entries.last().map_or(base.checkpoint.id, |entry| entry.id).term);
-        Ok((log, Recovered { seat, term, base, entries }))
+        let term = term.max(last.term);
+        Ok((log, Recovered { seat, term, base, entries, is_intact, loss }))
     }
 
     /// Makes the disk hold exactly `kept`, synced: after a crash of the process alone, what was
@@ -208,7 +239,31 @@ impl<D: Disk> Log<D> {
         if let Some(base) = &write.snapshot {
             self.install(base)?;
         }
-        self.append(&write.entries)
+        if write.loss.is_some() {
+            self.replace(LOSS, |buffer| checked::put_value(buffer, &write.loss))?;
+        }
+        self.append(&write.entries)?;
+        write.intact_through.map_or(Ok(()), |index| self.mark(index))
+    }
+
+    /// Most marks are not synced. One that is lost leaves an earlier one, which is true.
+    fn mark(&mut self, index: u64) -> io::Result<()> {
+        match std::mem::take(&mut self.marks_left).checked_sub(1) {
+            Some(left) => {
+                let mut buffer = Vec::new();
+                checked::put_value(&mut buffer, &index);
+                self.disk.append(INTACT, &buffer)?;
+                if left.is_multiple_of(MARKS_PER_SYNC) {
+                    self.disk.sync(INTACT)?;
+                }
+                self.marks_left = left;
+            }
+            None => {
+                self.replace(INTACT, |buffer| checked::put_value(buffer, &index))?;
+                self.marks_left = MAX_MARKS;
+            }
+        }
+        Ok(())
     }
 
     pub fn disk(&mut self) -> &mut D {
@@ -279,7 +334,7 @@ impl<D: Disk> Log<D> {
     /// Usually this writes no base, since a small file says all that has changed.
     /// Oldest first, so that what a crash leaves still joins up.
     fn discard_before(&mut self, base: &Base) -> io::Result<()> {
-        if base.checkpoint.stamp.registry_count != self.base_registry_count {
+        if !have_same_base(&base.checkpoint.stamp, &self.base_stamp) {
             self.replace_base(base)?;
         }
         let index = base.checkpoint.id.index;
@@ -307,7 +362,7 @@ impl<D: Disk> Log<D> {
 
     fn replace_base(&mut self, base: &Base) -> io::Result<()> {
         self.replace(BASE, |buffer| files::put_base(buffer, base))?;
-        self.base_registry_count = base.checkpoint.stamp.registry_count;
+        self.base_stamp = base.checkpoint.stamp;
         Ok(())
     }
 
@@ -322,11 +377,16 @@ impl<D: Disk> Log<D> {
     }
 }
 
-/// Segments are discarded without a new base only if they hold no change to the registry and no tag
-/// that is still in its window. A gap of any other kind is damage.
+/// Whether no change to the registry and no new epoch lies between the two.
+fn have_same_base(a: &Stamp, b: &Stamp) -> bool {
+    (a.registry_count, a.epoch_count) == (b.registry_count, b.epoch_count)
+}
+
+/// Segments are discarded without a new base only if they add nothing to it, and hold no tag that is
+/// still in its window. A gap of any other kind is damage.
 fn could_have_discarded(base: &Base, start: Checkpoint, segments: &[SegmentFile]) -> bool {
     let last = segments.iter().flat_map(|segment| &segment.entries).rev().find_map(Entry::stamp);
-    start.stamp.registry_count == base.checkpoint.stamp.registry_count
+    have_same_base(&start.stamp, &base.checkpoint.stamp)
         && last.is_some_and(|last| last.position.offset > start.offset().plus(ONCE_WINDOW))
 }
 

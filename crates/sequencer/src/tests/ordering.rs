@@ -198,7 +198,7 @@ fn one_read_of_the_archive_covers_many_segments_but_only_a_few_megabytes() {
     }
     world.until("all is archived", |world| archived_segments(world) >= 20);
     let (connection, member, from) = (ConnectionId(0), MemberId(2), Timestamp::ZERO);
-    let task = Task::Read { connection, member, from, check: None };
+    let task = Task::Read { connection, member, from };
     let job = Job { local: Default::default(), task };
     let read = block_on(Session::new(super::world::LEDGER, 0).perform(&world.store, &job));
     let Outcome::Read(_, Ok(Stretch::Batches(batches))) = read else { panic!("it is all there") };

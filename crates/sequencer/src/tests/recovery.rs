@@ -179,13 +179,8 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
     let segment = Segment::new(Checkpoint::default(), Default::default());
     let pruning = Pruning { backups: Default::default(), older_than: Timestamp::MAX };
     let tasks = [
-        Task::Store { serial: 0, segments: vec![segment.into()] },
-        Task::Read {
-            connection: ConnectionId(0),
-            member: MemberId(2),
-            from: Timestamp::ZERO,
-            check: None,
-        },
+        Task::Store { serial: 0, segments: vec![segment.into()], end: Box::default() },
+        Task::Read { connection: ConnectionId(0), member: MemberId(2), from: Timestamp::ZERO },
         Task::Review { serial: Some(0), pruning: Some(pruning) },
     ];
     let jobs = tasks.map(|task| Job { local: Default::default(), task });
@@ -202,6 +197,7 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
                 Outcome::Reviewed(result) => {
                     assert_eq!(result.unwrap().exposed, Err(wanted.clone()))
                 }
+                Outcome::End(_) => unreachable!("it was not asked for"),
             }
         }
         assert_eq!(block_on(block_on(store.get(&path)).unwrap().bytes()).unwrap(), record);

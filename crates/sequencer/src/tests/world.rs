@@ -77,6 +77,8 @@ pub struct Member {
     pub may_lose: bool,
     pub lost_through: Option<Timestamp>,
     pub read: Vec<Delivery>,
+    /// Unless the test takes it at once, it fails the test.
+    pub broken: Option<StreamError>,
 }
 
 impl Member {
@@ -216,6 +218,7 @@ impl World {
             may_lose: false,
             lost_through: None,
             read: Vec::new(),
+            broken: None,
         });
         self.members.len() - 1
     }
@@ -404,6 +407,7 @@ impl World {
         if member.is_frozen {
             return;
         }
+        assert_eq!(member.broken, None, "{}", member.id);
         let (mut inputs, mut events) = (Vec::new(), Vec::new());
         for (side, wire) in member.wires.iter_mut().enumerate() {
             let Some(Wire { id: connection, replica, replies }) = wire else { continue };
@@ -430,6 +434,7 @@ impl World {
                 Event::Broken(StreamError::Pruned { through }) if member.may_lose => {
                     member.lost_through = Some(through);
                 }
+                Event::Broken(error) => member.broken = Some(error),
                 event => panic!("{}: {event:?}", member.id),
             }
         }

@@ -214,7 +214,7 @@ impl Member {
                     return Ok(());
                 }
                 Event::Broken(error) => return Err(error),
-                Event::Head(_) | Event::Disconnected => {}
+                Event::Head(_) | Event::Abandoned(_) | Event::Disconnected => {}
             }
         }
     }

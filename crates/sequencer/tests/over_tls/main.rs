@@ -185,7 +185,7 @@ async fn a_reader_from_another_log_is_told_of_the_fork() {
     let archived = member.position;
     fill_segments(&mut member, "filler").await;
     for position in [archived, member.position, Position { offset: Timestamp::MAX, ..archived }] {
-        let forked = Position { chain: [0; 16], ..position };
+        let forked = Position { epoch: [0; 8], ..position };
         let error = consortium.member(2, Start::After(forked)).read_until("anything").await;
         assert_eq!(error, Err(StreamError::Fork { at: forked.offset }));
     }

@@ -316,7 +316,9 @@ impl Clients {
             Ok(TradeState::Refused) => {}
             Ok(TradeState::Pending | TradeState::Unknown) => return Ok(()),
             Err(problem) if problem.code == Code::NodeSilent => {
-                let is_excused = env.now() < env.scenario.restored_at() + TIME_TO_BE_HEARD;
+                // A disaster comes after the calm.
+                let is_excused = env.now() < env.scenario.restored_at() + TIME_TO_BE_HEARD
+                    || self.is_written_off;
                 require!(is_excused, "long after the last fault, {} was told: {problem}", trade.id);
                 env.tally.count(Group::Calls, "turned away for a silent node");
                 return Ok(());

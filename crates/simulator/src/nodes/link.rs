@@ -45,7 +45,9 @@ impl Link {
         Self {
             process,
             member,
-            outbox: Outbox::new(route.clone(), env.dice.0.random()).at_home(relay),
+            outbox: Outbox::new(route.clone(), env.dice.0.random())
+                .at_home(relay)
+                .based_on(start.position()),
             subscription: Subscription::new(route, start).at_home(Some(home)),
             sending: None,
             reading: None,
@@ -53,7 +55,7 @@ impl Link {
             unacknowledged_weight: [0; 2],
             inbox: VecDeque::new(),
             is_connected: false,
-            head_at_start: env.witness.log.head().offset,
+            head_at_start: env.witness.log.lasting_head(),
         }
     }
 
@@ -139,6 +141,7 @@ impl Link {
         match &mut event {
             Event::Head(_) => self.is_connected = true,
             Event::Disconnected | Event::Broken(_) => self.is_connected = false,
+            Event::Abandoned(_) => {}
             Event::Batch(batch) => {
                 while matches!(self.inbox.front(), Some(Event::Batch(_)))
                     && env.dice.chance(70)

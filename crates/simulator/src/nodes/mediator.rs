@@ -45,10 +45,16 @@ impl MediatorNode {
                 env.begin_again(self.process);
                 self.start(env)?;
             }
+            Some(Event::Broken(StreamError::Fork { .. } | StreamError::Abandoned(_)))
+                if env.witness.log.has_had_a_disaster() =>
+            {
+                env.begin_again(self.process);
+                self.start(env)?;
+            }
             Some(Event::Broken(error)) => {
                 return Err(Breach(format!("a mediator halted: {error}")));
             }
-            Some(Event::Disconnected) | None => {}
+            Some(Event::Abandoned(_) | Event::Disconnected) | None => {}
         }
         Ok(())
     }

@@ -4,14 +4,17 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backup::{BackupError, Damage, Holder, Keeper, Need, RENEW_EVERY, Restored, Turn, Vault};
+use backup::{
+    AbandonedHistories, BackupError, Damage, Holder, Keeper, Need, RENEW_EVERY, Restored, Turn,
+    Vault,
+};
 use commit::Keyring;
 use ledger::{Code, Problem};
 use participant::{Desk, DeskError, Participant, Reconciler, Sweep, Topic};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use store::{Store, StoreError};
-use stream::{Batch, Event, Start, StreamError, Submission, Timestamp};
+use stream::{Batch, Event, Position, Start, StreamError, Submission, Timestamp};
 use workload::check::Node;
 
 use super::link::Link;
@@ -114,6 +117,10 @@ pub struct ParticipantNode {
     /// The node has said that it waits for its operator, who knows that no backup here is forged.
     operator_vouches: bool,
     phase: Phase,
+    /// The histories that this run of the process has found itself on.
+    abandoned: AbandonedHistories,
+    /// Whether its last restore found no backup that reaches far enough.
+    lacks_a_backup: bool,
     errands: Errands<Done>,
     /// For what the node seals by itself.
     salts: ChaCha8Rng,
@@ -132,6 +139,8 @@ impl ParticipantNode {
             holder: None,
             operator_vouches: false,
             phase: Phase::Down,
+            abandoned: Default::default(),
+            lacks_a_backup: false,
             errands: Errands::new(process),
             salts: ChaCha8Rng::seed_from_u64(u64::from(member.0) << 8 | node.replica as u64),
             touched: Vec::new(),
@@ -163,6 +172,16 @@ impl ParticipantNode {
     pub(super) fn link(&mut self) -> Option<&mut Link> {
         let Phase::Reading(reading) = &mut self.phase else { return None };
         Some(&mut reading.link)
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        let Phase::Reading(reading) = &self.phase else { return None };
+        Some(reading.core.position())
+    }
+
+    /// Whether the log has been pruned beyond its last backup from before an abandoned history.
+    pub fn is_beyond_recovery(&self) -> bool {
+        self.lacks_a_backup && !self.abandoned.ranges().is_empty()
     }
 
     pub fn flush(&self) -> Checked {
@@ -254,7 +273,7 @@ impl ParticipantNode {
     }
 
     fn visit_backups(&mut self, env: &mut Environment) {
-        let vault = self.vault(env);
+        let (vault, abandoned) = (self.vault(env), self.abandoned.clone());
         match &mut self.phase {
             &mut Phase::Restoring(at_least) => {
                 let is_vouched_for = std::mem::take(&mut self.operator_vouches);
@@ -266,7 +285,9 @@ impl ParticipantNode {
                         stall.set(restore_time);
                         Ok(ForgetfulStore::default())
                     };
-                    Done::Restore(backup::restore(&vault, at_least, empty_store).await)
+                    Done::Restore(
+                        backup::restore(&vault.without(&abandoned), at_least, empty_store).await,
+                    )
                 });
             }
             Phase::Reading(reading) => {
@@ -308,6 +329,10 @@ impl ParticipantNode {
     }
 
     fn come_back(&mut self, env: &mut Environment, done: Done) -> Checked {
+        if let Done::Restore(Ok(Restored { backup, .. })) = &done {
+            self.lacks_a_backup =
+                backup.is_none() && !matches!(self.phase, Phase::Restoring(Timestamp::ZERO));
+        }
         match (done, &mut self.phase) {
             (Done::Restore(Err(BackupError::Store(error))), _)
             | (Done::Backup(_, _, Err(error)), _) => {
@@ -316,6 +341,7 @@ impl ParticipantNode {
             (Done::Restore(Ok(Restored { backup: Some((store, offset)), .. })), _) => {
                 narrate!(env, "{} has restored a backup of {offset}", self.name());
                 env.tally.count(Group::Recovery, "backups restored");
+                self.abandoned.note_restored(offset);
                 self.disk.install(store);
                 self.open(env)?;
             }
@@ -370,6 +396,25 @@ impl ParticipantNode {
                 self.errands = Errands::new(self.process);
                 self.begin_holding(env);
                 self.restore(env, through);
+            }
+            Some(Event::Abandoned(ranges)) => reading.core.on_abandoned(ranges),
+            Some(Event::Broken(StreamError::Abandoned(range))) => {
+                narrate!(env, "{} sets its store aside, for {range:?}", self.name());
+                env.tally.count(Group::Recovery, "stores of an abandoned history set aside");
+                env.begin_again(self.process);
+                (self.errands, self.disk.store) = (Errands::new(self.process), None);
+                self.abandoned.add(range);
+                self.restore(env, Timestamp::ZERO);
+            }
+            // It ends, and is started again.
+            Some(Event::Broken(StreamError::Fork { .. }))
+                if env.witness.log.has_had_a_disaster() =>
+            {
+                env.tally.count(Group::Recovery, "members that found the log forked");
+                env.begin_again(self.process);
+                self.errands = Errands::new(self.process);
+                self.flush()?;
+                self.open(env)?;
             }
             Some(Event::Broken(error)) => return Err(self.halted(error)),
             Some(Event::Disconnected) | None => {}
@@ -453,6 +498,7 @@ impl Process for ParticipantNode {
 
     fn crash(&mut self, env: &mut Environment, loss: Loss) {
         (self.phase, self.errands) = (Phase::Down, Errands::new(self.process));
+        self.abandoned = AbandonedHistories::default();
         self.disk.suffer(loss, &mut env.dice);
     }
 

@@ -8,8 +8,8 @@ use rand::RngExt;
 use sequencer::archive::{Outcome, Session, Stretch};
 use sequencer::{ConnectionId, Input, Log, Now, Output, Replica, Seat, TICK, Write};
 use shell::Alarm;
-use stream::Timestamp;
 use stream::wire::{Reply, Request};
+use stream::{MemberId, Timestamp};
 
 use super::{Loss, Process};
 use crate::dice::millis;
@@ -23,6 +23,8 @@ use crate::witness::Reader;
 
 /// The true time at which every run begins.
 pub const EPOCH: Timestamp = Timestamp(1_800_000_000_000_000);
+/// The operator stands at the replica's machine.
+const OPERATOR: ConnectionId = ConnectionId(u64::MAX);
 const RETRY_WRITE: Duration = millis(100);
 /// About as many changes to its disk as one write or one recovery makes.
 const CHANGES_PER_WRITE: usize = 8;
@@ -52,6 +54,7 @@ struct Running {
     readers: BTreeMap<ConnectionId, Reader>,
     /// Both halves of each relayed connection, each with the other and this replica's end of that.
     relayed: BTreeMap<ConnectionId, (ConnectionId, End)>,
+    told_operator: Option<Reply>,
     is_work_due: bool,
     is_leader: bool,
     limps: bool,
@@ -100,6 +103,31 @@ impl SequencerNode {
         [Alarm::ArchiveFailing, Alarm::ArchiveGap].iter().find_map(|it| alarms.remove(it.code()))
     }
 
+    /// Whether it is unready, and has raised the alarm for lost entries.
+    pub fn has_halted(&self, env: &Environment) -> bool {
+        let health = self.running.as_ref().map(|running| running.replica.health(self.now(env)));
+        health.is_some_and(|it| !it.ready && it.alarms.contains_key(Alarm::LogLost.code()))
+    }
+
+    pub fn has_no_log(&self, env: &Environment) -> bool {
+        self.health(env).is_err_and(|what| what.starts_with("a founded log"))
+    }
+
+    /// `None` if it is down.
+    pub fn order_to_resume(
+        &mut self,
+        env: &mut Environment,
+        lost_after: Option<Timestamp>,
+    ) -> Checked<Option<Reply>> {
+        let (now, connection) = (self.now(env), OPERATOR);
+        let Some(running) = &mut self.running else { return Ok(None) };
+        running.replica.handle(now, Input::Connected { connection, member: MemberId::GOVERNANCE });
+        let request = Request::Resume { lost_after };
+        running.replica.handle(now, Input::Request { connection, request });
+        self.poll(env)?;
+        Ok(self.running.as_mut().and_then(|running| running.told_operator.take()))
+    }
+
     fn now(&self, env: &Environment) -> Now {
         Now { monotonic: env.schedule.uptime(self.process), wall: self.wall_origin.plus(env.now()) }
     }
@@ -125,6 +153,10 @@ impl SequencerNode {
         }
         for output in outputs {
             match output {
+                Output::Reply { connection: OPERATOR, reply, .. } => {
+                    running.told_operator = Some(reply);
+                }
+                Output::Close(OPERATOR) => {}
                 Output::Reply { connection, reply, weight } => {
                     if let Some(reader) = running.readers.get_mut(&connection) {
                         reader.is_sent(&reply, &env.witness.log, &self.archive)?;
@@ -223,8 +255,8 @@ impl Running {
             }
             Packet::Request(request) => {
                 match (&request, self.readers.get_mut(&connection)) {
-                    (Request::Subscribe { recent, .. }, Some(reader)) => {
-                        reader.subscribes(*recent, &env.witness.log);
+                    (Request::Subscribe { after, recent }, Some(reader)) => {
+                        reader.subscribes(*after, *recent, &env.witness.log);
                     }
                     (Request::Show(passes), Some(reader)) => reader.shown = passes.clone(),
                     _ => {}
@@ -254,6 +286,7 @@ fn describe(outcome: &Outcome) -> &'static str {
         Outcome::Stored(Ok(_)) => "segments archived or found archived",
         Outcome::Read(_, Ok(Stretch::Batches(_))) => "segments read from the archive",
         Outcome::Read(_, Ok(_)) => "reads of a pruned log",
+        Outcome::End(_) => "looks at where the archive ends",
         Outcome::Stored(Err(_)) | Outcome::Read(_, Err(_)) | Outcome::Reviewed(Err(_)) => {
             "archive jobs failed"
         }
@@ -290,6 +323,7 @@ impl Process for SequencerNode {
             session: Session::new(LEDGER, self.process as u8).into(),
             readers: BTreeMap::new(),
             relayed: BTreeMap::new(),
+            told_operator: None,
             is_work_due: false,
             is_leader: false,
             limps: false,

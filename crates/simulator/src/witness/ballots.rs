@@ -14,12 +14,18 @@ pub struct Ballots {
     pub mediator: Keyring,
     votes: BTreeMap<(MemberId, Timestamp), Ballot>,
     verdicts: BTreeMap<Timestamp, Submission>,
+    is_written_off: bool,
 }
 
 impl Ballots {
     pub fn new(mediator: SecretKeys) -> Self {
         let mediator = Keyring::new(MemberId::MEDIATOR, mediator);
-        Self { mediator, votes: BTreeMap::new(), verdicts: BTreeMap::new() }
+        Self { mediator, votes: BTreeMap::new(), verdicts: BTreeMap::new(), is_written_off: false }
+    }
+
+    /// A request may now be followed by two histories, and be answered differently in each.
+    pub fn write_off(&mut self) {
+        self.is_written_off = true;
     }
 
     pub fn vote(&mut self, voter: MemberId, submission: &Submission, tally: &mut Tally) -> Checked {
@@ -34,7 +40,7 @@ impl Ballots {
             if let Some(earlier) = self.votes.insert((voter, requested_at), ballot) {
                 tally.count(Group::Checked, "votes cast again");
                 require!(
-                    earlier == ballot,
+                    earlier == ballot || self.is_written_off,
                     "{voter} voted {earlier:?}, then {ballot:?} on {requested_at}"
                 );
             }
@@ -64,7 +70,11 @@ impl Ballots {
             verdict.requested_at
         );
         let first = self.verdicts.entry(verdict.requested_at).or_insert_with(|| submission.clone());
-        require!(first == submission, "two verdicts on {} differ", verdict.requested_at);
+        require!(
+            first == submission || self.is_written_off,
+            "two verdicts on {} differ",
+            verdict.requested_at
+        );
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Every entry that any replica writes is kept, in a tree by what it follows. The first replica to
 //! call an entry committed extends the true log, and from then on no replica, in any life, may call
-//! anything committed that is not on it.
+//! anything committed that is not on it. Only the loss of a majority of the disks can cut it back.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -12,28 +12,39 @@ use commit::codec::decode;
 use commit::{Message, Roster};
 use envelope::PublicKeys;
 use ledger::{Code, Outcome, Update};
-use sequencer::{Entry, Sequenced};
+use sequencer::{Entry, Sequenced, Stamp};
 use stream::{MemberId, ONCE_WINDOW, OnceTag, PassHash, PassHashes, Position, Timestamp};
 
 use crate::disk::SimulatedDisk;
 use crate::environment::{Breach, Checked, require};
 use crate::schedule::ProcessId;
 
-type Key = (Timestamp, [u8; 16]);
+type Key = (Timestamp, [u8; 8]);
 
 fn key(position: Position) -> Key {
-    (position.offset, position.chain)
+    (position.offset, position.epoch)
 }
 
 struct Proposed {
+    stamp: Stamp,
     follows: Position,
     submissions: Vec<Sequenced>,
+}
+
+/// What may be lost of the log, once a majority of the disks has been.
+#[derive(Default)]
+struct Disaster {
+    /// Whether old or slightly damaged disks may go on without anybody knowing.
+    may_pass_unseen: bool,
+    /// The earliest offset after which an operator has agreed to lose commits.
+    given_up_after: Option<Timestamp>,
 }
 
 pub struct TrueLog {
     pub disks: Vec<SimulatedDisk>,
     /// The replica whose disk has lost what it had synced, until it reports itself ready again.
     pub damaged: Option<ProcessId>,
+    disaster: Option<Disaster>,
     proposed: BTreeMap<Key, Proposed>,
     /// By term and index.
     named: BTreeMap<(u64, u64), Position>,
@@ -55,6 +66,7 @@ impl TrueLog {
         Self {
             disks: (0..replica_count).map(|_| SimulatedDisk::default()).collect(),
             damaged: None,
+            disaster: None,
             proposed: BTreeMap::new(),
             named: BTreeMap::new(),
             positions: vec![Position::default()],
@@ -70,6 +82,46 @@ impl TrueLog {
 
     pub fn head(&self) -> Position {
         self.positions[self.positions.len() - 1]
+    }
+
+    /// What every later head must reach.
+    pub fn lasting_head(&self) -> Timestamp {
+        if self.disaster.is_some() { Timestamp::ZERO } else { self.head().offset }
+    }
+
+    pub fn expect_loss(&mut self, may_pass_unseen: bool) {
+        self.disaster = Some(Disaster { may_pass_unseen, given_up_after: None });
+        // Old disks go through old terms again.
+        self.named.clear();
+    }
+
+    pub fn give_up_after(&mut self, offset: Timestamp) {
+        let given_up = &mut self.disaster.get_or_insert_default().given_up_after;
+        *given_up = Some(given_up.map_or(offset, |earlier| earlier.min(offset)));
+    }
+
+    /// Whether the log has lost `position`, and an operator has been told so.
+    pub fn was_given_up(&self, position: Position) -> bool {
+        let after = self.disaster.as_ref().and_then(|disaster| disaster.given_up_after);
+        !self.contains(position) && after.is_some_and(|after| after < position.offset)
+    }
+
+    pub fn has_had_a_disaster(&self) -> bool {
+        self.disaster.is_some()
+    }
+
+    /// Cuts the log back to `fork`, if the disaster allows that.
+    fn lose_after(&mut self, fork: Position) -> bool {
+        let is_allowed = self.disaster.as_ref().is_some_and(|disaster| {
+            disaster.may_pass_unseen || disaster.given_up_after.is_some_and(|it| it <= fork.offset)
+        });
+        if is_allowed {
+            self.positions.retain(|position| position.offset <= fork.offset);
+            self.submissions.retain(|sequenced| sequenced.timestamp <= fork.offset);
+            self.tags.retain(|_, at| *at <= fork.offset);
+            self.verdicts.retain(|_, at| *at <= fork.offset);
+        }
+        is_allowed
     }
 
     pub fn entry_count(&self) -> usize {
@@ -100,7 +152,7 @@ impl TrueLog {
     /// A replica is about to write these.
     pub fn proposed(&mut self, entries: &[Entry]) -> Checked {
         for entry in entries {
-            let Some(position) = entry.stamp().map(|stamp| stamp.position) else { continue };
+            let Some(stamp @ Stamp { position, .. }) = entry.stamp() else { continue };
             require!(
                 *self.named.entry((entry.id.term, entry.id.index)).or_insert(position) == position,
                 "two leaders have made an entry {entry:?}"
@@ -109,8 +161,9 @@ impl TrueLog {
                 continue;
             }
             let earlier = self.proposed.range((Bound::Unbounded, Bound::Excluded(key(position))));
-            let earlier = earlier.rev().map(|(&(offset, chain), _)| Position { offset, chain });
-            let follows = earlier.chain([Position::default()]).find(|it| entry.follows(*it));
+            let earlier = earlier.rev().map(|(_, proposed)| proposed.stamp);
+            let follows = earlier.chain([Stamp::default()]).find(|it| entry.follows(it));
+            let follows = follows.map(|stamp| stamp.position);
             let Some((follows, records)) = follows.zip(entry.records()) else {
                 return Err(Breach(format!("entry {entry:?} follows no earlier one")));
             };
@@ -120,7 +173,7 @@ impl TrueLog {
                 submission: record.submission(),
             });
             let submissions = submissions.collect();
-            self.proposed.insert(key(position), Proposed { follows, submissions });
+            self.proposed.insert(key(position), Proposed { stamp, follows, submissions });
         }
         Ok(())
     }
@@ -133,22 +186,24 @@ impl TrueLog {
         }
         let (mut new, mut reached) = (Vec::new(), position);
         while let Some(entry) = self.proposed.get(&key(reached))
-            && reached.offset > head.offset
+            && !self.contains(reached)
         {
             new.push(reached);
             reached = entry.follows;
         }
         require!(
-            reached == head && !new.is_empty(),
+            !new.is_empty() && (reached == head || self.lose_after(reached)),
             "sequencer-{replica} committed {}, which lacks what was committed through {}",
             position.offset,
             head.offset
         );
 
-        // An entry holds its own hash, so this needs no knowledge of the files' format. A disk
+        // An entry holds its own MAC, so this needs no knowledge of the files' format. A disk
         // that was damaged may have had the entry when it said so.
         let holders = self.disks.iter().enumerate().filter(|(replica, disk)| {
-            self.damaged == Some(*replica) || disk.0.borrow().has_synced(&position.chain)
+            self.damaged == Some(*replica)
+                || self.disaster.is_some()
+                || disk.0.borrow().has_synced(&position.mac)
         });
         let holders = holders.count();
         require!(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stream::wire::Reply;
-use stream::{Class, MemberId, Pass, Timestamp};
+use stream::{Class, MemberId, Pass, Position, Timestamp};
 
 use super::TrueLog;
 use crate::environment::{Checked, require};
@@ -14,6 +14,7 @@ pub struct Reader {
     pub shown: Vec<Pass>,
     /// What had been committed when it subscribed.
     least_head: Timestamp,
+    after: Position,
     recent: Option<Duration>,
     /// Up to here it has asked for nothing but the registry.
     skips_through: Timestamp,
@@ -27,14 +28,15 @@ impl Reader {
             member,
             shown: Vec::new(),
             least_head: Timestamp::ZERO,
+            after: Position::default(),
             recent: None,
             skips_through: Timestamp::ZERO,
             may_begin_later: false,
         }
     }
 
-    pub fn subscribes(&mut self, recent: Option<Duration>, log: &TrueLog) {
-        (self.least_head, self.recent) = (log.head().offset, recent);
+    pub fn subscribes(&mut self, after: Position, recent: Option<Duration>, log: &TrueLog) {
+        (self.least_head, self.after, self.recent) = (log.lasting_head(), after, recent);
         self.may_begin_later = recent.is_some();
     }
 
@@ -42,6 +44,11 @@ impl Reader {
         let member = self.member;
         match reply {
             Reply::Head(head) => {
+                require!(
+                    log.contains(self.after),
+                    "{member} was let in at {}, which the log does not have",
+                    self.after.offset
+                );
                 require!(
                     (self.least_head..=log.head().offset).contains(head),
                     "{member} was told that the head is {head}, though it was {} when it asked",
@@ -86,7 +93,7 @@ impl Reader {
             Reply::Status(status) => {
                 require!(status.time <= log.head().offset, "{member} was told a time uncommitted");
             }
-            Reply::Attendance(_) => {}
+            Reply::Attendance(_) | Reply::Abandoned(_) | Reply::Resumption(_) => {}
             Reply::Alive | Reply::Redirect(_) | Reply::Refused(_) | Reply::Broken(_) => {}
         }
         Ok(())

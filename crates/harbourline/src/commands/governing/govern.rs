@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use cluster::{Address, Application, ClusterError, Endpoint, Governance, Made, NewKeys};
-use ledger::{Instrument, InstrumentKind, Party};
+use cluster::{Address, Application, ClusterError, Endpoint, Governance, Made, NewKeys, Resumed};
+use ledger::{Instrument, InstrumentKind, Offset, Party};
 use serde_json::json;
 
 use crate::cluster_dir::ClusterDir;
@@ -23,7 +23,8 @@ Examples:
   harbourline govern add-instrument USD --kind cash --issuer central-bank
   harbourline govern rotate-keys bank-a
   harbourline govern move-sequencer sequencer-1 127.0.0.1:7103
-  harbourline govern set-timeout 5s")]
+  harbourline govern set-timeout 5s
+  harbourline govern resume-log")]
 pub struct Arguments {
     #[command(subcommand)]
     action: Action,
@@ -101,6 +102,17 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
+    /// Go on from the best log that is left, after the sequencers have halted with LOG_LOST
+    ///
+    /// Without --lost-after it changes nothing, names the offset after which commits may be lost,
+    /// and exits with 1. Read docs/recovery.md first.
+    ResumeLog {
+        /// Give up every commit after this offset, which must be the one that the command named
+        #[arg(long, value_name = "OFFSET")]
+        lost_after: Option<u64>,
+        #[command(flatten)]
+        governed: Governed,
+    },
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -158,18 +170,50 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let done = format!("The decision timeout is {timeout:?}");
             governed.make(&done, output, async |it| it.set_decision_timeout(timeout).await)
         }
+        Action::ResumeLog { lost_after, governed } => {
+            governed.resume_log(lost_after.map(Offset), output)
+        }
     }
 }
 
 impl Governed {
+    fn folder(&self) -> PathBuf {
+        self.key.clone().unwrap_or_else(|| self.cluster.dir.join("governance"))
+    }
+
+    fn resume_log(self, lost_after: Option<Offset>, output: Output) -> Result<ExitCode, Failure> {
+        let (key, cluster) = (self.folder(), self.cluster.load()?);
+        match block_on(async { Ok(cluster::resume_log(&cluster, &key, lost_after).await?) })? {
+            Resumed::NotYet { lost_after, source } => {
+                let text = format!(
+                    "The log can go on from {source}. Commits after offset {lost_after} may be lost.\n\
+                     Nothing has been given up. If no lost disk can be put back, run:\n  \
+                     harbourline govern resume-log --lost-after {lost_after}"
+                );
+                let json = json!({ "resumed": false, "lost_after": lost_after, "source": source });
+                output.print(text, json)?;
+                Ok(ExitCode::FAILURE)
+            }
+            Resumed::At(offset) => {
+                let lost_after = lost_after.expect("nothing is resumed without it");
+                let text = format!(
+                    "The log goes on at offset {offset}. Tell every member that commits after offset \
+                     {lost_after} may be lost.\nStart any node that has ended with LOG_FORKED."
+                );
+                let json = json!({ "resumed": true, "lost_after": lost_after, "offset": offset });
+                output.print(text, json)?;
+                Ok(ExitCode::SUCCESS)
+            }
+        }
+    }
+
     fn make(
         self,
         done: &str,
         output: Output,
         change: impl AsyncFnOnce(&mut Governance) -> Result<Made, ClusterError>,
     ) -> Result<ExitCode, Failure> {
-        let key = self.key.unwrap_or_else(|| self.cluster.dir.join("governance"));
-        let cluster = self.cluster.load()?;
+        let (key, cluster) = (self.folder(), self.cluster.load()?);
         block_on(async {
             let mut governance = Governance::open(cluster, &key).await?;
             let Made { offset, profiles, to_start } = change(&mut governance).await?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cluster::{Cluster, NodeStatus, Role};
 use serde::Serialize;
 use serde_json::json;
+use shell::Alarm;
 
 use crate::calls::render::align_right;
 use crate::cluster_dir::ClusterDir;
@@ -98,7 +99,10 @@ fn halts(statuses: &[NodeStatus]) -> Vec<Finding> {
     let halt = |code: &str, message: &str| {
         vec![Finding { code: code.to_owned(), subject: None, message: message.to_owned() }]
     };
-    if !statuses.iter().flat_map(|it| &it.health).any(|it| it.leader && it.ready) {
+    let (lost, healths) = (Alarm::LogLost.code(), statuses.iter().flat_map(|it| &it.health));
+    if healths.clone().any(|it| it.alarms.contains_key(lost)) {
+        halt(lost, "the log may lack commits: put the disks back, or see `govern resume-log`")
+    } else if !healths.clone().any(|it| it.leader && it.ready) {
         halt("NO_LEADER", "no sequencer replica leads and is ready, so no new trade is ordered")
     } else if !statuses.iter().any(|it| it.node.role == Role::Mediator && keeps_up(it)) {
         halt("NO_MEDIATOR", "no mediator is keeping up, so no trade is decided")

@@ -1,0 +1,196 @@
+//! Most of the sequencers' disks are lost. They stop loudly, and an operator brings all nodes to agree.
+
+use client::{Holdings, ReadAt, TradeQuery};
+use futures::StreamExt;
+use ledger::{Code, Leg, LegKind, Offset, TradeState};
+use serde_json::Value;
+use shell::Health;
+
+use crate::business::{consortium, time_in_name};
+use crate::disks::{copy, files, wipe};
+use crate::support::trading::{balance, commit, fund, leg, party, trade, trust};
+use crate::support::{self, TestCluster, eventually, failure, harbourline, scratch};
+
+const SEQUENCERS: [&str; 3] = ["sequencer-0", "sequencer-1", "sequencer-2"];
+
+async fn market(consortium: cluster::Consortium) -> TestCluster {
+    let test = TestCluster::start_with(&consortium).await;
+    fund(test.cluster(), "bank-a", "EUR", 1000).await;
+    trust(test.cluster(), "bank-c", "bank-a", &["EUR"]).await;
+    test
+}
+
+async fn pay(test: &TestCluster, id: &str, amount: u64) -> Offset {
+    let payment = trade("bank-a", id, vec![leg("bank-a", "bank-c", "EUR", amount)]);
+    commit(test.cluster(), payment).await.offset
+}
+
+async fn health_when(test: &TestCluster, node: &str, what: &str, is_so: impl Fn(&Health) -> bool) {
+    let address = &test.cluster().node(node).unwrap().health;
+    eventually(what, async || shell::health::probe(address).await.ok().filter(&is_so)).await;
+}
+
+/// Its exit code, and what it printed.
+fn run(test: &TestCluster, words: &[&str]) -> (i32, Value) {
+    let output =
+        harbourline().env("HARBOURLINE_DIR", test.dir()).args(words).arg("--json").output();
+    let output = output.unwrap();
+    let printed = serde_json::from_slice(&output.stdout);
+    let printed = printed.unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
+    (output.status.code().unwrap(), printed)
+}
+
+async fn all_halt(test: &TestCluster, cause: &str) {
+    for sequencer in SEQUENCERS {
+        let says_why = |health: &Health| {
+            !health.ready && health.alarms.get("LOG_LOST").is_some_and(|it| it.contains(cause))
+        };
+        health_when(test, sequencer, "it halts", says_why).await;
+    }
+    let (code, status) = run(test, &["status"]);
+    assert_eq!((code, &status["findings"][0]["code"]), (3, &"LOG_LOST".into()));
+}
+
+/// Returns the offset after which the operator was told that commits may be lost.
+fn resume(test: &TestCluster, source: &str) -> Offset {
+    // Any other offset than the one that it names changes nothing.
+    let (code, proposed) = run(test, &["govern", "resume-log", "--lost-after", "1"]);
+    assert_eq!((code, &proposed["resumed"]), (1, &false.into()));
+    assert!(proposed["source"].as_str().unwrap().starts_with(source), "{proposed}");
+    let lost_after = proposed["lost_after"].to_string();
+    let (code, done) = run(test, &["govern", "resume-log", "--lost-after", &lost_after]);
+    assert_eq!((code, &done["resumed"]), (0, &true.into()));
+    Offset(lost_after.parse().unwrap())
+}
+
+/// The payment that was lost can be made again, and both banks and the issuer then count it once.
+async fn all_agree(test: &TestCluster, lost: Offset, lost_after: Offset) {
+    assert!(lost_after < lost);
+    let at = pay(test, "again", 1000).await;
+    assert!(at > lost);
+    assert_eq!(balance(test.cluster(), "bank-a", "EUR", at).await, 0);
+    assert_eq!(balance(test.cluster(), "bank-c", "EUR", at).await, 1000);
+    for name in ["bank-a", "bank-c", "central-bank"] {
+        let (client, party) = (test.client(name).await, party(name));
+        let holdings = Holdings::of(&party).at(ReadAt::AtLeast(at));
+        eventually("it has caught up", async || client.balances(&holdings).await.ok()).await;
+        let status = client
+            .trade(&TradeQuery::new(&party, &trade("bank-a", "lost", vec![]).key))
+            .await
+            .unwrap();
+        assert_eq!(status.state, TradeState::Unknown, "at {name}");
+        let refusal = client.follow(&party, lost).next().await.unwrap().unwrap_err();
+        assert_eq!(refusal.code, Code::OffsetAbandoned);
+        assert_eq!(refusal.earliest_offset, Some(lost_after));
+    }
+}
+
+/// The registrar issues to itself until the archive has nothing up to `offset`.
+async fn prune_past(test: &TestCluster, offset: Offset) {
+    let mut number = 0;
+    eventually("the log is pruned", async || {
+        number += 1;
+        let (kind, memo) = (LegKind::Issue { contracts: 1 }, "x".repeat(4000).try_into().unwrap());
+        let filler = Leg { kind, memo, ..leg("registrar", "registrar", "XS0001", 1) };
+        let id = format!("fill-{offset}-{number}");
+        commit(test.cluster(), trade("registrar", &id, vec![filler; 16])).await;
+        let segments = files(&test.cluster().objects_dir().join("archive/segments"));
+        time_in_name(segments.first()?).filter(|first| *first > offset.0)
+    })
+    .await;
+}
+
+fn has_kept_evidence(test: &TestCluster, node: &str) -> bool {
+    !files(&test.cluster().data_dir(node).join("abandoned")).is_empty()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_empty_disks_halt_the_log_and_no_store_or_backup_of_the_lost_history_comes_back() {
+    let mut consortium = consortium();
+    // So the lost payment is not in the archive, from which it would be saved.
+    consortium.retention.segment_bytes = 256 << 10;
+    consortium.retention.local_bytes = 0;
+    let test = market(consortium).await;
+    let error =
+        failure(harbourline().env("HARBOURLINE_DIR", test.dir()).args(["govern", "resume-log"]));
+    assert_eq!(error.0, "NOT_HALTED");
+    // A member that is down holds pruning back if it has envelopes, so those must go first.
+    prune_past(&test, fund(test.cluster(), "registrar", "XS0001", 1).await.offset).await;
+    test.nodes.kill("sequencer-2").unwrap();
+    let lost = pay(&test, "lost", 1000).await;
+    for node in ["bank-c", "central-bank"] {
+        health_when(&test, node, "it has a backup", |it| it.backed_up >= lost.0).await;
+        test.nodes.kill(node).unwrap();
+    }
+    wipe(&test.cluster().data_dir("central-bank"));
+    for sequencer in &SEQUENCERS[..2] {
+        test.nodes.kill(sequencer).unwrap();
+        wipe(&test.cluster().data_dir(sequencer));
+    }
+    SEQUENCERS.iter().for_each(|sequencer| test.nodes.start_node(sequencer).unwrap());
+    all_halt(&test, "the disks of sequencer-0 and sequencer-1").await;
+    let lost_after = resume(&test, "sequencer-2");
+
+    // One comes back with its store and one with its backups alone, after the loss has been pruned.
+    prune_past(&test, lost).await;
+    test.bring_up("bank-c").await;
+    test.bring_up("central-bank").await;
+    all_agree(&test, lost, lost_after).await;
+    assert!(has_kept_evidence(&test, "bank-a") && has_kept_evidence(&test, "bank-c"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_disks_halt_the_log_once_a_member_shows_that_it_has_read_further() {
+    let (test, copies) = (market(support::consortium(3)).await, scratch());
+    let disk = |sequencer| (test.cluster().data_dir(sequencer), copies.path().join(sequencer));
+    SEQUENCERS.iter().for_each(|sequencer| test.nodes.kill(sequencer).unwrap());
+    SEQUENCERS.map(disk).iter().for_each(|(data, old)| copy(data, old));
+    SEQUENCERS.iter().for_each(|sequencer| test.nodes.start_node(sequencer).unwrap());
+    let lost = pay(&test, "lost", 1000).await;
+    health_when(&test, "bank-c", "it has stored it", |it| it.flushed >= lost.0).await;
+    test.nodes.kill_all();
+    for (data, old) in SEQUENCERS.map(disk) {
+        wipe(&data);
+        copy(&old, &data);
+    }
+    SEQUENCERS.iter().for_each(|sequencer| test.nodes.start_node(sequencer).unwrap());
+    for sequencer in SEQUENCERS {
+        health_when(&test, sequencer, "it goes on, as it cannot tell", |it| it.ready).await;
+    }
+
+    test.nodes.start_node("bank-c").unwrap();
+    all_halt(&test, "the log once reached").await;
+    eventually("it ends", async || test.log("bank-c").contains("LOG_FORKED").then_some(())).await;
+    // The proof outlives both the member and a restart.
+    test.nodes.kill_all();
+    SEQUENCERS.iter().for_each(|sequencer| test.nodes.start_node(sequencer).unwrap());
+    all_halt(&test, "the log once reached").await;
+    let lost_after = resume(&test, "sequencer-");
+    for node in test.cluster().nodes.iter().filter(|it| !SEQUENCERS.contains(&it.name.as_str())) {
+        test.bring_up(&node.name).await;
+    }
+    all_agree(&test, lost, lost_after).await;
+    assert!(has_kept_evidence(&test, "bank-c"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_every_disk_lost_the_log_goes_on_from_the_archive() {
+    let test = market(consortium()).await;
+    let kept = pay(&test, "kept", 400).await;
+    eventually("the payment is archived", async || {
+        let ends = files(&test.cluster().objects_dir().join("archive/ends"));
+        time_in_name(ends.last()?).filter(|end| *end >= kept.0)
+    })
+    .await;
+    for sequencer in SEQUENCERS {
+        test.nodes.kill(sequencer).unwrap();
+    }
+    for sequencer in SEQUENCERS {
+        wipe(&test.cluster().data_dir(sequencer));
+        test.nodes.start_node(sequencer).unwrap();
+    }
+    all_halt(&test, "empty or damaged").await;
+    assert!(resume(&test, "the archive") >= kept);
+    let at = pay(&test, "next", 600).await;
+    assert_eq!(balance(test.cluster(), "bank-c", "EUR", at).await, 1000);
+}

@@ -1,0 +1,183 @@
+//! Answering the restart rule's questions, halting for lost entries, and the unclean leader election
+//! that an operator may order then.
+//!
+//! **Invariant.** A log is resumed only from the greatest of all the replicas' logs, or from an
+//! archive that extends it, and only while no other log can change. It holds because the order first
+//! spreads as a [`Loss`], which suspends each replica until it sees a resumed log. That log ends in an
+//! entry of a new term, so it is everybody's floor, and no other replica can be elected.
+
+use std::time::Duration;
+
+use raft::INVALID_ID;
+use raft::eraftpb::Snapshot;
+use stream::Timestamp;
+
+use super::entries::to_raft;
+use super::message::Body;
+use super::restart::Answered;
+use super::survey::{Loss, Report, Survey};
+use super::{Consensus, raft_id};
+use crate::entry::{Base, Draft, Entry, LogId, Resumed, Stamp};
+use crate::{Now, Write};
+
+impl Consensus {
+    fn report(&self) -> Report {
+        Report {
+            term: self.node.raft.term,
+            synced: self.synced,
+            resumed_at: self.node.store().stamp_at(self.synced.index).resumed.at,
+            is_suspect: self.is_suspect,
+            loss: self.loss,
+            is_suspended: self.restart.waiting_for().is_some() && self.is_settled(),
+            is_chosen: self.chosen.is_some_and(|entry| self.synced >= entry),
+        }
+    }
+
+    fn is_settled(&self) -> bool {
+        self.unsynced.is_empty() && !self.node.has_ready()
+    }
+
+    pub(super) fn ask(&mut self, now: Now, peer: u8, nonce: u64) {
+        let (is_halted, loss) = (self.halt().is_some(), self.loss.filter(|it| self.stands(*it)));
+        self.send(now, peer, Body::Question { nonce, is_halted, loss });
+    }
+
+    pub(super) fn on_question(&mut self, now: Now, from: u8, nonce: u64) {
+        if self.restart.asked(from, nonce) {
+            self.forget_progress(from);
+            self.shortcut.forget(from);
+        }
+        self.send(now, from, Body::Answer { nonce, report: self.report() });
+    }
+
+    pub(super) fn on_answer(&mut self, now: Now, from: u8, nonce: u64, report: Report) {
+        match self.restart.answer(now.monotonic, from, nonce, report, self.report()) {
+            Some(Answered::GoOn { adopt }) => {
+                adopt.into_iter().for_each(|term| self.adopt(term));
+                self.check_floor(now.monotonic);
+                self.seat.others().for_each(|peer| self.send(now, peer, Body::Greeting));
+            }
+            Some(Answered::Halt) => {
+                self.step_down();
+                if let Some(loss) = self.halt().and_then(Survey::loss) {
+                    self.note_loss(now.monotonic, loss);
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn adopt(&mut self, heard: u64) {
+        let raft = &mut self.node.raft;
+        raft.become_follower(heard.max(raft.term), INVALID_ID);
+        raft.vote = raft.id;
+        self.pace.adopt(raft.term);
+    }
+
+    fn step_down(&mut self) {
+        let raft = &mut self.node.raft;
+        raft.become_follower(raft.term, INVALID_ID);
+    }
+
+    fn forget_progress(&mut self, peer: u8) {
+        let next_index = self.last_index() + 1;
+        self.node.raft.msgs.retain(|message| message.to != raft_id(peer));
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) {
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, next_index);
+        }
+    }
+
+    /// A suspect disk is repaired once it has reached the floor.
+    pub(super) fn check_floor(&mut self, now: Duration) {
+        if self.restart.synced(self.synced) && std::mem::take(&mut self.is_suspect) {
+            // It may have been the term's file that was damaged.
+            let (term, intact_through) = (Some(self.written_term), Some(self.mark()));
+            self.repaired_by =
+                Some(self.submit(now, Write { term, intact_through, ..Write::default() }));
+        }
+    }
+
+    /// An index that is synced and committed, and so will never be cut off.
+    pub(super) fn mark(&self) -> u64 {
+        self.node.raft.raft_log.committed.min(self.synced.index)
+    }
+
+    /// The round for which this replica has halted, if it has.
+    pub fn halt(&self) -> Option<&Survey> {
+        self.restart.halt()
+    }
+
+    /// The state of the log after its last entry, committed or not.
+    pub fn last_stamp(&self) -> Stamp {
+        self.node.store().stamp_at(u64::MAX)
+    }
+
+    /// The last time that the log is known to have been resumed, here or at another replica.
+    fn resumed_at(&self) -> Timestamp {
+        let heard = self.restart.survey().map(Survey::resumed_at).unwrap_or_default();
+        heard.max(self.last_stamp().resumed.at)
+    }
+
+    fn stands(&self, loss: Loss) -> bool {
+        loss.through >= self.resumed_at()
+    }
+
+    /// Halts every replica until an operator resumes the log. See [`Loss`] for the arguments.
+    pub fn declare_loss(&mut self, now: Duration, through: Timestamp, after: Option<Timestamp>) {
+        self.note_loss(now, Loss { through: through.max(self.resumed_at()), after });
+    }
+
+    pub(super) fn note_loss(&mut self, now: Duration, loss: Loss) {
+        if !self.stands(loss) {
+            return;
+        }
+        let is_news = Some(loss) > self.loss;
+        if is_news {
+            self.loss = Some(loss);
+            self.submit(now, Write { loss: self.loss, ..Write::default() });
+        }
+        if is_news || self.restart.waiting_for().is_none() {
+            self.restart.suspend();
+            self.step_down();
+        }
+    }
+
+    /// When the log goes on, if this replica has been chosen and has yet to be elected.
+    pub fn chosen_at(&self) -> Option<Timestamp> {
+        let resumed = self.last_stamp().resumed;
+        self.chosen
+            .is_some_and(|_| self.loss.is_none_or(|it| !self.stands(it)))
+            .then_some(resumed.at)
+    }
+
+    /// Ends this replica's log, or else `archived`, with an entry that gives up whatever was lost.
+    /// The replica must be the best of a [frozen](Survey::is_frozen) survey.
+    pub fn resume(&mut self, archived: Option<Base>, resumed: Resumed, time: Timestamp) {
+        let survey = self.halt().expect("only a halted replica is resumed");
+        assert!(survey.is_frozen() && survey.best() == self.seat.replica);
+        // Lost disks may turn up again, with terms that no survivor has heard of. The `time` in
+        // milliseconds is above them all.
+        let term = (survey.term().max(self.node.raft.term) + 1).max(time.0 / 1000);
+        let unused = LogId { term, index: survey.last_index() + 1 };
+        self.node.raft.become_follower(term, INVALID_ID);
+        let mut previous = self.last_stamp();
+        if let Some(mut base) = archived {
+            // Under an id that no replica has, so that each is sent it whole.
+            (base.checkpoint.id, previous) = (unused, base.checkpoint.stamp);
+            let mut snapshot = Snapshot::default();
+            let metadata = snapshot.mut_metadata();
+            LogId { term: metadata.term, index: metadata.index } = unused;
+            metadata.set_conf_state(self.node.store().voters.clone());
+            assert!(self.node.raft.restore(snapshot), "it is beyond every log");
+            self.snapshot = Some(base);
+        }
+        let previous = Stamp { resumed, ..previous.in_new_epoch(self.fresh()) };
+        let data = Draft::new(previous, resumed.at).finish(false).1.into();
+        let entry = Entry { id: LogId { term, index: self.last_index() + 1 }, data };
+        self.node.raft.raft_log.append(&[to_raft(&entry)]);
+        self.chosen = Some(entry.id);
+        // What has been answered so far speaks of the time before.
+        self.restart.suspend();
+    }
+}

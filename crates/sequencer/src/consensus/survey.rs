@@ -1,0 +1,107 @@
+//! Quorum-loss detection: what one round of answers says about whether the log may go on.
+//!
+//! **Invariant.** Every committed entry was synced by a majority. So while fewer than a majority of the
+//! disks are suspect, an intact one has it, and the greatest log of the round includes it. Otherwise
+//! nothing is known, and nobody votes or acknowledges until a disk is put back or an operator resumes
+//! the log. An old disk passes for intact, so a [`Loss`] that is proved in another way halts it too.
+
+use serde::{Deserialize, Serialize};
+use stream::Timestamp;
+
+use crate::entry::LogId;
+
+/// The knowledge that the log lacks committed entries. It is kept on disk and spreads to every
+/// replica, and it stands until the log is resumed at a time later than `through`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Loss {
+    /// The lost history reached at least this far.
+    pub through: Timestamp,
+    /// Where it left the log. `None` if nothing is proved, but an operator has begun to resume the log.
+    pub after: Option<Timestamp>,
+}
+
+/// What a replica answers about itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub term: u64,
+    pub synced: LogId,
+    /// When its synced log was last resumed.
+    pub resumed_at: Timestamp,
+    /// Its disk was found new or damaged, and has not reached a floor since.
+    pub is_suspect: bool,
+    pub loss: Option<Loss>,
+    /// It ignores Raft, and has nothing left to sync.
+    pub is_suspended: bool,
+    /// An operator has chosen its log to go on from, and it has yet to be elected.
+    pub is_chosen: bool,
+}
+
+/// A report from every replica, in their order.
+#[derive(Clone, Debug)]
+pub struct Survey(pub Vec<Report>);
+
+impl Survey {
+    fn greatest<T: Ord + Default>(&self, of: impl Fn(&Report) -> T) -> T {
+        self.0.iter().map(of).max().unwrap_or_default()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.greatest(|report| report.term)
+    }
+
+    pub fn floor(&self) -> LogId {
+        self.greatest(|report| report.synced)
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.greatest(|report| report.synced.index)
+    }
+
+    pub fn resumed_at(&self) -> Timestamp {
+        self.greatest(|report| report.resumed_at)
+    }
+
+    /// One that no operator has dealt with.
+    pub fn loss(&self) -> Option<Loss> {
+        self.greatest(|report| report.loss).filter(|loss| loss.through >= self.resumed_at())
+    }
+
+    /// The first of the replicas with the greatest log.
+    pub fn best(&self) -> u8 {
+        let floor = self.floor();
+        self.0.iter().position(|report| report.synced == floor).unwrap_or_default() as u8
+    }
+
+    pub fn suspects(&self) -> Vec<u8> {
+        (0..).zip(&self.0).filter(|(_, report)| report.is_suspect).map(|(it, _)| it).collect()
+    }
+
+    pub fn must_halt(&self) -> bool {
+        let is_majority_suspect = 2 * self.suspects().len() > self.0.len();
+        self.loss().is_some() || (is_majority_suspect && !self.0.iter().any(|it| it.is_chosen))
+    }
+
+    /// Whether every replica is held by a loss, so that no log can change until one is resumed.
+    pub fn is_frozen(&self) -> bool {
+        let is_held = |loss: Loss| loss.through >= self.resumed_at();
+        self.0.iter().all(|report| report.is_suspended && report.loss.is_some_and(is_held))
+    }
+
+    /// Why it must halt, for an operator.
+    pub fn cause(&self) -> String {
+        match self.loss() {
+            Some(Loss { through, after: Some(after) }) => format!(
+                "the log once reached {through}, but no replica has what followed {after} in it"
+            ),
+            Some(Loss { after: None, .. }) => "an order to resume the log is unfinished".to_owned(),
+            None => format!(
+                "the disks of {} are empty or damaged, and may have held commits that no other has",
+                names(&self.suspects())
+            ),
+        }
+    }
+}
+
+pub fn names(replicas: &[u8]) -> String {
+    Vec::from_iter(replicas.iter().map(|replica| format!("sequencer-{replica}"))).join(" and ")
+}

@@ -1,0 +1,85 @@
+//! Leader epochs, as in Kafka: which spells of leadership the log is made of, and where each ends.
+//!
+//! **Invariant.** An authentic position is on the log exactly if its epoch is listed and had not
+//! ended by its offset. It holds because an epoch has a random id and one author, whose entries are
+//! one unbroken run. The list is kept for ever, so the answer does not depend on what has been pruned.
+
+use serde::{Deserialize, Serialize};
+use stream::{Abandoned, Position, Timestamp};
+
+use crate::entry::Stamp;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    id: [u8; 8],
+    /// The offset of the last entry before it.
+    after: Timestamp,
+    /// The offset of its first entry, which is empty.
+    first: Timestamp,
+    /// Whether an operator has given up a history that went on from `after` in another way.
+    follows_loss: bool,
+}
+
+/// Where a position stands to the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    OnLog,
+    /// It is another ledger's, or made up, and so proves nothing.
+    Foreign,
+    Abandoned(Abandoned),
+    /// The log does not have it, and nobody has given it up. If the log is known to have every
+    /// committed entry, then what came after this offset has been lost.
+    Missing {
+        after: Timestamp,
+    },
+}
+
+/// Adds to `epochs` what `next` changes, as the stamp of the entry that follows `previous`.
+pub fn extend(epochs: &mut Vec<Epoch>, previous: &Stamp, next: &Stamp) {
+    if next.epoch_count == previous.epoch_count {
+        return;
+    }
+    let follows_loss = next.resumed != previous.resumed;
+    if follows_loss {
+        let forked = epochs.iter_mut().filter(|it| it.after == next.resumed.lost_after);
+        forked.for_each(|epoch| epoch.follows_loss = true);
+    }
+    let (after, Position { offset: first, epoch: id, .. }) =
+        (previous.position.offset, next.position);
+    epochs.push(Epoch { id, after, first, follows_loss });
+}
+
+/// The log that is made of `epochs` and ends at `head`.
+pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
+    if position == Position::default() {
+        return Placement::OnLog;
+    }
+    if !head.authenticates(position) {
+        return Placement::Foreign;
+    }
+    // The epoch that took the place of the position's own history, if one has yet.
+    let successor = match epochs.iter().rposition(|epoch| epoch.id == position.epoch) {
+        Some(own) => {
+            let next = epochs.get(own + 1);
+            if position.offset <= next.map_or(head.position.offset, |next| next.after) {
+                return Placement::OnLog;
+            }
+            next
+        }
+        // The whole epoch is missing, so only the time says where it branched off.
+        None if position.offset > head.position.offset => None,
+        None => epochs.iter().rfind(|epoch| epoch.after < position.offset),
+    };
+    match successor {
+        Some(&Epoch { after, first, follows_loss: true, .. }) => {
+            let before = first.max(Timestamp(position.offset.0.saturating_add(1)));
+            Placement::Abandoned(Abandoned { after, before })
+        }
+        _ => Placement::Missing { after: successor.map_or(head.position.offset, |it| it.after) },
+    }
+}
+
+pub fn abandoned(epochs: &[Epoch]) -> Vec<Abandoned> {
+    let after_losses = epochs.iter().filter(|epoch| epoch.follows_loss);
+    after_losses.map(|epoch| Abandoned { after: epoch.after, before: epoch.first }).collect()
+}

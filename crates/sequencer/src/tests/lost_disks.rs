@@ -1,0 +1,116 @@
+//! When the replicas must halt for lost entries, and when they must not.
+
+use stream::{Class, Position, Start, StreamError, Timestamp};
+
+use super::disk::FakeDisk;
+use super::world::World;
+use super::{SMALL, submission};
+use crate::{Disk, Retention};
+
+fn running(count: usize, retention: Retention) -> (World, usize) {
+    let mut world = World::new(count, retention, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "ready");
+    world.all_ready();
+    world.run_ms(3000);
+    (world, member)
+}
+
+fn wipe(disk: &mut FakeDisk) {
+    *disk = FakeDisk::default();
+}
+
+/// It leaves whole records up to a torn one, as a loss of power would.
+fn cut_in_half(disk: &mut FakeDisk) {
+    let names = disk.list().unwrap();
+    let name = names.iter().filter(|name| name.ends_with(".log")).max().unwrap();
+    let length = disk.read(name).unwrap().len();
+    disk.truncate(name, length as u64 / 2).unwrap();
+}
+
+fn stays_halted(world: &mut World) {
+    world.run_ms(5000);
+    for health in (0..world.machines.len()).map(|replica| world.health(replica)) {
+        assert!(!health.ready && health.alarms.contains_key("LOG_LOST"), "{health:?}");
+    }
+}
+
+#[test]
+fn a_majority_of_empty_or_damaged_disks_halts_the_log_until_one_is_put_back() {
+    for (count, harm) in
+        [3, 5].into_iter().flat_map(|it| [wipe, cut_in_half].map(|harm| (it, harm)))
+    {
+        let (mut world, member) = running(count, Retention::default());
+        (0..count).for_each(|replica| world.lose_power(replica));
+        let whole = world.machines[0].disk.copy();
+        (0..=count / 2).for_each(|replica| harm(&mut world.machines[replica].disk));
+        (0..count).for_each(|replica| world.start(replica));
+        stays_halted(&mut world);
+        (0..count).for_each(|replica| world.restart(replica, |_, _| {}));
+        stays_halted(&mut world);
+
+        world.restart(0, |disk, _| *disk = whole);
+        world.all_ready();
+        world.say(member, "end");
+    }
+}
+
+#[test]
+fn two_empty_disks_of_five_are_repaired() {
+    let (mut world, member) = running(5, SMALL);
+    (0..2).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.all_ready();
+    world.say(member, "end");
+}
+
+#[test]
+fn a_disk_that_has_only_partly_caught_up_is_still_suspect_after_a_restart() {
+    let (mut world, member) = running(3, Retention::default());
+    for _ in 0..40 {
+        world.send(member, submission(Class::Starts, vec![0; 200 << 10], &[2]));
+        world.run_ms(20);
+    }
+    world.say(member, "all of it");
+    let leader = world.leader();
+    let (victim, whole_bytes) = ((leader + 1) % 3, world.machines[leader].disk.bytes());
+    world.restart(victim, |disk, _| wipe(disk));
+    world.until("it has begun", |world| world.machines[victim].disk.bytes() > 100 << 10);
+    world.restart(victim, |disk, _| assert!(disk.bytes() < whole_bytes / 2));
+    world.restart(leader, |disk, _| wipe(disk));
+    stays_halted(&mut world);
+}
+
+#[test]
+fn old_disks_halt_the_log_before_it_grows_if_the_archive_reaches_further() {
+    let (mut world, member) = running(3, SMALL);
+    let old = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
+    let old_head = (0..3).map(|replica| world.health(replica).offset).max().unwrap();
+    for number in 0..20 {
+        world.say(member, &format!("{number} {}", "x".repeat(SMALL.segment_bytes / 2)));
+    }
+    world.members[member].is_frozen = true;
+    (0..3).for_each(|replica| world.lose_power(replica));
+    (0..3).zip(old).for_each(|(replica, old)| world.restart(replica, |disk, _| *disk = old));
+    stays_halted(&mut world);
+    assert!((0..3).all(|replica| world.health(replica).offset <= old_head + 100_000));
+}
+
+#[test]
+fn a_position_that_a_member_has_made_up_halts_nobody_else() {
+    let (mut world, member) = running(3, SMALL);
+    let read = world.members[member].position;
+    for made_up in [
+        Position { offset: Timestamp(read.offset.0 + 3_600_000_000), ..read },
+        Position { epoch: [7; 8], ..read },
+    ] {
+        let liar = world.join(3, Start::After(made_up), 0);
+        world.until("it is refused", |world| world.members[liar].broken.is_some());
+        assert_eq!(
+            world.members[liar].broken.take(),
+            Some(StreamError::Fork { at: made_up.offset })
+        );
+        world.members[liar].is_frozen = true;
+    }
+    world.say(member, "end");
+    world.all_ready();
+}

@@ -1,0 +1,230 @@
+//! Disaster recovery: after an ordinary storm, a majority of the sequencers' disks are lost at once.
+//!
+//! Commits may go with them, so the clients' record is written off. What is required instead: the
+//! sequencers halt wherever the loss can be known, nothing is given up but what the operator was told,
+//! and afterwards every store is what the one remaining log makes, and trades commit again.
+
+use std::time::Duration;
+
+use stream::wire::{Reply, Resumption};
+use stream::{Position, Timestamp};
+
+use super::{LOOK_EVERY, Simulation};
+use crate::dice::millis;
+use crate::environment::{Breach, Checked, narrate, require};
+use crate::faults::Event::Start;
+use crate::nodes::Loss;
+use crate::schedule::{Event, ProcessId};
+use crate::tally::Group;
+
+/// From when the last sequencer has started again.
+const TIME_TO_HALT: Duration = millis(3_000);
+const TIME_TO_RECOVER: Duration = millis(40_000);
+
+impl Simulation<'_> {
+    pub(super) fn run_through_a_disaster(&mut self) -> Checked {
+        self.run_until(self.env.scenario.calm_at)?;
+        self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
+        let (read_furthest, straggler) = self.strike()?;
+        if !self.recover(straggler)? {
+            return Ok(());
+        }
+        if let Some(straggler) = straggler {
+            // Long enough, in most runs, for the archive to be pruned past the loss.
+            self.trade_for(millis(3_000))?;
+            self.nodes.start(&mut self.env, straggler)?;
+            self.recover(None)?;
+        }
+        self.require_agreement(read_furthest)
+    }
+
+    /// Returns the head of the log at that moment, and a participant that stays down for a long time.
+    fn strike(&mut self) -> Checked<(Position, Option<ProcessId>)> {
+        let count = self.nodes.sequencers.len();
+        let mut survivors = Vec::from_iter(0..count);
+        let lost = if self.env.dice.chance(25) { count } else { count / 2 + 1 };
+        let draw = |_| survivors.remove(self.env.dice.below(survivors.len()));
+        let victims = Vec::from_iter((0..lost).map(draw));
+        let mut losses = Vec::from_iter(match self.env.dice.below(4) {
+            0 | 1 => vec![Loss::Everything; lost],
+            2 => vec![Loss::Recent; lost],
+            _ => Vec::from_iter(
+                (0..lost)
+                    .map(|_| self.env.dice.pick(&[Loss::Everything, Loss::Recent, Loss::OneBit])),
+            ),
+        });
+
+        self.nodes.sequencers.iter_mut().for_each(|sequencer| sequencer.copy_disk());
+        let is_half_repaired = losses[0] == Loss::Everything && self.env.dice.chance(30);
+        if is_half_repaired {
+            self.nodes.crash(&mut self.env, victims[0], Loss::Everything);
+            self.env.witness.log.damaged = Some(victims[0]);
+            losses[0] = Loss::Unsynced;
+        } else if self.env.dice.chance(80) {
+            survivors.iter().for_each(|it| self.nodes.crash(&mut self.env, *it, Loss::Nothing));
+        }
+        let span = self.env.dice.span(millis(20), millis(2_000));
+        self.trade_for(span)?;
+        if is_half_repaired {
+            self.nodes.start(&mut self.env, victims[0])?;
+            let round_trip = self.env.scenario.network_delay + self.env.scenario.disk_delay;
+            let span = self.env.dice.up_to(millis(100) + 20 * round_trip);
+            self.run_until(self.env.now() + span)?;
+            self.env.tally.count(Group::Faults, "disks lost while one was being repaired");
+        }
+
+        narrate!(self.env, "disaster: {victims:?} lose {losses:?}");
+        let head = self.env.witness.log.head();
+        let wiped = losses.iter().filter(|loss| **loss == Loss::Everything).count();
+        let may_pass_unseen = losses.iter().any(|it| matches!(it, Loss::Recent | Loss::OneBit));
+        self.env.witness.log.expect_loss(may_pass_unseen && 2 * wiped < count);
+        self.env.witness.ballots.write_off();
+        self.clients.write_off();
+        for (victim, loss) in victims.iter().zip(losses) {
+            self.nodes.crash(&mut self.env, *victim, loss);
+        }
+        let members = count..count + self.nodes.mediators.len() + self.nodes.participants.len();
+        let straggler = self.env.dice.chance(40).then(|| members.end - 1);
+        for process in survivors.into_iter().chain(members) {
+            if Some(process) == straggler || self.env.dice.chance(40) {
+                let loss = match process < count {
+                    true => Loss::Unsynced,
+                    false => self.env.dice.pick(&[Loss::Nothing, Loss::Unsynced, Loss::Everything]),
+                };
+                self.nodes.crash(&mut self.env, process, loss);
+            }
+        }
+        let outage = millis(500);
+        for process in (0..self.env.schedule.process_count()).filter(|it| Some(*it) != straggler) {
+            let delay = self.env.dice.span(millis(50), outage);
+            self.env.schedule.after(delay, Event::Fault(Start(process)));
+        }
+        self.run_until(self.env.now() + outage)?;
+        if 2 * wiped > count {
+            self.require_a_loud_stop()?;
+        }
+        Ok((head, straggler))
+    }
+
+    fn require_a_loud_stop(&mut self) -> Checked {
+        self.run_until(self.env.now() + TIME_TO_HALT)?;
+        for sequencer in &self.nodes.sequencers {
+            require!(
+                sequencer.has_halted(&self.env),
+                "most disks were wiped, and {TIME_TO_HALT:?} later a sequencer does not say so"
+            );
+        }
+        self.env.tally.count(Group::Recovery, "halts for a majority of empty disks");
+        Ok(())
+    }
+
+    fn trade_for(&mut self, span: Duration) -> Checked {
+        let until = self.env.now() + span;
+        while self.env.now() < until {
+            self.clients.place_fresh_trade(&mut self.env);
+            let pause = self.env.dice.span(millis(5), millis(300));
+            self.run_until(until.min(self.env.now() + pause))?;
+        }
+        Ok(())
+    }
+
+    /// Plays the operator until every node but the `absent` one has read as far as the log reached
+    /// at some moment. Returns false if nothing is left to go on from.
+    fn recover(&mut self, absent: Option<ProcessId>) -> Checked<bool> {
+        let deadline = self.env.now() + TIME_TO_RECOVER;
+        let (mut replica, mut proposed, mut calm_since) = (0, None, self.env.now());
+        let mut mishaps = self.env.dice.pick(&[0, 0, 2]);
+        while self.env.now() < calm_since + millis(1_500) {
+            self.run_until(self.env.now() + LOOK_EVERY)?;
+            let mut obstacle = self.unrecovered(absent);
+            if self.nodes.sequencers.iter().any(|it| it.has_halted(&self.env)) {
+                obstacle.get_or_insert_with(|| "an operator".to_owned());
+                proposed.into_iter().for_each(|after| self.env.witness.log.give_up_after(after));
+                match self.nodes.sequencers[replica].order_to_resume(&mut self.env, proposed)? {
+                    Some(Reply::Redirect(best)) => replica = best.into(),
+                    Some(Reply::Resumption(Resumption::Proposed { lost_after, from_archive })) => {
+                        narrate!(self.env, "the operator is told of a loss after {lost_after}");
+                        proposed = Some(lost_after);
+                        let source = match from_archive {
+                            true => "offers to resume from the archive",
+                            false => "offers to resume from a replica's log",
+                        };
+                        self.env.tally.count(Group::Recovery, source);
+                    }
+                    Some(Reply::Resumption(Resumption::Waiting(_))) if self.is_all_lost() => {
+                        self.env.tally.count(Group::Recovery, "ledgers lost before any archiving");
+                        return Ok(false);
+                    }
+                    Some(Reply::Resumption(Resumption::Waiting(_) | Resumption::Begun { .. })) => {}
+                    _ => replica = (replica + 1) % self.nodes.sequencers.len(),
+                }
+                if mishaps > 0 && proposed.is_some() && self.env.dice.chance(30) {
+                    mishaps -= 1;
+                    let victim = self.env.dice.below(self.nodes.sequencers.len());
+                    self.nodes.crash(&mut self.env, victim, Loss::Unsynced);
+                    self.env.schedule.after(LOOK_EVERY, Event::Fault(Start(victim)));
+                }
+            }
+            if let Some(obstacle) = obstacle {
+                require!(self.env.now() < deadline, "the operator still waits for {obstacle}");
+                calm_since = self.env.now();
+            }
+        }
+        Ok(true)
+    }
+
+    fn is_all_lost(&self) -> bool {
+        let is_empty = |it: &crate::nodes::SequencerNode| it.has_no_log(&self.env);
+        self.nodes.archive.latest("ends").is_none() && self.nodes.sequencers.iter().all(is_empty)
+    }
+
+    /// A node that is not ready, or stands on a position that the log does not have. A participant
+    /// that no backup can take back to before the loss has stopped loudly, which is all that it can do.
+    fn unrecovered(&mut self, absent: Option<ProcessId>) -> Option<String> {
+        let processes = (0..self.env.schedule.process_count()).filter(|it| Some(*it) != absent);
+        processes.into_iter().find_map(|process| {
+            let log = &self.env.witness.log;
+            match self.nodes.participant(process) {
+                Some(node) if node.is_beyond_recovery() => return None,
+                Some(node) if node.position().is_some_and(|position| !log.contains(position)) => {
+                    return Some(format!("process {process}, which holds a lost history"));
+                }
+                _ => {}
+            }
+            let node = self.nodes.get(process);
+            let what = node.health(&self.env).err()?;
+            Some(format!("{}, which waits for {what}", node.name()))
+        })
+    }
+
+    fn require_agreement(&mut self, read_furthest: Position) -> Checked {
+        self.clients.write_off();
+        if self.nodes.participants.iter().any(|node| node.is_beyond_recovery()) {
+            self.env.tally.count(Group::Recovery, "disasters that left a member without a backup");
+        } else {
+            let deadline = self.env.now() + TIME_TO_RECOVER;
+            let mut trades = Vec::new();
+            while !trades.iter().any(|trade| self.clients.is_committed(*trade)) {
+                require!(self.env.now() < deadline, "no trade commits after the disaster");
+                trades.push(self.clients.place_fresh_trade(&mut self.env));
+                self.run_until(self.env.now() + millis(500))?;
+            }
+            self.env.tally.count(Group::Recovery, "disasters after which trades commit");
+        }
+        let (env, log) = (&self.env, &self.env.witness.log);
+        let is_given_up = log.was_given_up(read_furthest);
+        env.objects.set_time(env.now());
+        for node in self.nodes.participants.iter().filter(|node| !node.is_beyond_recovery()) {
+            node.flush()?;
+            node.audit(env)?;
+            let answer =
+                node.ask(|it| Ok(it.context().check_not_abandoned(read_furthest.offset)?))?;
+            if is_given_up && answer.is_ok() {
+                let offset = read_furthest.offset;
+                return Err(Breach(format!("a client may go on from {offset}, which was lost")));
+            }
+        }
+        self.env.tally.add(Group::Recovery, "disasters that lost commits", is_given_up.into());
+        Ok(())
+    }
+}
