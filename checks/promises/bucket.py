@@ -11,9 +11,10 @@ NAME = "ledger"
 
 
 class SlowBucket(http.server.ThreadingHTTPServer):
-    def __init__(self, folder, bytes_a_second):
+    def __init__(self, folder, seconds_for):
+        """`seconds_for(file)` is how long it takes to send all of that object. Its bytes flow steadily meanwhile."""
         super().__init__(("127.0.0.1", 0), _Handler)
-        self.folder, self.bytes_a_second, self.line = folder, bytes_a_second, threading.Lock()
+        self.folder, self.seconds_for, self.line = folder, seconds_for, threading.Lock()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def handle_error(self, request, address):
@@ -32,16 +33,17 @@ class _Handler(http.server.BaseHTTPRequestHandler):
     def _body(self):
         return self.rfile.read(int(self.headers.get("content-length", 0)))
 
-    def _answer(self, status, body=b"", slowly=False):
+    def _answer(self, status, body=b"", seconds_a_byte=0, **headers):
         self.send_response(status)
-        for header in {"content-length": len(body), "etag": '"1"', "last-modified": self.date_time_string()}.items():
+        headers |= {"content-length": len(body), "etag": '"1"', "last-modified": self.date_time_string()}
+        for header in headers.items():
             self.send_header(*header)
         self.end_headers()
         for start in range(0, len(body) if self.command != "HEAD" else 0, 4096):
             piece = body[start : start + 4096]
-            if slowly:
+            if seconds_a_byte:
                 with self.server.line:
-                    time.sleep(len(piece) / self.server.bytes_a_second)
+                    time.sleep(len(piece) * seconds_a_byte)
             self.wfile.write(piece)
             self.wfile.flush()
 
@@ -70,7 +72,11 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             data = self._file().read_bytes()
         except OSError:
             return self._answer(404)
-        self._answer(200, data, slowly=True)
+        pace = self.server.seconds_for(self._file()) / max(1, len(data))
+        if not (span := re.fullmatch(r"bytes=(\d+)-(\d*)", self.headers.get("range", ""))):
+            return self._answer(200, data, pace)
+        first, last = int(span[1]), min(int(span[2] or len(data)), len(data) - 1)
+        self._answer(206, data[first : last + 1], pace, **{"content-range": f"bytes {first}-{last}/{len(data)}"})
 
     do_HEAD = do_GET
 

@@ -239,11 +239,22 @@ class Cluster:
             limit = 0 if refuse else resource.RLIM_INFINITY
             resource.prlimit(self.processes[node].pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
 
-    def backups(self, node):
+    def backup_folder(self, node):
         config = tomllib.loads((self.home(node) / "node.toml").read_text())["role"]["participant"]
-        return sorted(
-            (self.dir / f"objects/backups/member-{config['member']}/replica-{config['backup']['replica']}").iterdir()
-        )
+        return self.dir / f"objects/backups/member-{config['member']}/replica-{config['backup']['replica']}"
+
+    def backups(self, node):
+        return sorted(self.backup_folder(node).iterdir())
+
+    def vouch(self, node, for_the_newest):
+        file = self.home(node) / "node.toml"
+        text = re.sub(r"(?m)^vouch_for = .*\n", "", before := file.read_text())
+        if for_the_newest:
+            newest = max(self.backup_folder(node).parent.glob("replica-*/*.backup"), key=lambda backup: backup.name)
+            table = "[role.participant.backup]\n"
+            text = text.replace(table, f'{table}vouch_for = "{newest.parent.name}/{newest.name}"\n')
+        if text != before:
+            file.write_text(text)
 
     def swap_object_store(self, other=None):
         """Takes the object store away or puts another folder in its place, or brings it back, in one step."""

@@ -238,17 +238,18 @@ class Deals:
         while not self.trading.stopping.wait(rng.uniform(0, 0.3)):
             rng.choices(list(mix), mix.values())[0](rng)
 
-    def lapse_on(self, rng):
+    def lapse_on(self, rng, forms=("settle_by", "expires_at")):
         """One side is too late, in either form. Another may cancel what has expired. Then everybody gives it again, twice."""
         earlier = []
         while not self.trading.stopping.wait(rng.uniform(0, 0.3)):
-            legs, when = self.trading.random_legs(rng), {rng.choice(["settle_by", "expires_at"]): in_seconds(0.5)}
+            legs, when = self.trading.random_legs(rng), {rng.choice(forms): in_seconds(0.5)}
             deal, party = self.declare(rng, "lapsed and given again", legs), legs[0].receiver
             together(*self.everybody(rng, deal, lambda when=when: when, but=legs[0].sender))
             time.sleep(0.7)
             self.ask(rng, deal, party)
             self.ask(rng, deal, party, rng.choice(["GetInstruction", "CancelInstruction"]))
-            together(*self.everybody(rng, deal, self.when(rng, 5), again=True))
+            again = self.when(rng, 5) if "settle_by" in forms else lambda: {"expires_at": in_seconds(5)}
+            together(*self.everybody(rng, deal, again, again=True))
             time.sleep(0.2)
             self.ask(rng, deal, party)
             earlier.append((deal, party))

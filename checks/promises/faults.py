@@ -180,6 +180,18 @@ class Faults:
         time.sleep(0.25)
         self.undo.pop()()
 
+    def vouch(self):
+        """The one step that an operator takes. docs/recovery.md: after a routine rotation, name the newest backup."""
+        for node in PARTICIPANTS:
+            state = self.cluster.health(node) or {}
+            if "BACKUP_UNVOUCHED" in f"{state.get('waiting_for')} {state.get('alarms')}":
+                self.record.add("vouched", episode=self.name, began=self.began, node=node)
+                self.cluster.kill(node)
+                self.cluster.vouch(node, True)
+                self.cluster.start(node)
+            elif state.get("ready"):
+                self.cluster.vouch(node, False)
+
     def recover(self):
         """Undoes the episode. The cluster must then come back with nobody's help."""
         while self.undo:
@@ -187,6 +199,7 @@ class Faults:
 
         def whole():
             self.cluster.note_exits()
+            self.vouch()
             return not self.cluster.unready() and self._commits()
 
         took = self._await(whole, RECOVERY_S)

@@ -2,6 +2,9 @@
 
 from promises import promise
 from rules_operation import NODE_AWAY
+from world import MEMBER
+
+FIRST_BACKUP_S = 10  # This check's own. docs/governance.md: a node stores a backup as soon as it reads its rotation.
 
 
 def _expected(books, number):
@@ -28,6 +31,18 @@ def replaced_store(books):
 @promise("S4", "Data of another version is refused by name, and left whole")
 def other_version(books):
     yield from _expected(books, "S4")
+
+
+@promise(
+    "S5", "A backup under retired keys is not restored unless an operator vouches, and only a rotation asks for that"
+)
+def unvouched(books):
+    """A change is written down when its command ends, with the last offset that had been seen when it began."""
+    yield from _expected(books, "S5")
+    for wait in books.events["vouched"]:
+        rotations = (c for c in books.events["governed"] if c["words"][:2] == ["rotate-keys", MEMBER[wait["node"]]])
+        held = any(c["after"] < wait["at"] * 1e6 and c["at"] > wait["began"] - FIRST_BACKUP_S for c in rotations)
+        yield held, (wait, "though its keys had not just been rotated")
 
 
 @promise("L1", "With most of their disks lost the sequencers stay unready, and say why, across restarts too")

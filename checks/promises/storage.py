@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import math
 import os
 import re
 import select
@@ -15,8 +16,8 @@ from governing import govern
 from world import NODES, PARTICIPANTS, REPLICAS
 
 # The episodes outlast all that a sequencer keeps by time alone: 10 s on its disk, and 3 s in the archive.
-OUTLASTS_RETENTION_S, SLOW_RESTORE_S = 14, 25
-HEALING_S = 60  # This check's own. The slow restore gets three times its own length as well.
+OUTLASTS_RETENTION_S, SLOW_RESTORE_S, SLOW_OBJECT_S = 14, 25, 35
+HEALING_S = 60  # This check's own. The slow restore gets three times SLOW_RESTORE_S as well.
 
 
 def _files(folder):
@@ -62,8 +63,17 @@ def restore_is_slower_than_retention(f):
     """One cash replica loses its disk, and reads its backups through a slow line while its twin works on."""
     node, cluster = f.rng.choice(REPLICAS["central"]), f.cluster
     f.kill(node, disk="empty")
-    size = min(sum(file.stat().st_size for file in cluster.backups(twin)) for twin in REPLICAS["central"])
-    bucket, file = SlowBucket(cluster.dir / "objects", size / SLOW_RESTORE_S), cluster.home(node) / "node.toml"
+    chains = {}
+    for twin in REPLICAS["central"]:
+        sizes = {file: file.stat().st_size for file in cluster.backups(twin) if "#" not in file.name}
+        chains[cluster.backup_folder(twin)] = sum(sizes.values()), max(sizes, key=sizes.get)
+
+    def seconds_for(file):
+        """Whichever chain the node chooses takes as long, and its largest object longer still."""
+        size, largest = chains.get(file.parent, (math.inf, None))
+        return SLOW_RESTORE_S * file.stat().st_size / size + SLOW_OBJECT_S * (file == largest)
+
+    bucket, file = SlowBucket(cluster.dir / "objects", seconds_for), cluster.home(node) / "node.toml"
     original = file.read_text()
     (cluster.home(node) / "keys/bucket.key").write_text("anybody:anything")
     store = f'kind = "s3"\nbucket = "{NAME}"\nprefix = "backups"\ncredentials = "keys/bucket.key"\n'
@@ -142,6 +152,21 @@ def object_store_comes_back_from_an_old_copy(f):
     _replaced_for_good(f, copy)
 
 
+def keys_are_rotated_while_a_participant_has_no_disk(f):
+    """Its backups are then all under retired keys, with which a thief could have made them."""
+    f.kill("registry", disk="empty")
+    words, after = ["rotate-keys", "registry", "--overlap", "1m"], f.trading.api.highest
+    offset, error = govern(f.cluster, *words)
+    f.record.add("governed", words=words, after=after, offset=offset, error=error)
+    f.start("registry")
+
+    def waits():
+        state = f.cluster.health("registry") or {}
+        return state.get("ready") is False and "BACKUP_UNVOUCHED" in f"{state['waiting_for']} {state['alarms']}"
+
+    f.expects("S5", "registry waits with BACKUP_UNVOUCHED", waits)
+
+
 def _refuses_by_name(f, node, folder, what):
     before = _contents(folder)
     f.start(node)
@@ -177,8 +202,9 @@ def disks_are_of_another_build(f):
 
 EPISODES = [share_is_not_mounted, share_of_another_ledger_is_mounted, backups_are_of_another_version]
 EPISODES += [disks_are_of_another_build] if os.environ.get("PROMISES_OTHER_BUILD") else []
-# These need a long chain of backups, or leave none.
+# These need a log that has been pruned or a long chain of backups, or leave none.
 LATE_EPISODES = [
+    keys_are_rotated_while_a_participant_has_no_disk,
     restore_is_slower_than_retention,
     object_store_comes_back_from_an_old_copy,
     object_store_comes_back_empty,
