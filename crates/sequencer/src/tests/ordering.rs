@@ -252,12 +252,11 @@ fn a_member_reads_every_change_to_the_registry_in_its_place_among_its_own_envelo
 fn a_promise_of_backups_that_was_made_before_a_rotation_lets_nothing_be_pruned_after_it() {
     let mut world = World::new(3, Retention { archive_ms: 5000, ..SMALL }, 0);
     let [governance, thief] = [0, 2].map(|id| world.join_from_the_beginning(id, 0));
-    (0..20).for_each(|n| world.say(thief, &format!("{n} {}", "x".repeat(4 << 10))));
+    (0..20).for_each(|_| world.send(thief, submission(Class::Starts, vec![0; 4 << 10], &[2])));
     world.until("some is archived", |world| archived_segments(world) >= 3);
     let position = world.members[thief].position;
     world.members[thief].outbox.backed_up(position.offset);
     world.run_ms(200);
-    let kept = archived_segments(&world);
 
     world.members[thief].is_frozen = true;
     let passes = stream::PassHashes::from([(MemberId(2), stream::Pass([7; 32]).hash())]);
@@ -265,7 +264,7 @@ fn a_promise_of_backups_that_was_made_before_a_rotation_lets_nothing_be_pruned_a
     rotation.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&passes).unwrap().into()));
     world.send(governance, rotation);
     world.run_ms(10_000);
-    assert!(archived_segments(&world) >= kept);
+    assert_eq!(block_on(world.store.list(Some(&"pruned".into())).count()), 0);
 }
 
 #[test]
