@@ -238,12 +238,13 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
         Fault::ShareUnmounted => env.objects.replace(until, None),
         Fault::ForeignStore => env.objects.replace(until, Some("another")),
         Fault::StoreLost | Fault::StoreRolledBack => {
-            env.objects.lose(fault == Fault::StoreRolledBack, env.witness.log.head().offset);
+            let (now, head) = (env.now(), env.witness.log.head().offset);
+            env.objects.lose(now, fault == Fault::StoreRolledBack, head);
             env.schedule.at(until, schedule::Event::Fault(Event::LabelStore));
         }
     }
     if env.scenario.faults.contains(&Fault::StoreRolledBack) && env.dice.chance(50) {
-        env.objects.copy();
+        env.objects.copy(env.schedule.now);
     }
     if env.scenario.faults.contains(&Fault::OldDisk) {
         let copied = env.dice.below(nodes.sequencers.len());

@@ -5,6 +5,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -43,6 +44,9 @@ pub struct Objects {
     serial: u64,
     /// Whether it has ever lost anything.
     pub has_lost: bool,
+    copied_at: Duration,
+    /// What was stored in this time is lost, and no operator has accepted that yet.
+    pub unaccepted_loss: Option<Range<Duration>>,
 }
 
 impl Objects {
@@ -71,7 +75,8 @@ impl Objects {
         }
     }
 
-    pub fn copy(&self) {
+    pub fn copy(&mut self, now: Duration) {
+        self.copied_at = now;
         for bucket in &self.buckets {
             let copy = bucket.real().fork();
             bucket.volumes().copy = copy;
@@ -79,8 +84,9 @@ impl Objects {
     }
 
     /// It loses for good all that came after the last copy, or else everything. The log is at `head`.
-    pub fn lose(&mut self, keeps_copy: bool, head: Timestamp) {
+    pub fn lose(&mut self, now: Duration, keeps_copy: bool, head: Timestamp) {
         self.has_lost = true;
+        self.unaccepted_loss = Some(if keeps_copy { self.copied_at } else { Duration::ZERO }..now);
         for bucket in &self.buckets {
             let mut volumes = bucket.volumes();
             let left = if keeps_copy { volumes.copy.fork() } else { InMemory::new() };
@@ -91,6 +97,7 @@ impl Objects {
     /// As an operator does with `harbourline label-store`.
     pub fn label_afresh(&mut self) {
         self.serial += 1;
+        self.unaccepted_loss = None;
         self.buckets.iter().for_each(|bucket| label(&bucket.real(), LEDGER, self.serial));
     }
 }

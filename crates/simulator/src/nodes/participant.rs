@@ -27,7 +27,7 @@ use crate::objects::{Bucket, Errands, LEDGER, Stall};
 use crate::schedule::{ProcessId, Step};
 use crate::stage::own_votes;
 use crate::tally::Group;
-use crate::witness::stores::{check_state, replay};
+use crate::witness::stores::{Reports, check_state, replay};
 
 const RETRY_RESTORE: Duration = millis(300);
 /// Shorter than a node's, so that holds lapse within a run.
@@ -47,6 +47,7 @@ struct Reading {
     flush_at: Duration,
     /// `None` while it is at work.
     keeper: Option<Keeper>,
+    reports: Reports,
     sweep: Option<Sweep>,
     removed_bytes: u64,
     reconciler: Reconciler,
@@ -252,6 +253,7 @@ impl ParticipantNode {
                 store,
                 flush_at,
                 keeper,
+                reports: Reports::default(),
                 sweep: None,
                 removed_bytes: 0,
                 reconciler: Reconciler::new(self.node.replica),
@@ -296,6 +298,7 @@ impl ParticipantNode {
                 let decided_through = reading.core.state().decided_through();
                 reading.core.state().flush().expect("memory does not fail");
                 let (store, now) = (reading.store.clone(), env.now());
+                reading.reports.turn_began_at = now;
                 self.errands.start(env, async move {
                     let turn = keeper.take_turn(now, Ok(&vault), &*store).await;
                     Done::Backup(keeper, decided_through, turn)
@@ -367,6 +370,7 @@ impl ParticipantNode {
                     Turn::Again => {}
                     Turn::Failed(_) => reading.link.backed_up(env, Timestamp::ZERO),
                     Turn::BackedUp { through, promise } => {
+                        reading.reports.backed_up(env, through)?;
                         reading.store.sync().expect("memory does not fail");
                         env.tally.add(
                             Group::Recovery,

@@ -65,6 +65,36 @@ fn pruned_rows(db: Box<dyn Read + '_>, history: Option<Duration>) -> Result<Vec<
     db.scan(vec![]..vec![backup::OWN_ROWS]).collect()
 }
 
+/// The backups that one life of one process has reported.
+#[derive(Default)]
+pub struct Reports {
+    pub turn_began_at: Duration,
+    /// How far the last one reached, and when it was reported.
+    last: Option<(Timestamp, Duration)>,
+    /// It stored a backup at some moment between these.
+    stored_between: Option<(Duration, Duration)>,
+}
+
+impl Reports {
+    /// No backup may be reported from a store that has lost an earlier one, until it is labelled.
+    pub fn backed_up(&mut self, env: &Environment, through: Timestamp) -> Checked {
+        if let Some(((from, to), loss)) =
+            self.stored_between.zip(env.objects.unaccepted_loss.clone())
+        {
+            require!(
+                !(loss.start < from && to < loss.end && loss.end < self.turn_began_at),
+                "a backup of {through} was reported from an empty or older copy of the object store"
+            );
+        }
+        if let Some((earlier, at)) = self.last.replace((through, env.now()))
+            && earlier < through
+        {
+            self.stored_between = Some((at, env.now()));
+        }
+        Ok(())
+    }
+}
+
 /// How far each member has said that its backups reach.
 #[derive(Default)]
 pub struct Promises(BTreeMap<MemberId, Timestamp>);
