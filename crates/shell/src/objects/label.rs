@@ -94,6 +94,10 @@ impl Marks {
         self.by_writer.get(&writer)?.last().copied()
     }
 
+    fn has(&self, writer: u8, offset: u64) -> bool {
+        self.by_writer.get(&writer).is_some_and(|offsets| offsets.contains(&offset))
+    }
+
     fn highest(&self) -> Option<u64> {
         self.by_writer.keys().filter_map(|writer| self.of(*writer)).max()
     }
@@ -185,10 +189,14 @@ impl Guard {
         let present = try_join_all(objects.iter().map(|path| store.get_range(path, 0..1)));
         let (marks, _) = try_join(self.list(store, serial), present).await?;
         self.check_unchanged(store, serial).await?;
-        if marks.is_older_than(&seen_before) {
+        let mut seen = self.seen.lock();
+        // This writer may have just raised its mark in an older copy, which then lacks the one before.
+        let own = seen_before.of(self.writer).filter(|own| seen.of(self.writer) == Some(*own));
+        let lacks_own =
+            seen_before.serial == serial && own.is_some_and(|own| !marks.has(self.writer, own));
+        if lacks_own || marks.is_older_than(&seen_before) {
             return Err(WrongStore::Older.into());
         }
-        let mut seen = self.seen.lock();
         if !marks.is_older_than(&seen) {
             seen.clone_from(&marks);
         }
@@ -264,6 +272,10 @@ mod tests {
         block_on(running.confirm(&real, 0, 9, &[])).unwrap();
         assert!(refusal(&running, &copy, 0).contains("older copy"));
         assert!(refusal(&guard(), &copy, 9).contains("older copy"));
+        // It takes the store's place between a check and a write.
+        let written_to = copy.fork();
+        assert!(block_on(running.confirm(&written_to, 0, 12, &[])).is_err());
+        assert!(refusal(&running, &written_to, 9).contains("older copy"));
         assert_eq!(block_on(running.check_against(&real, 9)).unwrap(), 0);
 
         relabel(&copy, "ours", 1);
