@@ -169,9 +169,13 @@ impl Vault {
     }
 
     /// See [`Guard::check_against`].
-    pub(crate) async fn check_against(&self, written: Timestamp) -> Result<(), Error> {
+    pub(crate) async fn check_against(
+        &self,
+        written: Timestamp,
+        reached: Timestamp,
+    ) -> Result<(), Error> {
         let Some(guard) = &self.guard else { return Ok(()) };
-        guard.check_against(&*self.objects, written.0).await.map(drop)
+        guard.check_against(&*self.objects, written.0, reached.0).await.map(drop)
     }
 
     /// One request, which does not tell an older copy from the current store.

@@ -108,7 +108,7 @@ impl Writer {
                 (self.chain, lost_through) = (None, tip.offset);
             }
             // A chain that has lost its end may betray an older copy of the store.
-            vault.check_against(lost_through).await?;
+            vault.check_against(lost_through, bookmark.journal_from.offset).await?;
         }
         let mut chain = match self.chain.take() {
             Some(chain) => chain,

@@ -91,7 +91,7 @@ impl Session {
 
     async fn try_to_perform(&self, store: &dyn ObjectStore, job: &Job) -> Result<Outcome, Error> {
         let (Self { guard, directories }, local) = (self, &*job.local);
-        let found = guard.check_against(store, local.at.0).await?;
+        let found = guard.check_against(store, local.at.0, local.at.0).await?;
         let archive = Archive { store, guard, serial: found, directories, local };
         match &job.task {
             Task::Store { serial, .. } if *serial != found => {

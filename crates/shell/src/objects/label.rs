@@ -147,11 +147,19 @@ impl Guard {
 
     /// As [`Self::check`], for a writer whose disk says that `written` was once
     /// [confirmed](Self::confirm). That is what betrays an older copy to a process that has just started.
-    pub async fn check_against(&self, store: &dyn ObjectStore, written: u64) -> Result<u64> {
+    ///
+    /// Under a label that is new to it, the writer's mark begins at `reached`. No earlier state of
+    /// its disk may claim to have written more than that.
+    pub async fn check_against(
+        &self,
+        store: &dyn ObjectStore,
+        written: u64,
+        reached: u64,
+    ) -> Result<u64> {
         let marks = self.look(store, self.serial(store).await?, &[]).await?;
         if marks.of(self.writer).is_none() {
             // The label is new to this writer, so whatever the store lacks has been accepted as lost.
-            self.confirm(store, marks.serial, written, &[]).await?;
+            self.confirm(store, marks.serial, reached, &[]).await?;
         } else if marks.highest() < Some(written) {
             return Err(WrongStore::Older.into());
         }
@@ -246,7 +254,7 @@ mod tests {
     }
 
     fn refusal(guard: &Guard, store: &InMemory, written: u64) -> String {
-        block_on(guard.check_against(store, written)).unwrap_err().to_string()
+        block_on(guard.check_against(store, written, written)).unwrap_err().to_string()
     }
 
     #[test]
@@ -276,10 +284,10 @@ mod tests {
         let written_to = copy.fork();
         assert!(block_on(running.confirm(&written_to, 0, 12, &[])).is_err());
         assert!(refusal(&running, &written_to, 9).contains("older copy"));
-        assert_eq!(block_on(running.check_against(&real, 9)).unwrap(), 0);
+        assert_eq!(block_on(running.check_against(&real, 9, 9)).unwrap(), 0);
 
         relabel(&copy, "ours", 1);
-        assert_eq!(block_on(running.check_against(&copy, 9)).unwrap(), 1);
+        assert_eq!(block_on(running.check_against(&copy, 9, 9)).unwrap(), 1);
         assert!(refusal(&running, &real, 9).contains("older copy"));
     }
 }
