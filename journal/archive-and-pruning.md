@@ -37,5 +37,5 @@ archive has not been measured.
 - The sequencer cannot read the registry, so an envelope to a member that does not exist holds pruning back for ever.
 - A position inside what was pruned cannot be checked for a fork.
 - A reader's first fetch lists the archive, which is slow if it has very many segments.
-- Damage in the archive is found by checksum but cannot be repaired: the store is trusted to be durable.
+- Damage in the archive is found by checksum but cannot be repaired: the store is trusted to be durable. [A later design](the-wrong-object-store.md) heals gaps.
 - A replica cannot free its last ten seconds of log, so a disk smaller than that stays full until it is enlarged.
