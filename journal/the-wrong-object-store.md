@@ -61,6 +61,9 @@ bound would let one stopped member fill every sequencer. Keeping only that membe
 | 9000000010 | An older copy that arrived between a check and a write had its mark raised by that write, and passed from then on |
 | 9000001789 | A loss of power took a node's disk back to a chain that reached beyond its first mark in the new store |
 
+The outside check found one more, in a shell that the simulator does not run. The S3 client gave a whole request 30 s, so a restore over a slow line began again for ever. The limit is now on
+silence (`PROMISES_EPISODES=slower checks/promises/check BINARY 1 0`).
+
 A seed's run changes with any change to the code, so these show the fault only in the version that they were found in.
 
 ## Taking each fix out again
@@ -85,6 +88,8 @@ harbourline simulate --first-seed 9000000000 --seeds 150
 Without the pinning a restore begins again from the twin's new chain, and in these runs it then ends. The test
 `a_twin_keeps_its_chains_and_the_log_for_as_long_as_a_replica_restores_or_replays` catches that one. Each of the others also fails a test in
 `backup/tests/promises/keeping.rs`, `sequencer/src/tests/archive.rs` or `shell/src/objects/label.rs`.
+
+After the last of these fixes to the cores, the 2,500 seeds from 9,000,000,000 on passed.
 
 ## What is left
 

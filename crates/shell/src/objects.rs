@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 pub use self::label::{Guard, LABEL, Label, WrongStore};
@@ -133,6 +133,10 @@ impl ObjectStoreConfig {
                 let retry_timeout = Duration::from_secs(5);
                 let retry = RetryConfig { max_retries: 2, retry_timeout, ..RetryConfig::default() };
                 let mut s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+                // A download may take as long as it needs while bytes arrive, or no restore over a
+                // slow line would ever end. Setting these by key keeps the environment's other options.
+                s3 = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "24h");
+                s3 = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), "30s");
                 if let Some(region) = region {
                     s3 = s3.with_region(region);
                 }
