@@ -2,6 +2,7 @@
 
 import bisect
 import json
+import re
 from collections import Counter, defaultdict
 from functools import cached_property
 from itertools import accumulate
@@ -29,11 +30,16 @@ def load(path):
 
 
 def _undo(events, loss):
-    """As docs/recovery.md tells every member to: what it had been told of later offsets has not happened."""
-    last = loss["after"]
+    """As docs/recovery.md tells every member to: what it had been told of the abandoned offsets has not happened.
+
+    A node can answer from them until it hears of the way on. Once all are ready again, every answer counts.
+    """
+    last, said = loss["after"], " ".join(run["said"] for run in events["resume_log"] if run["at"] > loss["at"])
+    resumed = int(next(iter(re.findall(r"goes on at offset (\d+)", said)), 0))
+    heard = min(e["at"] for e in events["expected"] if e["at"] > loss["at"] and e["what"] == "every node is ready")
 
     def void(entry, offset):
-        return entry["at"] < loss["at"] and (offset or 0) > last
+        return entry["at"] < heard and last < (offset or 0) < resumed
 
     loss["commits"] = 0
     for batch in (batch for batch in events["batch"] if void(batch, batch["offset"])):
