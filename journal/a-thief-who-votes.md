@@ -53,3 +53,7 @@ cargo test --workspace --test seeds thieves       # two thieves, under every fau
 
 The simulator's thieves trade an instrument of their own, since its checker would rightly refuse any other commit that nobody agreed to. There
 the node's question is answered from the witness's log, so only the test on real processes goes through a replica.
+
+Of 1,200 seeds from 13,000,000,000, with 44,155 applications of such commits, one failed. In 13000000582 the simulator had listed a party before its
+host was admitted, which governance never does, so a node could not open a view. Its thieves now wait for the admission, and any commit that a
+node cannot apply fails the run at once. The 1,200 were not run again.

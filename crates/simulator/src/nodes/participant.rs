@@ -450,6 +450,8 @@ impl ParticipantNode {
             let _ = link.send(env, vote);
         }
         effects.statements.into_iter().for_each(|(from, it)| reconciler.on_statement(from, it));
+        let unseen = effects.thefts.iter().find(|theft| !theft.is_applied);
+        require!(unseen.is_none(), "a thief's sound view was not opened: {unseen:?}");
         env.tally.add(Group::Attacks, "commits that a thief approved", effects.thefts.len() as u64);
         self.touched.extend(effects.touched);
         let now = env.schedule.uptime(self.process);

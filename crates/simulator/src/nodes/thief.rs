@@ -99,7 +99,9 @@ impl Process for ThiefNode {
             Step::Packet(connection, packet) => link.receive(env, connection, packet),
             _ => drop(link.next_event(env)),
         }
-        if !env.is_calm() {
+        // Its parties are listed at the founding, but governance gives no party a host that is no member.
+        let members = &env.witness.log.roster.members;
+        if !env.is_calm() && Self::VICTIMS.iter().all(|it| members.contains_key(it)) {
             self.act(env, is_tick);
         }
         Ok(())
