@@ -26,7 +26,7 @@ pub use request::{
 };
 pub use roster::{Member, Retired, Roster, changed};
 use serde::{Deserialize, Serialize};
-pub use verdict::{Decision, SealedVerdict, Verdict};
+pub use verdict::{Decision, SealedVerdict, Tagged, Verdict};
 pub use vote::{Ballot, Reason, Vote};
 
 /// The common part of every submission. It says how to read each recipient's own part.

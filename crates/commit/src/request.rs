@@ -165,6 +165,10 @@ impl LeafSet {
     pub fn with_own_sides(self, is_included: bool) -> Self {
         Self(self.0 | u128::from(is_included) << MAX_LEAVES)
     }
+
+    pub(crate) fn to_bytes(self) -> [u8; 16] {
+        self.0.to_le_bytes()
+    }
 }
 
 impl FromIterator<usize> for LeafSet {

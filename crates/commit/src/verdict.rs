@@ -7,7 +7,7 @@ use stream::{Class, Delivery, MemberId, OnceTag, Submission, Timestamp};
 use tree::Hash;
 
 use crate::codec::{Malformed, decode, encode, pad_into, require};
-use crate::{Keyring, Message, Reason, Root, TradeSecret};
+use crate::{Keyring, LeafSet, Message, Reason, Root, TradeSecret};
 
 const SIGNATURE: Purpose = "harbourline verdict";
 const COMMIT_TAG: Purpose = "harbourline commit tag";
@@ -26,6 +26,16 @@ pub struct Verdict {
     pub requested_at: Timestamp,
     pub root: Root,
     pub decision: Decision,
+}
+
+/// What the tag on an authentic verdict tells its recipient, even one that cannot read the verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tagged {
+    /// A commit, in which the recipient confirms exactly the leaves that it was shown.
+    Commit,
+    Abort,
+    /// From an honest mediator, this is a commit in which the recipient confirms other leaves.
+    Neither,
 }
 
 /// The same bytes for all recipients, and from either replica of the mediator.
@@ -69,39 +79,53 @@ impl SealedVerdict {
         }
     }
 
-    /// The same, with a tag on the common bytes for each recipient that is a member. The tag
-    /// also tells whether it is a commit, to a recipient that cannot read the verdict itself.
+    /// The same, with a tag on the common bytes for each recipient that is a member. The tag on a
+    /// commit also covers the leaves that its recipient confirms.
     pub fn tagged_submission(
         self,
         decision: Decision,
-        recipients: &[MemberId],
+        recipients: &[(MemberId, LeafSet)],
         deadline: Timestamp,
         mediator: &Keyring,
     ) -> Submission {
-        let mut submission = self.submission(recipients, deadline);
+        let members = Vec::from_iter(recipients.iter().map(|(member, _)| *member));
+        let mut submission = self.submission(&members, deadline);
         let digest = digest(&submission.common);
-        let purpose = if decision == Decision::Commit { COMMIT_TAG } else { ABORT_TAG };
-        for (recipient, part) in &mut submission.parts {
-            if let Ok(tag) = mediator.tag_for(*recipient, purpose, &digest) {
+        for ((recipient, leaves), (_, part)) in recipients.iter().zip(&mut submission.parts) {
+            let tag = match decision {
+                Decision::Commit => {
+                    mediator.tag_for(*recipient, COMMIT_TAG, &bound(digest, *leaves))
+                }
+                Decision::Abort(_) => mediator.tag_for(*recipient, ABORT_TAG, &digest),
+            };
+            if let Ok(tag) = tag {
                 *part = Bytes::copy_from_slice(&tag);
             }
         }
         submission
     }
 
-    /// For the delivery that this was decoded from. A tag is only a shortcut: the mediator tags
-    /// nothing that it has not signed, so recipients agree whichever of them has a good one.
-    pub fn authenticate(&self, delivery: &Delivery, reader: &Keyring) -> Result<(), Malformed> {
+    /// For the delivery that this was decoded from, and the `leaves` that the reader was shown. A tag
+    /// is only a shortcut: the mediator tags nothing that it has not signed, so recipients agree
+    /// whichever of them has a good one.
+    pub fn authenticate(
+        &self,
+        delivery: &Delivery,
+        leaves: LeafSet,
+        reader: &Keyring,
+    ) -> Result<Tagged, Malformed> {
         require(delivery.sender == MemberId::MEDIATOR)?;
-        if has_tag(delivery, COMMIT_TAG, reader) || has_tag(delivery, ABORT_TAG, reader) {
-            return Ok(());
+        let digest = digest(&delivery.common);
+        let has_tag = |purpose, digest| {
+            reader.check_tag(MemberId::MEDIATOR, purpose, &digest, &delivery.part).is_ok()
+        };
+        if has_tag(COMMIT_TAG, bound(digest, leaves)) {
+            return Ok(Tagged::Commit);
+        } else if has_tag(ABORT_TAG, digest) {
+            return Ok(Tagged::Abort);
         }
         let signed = encode(&(self.requested_at, &self.ciphertext));
-        reader.verify_mediators(SIGNATURE, &signed, &self.signature)
-    }
-
-    pub fn is_tagged_as_commit(delivery: &Delivery, reader: &Keyring) -> bool {
-        has_tag(delivery, COMMIT_TAG, reader)
+        reader.verify_mediators(SIGNATURE, &signed, &self.signature).map(|()| Tagged::Neither)
     }
 
     /// What an authentic verdict means to someone who was shown `root`. A verdict for any other
@@ -115,9 +139,10 @@ impl SealedVerdict {
     }
 }
 
-fn has_tag(delivery: &Delivery, purpose: Purpose, reader: &Keyring) -> bool {
-    let digest = digest(&delivery.common);
-    reader.check_tag(MemberId::MEDIATOR, purpose, &digest, &delivery.part).is_ok()
+/// Only the mediator chooses what is tagged, so mixing the leaves in needs no second hash.
+fn bound(Hash(mut digest): Hash, leaves: LeafSet) -> Hash {
+    digest.iter_mut().zip(leaves.to_bytes()).for_each(|(byte, bits)| *byte ^= bits);
+    Hash(digest)
 }
 
 fn digest(common: &[u8]) -> Hash {

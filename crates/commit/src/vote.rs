@@ -88,18 +88,22 @@ impl Vote {
         Self::decrypt(delivery, mediator)?.chunks(PADDED_BYTES).map(decode).collect()
     }
 
-    /// The roots under which the voter's own keys have approved a request, among what it has `sent`.
-    pub fn own_approvals(sent: &[Delivery], requested_at: Timestamp, voter: &Keyring) -> Vec<Root> {
+    /// What the voter's own keys have approved of a request, among what it has `sent`.
+    pub fn own_approvals(
+        sent: &[Delivery],
+        requested_at: Timestamp,
+        voter: &Keyring,
+    ) -> Vec<(Root, LeafSet)> {
         let parts = sent.iter().filter(|it| it.sender == voter.me()).map(|it| &it.part);
         let plaintexts = voter.decrypt_own(MemberId::MEDIATOR, PURPOSE, parts, requested_at);
         let votes =
             plaintexts.iter().flat_map(|it| it.chunks(PADDED_BYTES)).flat_map(decode::<Self>);
         let ballots = votes.filter(|it| it.requested_at == requested_at).map(|it| it.ballot);
-        let root = |ballot| match ballot {
-            Ballot::Approve { root, .. } => Some(root),
+        let approved = |ballot| match ballot {
+            Ballot::Approve { root, leaves } => Some((root, leaves)),
             Ballot::Reject(_) => None,
         };
-        ballots.filter_map(root).collect()
+        ballots.filter_map(approved).collect()
     }
 
     pub fn decrypt(delivery: &Delivery, mediator: &Keyring) -> Result<Vec<u8>, Malformed> {

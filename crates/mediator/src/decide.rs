@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use commit::codec::decode;
 use commit::{
-    BlindTree, Decision, Keyring, Message, MissingKey, Reason, Root, Roster, TradeSecret, Verdict,
-    Vote, Vouched,
+    BlindTree, Decision, Keyring, LeafSet, Message, MissingKey, Reason, Root, Roster, TradeSecret,
+    Verdict, Vote, Vouched,
 };
 use envelope::{Keychain, PublicKeys};
 use shell::NodeError;
@@ -51,7 +51,8 @@ pub(crate) struct Counts {
 struct Request {
     requested_at: Timestamp,
     deadline: Timestamp,
-    recipients: Vec<MemberId>,
+    /// Each with the leaves that it confirms, once the tree is known to be sound.
+    recipients: Vec<(MemberId, LeafSet)>,
     /// `None` if the blind tree could not be read.
     tree: Option<(Root, TradeSecret)>,
 }
@@ -159,8 +160,8 @@ impl Mediator {
     fn on_request(&mut self, delivery: &Delivery) {
         let requested_at = delivery.timestamp;
         let deadline = self.keyring.roster().deadline(requested_at);
-        let mut recipients = delivery.recipients.clone();
-        recipients.retain(|member| *member != MemberId::MEDIATOR);
+        let others = || delivery.recipients.iter().filter(|it| **it != MemberId::MEDIATOR);
+        let recipients = Vec::from_iter(others().map(|member| (*member, LeafSet::default())));
         // A verdict that is already too late is not worth the cryptography.
         if recipients.is_empty() || deadline <= self.log_time {
             return;
@@ -172,13 +173,16 @@ impl Mediator {
         let root = tree.root();
         request.tree = Some((root, tree.secret));
 
-        let is_sound = tree.confirmers().iter().eq(&request.recipients)
+        let is_sound = tree.confirmers().iter().eq(others())
             && tree.leaves[0].confirmers.iter().eq([&delivery.sender])
             && Vouched::split(&delivery.part)
                 .and_then(|part| part.check(root, delivery.sender, &self.keyring))
                 .is_ok();
         if is_sound {
-            let tally = Tally::new(&tree, root, &request.recipients);
+            for (member, leaves) in &mut request.recipients {
+                *leaves = tree.leaves_of(*member);
+            }
+            let tally = Tally::new(root, request.recipients.clone());
             self.undecided.insert(requested_at, (request, tally));
         } else {
             self.decide(&request, Decision::Abort(Reason::Malformed));

@@ -1,6 +1,6 @@
 //! The votes on one request.
 
-use commit::{Ballot, BlindTree, Decision, LeafSet, Reason, Root};
+use commit::{Ballot, Decision, LeafSet, Reason, Root};
 use stream::MemberId;
 
 /// Says commit only when every confirmer of every leaf has approved that leaf under this root.
@@ -11,8 +11,8 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn new(tree: &BlindTree, root: Root, confirmers: &[MemberId]) -> Self {
-        Self { root, awaited: confirmers.iter().map(|it| (*it, tree.leaves_of(*it))).collect() }
+    pub fn new(root: Root, awaited: Vec<(MemberId, LeafSet)>) -> Self {
+        Self { root, awaited }
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = MemberId> {

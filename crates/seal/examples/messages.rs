@@ -67,6 +67,10 @@ fn keys() -> SecretKeys {
     SecretKeys::derive(&Seed::random(&mut rand::rng()))
 }
 
+fn leaves(view: &Opened) -> commit::LeafSet {
+    view.legs.iter().map(|(index, _)| usize::from(*index)).chain([0]).collect()
+}
+
 fn trade(id: usize) -> Trade {
     let mut rng = rand::rng();
     let sides = [(); 4].map(|()| party(rng.random_range(0..PARTIES)));
@@ -163,9 +167,7 @@ impl World {
         let views =
             self.meter.time("recipients open", || Vec::from_iter(requests.iter().map(check)));
         let votes = requests.iter().zip(&views).map(|(request, view)| {
-            let leaves =
-                view.legs.iter().map(|(index, _)| usize::from(*index)).chain([0]).collect();
-            let ballot = Ballot::Approve { root: view.root, leaves };
+            let ballot = Ballot::Approve { root: view.root, leaves: leaves(view) };
             (
                 Vote { requested_at: request.timestamp, ballot },
                 request.timestamp.plus(Duration::from_secs(2)),
@@ -194,7 +196,7 @@ impl World {
                 let view = flights.remove(&(member, verdict.requested_at)).unwrap();
                 let keyring = &self.nodes[&member].keyring;
                 self.meter.time("recipients read the verdict", || {
-                    verdict.authenticate(&delivery, keyring).unwrap();
+                    verdict.authenticate(&delivery, leaves(&view), keyring).unwrap();
                     assert_eq!(verdict.decision_on(view.root, &view.secret), Decision::Commit);
                 });
             }

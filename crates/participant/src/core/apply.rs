@@ -35,11 +35,12 @@ impl Step<'_> {
         delivery: &Delivery,
         verdict: &SealedVerdict,
     ) -> Result<(), Fault> {
-        if self.flights.get(verdict.requested_at).is_none()
-            || verdict.authenticate(delivery, &self.context.keyring).is_err()
-        {
+        let Some(leaves) = self.flights.get(verdict.requested_at).map(Flight::leaves) else {
             return Ok(());
-        }
+        };
+        let Ok(tagged) = verdict.authenticate(delivery, leaves, &self.context.keyring) else {
+            return Ok(());
+        };
         let flight = self.land(verdict.requested_at);
         let decision = match &flight.tree {
             Some((root, secret)) => verdict.decision_on(*root, secret),
@@ -47,6 +48,11 @@ impl Step<'_> {
         };
         self.settle_draws(&flight, decision == Decision::Commit)?;
         let (requested_at, at) = (flight.requested_at, delivery.timestamp);
+        let is_unseen_commit = match decision {
+            Decision::Commit => self.check_own_approval(&flight, tagged, at).map(|()| false)?,
+            Decision::Abort(Reason::Malformed) => self.is_unseen_commit(&flight, tagged, at)?,
+            Decision::Abort(_) => false,
+        };
         match (decision, flight) {
             (
                 Decision::Commit,
@@ -59,8 +65,6 @@ impl Step<'_> {
             ) => self.commit(trade, secret, verdict, at, Cover::Reserved)?,
             (Decision::Commit, flight) => self.commit_out_of_turn(flight, verdict, at)?,
             (Decision::Abort(reason), flight) => {
-                let is_unseen_commit =
-                    reason == Reason::Malformed && self.is_unseen_commit(requested_at, delivery)?;
                 if let Some(trade) = flight.trade.filter(|_| !is_unseen_commit) {
                     self.abort(&trade, code(reason), requested_at, at)?;
                 }
@@ -99,6 +103,7 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let trade = &owned;
         let (mut moves, mut change) = (Moves::new(), NetChange::default());
+        let mut may_take_grants = cover == Cover::Unreserved;
         for (account, movement) in movements(trade, self.context) {
             let before = self.cache.holdings.get(&self.db, &account)?.unwrap_or_else(|| {
                 HOLDERS.put(&mut self.db, &(account.1.clone(), account.0.clone()), &());
@@ -115,6 +120,8 @@ impl Step<'_> {
             let surplus = surplus + (movement.paid() - owed).cast_signed();
             if surplus != 0 {
                 change.excuse(&account.1, surplus);
+                // Even a commit that this node approved may replace a lot that another has reserved.
+                may_take_grants = true;
             }
             self.cache.holdings.set(&mut self.db, &account, Some(holding));
             let mut legs = movement.sends.iter().chain(&movement.receives);
@@ -147,7 +154,7 @@ impl Step<'_> {
         self.publish(trade, Outcome::Committed, &moves, verdict.requested_at, at)?;
         let (LocalTrade { authority, tree_proof, .. }, signature) = (owned, verdict.signature);
         PROOFS.put(&mut self.db, &at, &Proof { authority, tree_proof, secret, signature });
-        Ok(())
+        if may_take_grants { self.requeue() } else { Ok(()) }
     }
 
     fn abort(

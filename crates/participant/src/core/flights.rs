@@ -34,7 +34,7 @@ pub enum Stance {
     Waiting,
     Approved,
     Rejected(Reason),
-    /// It was approved, and then a commit that had reserved nothing took what it needs.
+    /// It was approved, and then a commit took what it needs, without having reserved that.
     Overtaken,
 }
 
@@ -69,13 +69,23 @@ impl Flight {
             Stance::Waiting => None,
             Stance::Rejected(reason) => Some(Ballot::Reject(reason)),
             Stance::Approved | Stance::Overtaken => {
-                let trade = self.trade.as_ref().or(self.stray.as_ref())?;
-                let legs = trade.legs.iter().map(|(index, _)| usize::from(*index));
-                let leaves =
-                    LeafSet::from_iter(legs.chain([0])).with_own_sides(trade.sides.is_some());
-                Some(Ballot::Approve { root: self.tree?.0, leaves })
+                Some(Ballot::Approve { root: self.tree?.0, leaves: self.leaves() })
             }
         }
+    }
+
+    /// Whether this node's view was of that tree.
+    pub(super) fn is_of(&self, root: Root) -> bool {
+        self.tree.is_some_and(|(own, _)| own == root)
+    }
+
+    /// Those that this node was shown.
+    pub(super) fn leaves(&self) -> LeafSet {
+        let Some(trade) = self.trade.as_ref().or(self.stray.as_ref()) else {
+            return LeafSet::default();
+        };
+        let legs = trade.legs.iter().map(|(index, _)| usize::from(*index));
+        LeafSet::from_iter(legs.chain([0])).with_own_sides(trade.sides.is_some())
     }
 
     /// A flight waits for half of its time at most. Or one that is stuck behind a paused node would

@@ -19,6 +19,7 @@ use store::StoreError;
 use super::confirm::Objection;
 use super::flights::LocalTrade;
 use super::{Flight, Step};
+use crate::Context;
 use crate::schema::{BUDGETS, Budget, Direction, MandateKey};
 
 /// A trade's share of a total limit.
@@ -71,28 +72,8 @@ impl Step<'_> {
         trade: &LocalTrade,
         at: Offset,
     ) -> Result<Vec<Draw>, Objection> {
-        // The limits are on sums, so splitting a leg gains nothing.
-        let mut asked = BTreeMap::<(&Party, &Instrument), (Rights, [u128; 2])>::new();
-        for leg in trade.legs() {
-            let mut ask = |party, direction: Direction, right: Right| {
-                let (rights, sums) = asked.entry((party, &leg.instrument)).or_default();
-                *rights |= right;
-                sums[direction as usize] += u128::from(leg.amount);
-            };
-            if self.context.stores(&leg.sender, &leg.instrument) {
-                ask(&leg.sender, Direction::Sent, Right::of_sender(leg.kind));
-            }
-            if self.context.hosts(&leg.receiver) {
-                ask(&leg.receiver, Direction::Received, Right::Receive);
-            }
-        }
-
-        let (submitter, mut draws, mut is_contended) = (&trade.key.submitter, Vec::new(), false);
-        for ((party, instrument), (rights, sums)) in asked {
-            if party == submitter {
-                continue;
-            }
-            let key = (party.clone(), submitter.clone(), instrument.clone());
+        let (mut draws, mut is_contended) = (Vec::new(), false);
+        for (key, rights, sums) in asked(trade, self.context) {
             let terms = self.cache.mandates.get(&self.db, &key)?;
             let terms = terms.filter(|it| it.cover(rights, sums[0].max(sums[1]), at));
             let Some(total_limit) = terms.ok_or(Reason::NoMandate)?.total_limit else { continue };
@@ -132,11 +113,55 @@ impl Step<'_> {
             if budget.since < flight.requested_at {
                 for (spent, amount) in budget.spent.iter_mut().zip(amounts) {
                     spent.in_flight = spent.in_flight.checked_sub(*amount).expect("it was drawn");
-                    spent.committed += if has_committed { *amount } else { 0 };
+                    spent.commit(if has_committed { *amount } else { 0 }.into());
                 }
                 BUDGETS.put(&mut self.db, key, &budget);
             }
         }
         Ok(())
     }
+
+    /// A commit that stolen keys approved counts too, even beyond the total, as it does at any other
+    /// node that approved it.
+    pub(super) fn count_undrawn(
+        &mut self,
+        trade: &LocalTrade,
+        requested_at: Offset,
+    ) -> Result<(), StoreError> {
+        for (key, _, sums) in asked(trade, self.context) {
+            let budget = BUDGETS.get(&self.db, &key)?;
+            if let Some(mut budget) = budget.filter(|it| it.since < requested_at) {
+                budget.spent.iter_mut().zip(sums).for_each(|(spent, sum)| spent.commit(sum));
+                BUDGETS.put(&mut self.db, &key, &budget);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What a trade asks of each mandate for which this node answers: its rights, and its sums by
+/// [`Direction`]. The limits are on sums, so splitting a leg gains nothing.
+fn asked<'a>(
+    trade: &'a LocalTrade,
+    context: &Context,
+) -> impl Iterator<Item = (MandateKey, Rights, [u128; 2])> + use<'a> {
+    let mut asked = BTreeMap::<(&Party, &Instrument), (Rights, [u128; 2])>::new();
+    for leg in trade.legs() {
+        let mut ask = |party, direction: Direction, right: Right| {
+            let (rights, sums) = asked.entry((party, &leg.instrument)).or_default();
+            *rights |= right;
+            sums[direction as usize] += u128::from(leg.amount);
+        };
+        if context.stores(&leg.sender, &leg.instrument) {
+            ask(&leg.sender, Direction::Sent, Right::of_sender(leg.kind));
+        }
+        if context.hosts(&leg.receiver) {
+            ask(&leg.receiver, Direction::Received, Right::Receive);
+        }
+    }
+    let submitter = &trade.key.submitter;
+    let of_others = asked.into_iter().filter(move |((party, _), _)| *party != submitter);
+    of_others.map(|((party, instrument), (rights, sums))| {
+        ((party.clone(), submitter.clone(), instrument.clone()), rights, sums)
+    })
 }

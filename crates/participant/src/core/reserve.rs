@@ -75,7 +75,7 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// After a commit that had reserved nothing, any grant may be gone. So the queues are made afresh,
+    /// After a commit that took what it had not reserved, any grant may be gone. So the queues are made afresh,
     /// as they are at a start. An approval cannot be taken back, and its flight keeps its place.
     pub(super) fn requeue(&mut self) -> Result<(), StoreError> {
         *self.queues = queue_up(self.flights, &self.db, self.cache)?;

@@ -14,8 +14,9 @@
 //!
 //! [`State::decided_through`]: crate::State::decided_through
 
-use commit::{Root, SealedVerdict, Vote};
+use commit::{LeafSet, Root, SealedVerdict, Tagged, Vote};
 use ledger::{Offset, Outcome, TradeKey};
+use seal::Authority;
 use store::{Read, StoreError};
 use stream::{Delivery, MemberId};
 
@@ -41,26 +42,48 @@ pub enum VotesUnread {
 pub struct Theft {
     pub requested_at: Offset,
     pub committed_at: Offset,
-    /// False if the node was not sent a true view, and so does not know what has committed.
+    /// False if the node was not sent all of its legs. It applies those that it was sent, if any.
     pub is_applied: bool,
 }
 
 impl Step<'_> {
+    /// For a flight that has landed with a commit. Unless the node approved the very leaves that the
+    /// mediator counted, somebody else must have.
+    pub(super) fn check_own_approval(
+        &mut self,
+        flight: &Flight,
+        tagged: Tagged,
+        committed_at: Offset,
+    ) -> Result<(), Fault> {
+        let (requested_at, has_approved) = (flight.requested_at, flight.stance.has_approved());
+        if has_approved && tagged == Tagged::Commit {
+            return Ok(());
+        }
+        let mut approvals = self.own_approvals(requested_at, committed_at)?;
+        approvals.retain(|(root, _)| flight.is_of(*root));
+        if !has_approved && approvals.is_empty() {
+            return Err(Fault::UnapprovedCommit(requested_at));
+        }
+        let is_applied =
+            tagged == Tagged::Commit || approvals.iter().all(|(_, it)| *it == flight.leaves());
+        if !has_approved || !is_applied {
+            self.note(Theft { requested_at, committed_at, is_applied });
+        }
+        Ok(())
+    }
+
     /// For a flight that has landed with a commit, but without its reservations or its id.
     pub(super) fn commit_out_of_turn(
         &mut self,
         flight: Flight,
         verdict: &SealedVerdict,
         at: Offset,
-    ) -> Result<(), Fault> {
-        let (requested_at, has_approved) = (flight.requested_at, flight.stance.has_approved());
-        let (trade, (root, secret)) = (flight.trade.or(flight.stray).zip(flight.tree))
+    ) -> Result<(), StoreError> {
+        let requested_at = flight.requested_at;
+        let (trade, (_, secret)) = (flight.trade.or(flight.stray).zip(flight.tree))
             .expect("a verdict is read only with a view that was opened");
-        if !has_approved {
-            if !self.own_approvals(requested_at, at)?.contains(&root) {
-                return Err(Fault::UnapprovedCommit(requested_at));
-            }
-            self.note(Theft { requested_at, committed_at: at, is_applied: true });
+        if flight.draws.is_empty() && trade.authority == Authority::Mandates {
+            self.count_undrawn(&trade, requested_at)?;
         }
 
         // An id shows its first commit, whatever else has been sequenced under it.
@@ -74,26 +97,31 @@ impl Step<'_> {
             TRADES.put(&mut self.db, &key.instruction(), &taken);
         }
         self.take_id_from_rivals(&key);
-        Ok(self.requeue()?)
+        Ok(())
     }
 
     /// Whether a verdict that the node cannot read is a commit, which it then can neither apply nor
     /// show as an abort. Only a hostile submitter and a thief together can bring that about.
     pub(super) fn is_unseen_commit(
         &mut self,
-        requested_at: Offset,
-        verdict: &Delivery,
+        flight: &Flight,
+        tagged: Tagged,
+        committed_at: Offset,
     ) -> Result<bool, Fault> {
-        let committed_at = verdict.timestamp;
-        let is_commit = SealedVerdict::is_tagged_as_commit(verdict, &self.context.keyring)
-            && !self.own_approvals(requested_at, committed_at)?.is_empty();
+        let requested_at = flight.requested_at;
+        let is_commit = tagged != Tagged::Abort
+            && self.own_approvals(requested_at, committed_at)?.iter().any(|it| !flight.is_of(it.0));
         if is_commit {
             self.note(Theft { requested_at, committed_at, is_applied: false });
         }
         Ok(is_commit)
     }
 
-    fn own_approvals(&self, requested_at: Offset, at: Offset) -> Result<Vec<Root>, VotesUnread> {
+    fn own_approvals(
+        &self,
+        requested_at: Offset,
+        at: Offset,
+    ) -> Result<Vec<(Root, LeafSet)>, VotesUnread> {
         let sent = (self.own_votes)(requested_at, at)?;
         Ok(Vote::own_approvals(&sent, requested_at, &self.context.keyring))
     }

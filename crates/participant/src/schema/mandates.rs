@@ -31,6 +31,13 @@ pub struct Spent {
     pub in_flight: u64,
 }
 
+impl Spent {
+    /// It saturates, since stolen keys can approve any sum.
+    pub fn commit(&mut self, sum: u128) {
+        self.committed = u64::try_from(u128::from(self.committed) + sum).unwrap_or(u64::MAX);
+    }
+}
+
 impl Budget {
     /// For a mandate that has had a total limit.
     pub fn read(db: &dyn Read, key: &MandateKey) -> Result<Self, StoreError> {

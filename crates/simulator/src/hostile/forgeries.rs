@@ -39,17 +39,15 @@ impl Hostile {
     /// and with the tags that it would make if it were the mediator.
     pub(super) fn forged_verdicts(&self, aim: &Aim) -> Vec<Submission> {
         let mediator = self.posing_as(MemberId::MEDIATOR);
+        let recipients =
+            Vec::from_iter(self.members().into_iter().map(|it| (it, (0..=1).collect())));
         let forged = self.known.iter().map(|known| {
             let (root, secret) = known.tree.unzip();
             let (requested_at, root) = (known.requested_at, root.unwrap_or_default());
             let verdict = Verdict { requested_at, root, decision: Decision::Commit };
             let sealed = verdict.seal(secret.as_ref(), self.keyring.secret());
-            let forged = sealed.tagged_submission(
-                Decision::Commit,
-                &self.members(),
-                aim.expires_at,
-                &mediator,
-            );
+            let forged =
+                sealed.tagged_submission(Decision::Commit, &recipients, aim.expires_at, &mediator);
             Submission { once: None, ..forged }
         });
         forged.collect()

@@ -65,7 +65,7 @@ impl Ballots {
             recipients: Vec::new(),
         };
         require!(
-            verdict.authenticate(&untagged, &self.mediator).is_ok(),
+            verdict.authenticate(&untagged, Default::default(), &self.mediator).is_ok(),
             "the verdict on {} is not signed",
             verdict.requested_at
         );

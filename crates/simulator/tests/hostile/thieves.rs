@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use commit::{Ballot, Reason, Vouched};
 use harbourline_simulator::hostile::{Attack, Hostile};
 use harbourline_simulator::stage::{Stage, keys, member, party, trade};
-use ledger::{Amount, Code, Offset, Outcome, TradeState, Update};
+use ledger::{Amount, Code, MandateTerms, Offset, Outcome, Right, TradeState, Update};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -163,6 +163,43 @@ fn a_queued_trade_that_commits_first_leaves_the_approved_one_what_is_left() {
 }
 
 #[test]
+fn an_issuer_survives_a_lot_that_it_had_reserved_being_replaced_by_a_trade_that_it_approved() {
+    let Scene { mut stage, .. } = Scene::new();
+    stage.trust("c", "b", Amount::MAX);
+    stage.fund("a", "1 BOND as L1");
+    stage.submit(&trade("a/first", "a pays b 1 BOND as L1")).unwrap();
+    stage.steal_keys("registrar");
+    stage.fund("a", "2 BOND as L1");
+
+    stage.pause("c");
+    stage.submit(&trade("b/onward", "b pays c 1 BOND as L1@1")).unwrap();
+    stage.steal_keys("b");
+    stage.submit(&trade("a/second", "a pays b 2 BOND as L1")).unwrap();
+    assert_committed(&stage, "a/second", &["a", "b", "registrar"]);
+    stage.wake("c");
+    assert_in_agreement(&mut stage);
+    assert_committed(&stage, "b/onward", &["b", "c", "registrar"]);
+}
+
+#[test]
+fn a_commit_that_a_thief_approved_uses_a_mandates_total_like_any_other() {
+    let Scene { mut stage, .. } = Scene::new();
+    let total = Amount::new(50).unwrap();
+    let terms = MandateTerms::new(Right::Issue, Amount::MAX, Offset::MAX).with_total_limit(total);
+    stage.grant("mint", "a", terms);
+    stage.steal_keys("mint");
+    stage.submit(&trade("a/forced", "mint issues a 60 EUR")).unwrap();
+    assert_committed(&stage, "a/forced", &["a", "mint"]);
+    stage.shut_out_thieves();
+
+    let listed = stage.ask(&party("mint"), |desk| desk.mandates(&party("mint"), None)).unwrap();
+    assert_eq!(listed.iter().filter_map(|it| it.used).map(|it| it.sent).sum::<u64>(), 60);
+    stage.submit(&trade("a/more", "mint issues a 50 EUR")).unwrap();
+    assert_eq!(stage.outcome("a", "a/more"), Some(Outcome::Aborted(Code::NoMandate)));
+    assert_in_agreement(&mut stage);
+}
+
+#[test]
 fn an_id_that_was_taken_shows_its_first_commit() {
     let mut scene = Scene::new();
     scene.attack(Attack::AsItIs, "mallory/t1", "mallory issues a 1 JUNK");
@@ -209,6 +246,24 @@ fn a_commit_of_which_the_node_has_no_view_raises_the_alarm_and_is_not_shown_abor
     scene.stage.send(member("a"), thief.vote(requested_at, ballot));
     scene.stage.wake("a");
     assert_eq!(scene.shown(), ["mint: mallory/t1 committed"]);
+    assert_eq!(alarmed(&scene.stage), ["a"]);
+}
+
+#[test]
+fn a_commit_of_which_the_node_was_shown_only_some_legs_raises_the_alarm() {
+    let mut scene = Scene::where_a_trusts_mallory();
+    let legs = "mallory issues a 1 JUNK, a pays mallory 9 EUR";
+    scene.stage.pause("a");
+    let requested_at = scene.attack(Attack::LegHidden, "mallory/t1", legs);
+    let [Ballot::Approve { root, .. }] = scene.stage.ballots("mint", requested_at)[..] else {
+        panic!("the issuer has a true view");
+    };
+    let thief = Hostile::new(member("a"), keys(member("a")), scene.stage.registry.clone(), 0);
+    let ballot = Ballot::Approve { root, leaves: (0..=2).collect() };
+    scene.stage.send(member("a"), thief.vote(requested_at, ballot));
+    scene.stage.wake("a");
+    assert_committed(&scene.stage, "mallory/t1", &["a", "mint"]);
+    assert_eq!(["a", "mint"].map(|it| scene.stage.balance("a", "EUR", it)), [100, 91]);
     assert_eq!(alarmed(&scene.stage), ["a"]);
 }
 
