@@ -20,7 +20,7 @@ use tonic::{Request, Response, Status};
 use crate::cached::Cached;
 use crate::clock::Reading;
 use crate::replica::{Connection, Replica};
-use crate::{Profile, problems};
+use crate::{Profile, problems, selection};
 
 /// Longer than a trade with the default expiry can stay undecided.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -52,6 +52,8 @@ pub(crate) struct Shared {
     replicas: Vec<Replica>,
     /// Counts the moves from one replica to the next, and so says which is current.
     turn: AtomicUsize,
+    /// The turn that began when a replica was last left for being slow. Streams leave it too.
+    quick_from_turn: AtomicUsize,
     authorization: AsciiMetadataValue,
     highest_offset: AtomicU64,
     /// Whether that may be an offset which another node reported.
@@ -90,6 +92,7 @@ impl Client {
         let shared = Shared {
             replicas: replicas.collect::<Result<_, _>>()?,
             turn: AtomicUsize::new(0),
+            quick_from_turn: AtomicUsize::new(0),
             authorization: authorization(&profile.token)?,
             highest_offset: AtomicU64::new(0),
             has_resumed: AtomicBool::new(false),
@@ -99,7 +102,15 @@ impl Client {
             clock: Cached::default(),
             registry: Cached::default(),
         };
-        Ok(Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT, brief: false })
+        let shared = Arc::new(shared);
+        if let replica_count @ 2.. = shared.replicas.len() {
+            tokio::spawn(selection::keep_selecting(Arc::downgrade(&shared), replica_count));
+        }
+        Ok(Self::from_shared(shared))
+    }
+
+    pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
+        Self { shared, timeout: DEFAULT_TIMEOUT, brief: false }
     }
 
     /// A handle on the same connections, whose calls give up after `timeout` rather than 60 s.
@@ -222,6 +233,29 @@ impl Client {
     /// Of all the calls that fail in one turn, only the first moves the client on.
     pub(crate) fn move_over(&self, failed_turn: usize) {
         self.shared.turn.fetch_max(failed_turn + 1, Relaxed);
+    }
+
+    pub(crate) fn leave_slow_replica(&self, turn: usize) {
+        self.move_over(turn);
+        self.shared.quick_from_turn.store(turn + 1, Relaxed);
+    }
+
+    /// Whether the client has left a replica for being slow since `turn`.
+    pub(crate) fn has_found_quicker(&self, turn: usize) -> bool {
+        turn < self.shared.quick_from_turn.load(Relaxed)
+    }
+
+    /// How far one replica says that it is behind the log, if it answers.
+    pub(crate) async fn lag_of(&self, replica: usize) -> Option<Duration> {
+        let replica = &self.shared.replicas[replica];
+        let connection = replica.connection().await.ok()?;
+        let answer = connection.stub().get_offset(self.authorized(v1::GetOffsetRequest {})).await;
+        let answer = answer.map_err(|status| {
+            if let Miss::Broken(_) = status.into() {
+                replica.discard(&connection);
+            }
+        });
+        Some(Duration::from_millis(answer.ok()?.into_inner().lag_ms.into()))
     }
 
     /// Notes an offset that a node has reported.

@@ -104,6 +104,7 @@ impl Follower {
     }
 
     async fn receive(&mut self) -> Result<v1::UpdateBatch, Problem> {
+        self.open.take_if(|(_, turn)| self.client.has_found_quicker(*turn));
         let (stream, _) = match &mut self.open {
             Some(open) => open,
             closed => {

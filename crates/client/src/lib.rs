@@ -43,6 +43,7 @@ mod reads;
 mod receipts;
 mod replica;
 mod retry;
+mod selection;
 mod trades;
 
 pub use api::ReadAt;

@@ -48,7 +48,7 @@ impl Vitals {
             return;
         }
         self.due_at = offset.plus(VITALS_EVERY);
-        health.lag_ms = Some(link.log_time().since(offset).as_millis() as u64);
+        health.lag_ms = Some(link.lag(offset).as_millis() as u64);
         health.in_flight = Some(core.in_flight() as u64);
 
         let counts = core.take_counts();

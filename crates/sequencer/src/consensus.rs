@@ -211,6 +211,11 @@ impl Consensus {
         wants_relief.then(|| self.detector.fittest_peer(now, keeps_up))?
     }
 
+    /// Whether it leads a log that carries all that it can, and turns further work away.
+    pub fn set_saturated(&mut self, is_saturated: bool) {
+        self.detector.set_saturated(is_saturated);
+    }
+
     pub fn limp(&self) -> Option<Limp> {
         self.detector.limp()
     }

@@ -279,6 +279,9 @@ impl Replica {
         {
             self.consensus.note_wrong_clock(now.monotonic);
         }
+        let is_refusing = self.leader.as_ref().is_some_and(|it| it.is_refusing(now.monotonic));
+        self.consensus
+            .set_saturated(is_refusing && self.cadence.is_near_its_highest(now.monotonic));
         self.consensus.tick(now);
         if let Some(question) = self.heads.next_question(now.monotonic) {
             self.consensus.ask_head(question);

@@ -169,6 +169,11 @@ impl Sender {
         self.link.outbox().log_time()
     }
 
+    /// See [`Outbox::lag`].
+    pub fn lag(&self, offset: Timestamp) -> Duration {
+        self.link.outbox().lag(offset)
+    }
+
     /// Promises that this member can be restored up to `through` from a fully stored backup, which
     /// lets the sequencer delete its envelopes up to there. It speaks for all of the member's
     /// replicas, and replaces any earlier promise, so zero withdraws one. A leader forgets promises

@@ -60,6 +60,7 @@ pub struct Outbox {
     queues: [Queue; 2],
     shedding: bool,
     log_time: Timestamp,
+    reported_lag: Duration,
     leaderless_for: Duration,
     backed_up: Timestamp,
     is_promise_due: bool,
@@ -83,6 +84,7 @@ impl Outbox {
             queues: Default::default(),
             shedding: false,
             log_time: Timestamp::ZERO,
+            reported_lag: Duration::ZERO,
             leaderless_for: Duration::ZERO,
             backed_up: Timestamp::ZERO,
             is_promise_due: false,
@@ -144,6 +146,12 @@ impl Outbox {
     /// The latest committed timestamp that a leader has named, however far the member has read.
     pub fn log_time(&self) -> Timestamp {
         self.log_time
+    }
+
+    /// How far behind the log a member at `offset` is, by its own reckoning or by the leader's. The
+    /// leader's includes the time on the way in both directions, and so shows a slow link.
+    pub fn lag(&self, offset: Timestamp) -> Duration {
+        self.log_time.since(offset).max(self.reported_lag)
     }
 
     pub fn backed_up(&mut self, through: Timestamp) {
@@ -285,7 +293,7 @@ impl Outbox {
 
     fn settle(&mut self, status: Status) {
         self.stage = Stage::Welcomed;
-        self.shedding = status.shedding;
+        (self.shedding, self.reported_lag) = (status.shedding, status.lag);
         self.log_time = self.log_time.max(status.time);
         self.leaderless_for = Duration::ZERO;
         for (queue, settled) in self.queues.iter_mut().zip(status.settled) {

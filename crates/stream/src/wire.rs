@@ -120,6 +120,8 @@ pub struct Status {
     pub is_holding: bool,
     /// For the readers that cannot keep up, in ascending order.
     pub paces: Vec<Pace>,
+    /// How far behind the head this connection's last [`Request::HasRead`] was when it arrived.
+    pub lag: Duration,
 }
 
 /// How much new work any one sender should give a reader.

@@ -1,7 +1,12 @@
 //! A client moves to a participant's other replica, and loses nothing on the way.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
 use client::{Holdings, Wait};
 use cluster::{ClusterError, Consortium, Role, Supervisor};
+use tokio::time::sleep;
 
 use crate::following::read_to;
 use crate::helpers::*;
@@ -37,6 +42,47 @@ async fn calls_and_updates_move_over_from_a_dead_replica() {
 #[tokio::test]
 async fn calls_and_updates_move_over_from_a_frozen_replica() {
     carries_on_after(Supervisor::pause).await;
+}
+
+/// The replica is never away for long enough to count as frozen, so only its slowness can move the client.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_and_updates_move_over_from_a_replica_that_stutters() {
+    let mut participants = support::participants();
+    participants.iter_mut().find(|it| it.name == "bank-a").unwrap().replicas = 2;
+    let consortium = Consortium::local(3, participants, support::instruments()).unwrap();
+    let test = TestCluster::start_with(&consortium).await;
+    fund(test.cluster(), "bank-a", "EUR", 1_000_000).await;
+    trust(test.cluster(), "bank-b", "bank-a", &["EUR"]).await;
+    let (client, mut count) = (test.client("bank-a").await, 0);
+    let mut batches = client.follow(&party("bank-a"), Offset::ZERO);
+    let mut pay = async || {
+        count += 1;
+        let trade = trade("bank-a", &format!("t{count}"), vec![leg("bank-a", "bank-b", "EUR", 1)]);
+        read_to(&mut batches, committed(settle(&client, trade).await).offset).await;
+    };
+    pay().await;
+
+    // A whole trade within one stall shows that neither calls nor updates pass through it.
+    let (stall, stalls) = (Duration::from_millis(700), AtomicU64::new(0));
+    let stutter = async {
+        loop {
+            test.nodes.pause("bank-a").unwrap();
+            stalls.fetch_add(1, Relaxed);
+            sleep(stall).await;
+            stalls.fetch_add(1, Relaxed);
+            test.nodes.resume("bank-a").unwrap();
+            sleep(stall / 10).await;
+        }
+    };
+    let has_moved = support::eventually("a trade passes the replica by", async || {
+        let before = stalls.load(Relaxed);
+        pay().await;
+        (before % 2 == 1 && stalls.load(Relaxed) == before).then_some(())
+    });
+    tokio::select! {
+        () = stutter => {}
+        () = has_moved => test.nodes.resume("bank-a").unwrap(),
+    }
 }
 
 #[tokio::test]

@@ -91,7 +91,7 @@ impl Vitals {
             format!("somebody else approved the request at {requested_at} with this member's keys; rotate them")
         });
         shared.note(|health| {
-            health.lag_ms = Some(now.since(offset).as_millis() as u64);
+            health.lag_ms = Some(link.lag(offset).as_millis() as u64);
             health.in_flight = Some(core.in_flight() as u64);
             health.set_alarm(Alarm::KeysStolen, theft);
             // The alarm outlasts this link, so only word of a mediator clears it.

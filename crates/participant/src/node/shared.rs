@@ -209,9 +209,9 @@ impl Shared {
         Ok(Timeline { founded_at, now: *self.offset.borrow() })
     }
 
-    /// The latest time of the log that the node has heard of.
-    pub fn log_time(&self) -> Result<Offset, Problem> {
-        Ok(self.serving()?.link.log_time())
+    /// How far behind the log the node is, when it is at `offset`.
+    pub fn lag(&self, offset: Offset) -> Result<Duration, Problem> {
+        Ok(self.serving()?.link.lag(offset))
     }
 
     /// Returns once the node has read this far, however long that takes, unless the offset turns out

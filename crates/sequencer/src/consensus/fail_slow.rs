@@ -103,6 +103,7 @@ pub struct FailSlowDetector {
     /// With the time at which it lapses.
     limp: Option<(Limp, Duration)>,
     probation_until: Duration,
+    is_saturated: bool,
 }
 
 impl FailSlowDetector {
@@ -122,6 +123,7 @@ impl FailSlowDetector {
             slow_rounds: 0,
             limp: None,
             probation_until: Duration::ZERO,
+            is_saturated: false,
         }
     }
 
@@ -163,6 +165,12 @@ impl FailSlowDetector {
         self.peers.get_mut(usize::from(peer)).into_iter().for_each(|peer| peer.heard = None);
     }
 
+    /// A leader does the most work, so at the limit of the ledger's capacity any leader would be
+    /// slower than its followers. It is not judged while that is so.
+    pub fn set_saturated(&mut self, is_saturated: bool) {
+        self.is_saturated = is_saturated;
+    }
+
     /// A write took this long, or has so far.
     pub fn note_sync(&mut self, took: Duration) {
         self.this_round.sync = self.this_round.sync.max(took);
@@ -202,7 +210,7 @@ impl FailSlowDetector {
     }
 
     fn judge(&mut self, now: Duration, leader: Option<u8>) {
-        let slowness = self.slowness(now, leader);
+        let slowness = self.slowness(now, leader).filter(|_| !self.is_saturated);
         self.slow_rounds = self.slow_rounds << 1 | u32::from(slowness.is_some());
         let follows = leader.is_some_and(|leader| leader != self.seat.replica);
         let has_proved_itself = self.slow_rounds.count_ones() <= u32::BITS / 4;
@@ -244,8 +252,9 @@ impl FailSlowDetector {
         if leader != me {
             let followers = heard().filter(|peer| *peer != leader);
             let others = followers.map(|peer| self.lateness(now, peer, leader)).min()?;
-            return heard()
-                .any(|it| it == leader)
+            // A leader that limps may be worse to one follower than to another.
+            return (self.reports(now))
+                .any(|(peer, report)| peer == leader && !report.limps)
                 .then(|| (self.lateness(now, me, leader), others));
         }
         let mut own = Vec::from_iter(heard().map(|peer| self.lateness(now, me, peer)));

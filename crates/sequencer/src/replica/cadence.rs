@@ -13,19 +13,32 @@ const MAX_STRETCH: f64 = 10.0;
 /// When the log is just busy.
 const ENTRY_GAP: Duration = Duration::from_micros(500);
 const BATCH_GAP: Duration = Duration::from_millis(2);
+/// The flow of an overloaded ledger swings widely.
+const NEAR_THE_HIGHEST: f64 = 0.5;
 const SMOOTH_OVER: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Cadence {
     bytes_per_s: f64,
+    highest_bytes_per_s: f64,
     last_entry_at: Duration,
 }
 
 impl Cadence {
     pub fn note_entry(&mut self, now: Duration, bytes: usize) {
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_entry_at, now));
+        self.bytes_per_s = self.flow_with(now, bytes);
+        self.highest_bytes_per_s = self.highest_bytes_per_s.max(self.bytes_per_s);
+        self.last_entry_at = now;
+    }
+
+    /// Whether the log carries nearly as much as it ever has. One that a slow machine holds back does not.
+    pub fn is_near_its_highest(&self, now: Duration) -> bool {
+        self.flow_with(now, 0) >= NEAR_THE_HIGHEST * self.highest_bytes_per_s
+    }
+
+    fn flow_with(&self, now: Duration, bytes: usize) -> f64 {
         let smoothed = self.bytes_per_s * SMOOTH_OVER.as_secs_f64() + bytes as f64;
-        self.bytes_per_s = smoothed / (SMOOTH_OVER + elapsed).as_secs_f64();
+        smoothed / (SMOOTH_OVER + now.saturating_sub(self.last_entry_at)).as_secs_f64()
     }
 
     pub fn is_entry_due(&self, now: Duration) -> bool {

@@ -45,6 +45,7 @@ const HOLDING_AFTER: Duration = Duration::from_millis(25);
 const QUIET_HEARTBEAT: Duration = Duration::from_millis(145);
 /// Bounds how often readers can make the leader tell everybody.
 const PACE_EVERY: Duration = Duration::from_millis(50);
+const REFUSING_FOR: Duration = Duration::from_secs(1);
 
 /// A member reports many times a second. If it falls quiet, it may still hear us and suspect nothing,
 /// so we hang up: it then either gets through on a new connection, or says that it cannot.
@@ -60,6 +61,8 @@ struct Inlet {
     reported_at: Duration,
     /// When the member last said how far it has read.
     heard_at: Option<Duration>,
+    /// How far behind the head that was.
+    lag: Duration,
     /// The last edition of the [`Roll`] that it was sent.
     edition: u64,
 }
@@ -79,6 +82,8 @@ pub struct Leader {
     unread: Unread,
     paces: Vec<Pace>,
     paced_at: Duration,
+    /// When a member was last told to hold new work back.
+    refused_at: Option<Duration>,
     cadence: Cadence,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
@@ -102,6 +107,7 @@ impl Leader {
             unread: Unread::default(),
             paces: Vec::new(),
             paced_at: Duration::ZERO,
+            refused_at: None,
             cadence: Cadence::default(),
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
@@ -138,6 +144,7 @@ impl Leader {
             unreported_weight: 0,
             reported_at: now,
             heard_at: None,
+            lag: Duration::ZERO,
             edition: 0,
         };
         self.inlets.insert(connection, inlet);
@@ -191,8 +198,8 @@ impl Leader {
         through: Timestamp,
     ) {
         let Some(inlet) = self.inlets.get_mut(&connection) else { return };
-        inlet.heard_at = Some(now);
-        self.roll.hear(now, inlet.member, head.since(through));
+        (inlet.heard_at, inlet.lag) = (Some(now), head.since(through));
+        self.roll.hear(now, inlet.member, inlet.lag);
         // A follower's reader may have read what this leader does not yet know to be committed.
         let through = through.min(self.tip.position.offset);
         self.unread.has_read(now, head.max(through), inlet.member, through);
@@ -216,6 +223,11 @@ impl Leader {
             }
             _ => false,
         }
+    }
+
+    /// Whether it has lately had members turn work away.
+    pub fn is_refusing(&self, now: Duration) -> bool {
+        self.refused_at.is_some_and(|at| now < at + REFUSING_FOR)
     }
 
     pub fn last_timestamp(&self) -> Timestamp {
@@ -338,7 +350,11 @@ impl Leader {
             shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
             is_holding: has_waited(HOLDING_AFTER),
             paces: self.paces.clone(),
+            lag: inlet.lag,
         };
+        if status.shedding || !status.paces.is_empty() {
+            self.refused_at = Some(now);
+        }
         connections.send(connection, Reply::Status(status));
         if let Some(attendance) = self.roll.attendance()
             && inlet.edition < self.roll.edition()

@@ -129,6 +129,23 @@ fn if_leading_makes_any_replica_slow_the_lead_moves_once() {
 }
 
 #[test]
+fn a_leader_that_is_slow_only_while_the_log_carries_all_that_it_can_keeps_the_lead() {
+    let mut world = running(3);
+    let leader = world.leader();
+    world.members[0].reads_per_s = Some(2000);
+    world.machines[leader].late_ms = 30;
+    for _ in 0..1000 {
+        for member in [1, 2] {
+            let outbox = &mut world.members[member].outbox;
+            (0..20).for_each(|_| _ = outbox.send(submission(Class::Starts, "", &[2])));
+        }
+        world.run_ms(10);
+        assert_eq!(world.leader(), leader);
+    }
+    world.until("it gives way once the overload has ended", |world| world.leader() != leader);
+}
+
+#[test]
 fn a_replica_that_limps_still_serves_and_leads_when_it_is_needed() {
     let mut world = running(3);
     let old = world.leader();

@@ -53,6 +53,6 @@ pub async fn get_offset(
     _: v1::GetOffsetRequest,
 ) -> Result<v1::GetOffsetResponse, Problem> {
     let offset = shared.ask(|desk| Ok(desk.offset()))?;
-    let lag_ms = shared.log_time()?.since(offset).as_millis().try_into().unwrap_or(u32::MAX);
+    let lag_ms = shared.lag(offset)?.as_millis().try_into().unwrap_or(u32::MAX);
     Ok(v1::GetOffsetResponse { offset: offset.0, lag_ms })
 }
