@@ -14,6 +14,7 @@ use crate::chain::{self, Hash, Listing, NO_PARENT, Name, Piece};
 use crate::{AbandonedHistories, BackupError};
 
 const KEY: Purpose = "harbourline backup";
+const UNVOUCHED: &str = "BACKUP_UNVOUCHED";
 const CODE: &str = "BACKUP_DAMAGED";
 
 /// Something that was stored, and that the object store does not have as it was written.
@@ -26,7 +27,7 @@ pub enum Damage {
     #[error("{CODE}: no backup reaches {0}")]
     NoneReaches(Timestamp),
     #[error(
-        "BACKUP_UNVOUCHED: the only backups are under retired keys, which a thief may have; name \
+        "{UNVOUCHED}: the only backups are under retired keys, which a thief may have; name \
          one that you trust as `vouch_for` in node.toml"
     )]
     Unvouched,

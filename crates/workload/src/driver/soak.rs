@@ -24,7 +24,7 @@ use crate::trace::{Peak, Trace, TradeIndex, Trades};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const AS_LEDGER: &str = "SOAK_AS_LEDGER";
+const AS_LEDGER: &str = "HARBOURLINE_SOAK_AS_LEDGER";
 
 /// Each party's batches, the answers, and the closing reads.
 type Part = (Vec<Vec<Batch>>, Vec<Answer>, Vec<Read>);
