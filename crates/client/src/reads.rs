@@ -131,7 +131,7 @@ impl Client {
         match self.shared.registry.get().map(|(it, fetched_at)| (it, fetched_at.elapsed())) {
             Some((registry, age)) if age < RENEW_REGISTRY_AFTER => Ok(registry),
             Some((registry, _)) => {
-                drop(self.shared.registry.refresh(self.clone().fetch_registry()));
+                drop(self.shared.registry.refresh(self.clone().fetch_registry(false)));
                 Ok(registry)
             }
             None => self.refresh_registry().await,
@@ -140,11 +140,14 @@ impl Client {
 
     /// Asks the node for the registry, and caches it.
     pub async fn refresh_registry(&self) -> Result<Arc<Registry>, Problem> {
-        Ok(self.shared.registry.refresh(self.clone().fetch_registry()).await?.0)
+        Ok(self.shared.registry.refresh(self.clone().fetch_registry(false)).await?.0)
     }
 
-    async fn fetch_registry(self) -> Result<(Arc<Registry>, Instant), Problem> {
-        let answer = self.call(v1::GetRegistryRequest {}, rpc!(get_registry)).await?;
+    pub(crate) async fn fetch_registry(
+        self,
+        catch_up: bool,
+    ) -> Result<(Arc<Registry>, Instant), Problem> {
+        let answer = self.call(v1::GetRegistryRequest { catch_up }, rpc!(get_registry)).await?;
         Ok((Arc::new(answer.try_into()?), Instant::now()))
     }
 

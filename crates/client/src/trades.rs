@@ -235,12 +235,20 @@ impl Client {
             seal::seal(trade, expires_at, registry, key, channels, &mut rand::rng())
                 .map(|it| it.encode())
         };
-        let sealed = match seal(&*self.registry().await?) {
-            Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. }) => {
-                seal(&*self.refresh_registry().await?)
-            }
-            sealed => sealed,
+        let lacks_a_name = |sealed: &Result<_, Problem>| {
+            matches!(
+                sealed,
+                Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. })
+            )
         };
+        let mut sealed = seal(&*self.registry().await?);
+        if lacks_a_name(&sealed) {
+            sealed = seal(&*self.refresh_registry().await?);
+        }
+        if lacks_a_name(&sealed) {
+            // That fetch may have begun before this call did, or have gone to a replica that lags.
+            sealed = seal(&self.clone().fetch_registry(true).await?.0);
+        }
         sealed.map(Bytes::from)
     }
 

@@ -9,6 +9,7 @@
 //! The shell and the simulator both drive these. Each polls a command at first, whenever its topic
 //! is touched, and when the time that the last poll gave has passed.
 
+mod barrier;
 mod cancellation;
 mod hand_in;
 mod mandates;
@@ -19,6 +20,7 @@ use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
 use stream::{MemberId, Shut, Submission, Work};
 
+pub use self::barrier::ReadBarrier;
 pub use self::cancellation::Cancellation;
 pub use self::hand_in::{HandIn, HandedIn};
 pub use self::mandates::ChangeMandates;
@@ -60,9 +62,11 @@ pub trait Command {
     /// Whether something that it has sent is in the log, or may yet get there.
     fn was_sent(&self) -> bool;
 
+    /// `age` is how long ago the call began, by the node's own clock.
     fn step(
         &mut self,
         node: &mut impl Node,
+        age: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<Self::Answer>, Problem>;
 }
@@ -124,7 +128,8 @@ impl<C: Command> PendingCommand<C> {
         now: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Poll<C::Answer>, Problem> {
-        let offset = match self.command.step(node, rng) {
+        let age = now - self.began;
+        let offset = match self.command.step(node, age, rng) {
             Ok(Step::Done(answer)) => return Ok(Poll::Ready(answer)),
             Ok(Step::WaitingAt(offset)) => offset,
             Err(problem)
@@ -141,6 +146,6 @@ impl<C: Command> PendingCommand<C> {
         } else if now - self.reached.1 > MAX_STANDSTILL {
             return Err(Problem::new(Code::Unavailable, "The node is not hearing from the log"));
         }
-        Ok(Poll::Pending(((now - self.began) / 4).clamp(LOOK_AGAIN, LOOK_AGAIN_WHEN_OLD)))
+        Ok(Poll::Pending((age / 4).clamp(LOOK_AGAIN, LOOK_AGAIN_WHEN_OLD)))
     }
 }

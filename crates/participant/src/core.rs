@@ -89,6 +89,8 @@ pub enum Topic {
     Updates(Party),
     /// Of this grantor.
     Mandates(Party),
+    /// A read barrier that is about no trade.
+    Barrier,
 }
 
 /// What a batch leaves for the shell to do.

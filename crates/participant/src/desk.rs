@@ -35,6 +35,8 @@ pub use self::mandates::MandateChange;
 use crate::Context;
 use crate::schema::{DIRECTORY, POSITION, ROSTER};
 
+pub(crate) const DEFAULT_EXPIRY: Duration = Duration::from_secs(30);
+
 pub struct Desk<'a> {
     db: &'a dyn Read,
     context: &'a Context,
@@ -76,7 +78,7 @@ impl<'a> Desk<'a> {
 
     /// For a client that names no expiry.
     pub fn default_expiry(&self) -> Offset {
-        self.offset.plus(Duration::from_secs(30))
+        self.offset.plus(DEFAULT_EXPIRY)
     }
 
     pub fn check_hosts(&self, party: &Party) -> Result<(), Problem> {

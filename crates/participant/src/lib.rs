@@ -28,7 +28,8 @@ mod sweep;
 mod table;
 
 pub use commands::{
-    Cancellation, ChangeMandates, Command, HandIn, HandedIn, Node, PendingCommand, Poll, Step,
+    Cancellation, ChangeMandates, Command, HandIn, HandedIn, Node, PendingCommand, Poll,
+    ReadBarrier, Step,
 };
 pub use context::Context;
 pub use desk::{

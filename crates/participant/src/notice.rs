@@ -34,9 +34,9 @@ pub enum Notice {
     Cancellation { from: Party, key: TradeKey, term: Term, to: BTreeSet<Party> },
     /// From an owner's host to an issuer's, or the other way round.
     Statement(Statement),
-    /// From a node to itself, for a call about `key`. A replica that has read it has read all that
+    /// From a node to itself, perhaps for a call about a trade. A replica that has read it has read all that
     /// was sequenced before the call sent it.
-    Barrier { nonce: u64, key: TradeKey },
+    Barrier { nonce: u64, key: Option<TradeKey> },
 }
 
 /// What an allegement says to one party.

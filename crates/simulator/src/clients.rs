@@ -240,7 +240,7 @@ impl Clients {
                     self.advance_calls(env, nodes, |call| call.waits_for(process, deal))?;
                 }
                 Topic::Mandates(_) => self.mandates.advance(env, nodes)?,
-                Topic::Updates(_) => {}
+                Topic::Updates(_) | Topic::Barrier => {}
             }
         }
         Ok(())

@@ -412,8 +412,18 @@ impl Stage {
         member: MemberId,
         command: &mut PendingCommand<C>,
     ) -> Result<Poll<C::Answer>, Problem> {
+        self.poll_at(member, command, Duration::ZERO)
+    }
+
+    /// For a call that a test steps by hand, when the node's own clock says `now`.
+    pub fn poll_at<C: Command>(
+        &mut self,
+        member: MemberId,
+        command: &mut PendingCommand<C>,
+        now: Duration,
+    ) -> Result<Poll<C::Answer>, Problem> {
         let mut host = Host { node: &self.nodes[&member], sent: None };
-        let polled = command.poll(&mut host, Duration::ZERO, &mut self.rng);
+        let polled = command.poll(&mut host, now, &mut self.rng);
         host.sent.and_then(|submission| self.sequence(member, submission));
         polled
     }

@@ -11,10 +11,11 @@ use std::fs;
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
+use client::Holdings;
 use cluster::Role;
-use ledger::{Code, Outcome, TradeState};
+use ledger::{Code, Offset, Outcome, TradeState};
 use market::{Market, outcome};
-use support::trading::{balance, fund, leg, trade, trust};
+use support::trading::{balance, fund, leg, party, trade, trust};
 use support::{TestCluster, connect, failure, success};
 
 const CHANGES: [&str; 6] = [
@@ -63,6 +64,32 @@ async fn a_newcomer_and_new_names_trade_with_a_client_that_had_cached_the_regist
     assert_eq!(market.buyer.refresh_registry().await.unwrap(), registry);
     assert_eq!(market.cluster(), cluster);
     market.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_lags_does_not_deny_a_name_that_governance_has_added() {
+    let test = TestCluster::start().await;
+    let client = test.client("bank-a").await;
+    // Each round is a race between a waking node's reader and its API, which either may win.
+    for round in 0..8 {
+        let name = format!("NEW{round}");
+        let holdings =
+            Holdings { instrument: Some(name.parse().unwrap()), ..Holdings::of(&party("bank-a")) };
+        let payment = trade("bank-a", &name, vec![leg("bank-a", "bank-a", &name, 1)]);
+        client.refresh_registry().await.unwrap();
+
+        test.nodes.pause("bank-a").unwrap();
+        let add = ["govern", "add-instrument", &name, "--kind", "cash", "--issuer", "bank-c"];
+        success(support::harbourline().args(add).arg("--dir").arg(test.dir()));
+        let (read, sealed, ()) =
+            tokio::join!(client.balances(&holdings), client.seal(&payment, Offset::MAX), async {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                test.nodes.resume("bank-a").unwrap();
+            });
+        for problem in [read.err(), sealed.err()].into_iter().flatten() {
+            assert!(problem.retryable(), "in round {round}: {problem}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

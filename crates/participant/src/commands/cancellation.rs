@@ -3,10 +3,12 @@
 //! A replica that lags may not have read the instruction yet. So before it says that there is none,
 //! it sends itself a read barrier through the log, and waits for that.
 
+use std::time::Duration;
+
 use ledger::{Code, InstructionStatus, Offset, Party, Problem, TradeKey};
 use rand::CryptoRng;
 
-use super::{Command, Node, Step};
+use super::{Command, Node, ReadBarrier, Step};
 use crate::desk::Cancelling;
 use crate::{DeskError, Topic};
 
@@ -15,13 +17,12 @@ pub struct Cancellation {
     key: TradeKey,
     /// Until the node has read past this, what was last sent may yet be sequenced.
     sent_until: Option<Offset>,
-    /// The nonce of its last read barrier, and that barrier's expiry.
-    barrier: Option<(u64, Offset)>,
+    barrier: ReadBarrier,
 }
 
 impl Cancellation {
     pub fn new(party: Party, key: TradeKey) -> Self {
-        Self { party, key, sent_until: None, barrier: None }
+        Self { party, barrier: ReadBarrier::for_trade(&key), key, sent_until: None }
     }
 }
 
@@ -33,34 +34,25 @@ impl Command for Cancellation {
     }
 
     fn was_sent(&self) -> bool {
-        self.sent_until.is_some() || self.barrier.is_some()
+        self.sent_until.is_some() || self.barrier.was_sent()
     }
 
     fn step(
         &mut self,
         node: &mut impl Node,
+        _: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<InstructionStatus>, Problem> {
-        let (cancelling, offset) = node.ask(|desk| {
-            let has_caught_up =
-                || self.barrier.map_or(Ok(false), |it| desk.has_passed_barrier(it.0));
-            match desk.cancel(&self.party, &self.key) {
-                Err(DeskError::Problem(it))
-                    if it.code == Code::UnknownInstruction && !has_caught_up()? =>
-                {
-                    Ok((None, desk.offset()))
-                }
-                cancelling => Ok((Some(cancelling?), desk.offset())),
+        let (cancelling, offset) = node.ask(|desk| match desk.cancel(&self.party, &self.key) {
+            Err(DeskError::Problem(it))
+                if it.code == Code::UnknownInstruction && !self.barrier.has_passed(desk)? =>
+            {
+                Ok((None, desk.offset()))
             }
+            cancelling => Ok((Some(cancelling?), desk.offset())),
         })?;
         let Some(cancelling) = cancelling else {
-            if self.barrier.is_none_or(|(_, expires_at)| expires_at <= offset) {
-                let nonce = rng.next_u64();
-                let barrier = node.ask(|desk| desk.barrier(nonce, &self.key))?;
-                let expires_at = barrier.expires_at;
-                node.send(barrier)?;
-                self.barrier = Some((nonce, expires_at));
-            }
+            self.barrier.send_if_due(offset, node, rng)?;
             return Ok(Step::WaitingAt(offset));
         };
         match cancelling {

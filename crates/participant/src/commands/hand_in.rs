@@ -1,16 +1,28 @@
 //! Handing in a trade, a side of one, or a coordination.
+//!
+//! `REFUSED` is final only if no send of the id had a later expiry. A client that gives the expiry sees
+//! to that itself. One that gives none cannot, since a replica that lags chooses an earlier expiry than
+//! its twin did. Such a call is therefore refused only once the node has read past any expiry that an
+//! earlier call can have been given: it lets that long pass on its own clock, and then a read barrier.
 
 use std::time::Duration;
 
-use ledger::{Problem, TradeStatus};
+use ledger::{Code, Problem, TradeState, TradeStatus};
 use rand::CryptoRng;
 
-use super::{Command, Node, PendingCommand, Step};
+use super::{Command, Node, PendingCommand, ReadBarrier, Step};
+use crate::desk::DEFAULT_EXPIRY;
 use crate::{Errand, Topic};
+
+/// If an expiry of the node's choosing passes earlier than it should by more than this, the caller is
+/// not kept waiting, but told to try again.
+const MAX_LAG: Duration = Duration::from_secs(3);
 
 pub struct HandIn {
     errand: Errand,
     until: Until,
+    /// Only if the node chose the expiry.
+    before_refusal: Option<ReadBarrier>,
 }
 
 /// How far the call goes before it answers, unless the outcome is final sooner.
@@ -37,7 +49,12 @@ impl HandIn {
             false if errand.sends_notice() => Until::Sequenced,
             false => Until::Taken,
         };
-        Self { errand, until }
+        Self { errand, until, before_refusal: None }
+    }
+
+    /// For an errand whose expiry is [the node's default](crate::Desk::default_expiry).
+    pub fn with_default_expiry(self) -> Self {
+        Self { before_refusal: Some(ReadBarrier::for_trade(self.errand.key())), ..self }
     }
 }
 
@@ -49,16 +66,34 @@ impl Command for HandIn {
     }
 
     fn was_sent(&self) -> bool {
-        self.errand.was_sent()
+        self.errand.was_sent() || self.before_refusal.as_ref().is_some_and(ReadBarrier::was_sent)
     }
 
     fn step(
         &mut self,
         node: &mut impl Node,
+        age: Duration,
         rng: &mut impl CryptoRng,
     ) -> Result<Step<HandedIn>, Problem> {
         let errand = &mut self.errand;
-        let progress = node.ask(|desk| desk.advance(errand, rng))?;
+        let progress = node.ask(|desk| {
+            if self.before_refusal.as_ref().map_or(Ok(false), |it| it.has_passed(desk))? {
+                self.before_refusal = None;
+            }
+            desk.advance(errand, rng)
+        })?;
+        if let Some(barrier) = &mut self.before_refusal
+            && progress.status.state == TradeState::Refused
+            && !progress.is_sequenced
+        {
+            if age + MAX_LAG < DEFAULT_EXPIRY {
+                let what = "The node lagged, so the expiry that it chose has passed already";
+                return Err(Problem::new(Code::Unavailable, what));
+            } else if age >= DEFAULT_EXPIRY {
+                barrier.send_if_due(progress.status.offset, node, rng)?;
+            }
+            return Ok(Step::WaitingAt(progress.status.offset));
+        }
         if let Some(submission) = progress.send {
             errand.admit(|work| node.admit(&submission, work), rng)?;
             node.send(submission).inspect_err(|_| errand.was_not_sent())?;
@@ -86,7 +121,7 @@ impl PendingCommand<HandIn> {
         let errand = self.command.errand;
         (errand.is_coordination() && !answer.is_complete).then(|| Self {
             retry_at: Some(now),
-            ..Self::new(HandIn { errand, until: Until::Sequenced }, now)
+            ..Self::new(HandIn { errand, until: Until::Sequenced, before_refusal: None }, now)
         })
     }
 }

@@ -1,5 +1,7 @@
 //! Changing mandates by compare-and-set: a change that another overtakes is made again.
 
+use std::time::Duration;
+
 use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
 
@@ -38,11 +40,15 @@ impl Command for ChangeMandates {
     fn step(
         &mut self,
         node: &mut impl Node,
+        _: Duration,
         _: &mut impl CryptoRng,
     ) -> Result<Step<Offset>, Problem> {
         let (step, send) = node.ask(|desk| {
             if let Some(changed_at) = desk.mandates_changed_at(&self.change)? {
                 return Ok((Step::Done(changed_at), None));
+            }
+            if self.change.expires_at == Offset::ZERO {
+                self.change.expires_at = desk.default_expiry();
             }
             let (offset, follows) =
                 (desk.offset(), desk.last_mandate_change(&self.change.grantor)?);

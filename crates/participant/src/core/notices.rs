@@ -73,7 +73,7 @@ impl Step<'_> {
                     nonces.push_back(*nonce);
                     nonces.drain(..nonces.len().saturating_sub(REMEMBERED_BARRIERS));
                     BARRIERS.put(&mut self.db, &(), &nonces);
-                    self.effects.touched.push(Topic::Trade(key.clone()));
+                    self.effects.touched.push(key.clone().map_or(Topic::Barrier, Topic::Trade));
                 }
                 _ => {}
             }

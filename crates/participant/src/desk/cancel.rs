@@ -51,9 +51,9 @@ impl Desk<'_> {
         })
     }
 
-    pub(crate) fn barrier(&self, nonce: u64, key: &TradeKey) -> Answer<Submission> {
-        let notice = Notice::Barrier { nonce, key: key.clone() };
-        Ok(self.note_to_self(notice, &("barrier", nonce), Offset::MAX)?)
+    pub(crate) fn barrier(&self, nonce: u64, key: Option<TradeKey>) -> Answer<Submission> {
+        let notice = Notice::Barrier { nonce, key };
+        Ok(self.note_to_self(notice, &("barrier", nonce, self.offset), Offset::MAX)?)
     }
 
     pub(crate) fn has_passed_barrier(&self, nonce: u64) -> Answer<bool> {

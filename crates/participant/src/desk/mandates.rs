@@ -24,6 +24,7 @@ pub struct MandateChange {
     pub grant: Vec<Mandate>,
     /// The same changes under the same id take effect once.
     pub id: String,
+    /// Zero leaves it to the node.
     pub expires_at: Offset,
 }
 

@@ -9,8 +9,8 @@ use ledger::{Code, Offset, Party, Problem};
 use stream::{MemberId, Shut, Submission, Work};
 use tokio::sync::mpsc;
 
-use super::shared::Shared;
-use crate::{Command, Desk, DeskError, Node, PendingCommand, Poll, Topic};
+use super::shared::{Shared, not_ready};
+use crate::{Command, Desk, DeskError, Node, PendingCommand, Poll, ReadBarrier, Topic};
 
 /// How often a party without updates is told how far its node has read.
 const QUIET_STREAM_PERIOD: Duration = Duration::from_millis(500);
@@ -57,6 +57,38 @@ impl Shared {
         }
     }
 
+    /// Returns once the node has read all that was sequenced before this began. Callers share one
+    /// barrier at a time, which outlives them, so no number of calls can flood the log.
+    pub async fn catch_up(self: &Arc<Self>) -> Result<(), Problem> {
+        let asked_at = self.uptime();
+        let mut last = self.last_barrier.clone().lock_owned().await;
+        if last.0 > asked_at {
+            return last.1.clone();
+        }
+        let shared = self.clone();
+        let passing = tokio::spawn(async move {
+            let began = shared.uptime();
+            // The store may be a batch ahead of the registry that calls are given, until it is reported.
+            let passed = async { shared.reach(shared.run(ReadBarrier::default()).await?).await };
+            *last = (began, passed.await);
+            last.1.clone()
+        });
+        passing.await.map_err(|_| stopping())?
+    }
+
+    /// For the problem of a call that began with a directory of this size. A replica that lags may not
+    /// have read of a name yet, so it catches up before it says that there is none.
+    pub async fn confirm(self: &Arc<Self>, problem: Problem, directory_size: usize) -> Problem {
+        if !matches!(problem.code, Code::UnknownParty | Code::UnknownInstrument) {
+            return problem;
+        }
+        match self.catch_up().await {
+            Ok(()) if self.directory_size() == directory_size => problem,
+            Ok(()) => not_ready("a change to the registry"),
+            Err(problem) => problem,
+        }
+    }
+
     /// Waits for the moment that a read names, and does the read where it may take its time.
     pub async fn read<T: Send + 'static>(
         self: &Arc<Self>,
@@ -75,7 +107,7 @@ impl Shared {
                 Ok((at, read(desk, at)?))
             })
         });
-        reading.await.map_err(|_| Problem::new(Code::Unavailable, "The node is stopping"))?
+        reading.await.map_err(|_| stopping())?
     }
 
     /// Sends a party's updates until the receiver goes away. The store is the only queue, so a slow
@@ -118,4 +150,8 @@ impl Shared {
             }
         }
     }
+}
+
+fn stopping() -> Problem {
+    Problem::new(Code::Unavailable, "The node is stopping")
 }

@@ -103,15 +103,19 @@ impl Service {
         let claims = request.extensions_mut().remove().expect("the server has verified the token");
         let refuse = |problem| to_status(refused(problem));
         let caller = self.give_place(claims).map_err(refuse)?;
-        let answer =
-            handle(&self.shared, caller.clone(), request.into_inner()).await.map_err(refuse)?;
-        Ok(Response::new(answer.into()))
+        let directory_size = self.shared.directory_size();
+        let problem = match handle(&self.shared, caller.clone(), request.into_inner()).await {
+            Ok(answer) => return Ok(Response::new(answer.into())),
+            Err(problem) => problem,
+        };
+        Err(refuse(self.shared.confirm(problem, directory_size).await))
     }
 
     /// One call of an exchange, which is treated just as if it had come alone.
     pub async fn take(&self, caller: Caller, call: Option<Call>) -> Taken {
         let _keeps_its_place = caller.clone();
-        match call {
+        let directory_size = self.shared.directory_size();
+        let taken = match call {
             Some(Call::Submit(body)) => hand_in::submit(&self.shared, caller, body).await,
             Some(Call::SubmitSealed(body)) => {
                 hand_in::submit_sealed(&self.shared, caller, body).await
@@ -121,6 +125,10 @@ impl Service {
             Some(Call::Cancel(_)) | None => {
                 Err(Problem::new(Code::InvalidRequest, "This node does not know that call"))
             }
+        };
+        match taken {
+            Err(problem) => Err(self.shared.confirm(problem, directory_size).await),
+            taken => taken,
         }
     }
 }

@@ -34,6 +34,8 @@ pub struct Shared {
     /// So that its hold is released at once.
     pub has_caught_up: Notify,
     pub signals: Signals,
+    /// When the last read barrier that calls share was begun, and how it ended.
+    pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
     started: Instant,
 }
 
@@ -75,6 +77,7 @@ impl Shared {
             health,
             offset,
             signals,
+            last_barrier: Arc::new((Duration::ZERO, Ok(())).into()),
             started: Instant::now(),
             need: Mutex::default(),
             holder: Default::default(),
@@ -203,6 +206,11 @@ impl Shared {
         self.hears(&[member]).is_err()
     }
 
+    /// A directory only grows, so this tells whether it has changed. Zero unless the node is serving.
+    pub fn directory_size(&self) -> usize {
+        self.serving.read().as_ref().map_or(0, |serving| serving.context.read().directory.size())
+    }
+
     /// For the times that a client gives.
     pub fn timeline(&self) -> Result<Timeline, Problem> {
         let founded_at = self.serving()?.context.read().keyring.roster().founded_at;
@@ -231,7 +239,7 @@ impl Shared {
     }
 }
 
-fn not_ready(waiting_for: &str) -> Problem {
+pub fn not_ready(waiting_for: &str) -> Problem {
     let what = format!("The node is waiting for {waiting_for}");
     Problem::new(Code::NotReady, what).retry_after(NOT_READY_DELAY)
 }

@@ -11,6 +11,7 @@ mod forgeries;
 mod holdings;
 mod ids;
 mod instructions;
+mod lagging;
 mod sides;
 mod tags;
 mod thieves;

@@ -13,8 +13,11 @@ use crate::node::shared::Shared;
 pub async fn get_registry(
     shared: &Arc<Shared>,
     _: Caller,
-    _: v1::GetRegistryRequest,
+    body: v1::GetRegistryRequest,
 ) -> Result<v1::GetRegistryResponse, Problem> {
+    if body.catch_up {
+        shared.catch_up().await?;
+    }
     shared.ask(|desk| {
         Ok(v1::GetRegistryResponse::new(&desk.registry()?, desk.offset(), desk.context().me()))
     })

@@ -17,7 +17,7 @@ pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitReques
     let (waits, given) = (body.wait, body.expires_at);
     let trade = Trade::try_from(body)?;
     let errand = shared.ask(|desk| desk.submit(&trade, expiry(given, desk), &mut rand::rng()))?;
-    run(shared, caller, errand, waits).await
+    run(shared, caller, errand, waits, given == 0).await
 }
 
 pub async fn submit_sealed(
@@ -29,7 +29,7 @@ pub async fn submit_sealed(
     let sealed = Sealed::decode(&body.sealed)?;
     shared.glance(|_| outline::of_sealed(&sealed))?;
     let errand = shared.ask(|desk| desk.submit_sealed(&submitter, sealed))?;
-    run(shared, caller, errand, body.wait).await
+    run(shared, caller, errand, body.wait, false).await
 }
 
 pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRequest) -> Taken {
@@ -38,7 +38,7 @@ pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRe
     let instruction = Instruction::try_from(body)?;
     shared.glance(|context| outline::of_instruction(&instruction, context))?;
     let errand = shared.ask(|desk| desk.instruct(instruction, term(given, desk)?))?;
-    run(shared, caller, errand, waits).await
+    run(shared, caller, errand, waits, given == (0, 0)).await
 }
 
 pub async fn coordinate(
@@ -50,13 +50,21 @@ pub async fn coordinate(
     let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
     let coordination = Coordination::try_from(body)?;
     let errand = shared.ask(|desk| desk.coordinate(coordination, term(given, desk)?))?;
-    run(shared, caller, errand, waits).await
+    run(shared, caller, errand, waits, given == (0, 0)).await
 }
 
-async fn run(shared: &Arc<Shared>, caller: Caller, errand: Errand, waits: bool) -> Taken {
+async fn run(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    errand: Errand,
+    waits: bool,
+    has_default_expiry: bool,
+) -> Taken {
     // A sealed trade has its expiry inside, so this is the first place that all four calls share.
     shared.timeline()?.deadline("The expiry or settle-by time", errand.expires_at())?;
-    let mut command = PendingCommand::new(HandIn::new(errand, waits), shared.uptime());
+    let command = HandIn::new(errand, waits);
+    let command = if has_default_expiry { command.with_default_expiry() } else { command };
+    let mut command = PendingCommand::new(command, shared.uptime());
     let answer = shared.drive(&mut command).await?;
     if let Some(mut remainder) = command.remainder(&answer, shared.uptime()) {
         let shared = shared.clone();
@@ -69,7 +77,7 @@ async fn run(shared: &Arc<Shared>, caller: Caller, errand: Errand, waits: bool) 
     Ok(answer.status)
 }
 
-pub fn expiry(given: u64, desk: &Desk) -> Offset {
+fn expiry(given: u64, desk: &Desk) -> Offset {
     if given == 0 { desk.default_expiry() } else { Offset(given) }
 }
 

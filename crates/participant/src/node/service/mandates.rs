@@ -6,7 +6,6 @@ use api::{ReadAt, convert_all, optional, try_convert_all, v1};
 use ledger::{Mandate, Offset, Problem};
 
 use super::Caller;
-use super::hand_in::expiry;
 use crate::node::shared::Shared;
 use crate::{ChangeMandates, Desk, MandateChange};
 
@@ -18,13 +17,12 @@ pub async fn set_mandates(
     let grantor = caller.acting_for(&body.grantor)?;
     let (revoke, grant) = (try_convert_all(body.revoke)?, try_convert_all(body.grant)?);
     let timeline = shared.timeline()?;
-    timeline.deadline("`expires_at`", Offset(body.expires_at))?;
+    let expires_at = timeline.deadline("`expires_at`", Offset(body.expires_at))?;
     for Mandate { terms, .. } in &grant {
         timeline.deadline("A mandate's `expires_at`", terms.expires_at)?;
     }
     let id = Some(body.change_id).filter(|id| !id.is_empty());
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
-    let expires_at = shared.ask(|desk| Ok(expiry(body.expires_at, desk)))?;
     let change = MandateChange { grantor, revoke, grant, id, expires_at };
     let offset = shared.run(ChangeMandates::new(change)).await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })

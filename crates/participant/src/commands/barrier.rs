@@ -1,0 +1,75 @@
+//! A read barrier: a notice that a replica sends to itself through the log.
+//!
+//! A replica cannot tell from its own stream how far it lags. Once it has read its barrier back, it
+//! has read all that was sequenced before it sent that, and so may say that something is not there.
+
+use std::time::Duration;
+
+use ledger::{Offset, Problem, TradeKey};
+use rand::CryptoRng;
+
+use super::{Command, Node, Step};
+use crate::{Desk, DeskError, Topic};
+
+/// A barrier may be lost, or be forgotten among many, so it is sent again after this much of the log.
+const SEND_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// As a command by itself, it answers with an offset that the node has reached.
+#[derive(Default)]
+pub struct ReadBarrier {
+    /// The trade whose call it wakes.
+    key: Option<TradeKey>,
+    /// Its nonce, and how far the node had read when it last sent that.
+    sent: Option<(u64, Offset)>,
+}
+
+impl ReadBarrier {
+    pub(super) fn for_trade(key: &TradeKey) -> Self {
+        Self { key: Some(key.clone()), sent: None }
+    }
+
+    pub(super) fn has_passed(&self, desk: &Desk) -> Result<bool, DeskError> {
+        self.sent.map_or(Ok(false), |(nonce, _)| desk.has_passed_barrier(nonce))
+    }
+
+    pub(super) fn send_if_due(
+        &mut self,
+        offset: Offset,
+        node: &mut impl Node,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), Problem> {
+        if self.sent.is_none_or(|(_, sent_at)| sent_at.plus(SEND_AGAIN_AFTER) <= offset) {
+            let nonce = self.sent.map_or_else(|| rng.next_u64(), |(nonce, _)| nonce);
+            let barrier = node.ask(|desk| desk.barrier(nonce, self.key.clone()))?;
+            node.send(barrier)?;
+            self.sent = Some((nonce, offset));
+        }
+        Ok(())
+    }
+}
+
+impl Command for ReadBarrier {
+    type Answer = Offset;
+
+    fn topic(&self) -> Topic {
+        self.key.clone().map_or(Topic::Barrier, Topic::Trade)
+    }
+
+    fn was_sent(&self) -> bool {
+        self.sent.is_some()
+    }
+
+    fn step(
+        &mut self,
+        node: &mut impl Node,
+        _: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Step<Offset>, Problem> {
+        let (has_passed, offset) = node.ask(|desk| Ok((self.has_passed(desk)?, desk.offset())))?;
+        if has_passed {
+            return Ok(Step::Done(offset));
+        }
+        self.send_if_due(offset, node, rng)?;
+        Ok(Step::WaitingAt(offset))
+    }
+}

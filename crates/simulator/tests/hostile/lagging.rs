@@ -1,0 +1,80 @@
+//! What a replica that lags says to a call which leaves the expiry to it.
+
+use std::time::Duration;
+
+use harbourline_simulator::stage::{Stage, member, party, trade};
+use ledger::{Code, Outcome, Problem, TradeState};
+use participant::{HandIn, PendingCommand, Poll};
+
+use crate::Scene;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+type Call = PendingCommand<HandIn>;
+
+fn call(stage: &Stage) -> Call {
+    let (payment, mut rng) = (trade("a/t1", "a pays b 10 EUR"), stage.rng.clone());
+    let errand = stage.ask(&party("a"), |it| it.submit(&payment, it.default_expiry(), &mut rng));
+    PendingCommand::new(HandIn::new(errand.unwrap(), true).with_default_expiry(), Duration::ZERO)
+}
+
+fn answer(stage: &mut Stage, call: &mut Call, age: u32) -> Result<Option<TradeState>, Problem> {
+    Ok(match stage.poll_at(member("a"), call, age * SECOND)? {
+        Poll::Ready(answer) => Some(answer.status.state),
+        Poll::Pending(_) => None,
+    })
+}
+
+/// `a` lags by 40 s, and its twin has just committed the trade. Then `a` takes a retry, and reads past
+/// the expiry that it chose, but not as far as the trade.
+fn overtaken_by_its_twin() -> (Stage, Call) {
+    let mut stage = Scene::new().stage;
+    let paused_at = stage.now();
+    stage.pause("a");
+    stage.pass_to(paused_at.plus(40 * SECOND));
+    let mut twin = stage.fork();
+    let mut first = call(&twin);
+    assert_eq!(answer(&mut twin, &mut first, 0), Ok(None));
+    // The twin votes with the same keys.
+    stage.steal_keys("a");
+    stage.send(member("a"), twin.log.pop().unwrap().submission).unwrap();
+    assert_eq!(stage.outcome("b", "a/t1"), Some(Outcome::Committed));
+
+    let mut retry = call(&stage);
+    assert_eq!(answer(&mut stage, &mut retry, 0), Ok(None));
+    stage.read("a", paused_at.plus(35 * SECOND));
+    (stage, retry)
+}
+
+#[test]
+fn a_replica_that_was_paused_does_not_refuse_what_its_twin_has_committed() {
+    let (mut stage, mut retry) = overtaken_by_its_twin();
+    assert_eq!(answer(&mut stage, &mut retry, 1).map_err(|it| it.code), Err(Code::Unavailable));
+}
+
+#[test]
+fn nor_does_one_that_goes_on_lagging_for_as_long_as_the_call_lasts() {
+    let (mut stage, mut retry) = overtaken_by_its_twin();
+    assert_eq!(answer(&mut stage, &mut retry, 35), Ok(None));
+    stage.wake("a");
+    let Ok(Some(TradeState::Decided(update))) = answer(&mut stage, &mut retry, 36) else {
+        panic!("the retry has no outcome");
+    };
+    assert_eq!(update.outcome, Outcome::Committed);
+}
+
+#[test]
+fn a_send_that_never_arrived_is_refused_once_no_earlier_one_can_either() {
+    let mut stage = Scene::new().stage;
+    stage.delay("a");
+    let mut only = call(&stage);
+    assert_eq!(answer(&mut stage, &mut only, 0), Ok(None));
+    stage.pass_to(stage.now().plus(30 * SECOND));
+    stage.let_through("a");
+    for age in [29, 30] {
+        stage.pass_to(stage.now());
+        assert_eq!(answer(&mut stage, &mut only, age), Ok(None));
+    }
+    stage.pass_to(stage.now());
+    assert_eq!(answer(&mut stage, &mut only, 30), Ok(Some(TradeState::Refused)));
+}
