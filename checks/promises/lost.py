@@ -59,13 +59,25 @@ def _takes_the_way_on(f, kept):
                 f.record.add("abandoned", node=node, method=method, after=int(named[1]), **answer)
 
 
-def _lose(f, *sequencers):
+def _lose(f, *sequencers, disk="empty"):
     """One participant stops with its votes in the air. Another comes back from backups of the history that is lost."""
     f.kill("gamma")
     time.sleep(1.5)
-    f.kill(*sequencers, "registry", disk="empty")
+    f.kill(*sequencers, "registry", disk=disk)
     while f.undo:
         f.undo.pop()()
+
+
+def two_sequencers_get_old_disks_while_the_third_is_behind(f):
+    """This comes first, since no disk from before a way on may be started again."""
+    leader, witness, behind = f.roles()
+    kept = f.trading.api.highest
+    time.sleep(3)
+    f.cut([behind])
+    f.goes_on(5)
+    _lose(f, leader, witness, disk="old")
+    _stays_halted(f)
+    _takes_the_way_on(f, kept)
 
 
 def two_sequencers_lose_their_disks_while_the_third_is_behind(f):
@@ -94,6 +106,7 @@ def participants_lose_their_disks_afterwards(f):
 
 
 EPISODES = [
+    two_sequencers_get_old_disks_while_the_third_is_behind,
     two_sequencers_lose_their_disks_while_the_third_is_behind,
     participants_lose_their_disks_afterwards,
     all_sequencers_lose_their_disks,

@@ -138,6 +138,12 @@ def _hung_up_on(books, entry):
     return rotated and (entry["health"] or {}).get("waiting_for") == "a sequencer"
 
 
+def _asked_for_an_operator(books, entry):
+    """A node names a damaged backup only if it may restore that. S5 holds the other case to a rotation of its keys."""
+    waits = ((wait["episode"], wait["node"]) for wait in books.events["vouched"])
+    return entry["words"] == "member-" and (entry["episode"], entry["node"]) in waits
+
+
 @promise("F3", "A node that cannot go on says so in its health check, and what it waits for")
 def health(books):
     for halt in books.events["halt"]:
@@ -148,7 +154,7 @@ def health(books):
             yield held and not (stuck and state["ready"]), (halt["episode"], node, state)
     for entry in books.events["said"]:
         yield (
-            entry["took"] is not None or _hung_up_on(books, entry),
+            entry["took"] is not None or _hung_up_on(books, entry) or _asked_for_an_operator(books, entry),
             (entry["episode"], entry["node"], "never said", entry["words"], entry["health"]),
         )
 

@@ -152,12 +152,27 @@ def object_store_comes_back_from_an_old_copy(f):
     _replaced_for_good(f, copy)
 
 
+def _rotate(f, member):
+    words, after = ["rotate-keys", member, "--overlap", "1m"], f.trading.api.highest
+    offset, error = govern(f.cluster, *words)
+    f.record.add("governed", words=words, after=after, offset=offset, error=error)
+
+
+def keys_are_rotated_while_a_participant_waits_to_restore(f):
+    """A node that has had other keys asks the log which are announced before it restores."""
+    _rotate(f, "beta")
+    f.goes_on()
+    f.cut(["beta"])
+    f.kill("beta", disk="empty")
+    f.start("beta")
+    f.says("beta", "waiting_for", "sequencer")
+    _rotate(f, "beta")
+
+
 def keys_are_rotated_while_a_participant_has_no_disk(f):
     """Its backups are then all under retired keys, with which a thief could have made them."""
     f.kill("registry", disk="empty")
-    words, after = ["rotate-keys", "registry", "--overlap", "1m"], f.trading.api.highest
-    offset, error = govern(f.cluster, *words)
-    f.record.add("governed", words=words, after=after, offset=offset, error=error)
+    _rotate(f, "registry")
     f.start("registry")
 
     def waits():
@@ -208,4 +223,5 @@ LATE_EPISODES = [
     restore_is_slower_than_retention,
     object_store_comes_back_from_an_old_copy,
     object_store_comes_back_empty,
+    keys_are_rotated_while_a_participant_waits_to_restore,
 ]
