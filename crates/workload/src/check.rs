@@ -44,9 +44,7 @@ pub use record::{
     Answer, Balance, Batch, Call, Contract, ContractId, Fingerprint, Found, Node, Outcome, Read,
     Record, Request, Run, Said, Stream, Update,
 };
-#[cfg(test)]
-pub(crate) use recorder::StreamId;
-pub(crate) use recorder::{LentRecord, Recorder};
+pub(crate) use recorder::{LentRecord, PackedBatch, Recorder, StreamId, StreamRecorder};
 pub use runs::Runs;
 
 use crate::spill::Scratch;

@@ -262,7 +262,7 @@ impl Replayed {
     /// `seed` is only noted in the report.
     pub fn judge(self, seed: Option<u64>, gzip_outcomes: bool) -> Result<Report, ReplayError> {
         let _spinner = progress::spinner("checking");
-        let (trace, scratch, timed) = (&*self.context.trace, &self.context.scratch, &self.timed);
+        let (trace, scratch, timed) = (&self.context.trace, &self.context.scratch, &self.timed);
         let trades = AllTrades { trace, others: &self.others };
         let outcomes =
             self.dir.join(if gzip_outcomes { "outcomes.jsonl.gz" } else { "outcomes.jsonl" });

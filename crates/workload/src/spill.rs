@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::buckets::{Bucket, Buckets, Lent};
+pub(crate) use self::buckets::{Bucket, Buckets, Lent, Packed};
 pub use self::scratch::Scratch;
 pub(crate) use self::scratch::{Block, Extent, Volume};
 pub(crate) use self::sorter::Sorter;
@@ -45,8 +45,9 @@ pub(crate) fn map_in_order<T: Send, U: Send>(
     std::iter::from_fn(some).flatten()
 }
 
-fn pack(item: &impl Serialize, bytes: &mut Vec<u8>) {
-    *bytes = postcard::to_extend(item, std::mem::take(bytes)).expect("it is plain data");
+/// Appends the item's postcard encoding.
+pub(crate) fn pack(item: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(item, bytes).expect("it is plain data");
 }
 
 #[cfg(test)]

@@ -78,7 +78,7 @@ impl Verdicts {
             report!(findings, IncompleteRecord, "nobody followed the updates of {name}");
         }
         for stream in differing {
-            let (name, offset) = (&world[stream.party].name, streams[&stream].complete_to);
+            let (name, offset) = (&world[stream.party].name, streams[&stream]);
             report!(findings, Disagreement, "two streams of {name} differ by offset {offset}");
         }
         findings
@@ -151,6 +151,6 @@ pub(super) fn judge<T>(
     }
     let commits =
         commits.into_iter().filter_map(|(party, trade, it)| Commit::of(world, party, trade, it));
-    by_lane.extend(commits.map(Entry::Commit).map(|entry| (entry.bucket(), entry)));
+    by_lane.extend(commits.map(Entry::Commit).map(|entry| (entry.bucket(), entry)).collect());
     (verdicts, describe(&cases))
 }

@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Call, Findings, Node, findings::report};
+use super::{Call, Findings, Node, findings::report};
 use crate::spill::{self, Bucket, Buckets, Scratch, limit};
 use crate::trace::World;
 
@@ -51,15 +51,8 @@ impl Offsets {
         }
     }
 
-    /// A stream may be far behind its node, so it only ever gives a lower bound.
-    pub fn note_batch(&mut self, batch: &Batch) {
-        if let Some(node) = batch.node {
-            self.note_reached(node, batch.received_us, batch.offset);
-        }
-    }
-
     /// Leaves out what an earlier sighting implies, since a node's streams mostly move together.
-    fn note_reached(&mut self, node: Node, at_us: u64, offset: u64) {
+    pub fn note_reached(&mut self, node: Node, at_us: u64, offset: u64) {
         let (furthest, by_us) = self.furthest.entry(node).or_default();
         if offset > *furthest {
             (*furthest, *by_us) = (offset, at_us);

@@ -10,8 +10,8 @@ use super::lanes::{self, Entry};
 use super::offsets::Offsets;
 use super::reads::{self, Closing};
 use super::streams::Progress;
-use super::{Answer, Batch, Findings, Read, Record};
-use crate::spill::{self, Buckets, Lent, Scratch};
+use super::{Answer, Batch, Findings, Node, Read, Record, Stream};
+use crate::spill::{self, Buckets, Lent, Packed, Scratch};
 use crate::trace::{PartyId, Trades, World};
 
 /// A party may be followed more than once, and its streams are numbered from 0.
@@ -21,9 +21,42 @@ pub(crate) struct StreamId {
     pub number: u32,
 }
 
-pub(super) type Streams = BTreeMap<StreamId, Progress>;
+/// The offset up to which each is complete.
+pub(super) type Streams = BTreeMap<StreamId, u64>;
 
-/// It must be given what a [`Record`] holds. Only a stream's batches need be in order.
+/// Whoever follows a stream keeps one of these, and passes each batch through it in turn.
+pub(crate) struct StreamRecorder {
+    id: StreamId,
+    progress: Progress,
+    findings: Findings,
+}
+
+pub(crate) struct PackedBatch {
+    node: Option<Node>,
+    received_us: u64,
+    offset: u64,
+    sightings: Packed<Event>,
+}
+
+impl StreamRecorder {
+    pub fn new(id: StreamId) -> Self {
+        Self { id, progress: Progress::default(), findings: Findings::default() }
+    }
+
+    pub fn pack(&mut self, world: &World, batch: Batch) -> PackedBatch {
+        let (Batch { node, received_us, offset, updates }, stream) = (batch, self.id);
+        let sightings = updates.into_iter().map(|update| {
+            let (key, disorder) =
+                (update.trade.block().into(), self.progress.show(&update, offset));
+            (key, Event::Shown(Sighting { stream, received_us, disorder, update }))
+        });
+        let sightings = sightings.collect();
+        self.progress.complete(&world[stream.party].name, offset, &mut self.findings);
+        PackedBatch { node, received_us, offset, sightings }
+    }
+}
+
+/// It must be given what a [`Record`] holds, in any order.
 pub(crate) struct Recorder {
     scratch: Scratch,
     by_trade: Buckets<Event>,
@@ -63,9 +96,11 @@ impl Recorder {
     /// Has been given all of that record.
     pub fn of(record: &Record, scratch: &Scratch) -> Self {
         let mut recorder = Self::new(scratch);
-        for stream in &record.streams {
-            let id = recorder.open_stream(stream.party);
-            stream.batches.iter().for_each(|batch| recorder.batch(record.world, id, batch.clone()));
+        for Stream { party, batches } in &record.streams {
+            let number = of_party(&recorder.kept.streams, *party).count() as u32;
+            let mut stream = StreamRecorder::new(StreamId { party: *party, number });
+            batches.iter().for_each(|it| recorder.batch(stream.pack(record.world, it.clone())));
+            recorder.end_stream(stream);
         }
         record.answers.iter().for_each(|answer| recorder.answer(*answer));
         record.reads.iter().for_each(|read| recorder.read(read.clone()));
@@ -74,22 +109,18 @@ impl Recorder {
         recorder
     }
 
-    pub fn open_stream(&mut self, party: PartyId) -> StreamId {
-        let id = StreamId { party, number: of_party(&self.kept.streams, party).count() as u32 };
-        self.kept.streams.insert(id, Progress::default());
-        id
+    pub fn batch(&mut self, batch: PackedBatch) {
+        if let Some(node) = batch.node {
+            // A stream may be far behind its node, so it only ever gives a lower bound.
+            self.offsets.note_reached(node, batch.received_us, batch.offset);
+        }
+        self.by_trade.extend(batch.sightings);
     }
 
-    pub fn batch(&mut self, world: &World, stream: StreamId, batch: Batch) {
-        let progress = self.kept.streams.get_mut(&stream).expect("the stream was opened");
-        self.offsets.note_batch(&batch);
-        let Batch { received_us, offset, updates, .. } = batch;
-        for update in updates {
-            let (key, disorder) = (update.trade.block().into(), progress.show(&update, offset));
-            self.by_trade
-                .push(key, &Event::Shown(Sighting { stream, received_us, disorder, update }));
-        }
-        progress.complete(&world[stream.party].name, offset, &mut self.kept.findings);
+    /// Once all of its batches have been handed in.
+    pub fn end_stream(&mut self, stream: StreamRecorder) {
+        self.kept.streams.insert(stream.id, stream.progress.complete_to);
+        self.kept.findings.merge(stream.findings);
     }
 
     pub fn answer(&mut self, answer: Answer) {
@@ -166,7 +197,7 @@ pub(super) fn of_party(
     party: PartyId,
 ) -> impl Iterator<Item = (StreamId, u64)> + Clone {
     let all = StreamId { party, number: 0 }..=StreamId { party, number: u32::MAX };
-    streams.range(all).map(|(&id, progress)| (id, progress.complete_to))
+    streams.range(all).map(|(&id, &complete_to)| (id, complete_to))
 }
 
 /// The stream that stands for the party's history, with the offset up to which it is complete.

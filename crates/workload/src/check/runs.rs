@@ -3,14 +3,16 @@
 
 use std::fmt;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{ContractId, Run};
+use crate::spill;
 use crate::trace::{InstrumentId, PartyId};
 
 /// Nothing is lost, so two lists are equal just if their bytes are.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Runs(Box<[u8]>);
+pub struct Runs(Bytes);
 
 /// Its offset is XORed with the one before, which is mostly the same or close, and so is short.
 type PackedId = (u64, u32, u32);
@@ -53,10 +55,9 @@ impl<T: AsRef<[Run]>> From<T> for Runs {
             });
             let lot = lot.as_ref().map(|lot| lot.as_str());
             let packed: Packed = (owner.0, instrument.0, first, last, *count, *amount, lot);
-            bytes = postcard::to_extend(&packed, bytes).expect("it is plain data");
+            spill::pack(&packed, &mut bytes);
         }
-        // A copy, as shrinking in place may keep the room.
-        Self(bytes.as_slice().into())
+        Self(bytes.into())
     }
 }
 

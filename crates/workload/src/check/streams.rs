@@ -8,7 +8,7 @@ use super::{Findings, Fingerprint, Outcome, Run, Update, findings::report};
 use crate::trace::{PartyId, Position, Trade, World};
 
 /// How far one stream has got. Its order is judged as it comes.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct Progress {
     /// The party's node has said that there is nothing else up to this offset.
     pub complete_to: u64,

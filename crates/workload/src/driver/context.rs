@@ -1,12 +1,12 @@
 //! What all of the driver's tasks share: the clients, one clock, and the notes for the checker.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use client::{Client, Profile};
 use cluster::Cluster;
 use ledger::{Code, Offset, Problem};
+use tokio::sync::Semaphore;
 
 use super::ReplayError;
 use super::names::{Ids, Names};
@@ -17,6 +17,10 @@ use crate::check::{Call, Node};
 use crate::spill::Scratch;
 use crate::trace::{PartyId, Trace, TradeIndex, World};
 
+/// A call that waits for its answer holds some 10 KB. Beyond these numbers a send waits its turn,
+/// which counts against the ledger. A few nodes that are frozen cannot take all the turns.
+const MAX_CALLS: usize = 40_000;
+const MAX_CALLS_PER_HOST: usize = 8_000;
 const FIRST_DELAY: Duration = Duration::from_millis(20);
 const LONGEST_DELAY: Duration = Duration::from_millis(500);
 /// For a call before or after the timed part, when no fault is to be waited out.
@@ -34,6 +38,7 @@ pub struct Host {
     /// Moves between the replicas as they fail, as an application's would.
     pub any: Line,
     pub replicas: Vec<Line>,
+    calls: Semaphore,
 }
 
 impl Host {
@@ -54,7 +59,7 @@ impl Host {
                 _ => Line { client: connect(&profile).await.map_err(failed)?, node: None },
             };
             persist(|| any.client.registry()).await.map_err(failed)?;
-            Ok(Self { any, replicas })
+            Ok(Self { any, replicas, calls: Semaphore::new(MAX_CALLS_PER_HOST) })
         });
         futures::future::try_join_all(hosts).await
     }
@@ -66,7 +71,7 @@ async fn connect(profile: &Profile) -> Result<Client, Problem> {
 }
 
 pub struct Context {
-    pub trace: Arc<Trace>,
+    pub trace: Trace,
     pub names: Names,
     pub hosts: Vec<Host>,
     pub part: Part,
@@ -76,6 +81,7 @@ pub struct Context {
     /// Zero on the clock of the checker's record.
     pub epoch: Instant,
     head: AtomicU64,
+    calls: Semaphore,
     /// The first offset that a node reported. A read before the ledger's founding would be an error.
     pub first_head: std::sync::OnceLock<Offset>,
 }
@@ -89,16 +95,16 @@ impl Context {
         epoch: Instant,
     ) -> Self {
         part.rename_lots(&mut trace);
-        let trace = Arc::new(trace);
         Self {
             names: Names::of(&trace.world),
             hosts,
             part,
-            scribe: Scribe::start(trace.clone(), scratch.clone()),
+            scribe: Scribe::start(scratch.clone()),
             scratch,
             auditor: None,
             epoch,
             head: AtomicU64::new(0),
+            calls: Semaphore::new(MAX_CALLS),
             first_head: Default::default(),
             trace,
         }
@@ -119,6 +125,11 @@ impl Context {
 
     pub fn host(&self, party: PartyId) -> &Host {
         &self.hosts[self.trace.world[party].participant.index()]
+    }
+
+    /// Waits until a trade may be handed to the party's node. The turn lasts until it is dropped.
+    pub async fn turn(&self, party: PartyId) -> impl Sized {
+        (self.host(party).calls.acquire().await, self.calls.acquire().await)
     }
 
     /// A moment on the clock of the checker's record.

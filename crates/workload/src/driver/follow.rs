@@ -16,7 +16,7 @@ use super::names::{self, Stranger};
 use super::scribe::Note;
 use super::share::{Opening, index_of_other};
 use super::testbed::STALL_PATIENCE;
-use crate::check::{Batch, Fingerprint, Update};
+use crate::check::{Batch, Fingerprint, StreamId, StreamRecorder, Update};
 use crate::trace::{PartyId, TradeIndex};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -80,6 +80,7 @@ impl Followers {
 
 async fn follow(shared: Arc<Shared>, party: PartyId, stop: CancellationToken) {
     let context = &shared.context;
+    let mut recorder = StreamRecorder::new(StreamId { party, number: 0 });
     let line = &context.host(party).any;
     let mut stream = line.client.follow(&context.names.party(party), Offset::ZERO);
     let receive = async {
@@ -100,14 +101,14 @@ async fn follow(shared: Arc<Shared>, party: PartyId, stop: CancellationToken) {
                 }
             }
             let (offset, updates) = (batch.offset.0, updates.into());
-            context
-                .scribe
-                .note(Note::Batch(party, Batch { node: line.node, received_us, offset, updates }));
+            let condensed = Batch { node: line.node, received_us, offset, updates };
+            context.scribe.note(Note::Batch(recorder.pack(&context.trace.world, condensed)));
             context.observe(batch.offset);
             shared.reached[party.index()].store(offset, Relaxed);
         }
     };
     stop.run_until_cancelled(receive).await;
+    context.scribe.note(Note::EndOfStream(recorder.into()));
 }
 
 impl Shared {

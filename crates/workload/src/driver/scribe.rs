@@ -1,18 +1,16 @@
-//! A write-behind queue for the record, so that no task which is being timed packs or writes it.
+//! A write-behind queue for the record, so that no task which is being timed compresses or writes it.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use ledger::Code;
-use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use crate::check::{Answer, Batch, Read, Recorder};
+use crate::check::{Answer, PackedBatch, Read, Recorder, StreamRecorder};
 use crate::report::Remarks;
 use crate::spill::Scratch;
-use crate::trace::{PartyId, Trace, TradeIndex};
+use crate::trace::TradeIndex;
 
 /// Beyond this a task waits, which shows as the driver being late, and loses nothing.
 const WAITING_NOTES: usize = 256 << 10;
@@ -25,7 +23,8 @@ pub type Recording = (Recorder, Remarks);
 
 pub enum Note {
     Answer(Answer),
-    Batch(PartyId, Batch),
+    Batch(PackedBatch),
+    EndOfStream(Box<StreamRecorder>),
     Read(Box<Read>),
     ClosingRead(Box<Read>),
     Stranger(String),
@@ -37,9 +36,9 @@ pub enum Note {
 pub struct Scribe(SyncSender<Note>);
 
 impl Scribe {
-    pub fn start(trace: Arc<Trace>, scratch: Scratch) -> Self {
+    pub fn start(scratch: Scratch) -> Self {
         let (notes, queue) = mpsc::sync_channel(WAITING_NOTES);
-        thread::spawn(move || write(&queue, &trace, &scratch));
+        thread::spawn(move || write(&queue, &scratch));
         Self(notes)
     }
 
@@ -55,16 +54,14 @@ impl Scribe {
     }
 }
 
-fn write(queue: &Receiver<Note>, trace: &Trace, scratch: &Scratch) {
+fn write(queue: &Receiver<Note>, scratch: &Scratch) {
     let (mut recorder, mut remarks) = (Recorder::new(scratch), Remarks::new(scratch));
-    let (mut streams, mut trickled_at) = (FxHashMap::default(), Instant::now());
+    let mut trickled_at = Instant::now();
     loop {
         match queue.try_recv() {
             Ok(Note::Answer(answer)) => recorder.answer(answer),
-            Ok(Note::Batch(party, batch)) => {
-                let stream = *streams.entry(party).or_insert_with(|| recorder.open_stream(party));
-                recorder.batch(&trace.world, stream, batch);
-            }
+            Ok(Note::Batch(batch)) => recorder.batch(batch),
+            Ok(Note::EndOfStream(stream)) => recorder.end_stream(*stream),
             Ok(Note::Read(read)) => {
                 remarks.read(&read);
                 recorder.read(*read);

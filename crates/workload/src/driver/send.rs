@@ -75,7 +75,8 @@ impl Sending<'_> {
             let sealed = once.get_or_try_init(|| client.seal(&trade, self.expires_at)).await?;
             match client.send_sealed(&trade.key.submitter, sealed.clone(), Wait::ForOutcome).await {
                 Err(Problem { code: Code::StaleRegistry, .. }) => {
-                    client.submit_sealed(&trade, self.expires_at, Wait::ForOutcome).await
+                    // This is rare, so it must not add to the size of every call.
+                    Box::pin(client.submit_sealed(&trade, self.expires_at, Wait::ForOutcome)).await
                 }
                 answer => answer,
             }
@@ -94,8 +95,13 @@ impl Sending<'_> {
     {
         let (mut delays, mut may_be_out) = (Delays::default(), false);
         loop {
+            let Ok(turn) = timeout_at(self.until.into(), self.context.turn(party)).await else {
+                return gave_up(may_be_out, Code::Unavailable.into());
+            };
             let began = Instant::now();
-            let answer = timeout_at(self.until.into(), send()).await;
+            // On the heap, so that a send which waits or sleeps does not hold the room for a call.
+            let answer = timeout_at(self.until.into(), Box::pin(send())).await;
+            drop(turn);
             let answer = answer.unwrap_or_else(|_| Err(Code::Unavailable.into()));
             may_be_out |=
                 note(self.context, self.trade, party, request, began, &answer) != Said::TurnedAway;
@@ -110,11 +116,15 @@ impl Sending<'_> {
             };
             let delay = delays.next(problem.retry_after);
             if !problem.retryable() || Instant::now() + delay >= self.until {
-                return if may_be_out { Sent::Unknown } else { Sent::Failed(problem) };
+                return gave_up(may_be_out, problem);
             }
             sleep(delay).await;
         }
     }
+}
+
+fn gave_up(may_be_out: bool, problem: Problem) -> Sent {
+    if may_be_out { Sent::Unknown } else { Sent::Failed(problem) }
 }
 
 /// Tells the checker what a call that has just ended said about a trade.

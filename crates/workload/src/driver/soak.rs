@@ -15,7 +15,9 @@ use rayon::prelude::*;
 use super::share::AllTrades;
 use super::{opening, own_usage};
 use crate::check::tests::honest::{Honest, STEP, opening_trades};
-use crate::check::{Answer, Batch, Canaries, Owed, Place, Read, Record, Recorder, Search};
+use crate::check::{
+    Answer, Batch, Canaries, Owed, Place, Read, Record, Recorder, Search, StreamId, StreamRecorder,
+};
 use crate::report::{Costs, Gathered, Remarks, Run, Timed};
 use crate::spill::{self, Scratch};
 use crate::trace::{Peak, Trace, TradeIndex, Trades};
@@ -67,17 +69,19 @@ fn record(trace: &Trace, scratch: &Scratch) -> Recorder {
     let mut ledger = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let (mut pipe, mut length) = (BufReader::new(ledger.stderr.take().unwrap()), [0; 8]);
     let mut recorder = Recorder::new(scratch);
-    let streams = Vec::from_iter(trace.world.party_ids().map(|party| recorder.open_stream(party)));
+    let stream = |party| StreamRecorder::new(StreamId { party, number: 0 });
+    let mut streams = Vec::from_iter(trace.world.party_ids().map(stream));
     while pipe.read_exact(&mut length).is_ok() {
         let mut bytes = vec![0; usize::from_le_bytes(length)];
         pipe.read_exact(&mut bytes).unwrap();
         let (batches, answers, closing): Part = postcard::from_bytes(&bytes).unwrap();
-        for (&stream, batches) in streams.iter().zip(batches) {
-            batches.into_iter().for_each(|batch| recorder.batch(&trace.world, stream, batch));
+        for (stream, batches) in streams.iter_mut().zip(batches) {
+            batches.into_iter().for_each(|batch| recorder.batch(stream.pack(&trace.world, batch)));
         }
         answers.into_iter().for_each(|answer| recorder.answer(answer));
         closing.into_iter().for_each(|read| recorder.closing_read(read));
     }
+    streams.into_iter().for_each(|stream| recorder.end_stream(stream));
     assert!(ledger.wait().unwrap().success());
     recorder
 }

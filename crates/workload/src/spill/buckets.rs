@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::mem::replace;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -12,6 +13,7 @@ use super::{Block, Extent, Item, Scratch, limit, pack};
 const BLOCK_BYTES: usize = limit(256 << 10, 200);
 /// Beyond this, all buckets are spilled however little each has.
 const OPEN_BYTES: usize = limit(32 << 20, 1000);
+const USUAL_ITEM_BYTES: usize = 256;
 
 /// A bucket keeps the order of its items, as long as one thread adds them.
 pub(crate) struct Buckets<T> {
@@ -44,6 +46,28 @@ impl Open {
     }
 }
 
+/// Some items with their keys, packed by the thread that made them while they were in its cache.
+pub(crate) struct Packed<T> {
+    bytes: Vec<u8>,
+    /// Where each item ends. Neighbours with one key count as one.
+    ends: Vec<(u64, usize)>,
+    items: PhantomData<T>,
+}
+
+impl<T: Item> FromIterator<(u64, T)> for Packed<T> {
+    fn from_iter<I: IntoIterator<Item = (u64, T)>>(items: I) -> Self {
+        let items = items.into_iter();
+        let mut bytes = Vec::with_capacity(items.size_hint().0 * USUAL_ITEM_BYTES);
+        let mut ends = Vec::<(u64, usize)>::new();
+        for (key, item) in items {
+            pack(&item, &mut bytes);
+            ends.pop_if(|last| last.0 == key);
+            ends.push((key, bytes.len()));
+        }
+        Self { bytes, ends, items: PhantomData }
+    }
+}
+
 /// Where the blocks of some buckets lie in the scratch file of another process.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Lent(Vec<(u64, Extent)>);
@@ -59,16 +83,12 @@ impl<T: Item> Buckets<T> {
     }
 
     /// For threads that work side by side. They wait for each other only while bytes are copied.
-    pub fn extend(&self, items: impl IntoIterator<Item = (u64, T)>) {
-        let (mut bytes, mut places) = (Vec::new(), Vec::new());
-        for (key, item) in items {
-            let start = bytes.len();
-            pack(&item, &mut bytes);
-            places.push((key, start..bytes.len()));
-        }
+    pub fn extend(&self, Packed { bytes, ends, .. }: Packed<T>) {
+        let places =
+            ends.into_iter().scan(0, |start, (key, end)| Some((key, replace(start, end)..end)));
         let mut open = self.open.lock();
         let add = |(key, place)| open.add(key, |packed| packed.extend_from_slice(&bytes[place]));
-        let full = places.into_iter().flat_map(add).collect();
+        let full = places.flat_map(add).collect();
         drop(open);
         self.spill(full);
     }

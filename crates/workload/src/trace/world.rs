@@ -4,6 +4,7 @@ use std::ops::Index;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 
 use super::LotName;
 
@@ -35,7 +36,7 @@ macro_rules! named {
             /// If the name is taken.
             pub fn $add(&mut self, item: $item) -> $id {
                 let id = $id(self.$list.len() as u32);
-                let earlier = self.$by_name.insert(item.name.clone(), id);
+                let earlier = self.$by_name.insert(item.name.as_str().into(), id);
                 assert!(earlier.is_none(), "the name {} is taken", item.name);
                 self.$list.push(item);
                 id
@@ -62,9 +63,9 @@ pub struct World {
     participants: Vec<Participant>,
     parties: Vec<Party>,
     instruments: Vec<Instrument>,
-    participant_names: FxHashMap<String, ParticipantId>,
-    party_names: FxHashMap<String, PartyId>,
-    instrument_names: FxHashMap<String, InstrumentId>,
+    participant_names: FxHashMap<SmolStr, ParticipantId>,
+    party_names: FxHashMap<SmolStr, PartyId>,
+    instrument_names: FxHashMap<SmolStr, InstrumentId>,
     /// A position may have several, which add up.
     pub holdings: Vec<Holding>,
     pub lots: Vec<Lot>,

@@ -81,7 +81,7 @@ impl<'a, K: Copy + Ord + Send + Sync> Search<'a, K> {
                 })
             });
             let wanted = all.filter(|used| owed.is_some() || noted.may_have(used.digest));
-            uses.extend(wanted.map(|used| (canaries.partition(used.digest), used)));
+            uses.extend(wanted.map(|used| (canaries.partition(used.digest), used)).collect());
         });
 
         let (places, numbers): (Vec<_>, Vec<_>) = places.into_inner().into_iter().unzip();

@@ -18,7 +18,7 @@ use crate::trace::{Digest, MAX_MEMO_BYTES, ParticipantId, digest};
 pub(super) const CHUNK_BYTES: usize = 1 << 20;
 /// A node's own `memo-12`, followed by whatever it stored next, may spell another's `memo-123`.
 const CHANCE_BYTES: u64 = 3;
-const MEMOS_PER_PARTITION: usize = limit(200_000, 3);
+const MEMOS_PER_PARTITION: usize = limit(100_000, 3);
 const LOG_FILE: &str = "node.log";
 
 /// Something that a node holds or has received.
@@ -135,7 +135,8 @@ impl<'a, K: Copy + Ord + Send + Sync> Search<'a, K> {
             // The last may yet be tangled with one in the next chunk.
             let settled = found.len().saturating_sub(usize::from(!is_last));
             let noted = found.drain(..settled).inspect(|it| self.noted.insert(it.digest));
-            self.candidates.extend(noted.map(|it| (self.canaries.partition(it.digest), it)));
+            self.candidates
+                .extend(noted.map(|it| (self.canaries.partition(it.digest), it)).collect());
             if is_last {
                 let bytes = (buffer_start + buffer.len()) as u64;
                 self.counts.lock().entry(place.kind).or_default().bytes += bytes;
