@@ -63,7 +63,7 @@ unoptimised build on a crowded machine, once. A call can carry 10,000 pairs, and
 | --- | --- |
 | `CancelInstruction` said `UNKNOWN_INSTRUCTION`, for good, of an instruction that could still settle | Fixed by a read barrier through the log. We had documented this, and had taught the simulator's clients to retry it |
 | One twin refuses a change because a grant in it has lapsed, while the other's copy is on its way | Fixed: a change expires with its first grant. We saw it when the simulator's new short mandates were refused |
-| `UNKNOWN_PARTY` or `UNKNOWN_INSTRUMENT` just after governance added it | Left. Nothing is confirmed, and that call sent nothing |
+| `UNKNOWN_PARTY` or `UNKNOWN_INSTRUMENT` just after governance added it | Left at first, as that call sends nothing. But it can be a retry of a trade that has committed, so it was [fixed later](attacking-the-fixes.md) |
 | A cancellation is addressed by the instruction that the replica has read, which may have lapsed and been given again with other legs | Left. The party's own node decides in the log's order, so nothing settles. A new counterparty or issuer is not told |
 
 ## Each fix, taken out again
