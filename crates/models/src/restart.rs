@@ -11,10 +11,15 @@
 //!    and takes the greatest entry as its *floor*.
 //! 4. While below the floor it does not campaign, and votes for no log that is below it too. It may
 //!    ask everybody again, and replace the floor.
+//! 5. A disk that knows that it is damaged is *suspect* until it reaches a floor. A round that finds
+//!    a majority suspect *halts* the asker, which ignores Raft and asks again.
+//! 6. An operator may then stop all replicas, and *choose* the one with the greatest log. That one adds
+//!    an entry of a new term, and until it is elected its answers let a round pass.
 //!
-//! One disk at a time is *damaged*: from when it loses anything that it had synced, until its
-//! replica has been answered and has synced a log that reaches the floor. Crashes and damage are
-//! otherwise unlimited. Pre-voting is left out, as it only holds back elections that are tried here.
+//! A disk is *damaged* from when it loses anything that it had synced, until its replica has been
+//! answered and has synced a log that reaches the floor. Either one at a time is, without knowing it,
+//! or [several](Bounds::suspects) are, and know it. Crashes and damage are otherwise unlimited.
+//! Pre-voting is left out, as it only holds back elections that are tried here.
 //! Of three replicas, a follower also commits what it and its leader have both synced.
 
 mod liveness;
@@ -29,6 +34,7 @@ use self::step::{Action, Reply};
 pub const ONE_LEADER: &str = "a term has at most one leader";
 pub const NOTHING_LOST: &str = "no committed entry is lost or changed";
 pub const NO_FALSE_COMMIT: &str = "a replica takes only committed entries for committed";
+pub const GIVES_UP_THE_LEAST: &str = "an operator gives up no committed entry that any disk has";
 pub const ELECTS_AGAIN: &str = "once faults stop, a new leader can commit on every replica";
 pub const CATCHES_UP: &str =
     "once faults stop, a sitting leader can bring every replica up to date";
@@ -51,6 +57,9 @@ pub struct Bounds {
     /// How many may be part of the way through a round of answers at once.
     #[arg(long, default_value_t = 1)]
     pub asking: u8,
+    /// How many disks may be damaged at once, each knowing that it is. With none, one may be unawares.
+    #[arg(long, default_value_t = 0)]
+    pub suspects: u8,
 }
 
 /// One part of the rule, taken away.
@@ -76,12 +85,20 @@ pub enum Weakening {
     ReachLaterRun,
     /// The next disk may be damaged as soon as the last one's replica has been answered.
     SoundOnceAnswered,
+    /// A round passes however many disks are suspect.
+    NeverHalt,
+    /// A disk stops being suspect when its replica starts again.
+    SuspectUntilRestart,
+    /// The operator may choose any replica.
+    ChooseAnyLog,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Restart {
     bounds: Bounds,
     weakening: Option<Weakening>,
+    /// How often an operator may resume the log.
+    resumptions: u8,
 }
 
 impl Restart {
@@ -90,9 +107,11 @@ impl Restart {
     pub fn new(bounds: Bounds, weakening: Option<Weakening>) -> Self {
         assert!((3..=MAX_REPLICAS).contains(&bounds.replicas.into()), "3 to 5 replicas");
         assert!(usize::from(bounds.entries) < MAX_ENTRIES, "at most 3 entries");
+        let is_small = bounds.entries == 1 && bounds.terms <= 2;
+        assert!(is_small || 2 * bounds.suspects < bounds.replicas, "no room for an operator");
         assert!(usize::from(bounds.delayed) <= MAX_DELAYED, "at most 3 delayed messages");
         assert!(bounds.terms <= 6, "at most 6 terms");
-        Self { bounds, weakening }
+        Self { bounds, weakening, resumptions: 1 }
     }
 
     fn after(&self, state: &State, action: Action) -> State {
@@ -128,14 +147,16 @@ impl Model for Restart {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ONE_LEADER, |_, state: &State| !state.two_leaders),
-            Property::always(NOTHING_LOST, |_, state: &State| {
-                let on_disk = state.replicas.iter().any(|it| it.log.starts_with(state.committed));
+            Property::always(NOTHING_LOST, |model: &Self, state: &State| {
+                let on_disk = state.replicas.iter().any(|it| it.log.starts_with(state.committed))
+                    || model.has_lost_a_majority(state);
                 let mut leaders = state.replicas.iter().filter(|replica| {
                     replica.role == Role::Leader && replica.term >= state.committed.last_term()
                 });
                 on_disk && leaders.all(|leader| leader.log.starts_with(state.committed))
             }),
             Property::always(NO_FALSE_COMMIT, |_, state: &State| !state.false_commit),
+            Property::always(GIVES_UP_THE_LEAST, |_, state: &State| !state.gave_up_too_much),
             Property::always(ELECTS_AGAIN, Self::can_elect_and_commit),
             Property::always(CATCHES_UP, Self::can_catch_up),
             Property::sometimes(
@@ -158,6 +179,7 @@ impl Model for Restart {
             Action::Campaign(id) => format!("{} campaigns", name(id)),
             Action::Propose(id) => format!("{} appends an entry", name(id)),
             Action::Sync(id) => format!("{} syncs", name(id)),
+            Action::Choose(id) => format!("an operator resumes the log from {}", name(id)),
             Action::AskAgain(id) => format!("{} asks again", name(id)),
             Action::Deliver(it, Reply::Arrives) => message(it),
             Action::Deliver(it, Reply::Delayed) => format!("{}; the reply is delayed", message(it)),

@@ -1,16 +1,18 @@
 //! The restart rule keeps its promises, and no part of it can be left out.
 
 use models::restart::{
-    Bounds, CATCHES_UP, ELECTS_AGAIN, NO_FALSE_COMMIT, NOTHING_LOST, ONE_LEADER, Restart, Weakening,
+    Bounds, CATCHES_UP, ELECTS_AGAIN, GIVES_UP_THE_LEAST, NO_FALSE_COMMIT, NOTHING_LOST,
+    ONE_LEADER, Restart, Weakening,
 };
 use models::{check, refute};
 
 const THREE: Bounds =
-    Bounds { replicas: 3, terms: 1, entries: 1, delayed: 0, recovering: 5, asking: 1 };
+    Bounds { replicas: 3, terms: 1, entries: 1, delayed: 0, recovering: 5, asking: 1, suspects: 0 };
 const TWO_TERMS: Bounds = Bounds { terms: 2, ..THREE };
 const TWO_ENTRIES: Bounds = Bounds { entries: 2, ..TWO_TERMS };
 const LATE_MESSAGES: Bounds = Bounds { delayed: 1, asking: 3, ..THREE };
 const FIVE: Bounds = Bounds { replicas: 5, ..THREE };
+const ALL_LOST: Bounds = Bounds { suspects: 3, ..THREE };
 
 #[track_caller]
 fn holds(bounds: Bounds) {
@@ -96,4 +98,24 @@ fn a_heartbeat_from_before_the_answer_commits_what_the_replica_lacks() {
 #[test]
 fn a_disk_is_damaged_until_it_reaches_the_floor() {
     breaks(NOTHING_LOST, Weakening::SoundOnceAnswered, THREE);
+}
+
+#[test]
+fn any_number_of_suspect_disks_halt_the_log_or_lose_nothing_and_an_operator_can_resume_it() {
+    holds(ALL_LOST);
+}
+
+#[test]
+fn going_on_with_a_majority_of_suspect_disks_loses_a_committed_entry() {
+    breaks(NOTHING_LOST, Weakening::NeverHalt, ALL_LOST);
+}
+
+#[test]
+fn a_disk_is_suspect_across_restarts() {
+    breaks(NOTHING_LOST, Weakening::SuspectUntilRestart, ALL_LOST);
+}
+
+#[test]
+fn resuming_from_any_log_but_the_best_gives_up_too_much() {
+    breaks(GIVES_UP_THE_LEAST, Weakening::ChooseAnyLog, ALL_LOST);
 }

@@ -15,17 +15,23 @@ impl Restart {
         if state.delayed().next().is_some() {
             return true;
         }
-        // A term and an entry that the faults were not allowed to use up.
+        // A term, an entry and a resumption that the faults were not allowed to use up.
         let (terms, entries) = (self.bounds.terms + 1, self.bounds.entries + 1);
-        let roomy = Self { bounds: Bounds { terms, entries, ..self.bounds }, ..*self };
+        let roomy = Self {
+            bounds: Bounds { terms, entries, ..self.bounds },
+            resumptions: self.resumptions + 1,
+            ..*self
+        };
         let done = |state: &State| {
-            state.committed.last_term() == terms
+            state.committed.last_term() == roomy.last_term(state)
                 && self.ids().all(|id| state.replicas[usize::from(id)].log == state.committed)
         };
 
-        let mut next = roomy.answered(*state);
         let best = self.ids().max_by_key(|&id| state.replicas[usize::from(id)].log.last());
-        let best = best.expect("there are replicas");
+        let (best, mut next) = (best.expect("there are replicas"), *state);
+        roomy.take(&mut next, best, |action| matches!(action, Action::Choose(_)));
+        // A round that was under way may still halt on what it had heard.
+        next = roomy.answered(roomy.answered(next));
         while roomy.take(&mut next, best, |action| matches!(action, Action::Campaign(_))) {}
         roomy.send_to_all(&mut next, best, |body| matches!(body, Body::RequestVote { .. }));
         roomy.take(&mut next, best, |action| matches!(action, Action::Propose(_)));
@@ -44,6 +50,9 @@ impl Restart {
             replica.role == Role::Leader && Some(replica.term) == highest
         });
         let (Some(leader), None) = (leader, state.delayed().next()) else { return true };
+        if self.has_lost_a_majority(state) {
+            return true;
+        }
         let log = state.replicas[usize::from(leader)].log;
         let done = |state: &State| {
             self.ids().all(|id| state.replicas[usize::from(id)].log.starts_with(log))

@@ -39,6 +39,11 @@ impl Log {
         self.prefix(other.len()) == other
     }
 
+    pub(super) fn common_prefix(self, other: Self) -> Self {
+        let mut prefixes = (0..=self.len()).rev().map(|length| self.prefix(length));
+        prefixes.find(|prefix| other.starts_with(*prefix)).expect("the empty log is one")
+    }
+
     pub(super) fn push(&mut self, term: Term) {
         self.0[usize::from(self.len())] = term;
     }
@@ -67,6 +72,8 @@ pub(super) struct Round {
     pub first: bool,
     pub term: Term,
     pub last: Last,
+    pub suspects: u8,
+    pub has_heard_the_chosen: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -82,6 +89,10 @@ pub(super) struct Replica {
     /// Forgotten once the log reaches it.
     pub floor: Option<Last>,
     pub round: Option<Round>,
+    /// On its disk.
+    pub suspect: bool,
+    /// By an operator, until it is elected or starts again.
+    pub chosen: bool,
     /// Known to the checker alone.
     pub damaged: bool,
     /// Known to the checker alone: the last log that a leader overwrote, which an old disk may hold.
@@ -128,6 +139,8 @@ pub enum Body {
     Answer {
         term: Term,
         last: Last,
+        suspect: bool,
+        chosen: bool,
     },
 }
 
@@ -150,6 +163,9 @@ pub struct State {
     pub(super) two_leaders: bool,
     /// Some replica has taken for committed an entry that is not, or one that it lacks.
     pub(super) false_commit: bool,
+    /// An operator has given up a committed entry that some disk had.
+    pub(super) gave_up_too_much: bool,
+    pub(super) resumptions: u8,
     pub(super) names: Names,
 }
 

@@ -1,6 +1,6 @@
 //! What may happen next, and what it does: Raft, the restart rule and the faults.
 
-use super::state::{Body, Last, Log, Message, Replica, Role, Round, State, Term};
+use super::state::{Body, Log, Message, Replica, Role, Round, State, Term};
 use super::{Restart, Weakening};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -9,6 +9,8 @@ pub enum Action {
     Propose(u8),
     Sync(u8),
     AskAgain(u8),
+    /// An operator resumes the log from this replica.
+    Choose(u8),
     /// A message arrives, either as it is sent or out of the delayed ones.
     Deliver(Message, Reply),
     Delay(Message),
@@ -44,15 +46,41 @@ impl Restart {
         self.bounds.replicas / 2 + 1
     }
 
+    pub(super) fn has_lost_a_majority(&self, state: &State) -> bool {
+        state.replicas.iter().filter(|it| it.damaged).count() >= self.majority().into()
+    }
+
+    /// Above every term that any replica has, or has had.
+    fn new_term(state: &State) -> Term {
+        let highest = state.replicas.iter().map(|it| it.term).max().unwrap_or(0);
+        1 + highest.max(state.led_terms.checked_ilog2().unwrap_or(0) as Term)
+    }
+
+    /// Each resumption brings a term and an entry of its own, and a term for the election after it.
+    pub(super) fn last_term(&self, state: &State) -> Term {
+        self.bounds.terms + 2 * state.resumptions
+    }
+
+    fn may_be_chosen(&self, state: &State, me: &Replica) -> bool {
+        self.has_lost_a_majority(state)
+            && !state.replicas.iter().any(|it| it.chosen)
+            && state.resumptions < self.resumptions
+            && (state.replicas.iter().all(|it| it.log.last() <= me.log.last())
+                || self.lacks(Weakening::ChooseAnyLog))
+    }
+
     /// What a replica may do of its own accord, with the messages that it sends arriving at once.
     pub(super) fn initiatives(&self, state: &State, id: u8, actions: &mut Vec<Action>) {
         let me = state.replicas[usize::from(id)];
         let at_floor = me.floor.is_none() || self.lacks(Weakening::NoFloor);
-        if me.role != Role::Recovering && at_floor && me.term < self.bounds.terms {
+        if me.role != Role::Recovering && at_floor && me.term < self.last_term(state) {
             actions.push(Action::Campaign(id));
         }
-        if me.role == Role::Leader && me.log.len() < self.bounds.entries {
+        if me.role == Role::Leader && me.log.len() < self.bounds.entries + state.resumptions {
             actions.push(Action::Propose(id));
+        }
+        if self.may_be_chosen(state, &me) {
+            actions.push(Action::Choose(id));
         }
         if me.unsynced > 0 {
             actions.push(Action::Sync(id));
@@ -109,7 +137,8 @@ impl Restart {
 
     pub(super) fn faults(&self, state: &State, id: u8, actions: &mut Vec<Action>) {
         actions.push(Action::Crash(id));
-        if self.peers(id).any(|peer| state.replicas[usize::from(peer)].damaged) {
+        let damaged = self.peers(id).filter(|peer| state.replicas[usize::from(*peer)].damaged);
+        if damaged.count() >= self.bounds.suspects.max(1).into() {
             return;
         }
         let me = state.replicas[usize::from(id)];
@@ -138,6 +167,7 @@ impl Restart {
                 self.advance_commit(state, id);
             }
             Action::AskAgain(id) => self.begin_round(state, id, false),
+            Action::Choose(id) => self.choose(state, id),
             Action::Deliver(message, fate) => match (self.receive(state, message), fate) {
                 (Some(reply), Reply::Arrives) => drop(self.receive(state, reply)),
                 // A late refusal tells no more than a late request from the same term.
@@ -155,20 +185,38 @@ impl Restart {
             Action::Crash(id) => {
                 let me = state.replica(id);
                 me.log = me.log.prefix(me.log.len() - me.unsynced);
+                me.suspect &= !self.lacks(Weakening::SuspectUntilRestart);
                 self.start(state, id);
             }
             Action::Damage(id, term, log) => {
                 let me = state.replica(id);
                 (me.term, me.voted, me.log, me.damaged) = (term, false, log, true);
+                me.suspect = self.bounds.suspects > 0;
                 self.start(state, id);
             }
         }
     }
 
+    /// The implementation stops the replicas one after another, and waits until all say that they have.
+    fn choose(&self, state: &mut State, id: u8) {
+        let (term, log) = (Self::new_term(state), state.replica(id).log);
+        let kept = state.committed.common_prefix(log);
+        let has_more = |it: &Replica| state.committed.common_prefix(it.log) != kept;
+        state.gave_up_too_much |=
+            state.replicas.iter().any(|it| it.log.starts_with(kept) && has_more(it));
+        (state.committed, state.resumptions) = (kept, state.resumptions + 1);
+        self.ids().for_each(|id| self.start(state, id));
+        let me = state.replica(id);
+        me.log.push(term);
+        me.follow(term);
+        self.start(state, id);
+        state.replica(id).chosen = true;
+    }
+
     fn start(&self, state: &mut State, id: u8) {
         let me = state.replica(id);
         me.follow(me.term);
-        (me.role, me.floor) = (Role::Recovering, None);
+        (me.role, me.floor, me.chosen) = (Role::Recovering, None, false);
         me.voted |= !self.lacks(Weakening::VoteInAdoptedTerm);
         self.begin_round(state, id, !self.lacks(Weakening::OneRound));
     }
@@ -176,8 +224,8 @@ impl Restart {
     fn begin_round(&self, state: &mut State, id: u8, first: bool) {
         let me = state.replica(id);
         let term = if me.role == Role::Recovering { me.term } else { 0 };
-        (me.round, me.heard) =
-            (Some(Round { first, term, last: me.log.last() }), Default::default());
+        let round = Round { first, term, last: me.log.last(), ..Round::default() };
+        (me.round, me.heard) = (Some(round), Default::default());
         // A fresh nonce is as good as losing every answer to an earlier one.
         if !self.lacks(Weakening::NoNonce) {
             state.discard(|it| it.to == id && matches!(it.body, Body::Answer { .. }));
@@ -188,8 +236,8 @@ impl Restart {
     fn receive(&self, state: &mut State, Message { body, from, to }: Message) -> Option<Message> {
         let reply = match body {
             Body::Ask => Some(self.answer(state, from, to)),
-            Body::Answer { term, last } => {
-                self.count_answer(state, to, from, term, last);
+            Body::Answer { .. } => {
+                self.count_answer(state, to, from, body);
                 None
             }
             _ if state.replica(to).role == Role::Recovering => None,
@@ -212,7 +260,8 @@ impl Restart {
         if me.role == Role::Leader && !self.lacks(Weakening::KeepProgress) {
             me.heard[usize::from(asker)] = 0;
         }
-        Body::Answer { term: me.term, last: me.log.prefix(me.log.len() - me.unsynced).last() }
+        let last = me.log.prefix(me.log.len() - me.unsynced).last();
+        Body::Answer { term: me.term, last, suspect: me.suspect, chosen: me.chosen }
     }
 
     fn draws_line(&self, asker: &Replica) -> bool {
@@ -220,12 +269,15 @@ impl Restart {
         first || (asker.role == Role::Recovering && self.lacks(Weakening::OneRound))
     }
 
-    fn count_answer(&self, state: &mut State, id: u8, from: u8, term: Term, last: Last) {
+    fn count_answer(&self, state: &mut State, id: u8, from: u8, answer: Body) {
+        let Body::Answer { term, last, suspect, chosen } = answer else { return };
         let me = state.replica(id);
         let Some(round) = &mut me.round else { return };
         let recovering = me.role == Role::Recovering;
         if !round.first {
             round.last = round.last.max(last);
+            round.suspects += u8::from(suspect && me.heard[usize::from(from)] == 0);
+            round.has_heard_the_chosen |= chosen;
             if recovering {
                 round.term = round.term.max(term);
             }
@@ -235,8 +287,14 @@ impl Restart {
         if me.heard.iter().sum::<u8>() < needed {
             return;
         }
-        let Round { first, term, last } = *round;
-        if first {
+        let Round { first, term, last, suspects, has_heard_the_chosen } = *round;
+        let must_halt = suspects + u8::from(me.suspect) >= self.majority()
+            && !(has_heard_the_chosen || me.chosen || self.lacks(Weakening::NeverHalt));
+        if must_halt {
+            me.follow(me.term);
+            (me.role, me.floor) = (Role::Recovering, None);
+        }
+        if first || must_halt {
             return self.begin_round(state, id, false);
         }
         (me.round, me.heard, me.floor) = (None, Default::default(), Some(last));
@@ -285,7 +343,7 @@ impl Restart {
             Body::Vote { .. } if me.role == Role::Candidate => {
                 me.heard[usize::from(from)] = 1;
                 if me.heard.iter().sum::<u8>() + 1 >= self.majority() {
-                    (me.role, me.heard) = (Role::Leader, Default::default());
+                    (me.role, me.heard, me.chosen) = (Role::Leader, Default::default(), false);
                     state.two_leaders |= state.led_terms & (1 << term) != 0;
                     state.led_terms |= 1 << term;
                 }
@@ -343,7 +401,7 @@ impl Replica {
     fn check_floor(&mut self) {
         if self.floor.is_some_and(|floor| self.log.last() >= floor) {
             (self.floor, self.round, self.heard) = (None, None, Default::default());
-            self.damaged = false;
+            (self.damaged, self.suspect) = (false, false);
         }
     }
 }
