@@ -1,0 +1,88 @@
+# Losing most of the sequencers' disks
+
+Built at `f24b6a7`. [docs/recovery.md](../docs/recovery.md#when-most-of-the-sequencers-disks-are-lost) has the procedure.
+
+## The problem
+
+Two of three sequencers came back with empty disks while the third was 50 ms behind, and all three went on from the shorter log. We had written that
+every member who had read further would stop. But a member that crashed within a second had not stored the commit, and forgot it without a word. One that had stored it
+was let back in once the archive was pruned, because a pruned position could not be checked. Two ready nodes each held the same 1,000 EUR.
+
+No seed could find this. The simulator damaged one sequencer's disk at a time, since that was the assumption, and so never asked what happens beyond it.
+
+## Knowing that a disk has lost something
+
+| option | verdict |
+| --- | --- |
+| count the empty disks | argued. It misses a disk that was wiped, half refilled and restarted, and one that is cut short |
+| take any bad record for damage | argued. A loss of power tears the tail of every disk at once, and would halt a ledger that has lost nothing |
+| look for a good record after the bad one | argued. It misses a truncated file, and a member can put what looks like a record into an envelope |
+| **a file with a high-water mark, which only founding or a finished repair creates** | built. It costs ten appends and one sync a second |
+
+My first version never synced the appended marks. A test that cut the power and then halved the log passed for a torn write, so now every tenth is synced.
+The storm in the sequencer's tests then found a false halt: a damaged `term` file made a disk suspect, and the repair did not write that file again.
+
+A round of [the restart rule](restart-rule.md) that finds a majority suspect halts. That is not remembered, so mounting the real disk ends it with nothing lost.
+
+## Old disks
+
+An old disk is a whole one, so the proof must come from outside. The archive holds only committed entries, and is asked at every start. Members know more, but may lie.
+
+| option | verdict |
+| --- | --- |
+| halt on any member's word | argued. One hostile member halts the ledger |
+| halt on the word of several | argued. Members may collude, and a commit may have only one honest reader that kept it |
+| sign each position | argued. It is public-key work and 64 bytes for every entry, and only the signer ever verifies |
+| **a MAC on each position, under a key in the log** | built. It took the place of the chain's hash, so a position is no larger |
+
+To place a position after pruning, we could keep every position, or only where each leader's spell ended. The second is Kafka's list of leader epochs, about 25 bytes an election.
+An epoch's id is random, because old disks go through old terms again. It also made the check in the archive needless, which was removed.
+
+A member's outbox shows its position too. Without that, a mediator could send a verdict from the lost history before its reader was told.
+
+## The way on
+
+| option | verdict |
+| --- | --- |
+| an offline tool on one data directory | argued. It cannot know that this log is the best, nor that the others have stopped |
+| found a new ledger, with a snapshot from each member | argued. Nobody can check that the snapshots agree |
+| **an order from governance to the halted replicas** | built. It first stops every replica, and then the best log gets one entry, under a term above any that a lost disk can have |
+
+The entry is stamped with the present time, so the lost offsets lie in a gap that every reader is told of. Jumping a minute further would have made stale verdicts expire,
+but would have left the log's time ahead of every clock for an hour and a half. Only a resumption from the archive jumps, by up to the ten seconds for which tags count.
+
+What went wrong on the way:
+
+- A backup is named for its last write, but a full copy holds the position at which it was made. A quiet member restored one that was named before the loss and stood after it,
+  and went round for ever. A test on real processes found that, and 3,000 seeds had not. Such a backup is now passed over on the second refusal.
+- A crash between a segment and its checkpoint hid the archive's proof, and the segment then blocked archiving for good (one seed in 3,000). The look now walks on from the checkpoint.
+- Two resumptions from one archive could give two entries the same term, as I took the term from the entry's time. It now comes from the clock.
+
+A member can be left without a backup from before the loss, if it replaced its chain in the lost time and the log has been pruned. It then waits, and says so.
+That was 9 of 600 seeds, whose chains and retention are tiny.
+
+## What was checked
+
+The model lets up to three of three disks be suspect at once, and an operator resume the log once. With one term and one entry, and those that the resumption adds, no promise
+is broken in 5,070,806 states. It takes the stopping of all replicas as one step, and has no archive and no members. Two terms or two entries with a resumption were not searched.
+
+```sh
+cargo run -p harbourline-models --example explore -- restart --terms 1 --delayed 0 --suspects 3
+```
+
+| taken away (`--weakening`) | what breaks |
+| --- | --- |
+| the halt (`never-halt`) | two leaders in a term, and a committed entry is lost |
+| suspicion across a restart (`suspect-until-restart`) | the same |
+| choosing the best log (`choose-any-log`) | the operator gives up an entry that a disk still has |
+
+Each fix was then taken out of the code again, at `3245cc2`, and `harbourline simulate --first-seed 10000000000 --seeds 60` was run.
+
+| mutation | seeds that fail | the first | its message |
+| --- | --- | --- | --- |
+| `is_majority_suspect = false`, in `consensus/survey.rs` | 13 | 10000000002 | most disks were wiped, and 3s later a sequencer does not say so |
+| `lineage::place` always says `OnLog` | 35 | 10000000000 | member-4 was let in at 1800000016229383, which the log does not have |
+| `Vault::without` keeps no range | 31 | 10000000000 | the operator still waits for p0-0, which waits for a backup that reaches 0 |
+| `Participant::on_abandoned` drops the ranges | 34 | 10000000000 | a client may go on from 1800000016229383, which was lost |
+
+Those seeds have right clocks, no hostile member and no change of the registry. A position that a member makes up is left to a test of its own.
