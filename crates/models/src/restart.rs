@@ -7,8 +7,8 @@
 //!    with its term and last synced entry. Replicas answer even while they are recovering.
 //! 2. Whoever answers draws a line: no Raft message from before it passes between the two, in either
 //!    direction, and a leader forgets how far the asker had got.
-//! 3. From the second round, the asker adopts the highest term, counts itself as having voted in it,
-//!    and takes the greatest entry as its *floor*.
+//! 3. The asker adopts the highest term of either round, counts itself as having voted in it, and
+//!    takes the greatest entry of the second as its *floor*.
 //! 4. While below the floor it does not campaign, and votes for no log that is below it too. It may
 //!    ask everybody again, and replace the floor.
 //! 5. A disk that knows that it is damaged is *suspect* until it reaches a floor. A round that finds
@@ -85,6 +85,8 @@ pub enum Weakening {
     ReachLaterRun,
     /// The next disk may be damaged as soon as the last one's replica has been answered.
     SoundOnceAnswered,
+    /// The terms that the first round reports are not used.
+    TermFromSecondRound,
     /// A round passes however many disks are suspect.
     NeverHalt,
     /// A disk stops being suspect when its replica starts again.

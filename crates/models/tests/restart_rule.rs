@@ -119,3 +119,10 @@ fn a_disk_is_suspect_across_restarts() {
 fn resuming_from_any_log_but_the_best_gives_up_too_much() {
     breaks(GIVES_UP_THE_LEAST, Weakening::ChooseAnyLog, ALL_LOST);
 }
+
+/// That the whole rule holds within these bounds takes too long for a test. The journal has the run.
+#[test]
+fn with_two_of_five_disks_lost_the_first_rounds_terms_are_needed() {
+    let bounds = Bounds { suspects: 2, recovering: 2, ..FIVE };
+    breaks(ONE_LEADER, Weakening::TermFromSecondRound, bounds);
+}

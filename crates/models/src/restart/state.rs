@@ -68,7 +68,7 @@ pub(super) enum Role {
 /// One round of asking the others, and the greatest of their answers so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Round {
-    /// The first round after a start only draws the lines. What its answers say is not used.
+    /// The first round after a start draws the lines. Of its answers, only the terms are used.
     pub first: bool,
     pub term: Term,
     pub last: Last,

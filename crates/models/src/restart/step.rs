@@ -278,9 +278,9 @@ impl Restart {
             round.last = round.last.max(last);
             round.suspects += u8::from(suspect && me.heard[usize::from(from)] == 0);
             round.has_heard_the_chosen |= chosen;
-            if recovering {
-                round.term = round.term.max(term);
-            }
+        }
+        if recovering && !(round.first && self.lacks(Weakening::TermFromSecondRound)) {
+            round.term = round.term.max(term);
         }
         me.heard[usize::from(from)] = 1;
         let needed = self.bounds.replicas - 1 - u8::from(self.lacks(Weakening::OneAnswerFewer));
@@ -295,7 +295,10 @@ impl Restart {
             (me.role, me.floor) = (Role::Recovering, None);
         }
         if first || must_halt {
-            return self.begin_round(state, id, false);
+            self.begin_round(state, id, false);
+            let round = state.replica(id).round.as_mut().expect("it has just begun");
+            round.term = round.term.max(term);
+            return;
         }
         (me.round, me.heard, me.floor) = (None, Default::default(), Some(last));
         if recovering {

@@ -8,8 +8,8 @@
 //!    fresh nonce. The first round draws lines: from then on nothing counts that it said in an
 //!    earlier run. Whatever was decided on its old word is therefore over before the second round,
 //!    and shows in some answer.
-//! 2. It adopts the highest term of the second round, and counts itself as having voted in it. The
-//!    greatest synced entry is its *floor*.
+//! 2. It adopts the highest term of either round, and counts itself as having voted in it. The
+//!    greatest synced entry of the second is its *floor*.
 //! 3. Below the floor it accepts entries, but does not campaign, nor vote for a log below it.
 //! 4. Below the floor with no leader, it asks again and replaces the floor.
 //! 5. If a round shows that entries may have been lost ([`super::survey`]), it *halts*: it takes no
@@ -73,6 +73,8 @@ pub struct Restart {
     round: Option<Round>,
     floor: Option<LogId>,
     ask_at: Duration,
+    /// The highest in any answer. Whoever reported it may have lost its disk by the next round.
+    term: u64,
     /// Of the last round that was complete.
     survey: Option<Survey>,
 }
@@ -81,7 +83,8 @@ impl Restart {
     pub fn new(seat: Seat, seed: u64) -> Self {
         let lines = vec![Line::default(); seat.replica_count.into()];
         let (round, floor, ask_at, survey) = Default::default();
-        let mut restart = Self { seat, seed, drawn: 0, lines, round, floor, ask_at, survey };
+        let mut restart =
+            Self { seat, seed, drawn: 0, lines, round, floor, ask_at, term: 0, survey };
         restart.issue_passes();
         restart.begin(Purpose::DrawLines);
         restart
@@ -190,6 +193,7 @@ impl Restart {
     ) -> Option<Answered> {
         let round = self.round.as_mut().filter(|round| round.nonce == nonce)?;
         round.unanswered.retain(|unanswered| *unanswered != peer);
+        self.term = self.term.max(report.term);
         round.survey.0[usize::from(peer)] = report;
         round.survey.0[usize::from(self.seat.replica)] = own;
         let round = self.round.take_if(|round| round.unanswered.is_empty())?;
@@ -203,7 +207,7 @@ impl Restart {
             self.ask_at = now + ASK_AGAIN_WHILE_HALTED;
             return Some(Answered::Halt);
         }
-        let adopt = (round.purpose == Purpose::Rejoin).then_some(survey.term());
+        let adopt = (round.purpose == Purpose::Rejoin).then_some(self.term);
         (self.floor, self.ask_at) = (Some(survey.floor()), now + ASK_AGAIN);
         self.issue_passes();
         Some(Answered::GoOn { adopt })

@@ -104,6 +104,15 @@ fn a_replica_counts_itself_as_having_voted_in_the_term_it_adopts() {
 }
 
 #[test]
+fn a_term_that_only_the_first_round_reports_is_adopted_too() {
+    let mut subject = Subject::started();
+    subject.answer_round(5, LAST);
+    subject.answer_round(1, LAST);
+    assert!(!subject.votes_for(subject.passes[1], 5, LAST));
+    assert!(subject.votes_for(subject.passes[1], 6, LAST));
+}
+
+#[test]
 fn the_floor_comes_from_the_second_round() {
     let (mut subject, floor) = (Subject::started(), LogId { term: 1, index: 2 });
     subject.answer_round(1, LAST);
