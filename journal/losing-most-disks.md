@@ -70,10 +70,15 @@ is broken in 5,070,806 states. It takes the stopping of all replicas as one step
 cargo run -p harbourline-models --example explore -- restart --terms 1 --delayed 0 --suspects 3
 ```
 
+**The model found that two lost disks of five broke the old rule**, which I had taken to be safe since they are a minority. B votes for A and is wiped. It hears A's term in round one,
+and throws that away. A wins with B's old vote, and is wiped before round two, so B votes again in the same term. The asker now adopts the terms of both rounds.
+With that, `--replicas 5 --terms 1 --delayed 0 --suspects 2 --recovering 2` holds in 3,595,150 states. Three suspect disks of five were left to the simulator.
+
 | taken away (`--weakening`) | what breaks |
 | --- | --- |
 | the halt (`never-halt`) | two leaders in a term, and a committed entry is lost |
 | suspicion across a restart (`suspect-until-restart`) | the same |
+| the first round's terms (`term-from-second-round`) | two leaders in a term, with five replicas |
 | choosing the best log (`choose-any-log`) | the operator gives up an entry that a disk still has |
 
 Each fix was then taken out of the code again, at `3245cc2`, and `harbourline simulate --first-seed 10000000000 --seeds 60` was run.

@@ -5,7 +5,7 @@
 
 mod admission;
 mod moving;
-mod resuming;
+mod orders;
 mod rotation;
 
 use std::path::{Path, PathBuf};
@@ -19,7 +19,7 @@ use shell::{DataDir, Health, TlsFiles};
 use stream::Event;
 
 pub use self::admission::Application;
-pub use self::resuming::{Resumed, resume_log};
+pub use self::orders::{Resumed, resume_log, set_retired};
 pub use self::rotation::{NewKeys, new_keys};
 use crate::files::{self, Readers};
 use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, NODE_FILE, OWNER_FILE};

@@ -25,7 +25,9 @@ pub use consortium::{
     ParticipantPlan, ReplicaPlan, ServerPlan,
 };
 pub use error::ClusterError;
-pub use governance::{Application, Governance, Made, NewKeys, Resumed, new_keys, resume_log};
+pub use governance::{
+    Application, Governance, Made, NewKeys, Resumed, new_keys, resume_log, set_retired,
+};
 pub use init::{init, init_disposable};
 pub use layout::{Cluster, Node, Participant, Role};
 pub use ledger::InstrumentKind;

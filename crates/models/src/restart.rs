@@ -15,6 +15,9 @@
 //!    a majority suspect *halts* the asker, which ignores Raft and asks again.
 //! 6. An operator may then stop all replicas, and *choose* the one with the greatest log. That one adds
 //!    an entry of a new term, and until it is elected its answers let a round pass.
+//! 7. Of five, an operator may *retire* one, which may well go on running. The order spreads with every
+//!    message. Whoever has it begins its rounds again, leaves that replica out of them, counts it as
+//!    suspect, and exchanges no more messages with it.
 //!
 //! A disk is *damaged* from when it loses anything that it had synced, until its replica has been
 //! answered and has synced a log that reaches the floor. Either one at a time is, without knowing it,
@@ -60,6 +63,9 @@ pub struct Bounds {
     /// How many disks may be damaged at once, each knowing that it is. With none, one may be unawares.
     #[arg(long, default_value_t = 0)]
     pub suspects: u8,
+    /// Whether an operator may retire a replica.
+    #[arg(long)]
+    pub retires: bool,
 }
 
 /// One part of the rule, taken away.
@@ -87,6 +93,8 @@ pub enum Weakening {
     SoundOnceAnswered,
     /// The terms that the first round reports are not used.
     TermFromSecondRound,
+    /// A retired replica is left out of rounds, but is still heard and spoken to.
+    NoFence,
     /// A round passes however many disks are suspect.
     NeverHalt,
     /// A disk stops being suspect when its replica starts again.
@@ -182,6 +190,9 @@ impl Model for Restart {
             Action::Propose(id) => format!("{} appends an entry", name(id)),
             Action::Sync(id) => format!("{} syncs", name(id)),
             Action::Choose(id) => format!("an operator resumes the log from {}", name(id)),
+            Action::Retire(id, told) => {
+                format!("an operator retires {} at {}", name(id), name(told))
+            }
             Action::AskAgain(id) => format!("{} asks again", name(id)),
             Action::Deliver(it, Reply::Arrives) => message(it),
             Action::Deliver(it, Reply::Delayed) => format!("{}; the reply is delayed", message(it)),

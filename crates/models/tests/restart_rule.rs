@@ -6,8 +6,16 @@ use models::restart::{
 };
 use models::{check, refute};
 
-const THREE: Bounds =
-    Bounds { replicas: 3, terms: 1, entries: 1, delayed: 0, recovering: 5, asking: 1, suspects: 0 };
+const THREE: Bounds = Bounds {
+    replicas: 3,
+    terms: 1,
+    entries: 1,
+    delayed: 0,
+    recovering: 5,
+    asking: 1,
+    suspects: 0,
+    retires: false,
+};
 const TWO_TERMS: Bounds = Bounds { terms: 2, ..THREE };
 const TWO_ENTRIES: Bounds = Bounds { entries: 2, ..TWO_TERMS };
 const LATE_MESSAGES: Bounds = Bounds { delayed: 1, asking: 3, ..THREE };
@@ -21,7 +29,7 @@ fn holds(bounds: Bounds) {
     assert!(report.holds());
 }
 
-/// Each is called with bounds within which the whole rule is shown to hold.
+/// Each is called with bounds within which the whole rule is shown to hold, here or in the journal.
 #[track_caller]
 fn breaks(promise: &'static str, weakening: Weakening, bounds: Bounds) {
     let report = refute(Restart::new(bounds, Some(weakening)), promise);
@@ -125,4 +133,10 @@ fn resuming_from_any_log_but_the_best_gives_up_too_much() {
 fn with_two_of_five_disks_lost_the_first_rounds_terms_are_needed() {
     let bounds = Bounds { suspects: 2, recovering: 2, ..FIVE };
     breaks(ONE_LEADER, Weakening::TermFromSecondRound, bounds);
+}
+
+/// That the whole rule holds within these bounds takes too long for a test. The journal has the run.
+#[test]
+fn leaving_a_retired_replica_out_without_fencing_it_elects_two_leaders() {
+    breaks(ONE_LEADER, Weakening::NoFence, Bounds { retires: true, recovering: 1, ..FIVE });
 }

@@ -12,6 +12,7 @@ mod message;
 mod pace;
 mod recovery;
 mod restart;
+mod retirement;
 mod shortcut;
 mod survey;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use pace::Pace;
 use raft::eraftpb::ConfState;
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 use restart::Restart;
+pub use retirement::Retirement;
 use shortcut::Shortcut;
 pub use survey::Loss;
 
@@ -114,7 +116,7 @@ pub struct Consensus {
 
 impl Consensus {
     pub fn new(recovered: Recovered, seed: u64) -> Self {
-        let Recovered { seat, term, base, entries, is_intact, loss } = recovered;
+        let Recovered { seat, term, base, entries, is_intact, loss, retirement } = recovered;
         let Checkpoint { id: base, stamp: base_stamp } = base.checkpoint;
         let election_ticks =
             ELECTION_TICKS + ELECTION_TICKS_PER_REPLICA * usize::from(seat.replica);
@@ -140,7 +142,7 @@ impl Consensus {
             Entries { voters, term_at_start: term, base, base_stamp, entries: entries.into() };
         let synced = entries.last();
         let silent = slog::Logger::root(slog::Discard, slog::o!());
-        let mut restart = Restart::new(seat, seed);
+        let mut restart = Restart::new(seat, retirement, seed);
         let run = restart.fresh();
         Self {
             seat,
@@ -269,6 +271,8 @@ impl Consensus {
     pub fn waiting_for(&self) -> Option<String> {
         if let Some(problem) = &self.disk_problem {
             Some(format!("its disk, which cannot be written ({problem})"))
+        } else if self.retired() == Some(self.seat.replica) {
+            Some("an operator to reinstate it, as it has been retired".to_owned())
         } else if self.halt().is_some_and(|survey| survey.last_index() == 0) {
             Some("a founded log, or an operator to resume one: no replica has any".to_owned())
         } else if let Some(survey) = self.halt() {
@@ -305,6 +309,13 @@ impl Consensus {
     pub fn receive(&mut self, now: Now, from: u8, message: PeerMessage, has_room: bool) {
         if !self.seat.others().any(|other| other == from) {
             return;
+        }
+        self.note_retirement(now.monotonic, message.retirement);
+        if self.retired() == Some(self.seat.replica) {
+            return;
+        }
+        if self.retired() == Some(from) || message.retirement != self.restart.retirement() {
+            return self.send(now, from, Body::Greeting);
         }
         let is_current = self.restart.check_passes(from, message.shown, message.issued);
         match message.body {
@@ -553,9 +564,10 @@ impl Consensus {
     fn addressed(&self, now: Now, to: u8, body: Body) -> Output {
         let (shown, issued) = self.restart.passes(to);
         let (wall_clock, covered_through) = (now.wall, Default::default());
+        let retirement = self.restart.retirement();
         Output::Peer {
             to,
-            message: PeerMessage { shown, issued, wall_clock, covered_through, body },
+            message: PeerMessage { shown, issued, retirement, wall_clock, covered_through, body },
         }
     }
 
@@ -564,6 +576,8 @@ impl Consensus {
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
-        std::mem::take(&mut self.outputs)
+        let mut outputs = std::mem::take(&mut self.outputs);
+        outputs.retain(|output| self.may_leave(output));
+        outputs
     }
 }

@@ -256,7 +256,13 @@ impl Replica {
                 let reply = self.resume(now, lost_after);
                 self.connections.close_with(connection, reply);
             }
-            (Request::Resume { .. }, None) => return Err(Refusal::NotGovernance),
+            (Request::Retire { replica, is_retired }, None) if member == MemberId::GOVERNANCE => {
+                self.consensus.set_retired(now.monotonic, replica, is_retired);
+                self.connections.close_with(connection, Reply::Retired(self.consensus.retired()));
+            }
+            (Request::Resume { .. } | Request::Retire { .. }, None) => {
+                return Err(Refusal::NotGovernance);
+            }
             _ => return Err(Refusal::OutOfTurn),
         }
         Ok(())

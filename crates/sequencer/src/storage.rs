@@ -7,6 +7,7 @@
 //! | `start-0`, `start-1` | in turn, where the last two discards ended, and each member's last envelope before there |
 //! | `intact` | committed indices that the log has reached. Without it, the disk may have lost entries |
 //! | `loss` | the latest proof that committed entries were lost, if there has been any |
+//! | `retired` | the latest order that retired or reinstated a replica, if there has been any |
 //! | `N.log` | a header naming the checkpoint at index `N`, then the entries of one segment |
 //!
 //! Files are read only at a start. From then on the replica serves from memory.

@@ -65,6 +65,8 @@ pub enum Request {
     /// From governance, to a replica that has halted for lost entries. Without `lost_after` it asks
     /// what would be lost. With the offset that it was told, it orders the log to go on.
     Resume { lost_after: Option<Timestamp> },
+    /// From governance: the others shall do without this replica of five, or count on it again.
+    Retire { replica: u8, is_retired: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +93,8 @@ pub enum Reply {
     Abandoned(Vec<Abandoned>),
     /// The last word, in answer to [`Request::Resume`].
     Resumption(Resumption),
+    /// The last word, in answer to [`Request::Retire`]: which replica is retired now.
+    Retired(Option<u8>),
 }
 
 /// How far an operator's order to resume the log has got.
@@ -140,7 +144,7 @@ pub enum Refusal {
     TooLarge,
     #[error("BAD_RECIPIENTS: name at least one recipient, each once, in ascending order")]
     BadRecipients,
-    #[error("NOT_GOVERNANCE: only governance may change the registry, or resume the log")]
+    #[error("NOT_GOVERNANCE: only governance may change the registry, or give the replicas orders")]
     NotGovernance,
     #[error("WINDOW_EXCEEDED: wait for earlier submissions to settle before sending more")]
     WindowExceeded,

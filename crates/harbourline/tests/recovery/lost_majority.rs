@@ -194,3 +194,27 @@ async fn with_every_disk_lost_the_log_goes_on_from_the_archive() {
     let at = pay(&test, "next", 600).await;
     assert_eq!(balance(test.cluster(), "bank-c", "EUR", at).await, 1000);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn five_sequencers_outlive_a_dead_one_once_it_is_retired_and_take_its_replacement_back() {
+    let test = market(support::consortium(5)).await;
+    for sequencer in ["sequencer-4", "sequencer-0", "sequencer-1"] {
+        test.nodes.kill(sequencer).unwrap();
+    }
+    SEQUENCERS[..2].iter().for_each(|sequencer| test.nodes.start_node(sequencer).unwrap());
+    let is_stuck =
+        |it: &Health| it.waiting_for.as_ref().is_some_and(|it| it.starts_with("sequencer-4"));
+    health_when(&test, "sequencer-0", "it waits for the dead one", is_stuck).await;
+    assert_eq!(run(&test, &["govern", "retire-sequencer", "sequencer-4"]).0, 0);
+    pay(&test, "without", 400).await;
+    test.nodes.kill("sequencer-2").unwrap();
+    test.bring_up("sequencer-2").await;
+
+    wipe(&test.cluster().data_dir("sequencer-4"));
+    test.nodes.start_node("sequencer-4").unwrap();
+    assert_eq!(run(&test, &["govern", "reinstate-sequencer", "sequencer-4"]).0, 0);
+    health_when(&test, "sequencer-4", "its replacement is ready", |it| it.ready).await;
+    SEQUENCERS[..2].iter().for_each(|sequencer| test.nodes.kill(sequencer).unwrap());
+    let at = pay(&test, "with", 600).await;
+    assert_eq!(balance(test.cluster(), "bank-c", "EUR", at).await, 1000);
+}

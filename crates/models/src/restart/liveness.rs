@@ -24,10 +24,12 @@ impl Restart {
         };
         let done = |state: &State| {
             state.committed.last_term() == roomy.last_term(state)
-                && self.ids().all(|id| state.replicas[usize::from(id)].log == state.committed)
+                && self
+                    .serving(state)
+                    .all(|id| state.replicas[usize::from(id)].log == state.committed)
         };
 
-        let best = self.ids().max_by_key(|&id| state.replicas[usize::from(id)].log.last());
+        let best = self.serving(state).max_by_key(|&id| state.replicas[usize::from(id)].log.last());
         let (best, mut next) = (best.expect("there are replicas"), *state);
         roomy.take(&mut next, best, |action| matches!(action, Action::Choose(_)));
         // A round that was under way may still halt on what it had heard.
@@ -45,7 +47,7 @@ impl Restart {
     pub(super) fn can_catch_up(&self, state: &State) -> bool {
         let terms = state.replicas.iter().map(|it| it.round.map_or(0, |it| it.term).max(it.term));
         let highest = terms.max();
-        let leader = self.ids().find(|&id| {
+        let leader = self.serving(state).find(|&id| {
             let replica = state.replicas[usize::from(id)];
             replica.role == Role::Leader && Some(replica.term) == highest
         });
@@ -55,7 +57,7 @@ impl Restart {
         }
         let log = state.replicas[usize::from(leader)].log;
         let done = |state: &State| {
-            self.ids().all(|id| state.replicas[usize::from(id)].log.starts_with(log))
+            self.serving(state).all(|id| state.replicas[usize::from(id)].log.starts_with(log))
         };
 
         let mut next = self.answered(*state);
@@ -67,6 +69,10 @@ impl Restart {
 
     /// Everybody finishes both rounds, and those who are then below their floor ask once more.
     fn answered(&self, mut state: State) -> State {
+        // The operator tells every replica, and again any that has lost the order.
+        if state.replicas.iter().any(|it| it.retired) {
+            self.ids().for_each(|id| self.take_order(&mut state, id));
+        }
         for id in self.ids() {
             self.send_to_all(&mut state, id, |body| body == Body::Ask);
             self.send_to_all(&mut state, id, |body| body == Body::Ask);

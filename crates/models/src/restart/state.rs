@@ -93,6 +93,9 @@ pub(super) struct Replica {
     pub suspect: bool,
     /// By an operator, until it is elected or starts again.
     pub chosen: bool,
+    /// Known to the checker alone, and to those that have the order.
+    pub retired: bool,
+    pub has_order: bool,
     /// Known to the checker alone.
     pub damaged: bool,
     /// Known to the checker alone: the last log that a leader overwrote, which an old disk may hold.
@@ -200,6 +203,11 @@ impl State {
             self.committed = log;
         }
         self.false_commit |= !self.committed.starts_with(log);
+    }
+
+    /// Whether `id` has the order to retire `peer`.
+    pub(super) fn has_retired(&self, id: u8, peer: u8) -> bool {
+        self.replicas[usize::from(id)].has_order && self.replicas[usize::from(peer)].retired
     }
 
     pub(super) fn recovering(&self) -> u8 {

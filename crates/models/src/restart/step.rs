@@ -11,6 +11,8 @@ pub enum Action {
     AskAgain(u8),
     /// An operator resumes the log from this replica.
     Choose(u8),
+    /// An operator retires the first, and tells the second.
+    Retire(u8, u8),
     /// A message arrives, either as it is sent or out of the delayed ones.
     Deliver(Message, Reply),
     Delay(Message),
@@ -36,6 +38,12 @@ impl Restart {
 
     pub(super) fn peers(&self, id: u8) -> impl Iterator<Item = u8> + use<> {
         self.ids().filter(move |&peer| peer != id)
+    }
+
+    /// All but a retired one.
+    pub(super) fn serving(&self, state: &State) -> impl Iterator<Item = u8> + use<> {
+        let retired = state.replicas.map(|it| it.retired);
+        self.ids().filter(move |id| !retired[usize::from(*id)])
     }
 
     fn lacks(&self, rule: Weakening) -> bool {
@@ -137,6 +145,9 @@ impl Restart {
 
     pub(super) fn faults(&self, state: &State, id: u8, actions: &mut Vec<Action>) {
         actions.push(Action::Crash(id));
+        if self.bounds.retires && !state.replicas.iter().any(|it| it.retired) {
+            actions.extend(self.peers(id).map(|told| Action::Retire(id, told)));
+        }
         let damaged = self.peers(id).filter(|peer| state.replicas[usize::from(*peer)].damaged);
         if damaged.count() >= self.bounds.suspects.max(1).into() {
             return;
@@ -167,6 +178,10 @@ impl Restart {
                 self.advance_commit(state, id);
             }
             Action::AskAgain(id) => self.begin_round(state, id, false),
+            Action::Retire(id, told) => {
+                state.replica(id).retired = true;
+                self.take_order(state, told);
+            }
             Action::Choose(id) => self.choose(state, id),
             Action::Deliver(message, fate) => match (self.receive(state, message), fate) {
                 (Some(reply), Reply::Arrives) => drop(self.receive(state, reply)),
@@ -191,7 +206,7 @@ impl Restart {
             Action::Damage(id, term, log) => {
                 let me = state.replica(id);
                 (me.term, me.voted, me.log, me.damaged) = (term, false, log, true);
-                me.suspect = self.bounds.suspects > 0;
+                (me.suspect, me.has_order) = (self.bounds.suspects > 0, false);
                 self.start(state, id);
             }
         }
@@ -211,6 +226,15 @@ impl Restart {
         me.follow(term);
         self.start(state, id);
         state.replica(id).chosen = true;
+    }
+
+    /// A retired replica that has the order falls silent, so here it never gets it.
+    pub(super) fn take_order(&self, state: &mut State, id: u8) {
+        let me = state.replica(id);
+        if !me.retired && !std::mem::replace(&mut me.has_order, true) && me.round.is_some() {
+            let first = me.role == Role::Recovering;
+            self.begin_round(state, id, first);
+        }
     }
 
     fn start(&self, state: &mut State, id: u8) {
@@ -234,6 +258,19 @@ impl Restart {
 
     /// Returns the reply, if there is one.
     fn receive(&self, state: &mut State, Message { body, from, to }: Message) -> Option<Message> {
+        if (state.has_retired(to, from) || state.has_retired(from, to))
+            && (matches!(body, Body::Ask) || !self.lacks(Weakening::NoFence))
+        {
+            return None;
+        }
+        let [sender_has, receiver_has] = [from, to].map(|id| state.replica(id).has_order);
+        if sender_has != receiver_has && !state.replica(from).retired {
+            self.take_order(state, if sender_has { to } else { from });
+            // Its round has begun again, or its message is refused with the news.
+            if !state.replica(to).retired && (receiver_has || matches!(body, Body::Answer { .. })) {
+                return None;
+            }
+        }
         let reply = match body {
             Body::Ask => Some(self.answer(state, from, to)),
             Body::Answer { .. } => {
@@ -283,12 +320,14 @@ impl Restart {
             round.term = round.term.max(term);
         }
         me.heard[usize::from(from)] = 1;
-        let needed = self.bounds.replicas - 1 - u8::from(self.lacks(Weakening::OneAnswerFewer));
+        let skipped = u8::from(me.has_order);
+        let needed =
+            self.bounds.replicas - 1 - skipped - u8::from(self.lacks(Weakening::OneAnswerFewer));
         if me.heard.iter().sum::<u8>() < needed {
             return;
         }
         let Round { first, term, last, suspects, has_heard_the_chosen } = *round;
-        let must_halt = suspects + u8::from(me.suspect) >= self.majority()
+        let must_halt = suspects + skipped + u8::from(me.suspect) >= self.majority()
             && !(has_heard_the_chosen || me.chosen || self.lacks(Weakening::NeverHalt));
         if must_halt {
             me.follow(me.term);

@@ -9,6 +9,7 @@ use stream::Timestamp;
 
 use super::entries::{from_raft, to_raft};
 use super::fail_slow::Probe;
+use super::retirement::Retirement;
 use super::survey::{Loss, Report};
 use crate::entry::{Base, Entry, LogId};
 
@@ -19,6 +20,7 @@ pub struct PeerMessage {
     pub(super) shown: u64,
     /// The pass that the receiver must show from now on.
     pub(super) issued: u64,
+    pub(super) retirement: Retirement,
     pub(crate) wall_clock: Timestamp,
     /// Members' backups cover the log up to here, as far as the sender knows. The replica fills it in.
     pub(crate) covered_through: Timestamp,
@@ -48,6 +50,7 @@ impl PeerMessage {
         Self {
             shown: 0,
             issued: 0,
+            retirement: Retirement::default(),
             wall_clock: Timestamp::ZERO,
             covered_through: Timestamp::ZERO,
             body,

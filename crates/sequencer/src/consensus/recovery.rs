@@ -29,6 +29,7 @@ impl Consensus {
             is_suspect: self.is_suspect,
             loss: self.loss,
             is_suspended: self.restart.waiting_for().is_some() && self.is_settled(),
+            is_retired: false,
             is_chosen: self.chosen.is_some_and(|entry| self.synced >= entry),
         }
     }
@@ -74,7 +75,7 @@ impl Consensus {
         self.pace.adopt(raft.term);
     }
 
-    fn step_down(&mut self) {
+    pub(super) fn step_down(&mut self) {
         let raft = &mut self.node.raft;
         raft.become_follower(raft.term, INVALID_ID);
     }

@@ -15,6 +15,8 @@
 //! 5. If a round shows that entries may have been lost ([`super::survey`]), it *halts*: it takes no
 //!    floor, ignores Raft, and keeps asking.
 //!
+//! Of five replicas, one that an operator has [retired](super::retirement) is not asked.
+//!
 //! A line is drawn with *passes*. A Raft message counts only if it shows the pass that its receiver
 //! last issued to its sender. Whoever is asked issues a new one, which no earlier run of the asker
 //! can have seen. The asker issues new ones when it has its answers, which no message made before
@@ -25,6 +27,7 @@
 
 use std::time::Duration;
 
+use super::retirement::Retirement;
 use super::survey::{Report, Survey};
 use crate::Seat;
 use crate::entry::LogId;
@@ -67,6 +70,7 @@ pub enum Answered {
 
 pub struct Restart {
     seat: Seat,
+    retirement: Retirement,
     seed: u64,
     drawn: u64,
     lines: Vec<Line>,
@@ -80,11 +84,11 @@ pub struct Restart {
 }
 
 impl Restart {
-    pub fn new(seat: Seat, seed: u64) -> Self {
+    pub fn new(seat: Seat, retirement: Retirement, seed: u64) -> Self {
         let lines = vec![Line::default(); seat.replica_count.into()];
         let (round, floor, ask_at, survey) = Default::default();
         let mut restart =
-            Self { seat, seed, drawn: 0, lines, round, floor, ask_at, term: 0, survey };
+            Self { seat, retirement, seed, drawn: 0, lines, round, floor, ask_at, term: 0, survey };
         restart.issue_passes();
         restart.begin(Purpose::DrawLines);
         restart
@@ -107,10 +111,28 @@ impl Restart {
     }
 
     fn begin(&mut self, purpose: Purpose) {
-        let (nonce, unanswered) = (self.fresh(), self.seat.others().collect());
-        let survey = Survey(vec![Report::default(); self.lines.len()]);
+        let (nonce, retired) = (self.fresh(), self.retirement.retired());
+        let unanswered = self.seat.others().filter(|peer| Some(*peer) != retired).collect();
+        let unheard =
+            |replica| Report { is_retired: Some(replica) == retired, ..Report::default() };
+        let survey = Survey((0..self.seat.replica_count).map(unheard).collect());
         self.round = Some(Round { purpose, nonce, unanswered, survey });
         self.ask_at = Duration::ZERO;
+    }
+
+    pub fn retirement(&self) -> Retirement {
+        self.retirement
+    }
+
+    /// No answer counts that was given under another order. With `as_if_started`, it goes through
+    /// both rounds even if Raft was running.
+    pub fn set_retirement(&mut self, retirement: Retirement, as_if_started: bool) {
+        self.retirement = retirement;
+        if as_if_started || self.waiting_for().is_some() {
+            self.begin(Purpose::DrawLines);
+        } else if self.round.is_some() {
+            self.begin(Purpose::ReplaceFloor);
+        }
     }
 
     /// Ignores Raft from now on, until a round that begins after this finds that the log may go on.

@@ -34,6 +34,8 @@ pub struct Report {
     pub is_suspended: bool,
     /// An operator has chosen its log to go on from, and it has yet to be elected.
     pub is_chosen: bool,
+    /// It was not asked. It counts as an empty disk, and as stopped.
+    pub is_retired: bool,
 }
 
 /// A report from every replica, in their order.
@@ -69,11 +71,15 @@ impl Survey {
     /// The first of the replicas with the greatest log.
     pub fn best(&self) -> u8 {
         let floor = self.floor();
-        self.0.iter().position(|report| report.synced == floor).unwrap_or_default() as u8
+        self.0.iter().position(|it| it.synced == floor && !it.is_retired).unwrap_or_default() as u8
     }
 
     pub fn suspects(&self) -> Vec<u8> {
-        (0..).zip(&self.0).filter(|(_, report)| report.is_suspect).map(|(it, _)| it).collect()
+        (0..)
+            .zip(&self.0)
+            .filter(|(_, it)| it.is_suspect || it.is_retired)
+            .map(|(it, _)| it)
+            .collect()
     }
 
     pub fn must_halt(&self) -> bool {
@@ -84,7 +90,7 @@ impl Survey {
     /// Whether every replica is held by a loss, so that no log can change until one is resumed.
     pub fn is_frozen(&self) -> bool {
         let is_held = |loss: Loss| loss.through >= self.resumed_at();
-        self.0.iter().all(|report| report.is_suspended && report.loss.is_some_and(is_held))
+        self.0.iter().all(|it| it.is_retired || (it.is_suspended && it.loss.is_some_and(is_held)))
     }
 
     /// Why it must halt, for an operator.
@@ -95,8 +101,9 @@ impl Survey {
             ),
             Some(Loss { after: None, .. }) => "an order to resume the log is unfinished".to_owned(),
             None => format!(
-                "the disks of {} are empty or damaged, and may have held commits that no other has",
-                names(&self.suspects())
+                "the disks of {} are empty or damaged{}, and may have held commits that no other has",
+                names(&self.suspects()),
+                if self.0.iter().any(|it| it.is_retired) { " or retired" } else { "" }
             ),
         }
     }

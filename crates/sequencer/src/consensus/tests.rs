@@ -28,8 +28,15 @@ impl Subject {
     fn started() -> Self {
         let (seat, mut base) = (Seat { replica: 0, replica_count: 3 }, Base::default());
         base.checkpoint.id = LAST;
-        let recovered =
-            Recovered { seat, term: 1, base, entries: Vec::new(), is_intact: true, loss: None };
+        let recovered = Recovered {
+            seat,
+            term: 1,
+            base,
+            entries: Vec::new(),
+            is_intact: true,
+            loss: None,
+            retirement: Retirement::default(),
+        };
         let consensus = Consensus::new(recovered, 0);
         Self { consensus, passes: [0; 3], nonce: 0, committed: LAST, is_disk_stuck: false }
     }
@@ -62,8 +69,14 @@ impl Subject {
     }
 
     fn hear(&mut self, from: u8, shown: u64, body: Body) -> Vec<Call> {
-        let message =
-            PeerMessage { shown, issued: 0, wall_clock: NOW.wall, covered_through: NOW.wall, body };
+        let message = PeerMessage {
+            shown,
+            issued: 0,
+            retirement: Retirement::default(),
+            wall_clock: NOW.wall,
+            covered_through: NOW.wall,
+            body,
+        };
         self.consensus.receive(NOW, from, message, true);
         self.settle()
     }

@@ -9,7 +9,7 @@ use shell::version::Mismatch;
 
 use super::Disk;
 use super::log::unusable;
-use crate::consensus::Loss;
+use crate::consensus::{Loss, Retirement};
 use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId};
 use crate::{Seat, checked};
 
@@ -19,6 +19,7 @@ pub const BASE: &str = "base";
 pub const STARTS: [&str; 2] = ["start-0", "start-1"];
 pub const INTACT: &str = "intact";
 pub const LOSS: &str = "loss";
+pub const RETIRED: &str = "retired";
 /// Where a file is written before it is renamed into place.
 pub const DRAFT: &str = "draft";
 const WHAT: &str = "the sequencer's data directory";
@@ -101,6 +102,7 @@ pub struct Contents {
     pub starts: [(Checkpoint, LastEnvelopes); 2],
     pub intact_through: Option<u64>,
     pub loss: Option<Loss>,
+    pub retirement: Retirement,
     /// Those from the base on, in order, whether or not they join up.
     pub segments: Vec<SegmentFile>,
 }
@@ -111,6 +113,7 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     let base = read_value(disk, BASE, take_base)?;
     let [first, second] = STARTS.map(|name| read_value(disk, name, checked::take_value));
     let starts = [first?, second?];
+    let retirement = read_value(disk, RETIRED, checked::take_value)?;
     let loss = read_value(disk, LOSS, checked::take_value)?;
     let (mut marks, mut intact_through) =
         (read_if_present(disk, INTACT)?.unwrap_or_default(), None);
@@ -126,7 +129,7 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
         let segment = SegmentFile::parse(bytes)?.filter(|_| index >= base.checkpoint.id.index);
         segments.extend(segment.filter(|segment| segment.header.after.id.index == index));
     }
-    Ok(Contents { term, base, starts, intact_through, loss, segments })
+    Ok(Contents { term, base, starts, intact_through, loss, retirement, segments })
 }
 
 /// The base without its registry, the number of changes to that, and then each of them.

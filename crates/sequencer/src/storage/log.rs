@@ -18,9 +18,9 @@ use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
 use super::files::{
-    self, BASE, DRAFT, Header, INTACT, LOSS, STARTS, SegmentFile, TERM, segment_name,
+    self, BASE, DRAFT, Header, INTACT, LOSS, RETIRED, STARTS, SegmentFile, TERM, segment_name,
 };
-use crate::consensus::Loss;
+use crate::consensus::{Loss, Retirement};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
 use crate::{Seat, checked};
 
@@ -43,6 +43,7 @@ pub struct Write {
     /// The disk lacks nothing that it has acknowledged, and will never hold less than this index.
     pub(crate) intact_through: Option<u64>,
     pub(crate) loss: Option<Loss>,
+    pub(crate) retirement: Option<Retirement>,
 }
 
 impl Write {
@@ -60,6 +61,7 @@ impl Write {
         self.number = self.number.max(later.number);
         self.term = later.term.or(self.term);
         self.intact_through = later.intact_through.or(self.intact_through);
+        self.retirement = later.retirement.or(self.retirement);
         self.loss = later.loss.or(self.loss);
         if later.snapshot.is_some() {
             (self.snapshot, self.discard) = (later.snapshot, None);
@@ -83,6 +85,7 @@ pub struct Recovered {
     /// False if the disk is known to be new or damaged, and has not been repaired since.
     pub(crate) is_intact: bool,
     pub(crate) loss: Option<Loss>,
+    pub(crate) retirement: Retirement,
 }
 
 impl Recovered {
@@ -152,8 +155,15 @@ impl<D: Disk> Log<D> {
 
     /// Keeps what is intact, and removes the rest for the other replicas to supply again.
     pub fn open(mut disk: D, seat: Seat) -> Result<(Self, Recovered), NodeError> {
-        let files::Contents { term, mut base, starts, intact_through, loss, mut segments } =
-            files::read(&mut disk)?;
+        let files::Contents {
+            term,
+            mut base,
+            starts,
+            intact_through,
+            loss,
+            retirement,
+            mut segments,
+        } = files::read(&mut disk)?;
         let mut seats = segments.iter().map(|segment| segment.header.seat);
         if let Some(Seat { replica, replica_count }) = seats.find(|written_by| *written_by != seat)
         {
@@ -194,7 +204,7 @@ impl<D: Disk> Log<D> {
         log.tidy(base.checkpoint, &segments).map_err(unusable)?;
         let entries: Vec<_> = segments.into_iter().flat_map(|segment| segment.entries).collect();
         let term = term.max(last.term);
-        Ok((log, Recovered { seat, term, base, entries, is_intact, loss }))
+        Ok((log, Recovered { seat, term, base, entries, is_intact, loss, retirement }))
     }
 
     /// Makes the disk hold exactly `kept`, synced: after a crash of the process alone, what was
@@ -238,6 +248,9 @@ impl<D: Disk> Log<D> {
         }
         if let Some(base) = &write.snapshot {
             self.install(base)?;
+        }
+        if let Some(retirement) = &write.retirement {
+            self.replace(RETIRED, |buffer| checked::put_value(buffer, retirement))?;
         }
         if write.loss.is_some() {
             self.replace(LOSS, |buffer| checked::put_value(buffer, &write.loss))?;

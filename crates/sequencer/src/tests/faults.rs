@@ -219,6 +219,15 @@ fn a_leader_that_cannot_archive_gives_way_only_if_its_own_clock_is_the_wrong_one
 
 /// Faults at random under load, with one damaged disk at a time. Returns what was read.
 fn storm(replica_count: usize, seed: u64) -> Vec<stream::Delivery> {
+    storm_with(replica_count, seed, |_, _| {})
+}
+
+/// `meddle` is called at each of its 600 steps.
+fn storm_with(
+    replica_count: usize,
+    seed: u64,
+    mut meddle: impl FnMut(&mut World, usize),
+) -> Vec<stream::Delivery> {
     let mut world = World::new(replica_count, SMALL, seed);
     let members = [2, 2, 3].map(|id| world.join_from_the_beginning(id, id.into()));
     world.unreliability = world.rng.random_range(0.0..0.1);
@@ -226,6 +235,7 @@ fn storm(replica_count: usize, seed: u64) -> Vec<stream::Delivery> {
     let mut old_disks: Vec<_> = world.machines.iter().map(|it| it.disk.copy()).collect();
     let (mut taken, mut damaged) = (BTreeSet::new(), None);
     for step in 0..600 {
+        meddle(&mut world, step);
         let span_ms = world.rng.random_range(1..100);
         world.run_ms(span_ms);
         let text = format!("{step} {}", "x".repeat(world.rng.random_range(0..500)));
@@ -289,6 +299,21 @@ fn every_reader_gets_one_log_with_all_that_was_taken_through_storms_of_faults() 
     for seed in 0..40 {
         println!("seed {seed}");
         storm([3, 5][seed as usize % 2], seed);
+    }
+}
+
+#[test]
+fn nothing_is_lost_while_replicas_that_still_run_are_retired_and_reinstated() {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        storm_with(5, seed, |world, step| {
+            let (victim, at) = ((seed as usize + step / 150) % 5, world.rng.random_range(0..5));
+            match step % 150 {
+                10 => world.set_retired(at, victim, true),
+                100.. => (0..5).for_each(|replica| world.set_retired(at, replica, false)),
+                _ => {}
+            }
+        });
     }
 }
 

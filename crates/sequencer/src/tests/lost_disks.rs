@@ -114,3 +114,42 @@ fn a_position_that_a_member_has_made_up_halts_nobody_else() {
     world.say(member, "end");
     world.all_ready();
 }
+
+#[test]
+fn five_restart_without_a_retired_replica_which_counts_only_once_it_is_reinstated() {
+    let (mut world, member) = running(5, SMALL);
+    world.machines[4].is_cut_off = true;
+    (0..2).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.run_ms(3000);
+    assert!(world.is_waiting_for(0, "sequencer-4") && !world.health(2).ready);
+
+    world.set_retired(2, 4, true);
+    world.say(member, "without it");
+    (0..4).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.restart(0, |disk, _| wipe(disk));
+    world.until("four are ready", |it| (0..4).all(|replica| it.health(replica).ready));
+
+    // It had only been cut off. It makes no majority with two others.
+    world.machines[4].is_cut_off = false;
+    (0..2).for_each(|replica| world.machines[replica].is_frozen = true);
+    world.run_ms(3000);
+    assert!(world.is_waiting_for(4, "an operator to reinstate it"));
+    assert!((2..5).all(|replica| !world.health(replica).ready));
+
+    (0..2).for_each(|replica| world.machines[replica].is_frozen = false);
+    world.set_retired(0, 4, false);
+    world.all_ready();
+    (0..2).for_each(|replica| world.lose_power(replica));
+    world.say(member, "with it");
+}
+
+#[test]
+fn a_retired_replica_counts_as_a_lost_disk() {
+    let (mut world, _) = running(5, SMALL);
+    world.lose_power(4);
+    world.set_retired(0, 4, true);
+    world.run_ms(500);
+    (0..2).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.run_ms(5000);
+    assert!((0..4).all(|replica| world.health(replica).alarms.contains_key("LOG_LOST")));
+}

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shell::Health;
 use shell::objects::Label;
-use stream::wire::Reply;
+use stream::wire::{Reply, Request};
 use stream::{
     Batch, Class, Delivery, Event, MemberId, Outbox, Position, Route, Start, StreamError,
     Submission, Subscription, Timestamp,
@@ -253,6 +253,15 @@ impl World {
         for peer in (0..self.machines.len()).filter(|peer| *peer != replica) {
             self.post(peer, 0, Input::PeerDisconnected(replica as u8));
         }
+    }
+
+    /// An operator's order, which `at` takes unless it is down.
+    pub fn set_retired(&mut self, at: usize, replica: usize, is_retired: bool) {
+        self.counter += 1;
+        let (connection, replica) = (ConnectionId(self.counter), replica as u8);
+        self.post(at, 0, Input::Connected { connection, member: MemberId::GOVERNANCE });
+        let request = Request::Retire { replica, is_retired };
+        self.post(at, 0, Input::Request { connection, request });
     }
 
     pub fn true_time(&self) -> Timestamp {

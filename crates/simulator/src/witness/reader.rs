@@ -93,7 +93,10 @@ impl Reader {
             Reply::Status(status) => {
                 require!(status.time <= log.head().offset, "{member} was told a time uncommitted");
             }
-            Reply::Attendance(_) | Reply::Abandoned(_) | Reply::Resumption(_) => {}
+            Reply::Attendance(_)
+            | Reply::Abandoned(_)
+            | Reply::Resumption(_)
+            | Reply::Retired(_) => {}
             Reply::Alive | Reply::Redirect(_) | Reply::Refused(_) | Reply::Broken(_) => {}
         }
         Ok(())

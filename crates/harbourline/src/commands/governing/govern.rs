@@ -102,6 +102,19 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
+    /// Let four of five sequencers restart without one that is gone
+    RetireSequencer {
+        /// Such as sequencer-4
+        node: String,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Count on a retired sequencer again, once it or its replacement runs
+    ReinstateSequencer {
+        node: String,
+        #[command(flatten)]
+        governed: Governed,
+    },
     /// Go on from the best log that is left, after the sequencers have halted with LOG_LOST
     ///
     /// Without --lost-after it changes nothing, names the offset after which commits may be lost,
@@ -170,6 +183,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let done = format!("The decision timeout is {timeout:?}");
             governed.make(&done, output, async |it| it.set_decision_timeout(timeout).await)
         }
+        Action::RetireSequencer { node, governed } => governed.set_retired(&node, true, output),
+        Action::ReinstateSequencer { node, governed } => governed.set_retired(&node, false, output),
         Action::ResumeLog { lost_after, governed } => {
             governed.resume_log(lost_after.map(Offset), output)
         }
@@ -179,6 +194,24 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 impl Governed {
     fn folder(&self) -> PathBuf {
         self.key.clone().unwrap_or_else(|| self.cluster.dir.join("governance"))
+    }
+
+    fn set_retired(
+        self,
+        node: &str,
+        is_retired: bool,
+        output: Output,
+    ) -> Result<ExitCode, Failure> {
+        let (key, cluster) = (self.folder(), self.cluster.load()?);
+        block_on(async { Ok(cluster::set_retired(&cluster, &key, node, is_retired).await?) })?;
+        let text = match is_retired {
+            true => format!("{node} is retired. The others restart without it."),
+            false => {
+                format!("{node} is reinstated. Wait until it is ready before you restart another.")
+            }
+        };
+        output.print(text, json!({ "node": node, "retired": is_retired }))?;
+        Ok(ExitCode::SUCCESS)
     }
 
     fn resume_log(self, lost_after: Option<Offset>, output: Output) -> Result<ExitCode, Failure> {

@@ -1,0 +1,67 @@
+//! Fencing a replica that is gone, so that the other four of five can restart without its answer.
+//!
+//! **Invariant.** Skipping a retired replica is as safe as if its disk had been wiped, which five
+//! survive beside one other. It holds even if the replica still runs, because every message carries
+//! the sender's [`Retirement`]. So whoever answers a question has first stopped hearing that replica,
+//! and sending it votes or acknowledgements, and what it had sent before shows in the answer. A replica
+//! that is reinstated goes through the restart rule before it counts again. Majorities stay three of five.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Consensus;
+use super::message::Body;
+use crate::{Output, Write};
+
+/// The latest of an operator's orders. The greatest spreads to every replica, and is kept on disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Retirement {
+    serial: u64,
+    replica: u8,
+    /// False once it has been reinstated.
+    is_retired: bool,
+}
+
+impl Retirement {
+    pub fn retired(self) -> Option<u8> {
+        self.is_retired.then_some(self.replica)
+    }
+}
+
+impl Consensus {
+    pub fn retired(&self) -> Option<u8> {
+        self.restart.retirement().retired()
+    }
+
+    /// Only one replica is retired at a time, and none of three, which could then lose no other disk.
+    pub fn set_retired(&mut self, now: Duration, replica: u8, is_retired: bool) {
+        let is_possible = self.seat.replica_count == 5 && replica < self.seat.replica_count;
+        if is_possible && self.retired() == (!is_retired).then_some(replica) {
+            let serial = self.restart.retirement().serial.saturating_add(1);
+            self.note_retirement(now, Retirement { serial, replica, is_retired });
+        }
+    }
+
+    pub(super) fn note_retirement(&mut self, now: Duration, new: Retirement) {
+        let old = self.restart.retirement();
+        if new <= old {
+            return;
+        }
+        // An order that it has missed may have retired it.
+        let may_have_been_skipped =
+            new.replica == self.seat.replica || new.serial - old.serial != 1;
+        self.restart.set_retirement(new, may_have_been_skipped);
+        if may_have_been_skipped {
+            self.step_down();
+        }
+        self.submit(now, Write { retirement: Some(new), ..Write::default() });
+    }
+
+    /// A message may have waited for the disk since before the last order.
+    pub(super) fn may_leave(&self, output: &Output) -> bool {
+        let Output::Peer { to, message } = output else { return true };
+        message.retirement == self.restart.retirement()
+            && (self.retired() != Some(*to) || message.body == Body::Greeting)
+    }
+}
