@@ -17,6 +17,7 @@ mod shortcut;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod writes;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -34,9 +35,10 @@ use restart::Restart;
 pub use retirement::Retirement;
 use shortcut::Shortcut;
 pub use survey::Loss;
+use writes::Unsynced;
 
 use crate::entry::{Base, Checkpoint, Entry, LogId};
-use crate::{Now, Output, Recovered, Seat, Write};
+use crate::{Now, Output, Recovered, Seat};
 
 const HEARTBEAT: Duration = Duration::from_millis(50);
 /// In ticks: how long a leader is believed, and how long it may go without hearing a majority.
@@ -49,26 +51,10 @@ const FRESH_TICKS: usize = 12;
 /// In entries. A follower that lacks more would hold up the log if it were handed the lead.
 const NEARLY_CAUGHT_UP: u64 = 64;
 const WRONG_CLOCK_FOR: Duration = Duration::from_secs(2);
-const MAX_UNSYNCED_BYTES: usize = 64 << 20;
-const MAX_UNSYNCED_ITEMS: usize = 4096;
-/// How often a write also notes how far the disk reaches. Damage beyond that passes for a torn tail.
-const MARK_EVERY: Duration = Duration::from_millis(100);
 
 /// Raft's ids count from one.
 fn raft_id(replica: u8) -> u64 {
     u64::from(replica) + 1
-}
-
-/// A write that the disk has yet to finish, and what waits for it.
-struct Unsynced {
-    write: u64,
-    began: Duration,
-    bytes: usize,
-    term: u64,
-    last: LogId,
-    /// The last of Raft's own numbers that this write covers.
-    ready: u64,
-    held: Vec<Output>,
 }
 
 /// What one turn of Raft brought. A snapshot comes before any entries.
@@ -364,36 +350,6 @@ impl Consensus {
         }
     }
 
-    fn disk_keeps_up(&self) -> bool {
-        let unsynced = || self.unsynced.iter();
-        self.disk_problem.is_none()
-            && unsynced().map(|write| write.bytes).sum::<usize>() < MAX_UNSYNCED_BYTES
-            && unsynced().map(|write| 1 + write.held.len()).sum::<usize>() < MAX_UNSYNCED_ITEMS
-    }
-
-    pub fn written(&mut self, now: Now, number: u64) {
-        self.disk_problem = None;
-        let done = self.unsynced.iter().take_while(|write| write.write <= number).count();
-        for write in self.unsynced.drain(..done) {
-            if write.term == self.written_term {
-                self.pace.end_term_sync(now.monotonic);
-            }
-            self.detector.note_sync(now.monotonic - write.began);
-            self.synced = write.last;
-            self.node.on_persist_ready(write.ready);
-            self.outputs.extend(write.held);
-        }
-        self.repaired_by.take_if(|write| *write <= number);
-        self.check_floor(now.monotonic);
-        if self.shortcut.is_open && self.leading() == Some(self.synced.term) {
-            self.seat.others().for_each(|peer| self.send(now, peer, Body::Synced(self.synced)));
-        }
-    }
-
-    pub fn write_failed(&mut self, problem: String) {
-        self.disk_problem = Some(problem);
-    }
-
     pub fn tick(&mut self, now: Now) {
         let has_leader = self.node.raft.leader_id != INVALID_ID;
         for (peer, nonce) in self.restart.questions(now.monotonic, has_leader) {
@@ -514,45 +470,6 @@ impl Consensus {
             }
         }
         progress
-    }
-
-    fn write(&mut self, now: Now, snapshot: Option<Base>, entries: Vec<Entry>) {
-        let term = self.node.raft.term;
-        let term = (std::mem::replace(&mut self.written_term, term) != term).then_some(term);
-        if term.is_some() {
-            self.pace.begin_term_sync(now.monotonic);
-        } else if snapshot.is_none() && entries.is_empty() {
-            return;
-        }
-        let is_mark_due = !self.is_suspect && now.monotonic >= self.mark_at;
-        if is_mark_due {
-            self.mark_at = now.monotonic + MARK_EVERY;
-        }
-        let intact_through = is_mark_due.then(|| self.mark());
-        let store = self.node.mut_store();
-        snapshot.iter().for_each(|base| store.restart_at(base.checkpoint));
-        store.append(&entries);
-        let snapshot = snapshot.map(Box::new);
-        self.submit(
-            now.monotonic,
-            Write { term, snapshot, entries, intact_through, ..Write::default() },
-        );
-    }
-
-    /// Hands `write` to the disk, and returns its number.
-    fn submit(&mut self, now: Duration, write: Write) -> u64 {
-        self.writes += 1;
-        self.unsynced.push_back(Unsynced {
-            write: self.writes,
-            began: now,
-            bytes: write.entries.iter().map(|entry| entry.data.len()).sum(),
-            last: self.node.store().last(),
-            term: self.written_term,
-            ready: 0,
-            held: Vec::new(),
-        });
-        self.outputs.push(Output::Write(Write { number: self.writes, ..write }));
-        self.writes
     }
 
     fn head_in(&self, state: &raft::ReadState) -> Option<(u64, u64)> {
