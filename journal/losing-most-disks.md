@@ -59,12 +59,12 @@ What went wrong on the way:
 - Two resumptions from one archive could give two entries the same term, as I took the term from the entry's time. It now comes from the clock.
 
 A member can be left without a backup from before the loss, if it replaced its chain in the lost time and the log has been pruned. It then waits, and says so.
-That was 9 of 600 seeds, whose chains and retention are tiny.
+That was 28 of 2,000 seeds at `af48c45`, whose chains and retention are tiny.
 
 ## What was checked
 
 The model lets up to three of three disks be suspect at once, and an operator resume the log once. With one term and one entry, and those that the resumption adds, no promise
-is broken in 5,070,806 states. It takes the stopping of all replicas as one step, and has no archive and no members. Two terms or two entries with a resumption were not searched.
+is broken in 6,291,235 states, at `af48c45`. It takes the stopping of all replicas as one step, and has no archive and no members. Two terms or two entries with a resumption were not searched.
 
 ```sh
 cargo run -p harbourline-models --example explore -- restart --terms 1 --delayed 0 --suspects 3
@@ -72,7 +72,7 @@ cargo run -p harbourline-models --example explore -- restart --terms 1 --delayed
 
 **The model found that two lost disks of five broke the old rule**, which I had taken to be safe since they are a minority. B votes for A and is wiped. It hears A's term in round one,
 and throws that away. A wins with B's old vote, and is wiped before round two, so B votes again in the same term. The asker now adopts the terms of both rounds.
-With that, `--replicas 5 --terms 1 --delayed 0 --suspects 2 --recovering 2` holds in 3,595,150 states. Three suspect disks of five were left to the simulator.
+With that, `--replicas 5 --terms 1 --delayed 0 --suspects 2 --recovering 2` holds in 3,595,150 states, at `48349e8`. Three suspect disks of five were left to the simulator.
 
 | taken away (`--weakening`) | what breaks |
 | --- | --- |

@@ -12,7 +12,7 @@ So with one of five dead and two restarted in turn, the ledger halted with four 
 | Raft's change of membership | argued. It needs a leader, and the order is wanted most when there is none. An old disk would also forget the new membership |
 | list the dead replica in each node's file | argued. It takes a restart of each, and one that has not been restarted still votes for the replica |
 | retire it without an operator, after a timeout | argued. It would spend one of the two disks that may be lost on every partition |
-| **an order that every message between replicas carries** | built |
+| **an order that every message between replicas carries** | built at `a33aa7b` |
 
 ## Why it is safe
 

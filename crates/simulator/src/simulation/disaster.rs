@@ -40,6 +40,8 @@ impl Simulation<'_> {
 
     /// Returns the head of the log at that moment, and a participant that stays down for a long time.
     fn strike(&mut self) -> Checked<(Position, Option<ProcessId>)> {
+        // Replicas fail from here on, so the calm in which nobody may be silent is over.
+        self.clients.write_off();
         let count = self.nodes.sequencers.len();
         let mut survivors = Vec::from_iter(0..count);
         let lost = if self.env.dice.chance(25) { count } else { count / 2 + 1 };
