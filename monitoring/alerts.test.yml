@@ -93,6 +93,8 @@ tests:
       - { series: 'harbourline_alarm{instance="s0", code="ARCHIVE_FAILING"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="s0", code="SEQUENCER_SLOW"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="s0", code="ARCHIVE_GAP"}', values: 1x40 }
+      - { series: 'harbourline_alarm{instance="s0", code="PRUNING_HELD"}', values: 1x40 }
+      - { series: 'harbourline_alarm{instance="s0", code="QUOTA_LOW"}', values: 1x40 }
       - { series: 'harbourline_sequencer_sync_seconds_bucket{instance="s0", le="0.1"}', values: 0+90x40 }
       - { series: 'harbourline_sequencer_sync_seconds_bucket{instance="s0", le="+Inf"}', values: 0+100x40 }
       - { series: 'harbourline_disk_free_bytes{instance="s0"}', values: 9x40 }
@@ -113,6 +115,8 @@ tests:
           - { labels: '{alertname="CALLS_REFUSED", instance="a"}', value: 1 }
           - { labels: '{alertname="ARCHIVE_FAILING", instance="s0"}', value: 1 }
           - { labels: '{alertname="ARCHIVE_GAP", instance="s0"}', value: 1 }
+          - { labels: '{alertname="PRUNING_HELD", instance="s0"}', value: 1 }
+          - { labels: '{alertname="QUOTA_LOW", instance="s0"}', value: 1 }
           - { labels: '{alertname="IDENTITY_PROVIDER_FAILING", instance="a"}', value: 1 }
           - { labels: '{alertname="SEQUENCER_SLOW", instance="s0"}', value: 1 }
           - { labels: '{alertname="SYNC_SLOW", instance="s0"}', value: 1 }

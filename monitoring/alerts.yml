@@ -122,7 +122,7 @@ groups:
           runbook: docs/runbook.md#trades_slow
 
       - alert: CALLS_REFUSED
-        expr: rate(harbourline_calls_refused_total{code=~"OVERLOADED|UNAVAILABLE|INTERNAL|UNAUTHENTICATED"}[5m]) > 1
+        expr: rate(harbourline_calls_refused_total{code=~"OVERLOADED|QUOTA_EXCEEDED|UNAVAILABLE|INTERNAL|UNAUTHENTICATED"}[5m]) > 1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -168,6 +168,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} finds that the archive has lost envelopes which no backup covers."
           runbook: docs/runbook.md#archive_gap
+
+      - alert: PRUNING_HELD
+        expr: harbourline_alarm{code="PRUNING_HELD"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot prune the archive, since a member reports no backup."
+          runbook: docs/runbook.md#pruning_held
+
+      - alert: QUOTA_LOW
+        expr: harbourline_alarm{code="QUOTA_LOW"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} finds that a member is using up its quota."
+          runbook: docs/runbook.md#quota_low
 
       - alert: SYNC_SLOW
         expr: histogram_quantile(0.99, rate(harbourline_sequencer_sync_seconds_bucket[5m])) > 0.05

@@ -70,7 +70,7 @@ fn grpc_code(code: Code) -> tonic::Code {
         Code::PermissionDenied => Grpc::PermissionDenied,
         Code::IdConflict => Grpc::AlreadyExists,
         _ if !code.retryable() => Grpc::FailedPrecondition,
-        Code::Overloaded => Grpc::ResourceExhausted,
+        Code::Overloaded | Code::QuotaExceeded => Grpc::ResourceExhausted,
         Code::Internal => Grpc::Internal,
         _ => Grpc::Unavailable,
     }

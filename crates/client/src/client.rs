@@ -279,8 +279,10 @@ impl Client {
 /// The node's own answer.
 impl From<Problem> for Miss {
     fn from(problem: Problem) -> Self {
-        // Of a silent node or a stale registry, a twin would say the same.
-        if problem.retryable() && !matches!(problem.code, Code::NodeSilent | Code::StaleRegistry) {
+        // A twin would say the same of a silent node or a stale registry, and is no way round a quota.
+        if problem.retryable()
+            && !matches!(problem.code, Code::NodeSilent | Code::QuotaExceeded | Code::StaleRegistry)
+        {
             Self::CannotServe(problem)
         } else {
             Self::Final(problem)

@@ -6,6 +6,7 @@ mod fleet;
 mod loopback;
 mod machine;
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::path::Path;
 
@@ -14,7 +15,7 @@ use ledger::{InstrumentKind, Party, Problem};
 use sequencer::Retention;
 use serde::{Deserialize, Serialize};
 use shell::ObjectStoreConfig;
-use stream::MemberId;
+use stream::{MemberId, Quota};
 
 pub use self::endpoint::{Address, Endpoint};
 pub use self::fleet::Fleet;
@@ -48,6 +49,12 @@ pub struct Consortium {
     pub relay: bool,
     #[serde(default)]
     pub retention: Retention,
+    /// How much each participant may put into the log.
+    #[serde(default)]
+    pub quota: Quota,
+    /// By name, for the participants that have another.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub quotas: BTreeMap<String, Quota>,
     /// With any, `init` makes a bundle for each, and every node must name one.
     #[serde(rename = "machine", default, skip_serializing_if = "Vec::is_empty")]
     pub machines: Vec<Machine>,
@@ -198,6 +205,8 @@ impl Consortium {
             reconcile_interval_ms: participant::Config::default_reconcile_interval_ms(),
             relay: false,
             retention: Retention::default(),
+            quota: Quota::default(),
+            quotas: BTreeMap::new(),
             machines: Vec::new(),
             object_servers: Vec::new(),
             sequencers: Vec::new(),
@@ -246,6 +255,10 @@ impl Consortium {
             })
         });
         sequencers.chain(mediators).chain(participants).chain(object_servers).collect()
+    }
+
+    pub(crate) fn quota_of(&self, participant: &str) -> Quota {
+        self.quotas.get(participant).copied().unwrap_or(self.quota)
     }
 
     pub(crate) fn sequencer_addresses(&self) -> Vec<String> {

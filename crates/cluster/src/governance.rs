@@ -8,6 +8,7 @@ mod moving;
 mod orders;
 mod rotation;
 
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,7 @@ use ledger::{Instrument, InstrumentKind, Offset, Party};
 use seal::{Change, Governor, Listing, Standing, Unreadable};
 use shell::version::{self, Mismatch};
 use shell::{DataDir, Health, TlsFiles};
-use stream::Event;
+use stream::{Event, Quota};
 
 pub use self::admission::Application;
 pub use self::orders::{Resumed, resume_log, set_retired};
@@ -102,6 +103,43 @@ impl Governance {
         let timeout = Duration::from_millis(decision_timeout_ms.into());
         let offset = self.make(&Change::DecisionTimeout(timeout)).await?;
         self.record(next).map(|()| Made { offset, ..Made::default() })
+    }
+
+    /// A participant's name, given either that or its id, such as `member-7`, as alarms have it.
+    pub fn name_of(&self, member: &str) -> String {
+        let roster = &self.governor.registry().roster;
+        let mut members = roster.members.iter().filter(|_| roster.named(member).is_none());
+        let by_id = members.find(|(id, _)| id.to_string() == member);
+        by_id.map_or(member, |(_, listed)| &listed.name).to_owned()
+    }
+
+    /// What is not given is as the consortium's default has it. Returns the quota that is then in force.
+    pub async fn set_quota(
+        &mut self,
+        name: &str,
+        bytes_per_s: Option<NonZero<u64>>,
+        burst_bytes: Option<NonZero<u64>>,
+    ) -> Result<(Quota, Made), ClusterError> {
+        let mut next = self.consortium.clone();
+        let quota = Quota {
+            bytes_per_s: bytes_per_s.unwrap_or(next.quota.bytes_per_s),
+            burst_bytes: burst_bytes.unwrap_or(next.quota.burst_bytes),
+        };
+        next.quotas.remove(name);
+        next.quotas.extend((quota != next.quota).then(|| (name.to_owned(), quota)));
+        let next = next.checked()?;
+        let offset = self.make(&Change::SetQuota { name: name.to_owned(), quota }).await?;
+        self.record(next).map(|()| (quota, Made { offset, ..Made::default() }))
+    }
+
+    /// While it is released, the archive is pruned without waiting for this participant's backups.
+    pub async fn release_archive(
+        &mut self,
+        name: &str,
+        is_released: bool,
+    ) -> Result<Made, ClusterError> {
+        let change = Change::ReleaseArchive { name: name.to_owned(), is_released };
+        Ok(Made { offset: self.make(&change).await?, ..Made::default() })
     }
 
     pub async fn add_instrument(

@@ -38,4 +38,5 @@ pub use processes::{
 };
 pub use sequencer::Retention;
 pub use shell::ObjectStoreConfig;
+pub use stream::Quota;
 pub use token::issue_token;

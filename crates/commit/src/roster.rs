@@ -14,7 +14,7 @@ use bytes::Bytes;
 use envelope::{PublicKeys, Purpose, SecretKeys, Signature};
 use serde::{Deserialize, Serialize};
 use shell::version::{self, Mismatch};
-use stream::{Class, MemberId, PassHashes, Submission, Timestamp};
+use stream::{Class, MemberId, PassHashes, Policy, Submission, Terms, Timestamp};
 
 use crate::Message;
 use crate::codec::{decode, encode};
@@ -53,11 +53,13 @@ pub struct Roster {
     pub passes: PassHashes,
     /// The addresses of the replicas that are not where the ledger was founded.
     pub moved_sequencers: BTreeMap<u8, String>,
+    /// Of the members whose terms are not the default.
+    pub terms: BTreeMap<MemberId, Terms>,
 }
 
 impl Default for Roster {
     fn default() -> Self {
-        let (members, retired, passes, moved_sequencers) = Default::default();
+        let (members, retired, passes, moved_sequencers, terms) = Default::default();
         let decision_timeout = Self::DEFAULT_DECISION_TIMEOUT;
         Self {
             edition: 0,
@@ -67,6 +69,7 @@ impl Default for Roster {
             retired,
             passes,
             moved_sequencers,
+            terms,
         }
     }
 }
@@ -99,6 +102,10 @@ impl Roster {
         self.retired.iter().rev().take_while(move |it| it.last_edition >= edition)
     }
 
+    pub fn terms_of(&self, member: MemberId) -> Terms {
+        self.terms.get(&member).copied().unwrap_or_default()
+    }
+
     pub fn named(&self, name: &str) -> Option<MemberId> {
         self.members.iter().find(|(_, member)| member.name == name).map(|(id, _)| *id)
     }
@@ -125,16 +132,19 @@ impl Roster {
             retired: retired.cloned().collect(),
             passes: changed(&self.passes, &earlier.passes),
             moved_sequencers: changed(&self.moved_sequencers, &earlier.moved_sequencers),
+            terms: changed(&self.terms, &earlier.terms),
         };
         let roster = Bytes::from(version::marked(&encode(&delta)));
         let signature = governance.sign(PURPOSE, &roster);
-        let passes = (!delta.passes.is_empty()).then(|| encode(&delta.passes).into());
+        let terms = delta.members.keys().chain(delta.terms.keys());
+        let terms = terms.map(|member| (*member, self.terms_of(*member))).collect();
+        let policy = Policy { terms, passes: delta.passes };
         Submission {
             class: Class::Registry,
             expires_at: Timestamp::MAX,
             once: None,
             common: encode(&Message::Roster { roster, signature }).into(),
-            parts: Vec::from_iter(passes.map(|part| (MemberId::SEQUENCER, part))),
+            parts: vec![(MemberId::SEQUENCER, encode(&policy).into())],
         }
     }
 
@@ -164,6 +174,7 @@ impl Roster {
         next.retired.extend(delta.retired.into_iter().filter(|it| !self.retired.contains(it)));
         next.passes.extend(delta.passes);
         next.moved_sequencers.extend(delta.moved_sequencers);
+        next.terms.extend(delta.terms);
         Ok(Some(next))
     }
 }

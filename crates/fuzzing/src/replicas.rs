@@ -166,8 +166,11 @@ pub mod archive_objects {
     pub fn run(input: &[u8]) -> bool {
         let member = MEMBER;
         let read = Task::Read { connection: ConnectionId(0), member, from: Timestamp::ZERO };
-        let pruning =
-            Pruning { backups: [(member, Timestamp::MAX)].into(), older_than: Timestamp::MAX };
+        let pruning = Pruning {
+            backups: [(member, Timestamp::MAX)].into(),
+            older_than: Timestamp::MAX,
+            overdue_before: Timestamp::MAX,
+        };
         let prune = Task::Review { serial: Some(0), pruning: Some(pruning) };
         let [read, prune] = [read, prune].map(|task| Job { local: Default::default(), task });
         let names = [FIRST, "pruned/00000000000000000001", "gaps/00000000000000000001"];

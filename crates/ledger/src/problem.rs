@@ -62,6 +62,7 @@ codes! {
     // This send did not go out, or its fate is not known.
     NotReady "NOT_READY" true "Try again after the delay given.",
     Overloaded "OVERLOADED" true "Send it again under the same id, after the delay given.",
+    QuotaExceeded "QUOTA_EXCEEDED" true "Send it again under the same id, after the delay given. If it keeps happening, send less or ask for a larger quota.",
     NodeSilent "NODE_SILENT" true "Send it again under the same id, after the delay given. Trades with others go on.",
     StaleRegistry "STALE_REGISTRY" true "Send it again under the same id. If you sealed it, fetch the registry and seal it afresh.",
     Unavailable "UNAVAILABLE" true "The outcome is not known. Try again under the same id.",

@@ -1,8 +1,8 @@
 //! A state machine for each call that waits for the log: when it sends, when it answers, and what
 //! its errors may claim.
 //!
-//! **Invariant: `NOT_READY`, `OVERLOADED` and `NODE_SILENT` mean that nothing which the call sent
-//! can still be sequenced.** A client that is told so may take a new id. It holds because a command
+//! **Invariant: `NOT_READY`, `OVERLOADED`, `QUOTA_EXCEEDED` and `NODE_SILENT` mean that nothing which
+//! the call sent can still be sequenced.** A client that is told so may take a new id. It holds because a command
 //! sends a trade again only once its node has read past the expiry of its last send, and because a
 //! node that cannot go on after a send says `UNAVAILABLE`, which promises nothing.
 //!

@@ -14,19 +14,21 @@ use envelope::{PublicKeys, SecretKeys};
 use ledger::{Code, Instrument, Party, Problem};
 use rand::CryptoRng;
 use shell::version::Mismatch;
-use stream::{Batch, MemberId, ONCE_WINDOW, OnceTag, Start, Submission, Timestamp};
+use stream::{Batch, MemberId, ONCE_WINDOW, OnceTag, Quota, Start, Submission, Terms, Timestamp};
 
 use crate::{Directory, DirectoryKey, Listing, Registry};
 
-/// Each only adds to the registry, or sets what a request reads once, at its own timestamp.
+/// Each only adds to the registry, or sets what is read once for each submission, at its own timestamp.
 #[derive(Clone, Debug)]
 pub enum Change {
-    Admit { name: String, keys: PublicKeys, parties: Vec<Party> },
+    Admit { name: String, keys: PublicKeys, parties: Vec<Party>, quota: Quota },
     AddParty { party: Party, host: String },
     AddInstrument { instrument: Instrument, listing: Listing },
     RotateKeys { name: String, to: Announcement, overlap: Duration },
     MoveSequencer { replica: u8, address: String },
     DecisionTimeout(Duration),
+    SetQuota { name: String, quota: Quota },
+    ReleaseArchive { name: String, is_released: bool },
 }
 
 impl Change {
@@ -143,8 +145,8 @@ impl Governor {
         let mut registry = self.registry.clone();
         let Registry { roster, directory } = &mut registry;
         match change {
-            Change::Admit { name, keys, parties } => {
-                let member = admit(roster, name, keys)?;
+            Change::Admit { name, keys, parties, quota } => {
+                let member = admit(roster, name, keys, *quota)?;
                 parties.iter().try_for_each(|party| add_party(directory, party, member))?;
             }
             Change::AddParty { party, host } => add_party(directory, party, named(roster, host)?)?,
@@ -163,6 +165,10 @@ impl Governor {
                 roster.moved_sequencers.insert(*replica, address.clone());
             }
             Change::DecisionTimeout(timeout) => roster.decision_timeout = *timeout,
+            Change::SetQuota { name, quota } => terms(roster, name)?.quota = *quota,
+            Change::ReleaseArchive { name, is_released } => {
+                terms(roster, name)?.is_archive_released = *is_released;
+            }
         }
         Ok(registry)
     }
@@ -172,7 +178,12 @@ impl Governor {
     }
 }
 
-fn admit(roster: &mut Roster, name: &str, keys: &PublicKeys) -> Result<MemberId, Problem> {
+fn admit(
+    roster: &mut Roster,
+    name: &str,
+    keys: &PublicKeys,
+    quota: Quota,
+) -> Result<MemberId, Problem> {
     if let Some(member) = roster.named(name) {
         if !roster.keys_ever(member).any(|ever| ever == keys) {
             return Err(refused(format!("There is already a member {name}, with other keys")));
@@ -185,7 +196,18 @@ fn admit(roster: &mut Roster, name: &str, keys: &PublicKeys) -> Result<MemberId,
         return Err(refused("There is no room for another member"));
     }
     roster.members.insert(member, Member { name: name.to_owned(), keys: *keys });
+    if quota != Quota::default() {
+        terms(roster, name)?.quota = quota;
+    }
     Ok(member)
+}
+
+fn terms<'a>(roster: &'a mut Roster, name: &str) -> Result<&'a mut Terms, Problem> {
+    let member = named(roster, name)?;
+    if member < MemberId::FIRST_PARTICIPANT {
+        return Err(refused("Only a participant has a quota, or holds the archive"));
+    }
+    Ok(roster.terms.entry(member).or_default())
 }
 
 fn add_party(directory: &mut Directory, party: &Party, host: MemberId) -> Result<(), Problem> {

@@ -5,8 +5,9 @@
 //! also says when each member's last envelope before the segment was. So whatever is missing before
 //! it, pruned or lost, a reader can be told exactly whether any of that was its own.
 //!
-//! **Invariant.** No envelope is deleted before its recipient's backup covers it, and a reader is
-//! told rather than served a gap. Nothing counts as stored until a guard has seen it in the
+//! **Invariant.** No envelope is deleted before its recipient's backup covers it, unless governance has
+//! released the archive from that member. Either way a reader is told rather than served a gap.
+//! Nothing counts as stored until a guard has seen it in the
 //! ledger's own store. Every segment is a function of the committed log and never changes, so
 //! replicas that race, or a deposed leader, can only repeat each other's work.
 
@@ -32,7 +33,7 @@ use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 pub use self::ends::End;
 pub use self::jobs::{Job, Outcome, Review, Session, Stored, Stretch, Task};
 pub(crate) use self::pruning::is_covered;
-pub use self::pruning::{Backups, Pruning};
+pub use self::pruning::{Backups, Findings, Pruning};
 use crate::checked;
 pub use crate::entry::Boundary;
 use crate::segment::Segment;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stream::{Class, Delivery, MemberId, OnceTag, Position, Submission, Timestamp};
+use stream::{Class, Delivery, MemberId, OnceTag, Policy, Position, Submission, Timestamp};
 
 use crate::lineage::Epoch;
+use crate::quotas::Quotas;
 
 /// What an entry costs to keep even when it is empty.
 pub const ENTRY_WEIGHT: usize = 192;
@@ -233,6 +234,12 @@ impl Boundary {
     }
 }
 
+/// What a change to the registry has for the replicas themselves.
+pub fn policy_in(change: &Submission) -> Policy {
+    let ours = change.parts.last().filter(|(recipient, _)| *recipient == MemberId::SEQUENCER);
+    ours.and_then(|(_, part)| postcard::from_bytes(part).ok()).unwrap_or_default()
+}
+
 /// A change to the registry, which every replica keeps for ever.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegistryChange {
@@ -275,4 +282,6 @@ pub struct Base {
     pub tags: Vec<Tagged>,
     pub outboxes: Vec<Reached>,
     pub last_envelopes: LastEnvelopes,
+    /// As they were when this was made, which may be after the checkpoint.
+    pub quotas: Quotas,
 }

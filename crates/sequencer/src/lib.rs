@@ -13,6 +13,7 @@ mod consensus;
 mod entry;
 mod lineage;
 mod node;
+mod quotas;
 mod replica;
 mod segment;
 mod storage;

@@ -159,7 +159,7 @@ impl Replica {
         Self {
             retention,
             consensus: Consensus::new(recovered, seed),
-            passes: history.passes(),
+            passes: history.policy.passes.clone(),
             history,
             clock: Clock::new(seat),
             cadence: Cadence::default(),
@@ -351,7 +351,7 @@ impl Replica {
             self.cadence.note_entry(now.monotonic, entry.data.len());
         }
         if self.history.head.registry_count != registry_count {
-            let earlier = std::mem::replace(&mut self.passes, self.history.passes());
+            let earlier = std::mem::replace(&mut self.passes, self.history.policy.passes.clone());
             // What was promised under a member's old keys may have been a thief's lie.
             for (member, _) in
                 self.passes.iter().filter(|(member, pass)| earlier.get(member) != Some(pass))
@@ -451,7 +451,14 @@ impl Replica {
         let head = if has_caught_up { self.history.head } else { Default::default() };
         let limp = self.consensus.limp().map(|limp| (Alarm::SequencerSlow, limp.to_string()));
         let loss = self.consensus.halt().map(|survey| (Alarm::LogLost, survey.cause()));
-        let alarms = self.archiving.alarms().chain(limp).chain(loss);
+        let low = self.leader.as_ref().and_then(|leader| {
+            let members = list(&leader.running_low())?;
+            Some((
+                Alarm::QuotaLow,
+                format!("more than half of the quota's burst is used, by {members}"),
+            ))
+        });
+        let alarms = self.archiving.alarms().chain(limp).chain(loss).chain(low);
         Health {
             ready: waiting_for.is_none(),
             waiting_for,
@@ -462,4 +469,10 @@ impl Replica {
             ..Health::default()
         }
     }
+}
+
+/// The members that an alarm names, if there are any.
+fn list(members: &[MemberId]) -> Option<String> {
+    (!members.is_empty())
+        .then(|| Vec::from_iter(members.iter().map(MemberId::to_string)).join(", "))
 }

@@ -7,6 +7,7 @@ mod limping;
 mod lost_disks;
 mod ordering;
 mod overload;
+mod quotas;
 mod recovery;
 mod silence;
 mod world;

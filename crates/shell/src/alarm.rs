@@ -18,6 +18,10 @@ pub enum Alarm {
     /// The sequencer has halted, because its log may lack committed entries.
     LogLost,
     NoMediator,
+    /// A member's backups have long kept the archive from being pruned.
+    PruningHeld,
+    /// A member has used more than half of the burst that its quota allows.
+    QuotaLow,
     /// The node has refused a link or some data of another format version.
     VersionMismatch,
     /// A replica's link, disk or processor is much slower than its peers'.
@@ -25,7 +29,7 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::ArchiveFailing,
         Self::ArchiveGap,
         Self::BackupFailing,
@@ -34,6 +38,8 @@ impl Alarm {
         Self::KeysStolen,
         Self::LogLost,
         Self::NoMediator,
+        Self::PruningHeld,
+        Self::QuotaLow,
         Self::VersionMismatch,
         Self::SequencerSlow,
     ];
@@ -48,6 +54,8 @@ impl Alarm {
             Self::KeysStolen => "KEYS_STOLEN",
             Self::LogLost => "LOG_LOST",
             Self::NoMediator => "NO_MEDIATOR",
+            Self::PruningHeld => "PRUNING_HELD",
+            Self::QuotaLow => "QUOTA_LOW",
             Self::VersionMismatch => "VERSION_MISMATCH",
             Self::SequencerSlow => "SEQUENCER_SLOW",
         }

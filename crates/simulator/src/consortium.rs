@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use commit::{Member, Roster};
 use envelope::{Keychain, SecretKeys, Seed};
 use seal::{Change, Directory, Listing, Registry};
-use stream::{MemberId, Submission};
+use stream::{MemberId, Submission, Terms};
 use workload::driver::names::Names;
 use workload::trace::{self, ParticipantId, PartyId, World};
 
@@ -53,7 +53,13 @@ impl Consortium {
         let members = keys
             .iter()
             .map(|(id, keys)| (*id, Member { name: id.to_string(), keys: keys.public() }));
+        let terms = Terms { quota: scenario.quota, ..Terms::default() };
         let roster = Roster {
+            terms: keys
+                .keys()
+                .filter(|_| terms != Terms::default())
+                .map(|id| (*id, terms))
+                .collect(),
             decision_timeout: scenario.decision_timeout,
             members: members.collect(),
             ..Roster::default()
@@ -93,7 +99,8 @@ fn hold_back(Registry { roster, directory }: &mut Registry, dice: &mut Dice) -> 
     if let Some(last) = roster.members.last_entry().filter(|it| *it.key() != HostileNode::MEMBER) {
         let (id, Member { name, keys }) = last.remove_entry();
         let parties = directory.parties.extract_if(.., |_, host| *host == id);
-        changes.push(Change::Admit { name, keys, parties: parties.map(|it| it.0).collect() });
+        let parties = parties.map(|it| it.0).collect();
+        changes.push(Change::Admit { name, keys, parties, quota: roster.terms_of(id).quota });
     }
     let late = directory.parties.extract_if(.., |_, _| dice.chance(20));
     changes.extend(late.map(|(party, host)| Change::AddParty { party, host: host.to_string() }));

@@ -38,7 +38,7 @@ pub use faults::Fault;
 pub use scenario::{
     DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
     FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED,
-    FIRST_THIEVING_SEED,
+    FIRST_THIEVING_SEED, QUOTA_SEEDS,
 };
 pub use sweep::{Failure, Sweep, running_seed, sweep};
 pub use tally::{Group, Tally};

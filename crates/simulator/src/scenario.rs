@@ -9,6 +9,7 @@ use std::time::Duration;
 use backup::Limits;
 use ledger::Right;
 use sequencer::Retention;
+use stream::Quota;
 
 use crate::dice::{Dice, micros, millis};
 use crate::faults::Fault;
@@ -36,6 +37,9 @@ pub const FIRST_THIEVING_SEED: u64 = 13_000_000_000;
 
 /// These seeds end with the loss of a majority of the sequencers' disks, and an operator's recovery.
 pub const DISASTER_SEEDS: Range<u64> = 10_000_000_000..11_000_000_000;
+
+/// In these seeds quotas are small, and the hostile member floods the log and never reports a backup.
+pub const QUOTA_SEEDS: Range<u64> = 17_000_000_000..18_000_000_000;
 
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
@@ -87,6 +91,10 @@ pub struct Scenario {
     pub attacks: Vec<Attack>,
     /// Whether it also floods the sequencer.
     pub has_flood: bool,
+    /// Whether it reports no backup, so that governance must release the archive from it.
+    pub holds_the_archive: bool,
+    /// Every participant's, the hostile member's included.
+    pub quota: Quota,
     pub fault_count: usize,
     /// Whether one mediator is also cut off from the first trade until the calm.
     pub strands_a_mediator: bool,
@@ -128,6 +136,9 @@ impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Self {
         if DISASTER_SEEDS.contains(&seed) {
             return Self::draw(seed - DISASTER_SEEDS.start, dice).lose_a_majority(dice);
+        }
+        if QUOTA_SEEDS.contains(&seed) {
+            return Self::draw(seed - QUOTA_SEEDS.start, dice).tighten_the_quotas(dice);
         }
         let participants = dice.between(2, 5);
         let twin_percent = dice.pick(&[0, 25, 60]);
@@ -181,6 +192,8 @@ impl Scenario {
             faults,
             attacks,
             has_flood: dice.chance(15),
+            holds_the_archive: false,
+            quota: Quota::default(),
             fault_count: dice.between(2, 6 + calm_at.as_secs() as usize),
             strands_a_mediator: false,
             loses_a_majority: false,
@@ -225,6 +238,27 @@ impl Scenario {
             backup_interval: self.backup_interval.min(millis(700)),
             sequencer_percent: dice.pick(&[15, 50]),
             calm_at: self.calm_at.max(millis(7_000)),
+            ..self
+        }
+    }
+
+    /// Honest members meet their quotas too, in a burst of their own trades.
+    fn tighten_the_quotas(self, dice: &mut Dice) -> Self {
+        let retention = Retention {
+            segment_bytes: 3 << 10,
+            local_bytes: dice.pick(&[0, 3 << 10]),
+            spare_bytes: dice.pick(&[0, 1 << 20]),
+            backlog_bytes: 1 << 30,
+            archive_ms: dice.pick(&[0, 1_000]),
+        };
+        Self {
+            quota: Quota::new(dice.pick(&[20_000, 100_000]), dice.pick(&[4_000, 50_000])),
+            attacks: Attack::ALL.to_vec(),
+            has_flood: true,
+            holds_the_archive: true,
+            must_heal: true,
+            retention,
+            backup_interval: self.backup_interval.min(millis(700)),
             ..self
         }
     }

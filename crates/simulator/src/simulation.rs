@@ -19,7 +19,7 @@ use crate::scenario::Scenario;
 use crate::schedule::{Event, Life, Schedule, Step};
 use crate::tally::{Group, Tally};
 use crate::witness::stores::rows;
-use crate::witness::{Ballots, TrueLog, Witness};
+use crate::witness::{Ballots, TrueLog, Witness, check_quota};
 
 /// After the last fault. It covers the longest expiry of a trade, and the slowest election.
 const TIME_TO_END: Duration = millis(30_000);
@@ -89,6 +89,12 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     if scenario.must_heal {
         nodes.participants.iter().try_for_each(|node| node.check_backups(&env))?;
     }
+    for member in
+        env.consortium.registry.roster.terms.keys().filter(|it| **it != MemberId::MEDIATOR)
+    {
+        let is_close = check_quota(&env.witness.log, *member, scenario.quota)?;
+        env.tally.add(Group::Checked, "members that came close to their quotas", is_close.into());
+    }
     count_the_run(&mut env, &nodes);
     Ok(Run { digest: digest(&mut env, &nodes), tally: env.tally })
 }
@@ -145,15 +151,12 @@ impl Simulation<'_> {
 
     /// Describes what keeps the object store from being in order, with the log pruned past `offset`.
     fn unhealed(&mut self, offset: Timestamp) -> Option<String> {
-        // The hostile member writes to members that do not exist, which holds pruning back.
-        if !self.env.scenario.has_hostile_member() {
-            if self.nodes.archive.latest("pruned") < Some(offset) {
-                return Some("the archive to be pruned".to_owned());
-            }
-            let mut sequencers = self.nodes.sequencers.iter();
-            if let Some(alarm) = sequencers.find_map(|node| node.archive_alarm(&self.env)) {
-                return Some(format!("an alarm to clear: {alarm}"));
-            }
+        if self.nodes.archive.latest("pruned") < Some(offset) {
+            return Some("the archive to be pruned".to_owned());
+        }
+        let mut sequencers = self.nodes.sequencers.iter();
+        if let Some(alarm) = sequencers.find_map(|node| node.archive_alarm(&self.env)) {
+            return Some(format!("an alarm to clear: {alarm}"));
         }
         let mut participants = self.nodes.participants.iter().filter(|_| self.env.objects.has_lost);
         let lost = participants.find_map(|node| node.check_backups(&self.env).err());

@@ -4,12 +4,14 @@ mod ballots;
 mod canaries;
 mod log;
 pub mod mandates;
+mod quotas;
 mod reader;
 pub mod stores;
 
 pub use self::ballots::Ballots;
 pub use self::canaries::search_for_canaries;
 pub use self::log::TrueLog;
+pub use self::quotas::check_quota;
 pub use self::reader::Reader;
 
 pub struct Witness {

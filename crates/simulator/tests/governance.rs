@@ -160,10 +160,14 @@ fn what_the_log_keeps_of_a_change_does_not_grow_with_the_registry() {
 
     let (name, newcomer) = ("d".to_owned(), keys(MemberId(152)).public());
     let (to, overlap) = (Announcement::from(&keys(MemberId(153))), Duration::ZERO);
+    let quota = stream::Quota::new(1 << 20, 1 << 30);
     let changes = [
         ("add-instrument", Change::AddInstrument { instrument: "USD".parse().unwrap(), listing }),
         ("add-party", add_party("e", "a")),
-        ("admit", Change::Admit { name: name.clone(), keys: newcomer, parties: vec![party("d")] }),
+        (
+            "admit",
+            Change::Admit { name: name.clone(), keys: newcomer, parties: vec![party("d")], quota },
+        ),
         ("rotate-keys", Change::RotateKeys { name, to, overlap }),
         ("set-timeout", Change::DecisionTimeout(Duration::from_secs(7))),
     ];
@@ -189,7 +193,14 @@ fn a_newcomer_learns_a_directory_that_no_one_submission_could_hold() {
 
     let me = stage.registry.roster.next_member();
     let (name, parties) = ("d".to_owned(), vec![party("d")]);
-    stage.govern(&Change::Admit { name, keys: keys(me).public(), parties }).unwrap();
+    stage
+        .govern(&Change::Admit {
+            name,
+            keys: keys(me).public(),
+            parties,
+            quota: Default::default(),
+        })
+        .unwrap();
     assert_eq!(stage.registry.directory.instruments.len(), 110_003);
 
     // It restarts after each change, so all that it knows must be on its disk.

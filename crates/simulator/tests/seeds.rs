@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use harbourline_simulator::{
     DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
     FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED,
-    FIRST_THIEVING_SEED, Fault, Group, Sweep, sweep,
+    FIRST_THIEVING_SEED, Fault, Group, QUOTA_SEEDS, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -73,6 +73,19 @@ fn every_guarantee_holds_while_the_registry_changes() {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
     assert!(tally.get(Group::Outcomes, "committed") > 5 * 200, "too little committed: {tally:?}");
+}
+
+#[test]
+fn no_member_outruns_its_quota_or_holds_the_archive_once_it_is_released() {
+    let tally = passing(QUOTA_SEEDS.take(60), 4).tally;
+    for (group, name) in [
+        (Group::Calls, "turned away for the quota"),
+        (Group::Checked, "members that came close to their quotas"),
+    ] {
+        assert!(tally.get(group, name) > 0, "no run exercised: {name}");
+    }
+    assert_eq!(tally.get(Group::Calls, "releases of the archive"), 60);
+    assert_eq!(tally.get(Group::Runs, "with a pruned log"), 60);
 }
 
 #[test]

@@ -24,6 +24,8 @@ const SHORTEST_AFTER_OVERLOAD: Duration = Duration::from_millis(200);
 /// lasts. Retries are work too, and ten for each trade would leave little for anything else.
 const LONGEST_AFTER_OVERLOAD: (Duration, Duration) =
     (Duration::from_millis(1500), Duration::from_secs(16));
+/// Governance may raise a quota at any time, so nobody is sent away for longer.
+const LONGEST_OVER_QUOTA: Duration = Duration::from_secs(10);
 /// A gate that has stopped nothing for this long has seen the end of an overload.
 const CALM_AFTER: Duration = Duration::from_secs(1);
 /// Twice this many refusals are remembered at most. One that is forgotten passes for new work.
@@ -54,6 +56,8 @@ pub struct Outline {
 pub enum Shut {
     Silent(Duration),
     Overloaded(Duration),
+    /// The member's own quota has no room for this long.
+    OverQuota(Duration),
 }
 
 /// A leaky bucket, and the line of those whom it has stopped.
@@ -251,6 +255,10 @@ impl Shut {
         match self {
             Self::Silent(longest) => rng.random_range(longest / 2..longest),
             Self::Overloaded(longest) => rng.random_range(longest / 4..longest),
+            Self::OverQuota(wait) => {
+                wait.min(LONGEST_OVER_QUOTA)
+                    + rng.random_range(Duration::ZERO..SHORTEST_AFTER_OVERLOAD)
+            }
         }
     }
 }

@@ -12,7 +12,9 @@ use std::time::Duration;
 use crate::door::Door;
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
-use crate::{Batch, MemberId, Outline, Position, Route, Shut, Submission, Timestamp, Work};
+use crate::{
+    Batch, MemberId, Outline, Position, QuotaUsage, Route, Shut, Submission, Timestamp, Work,
+};
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
 const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
@@ -59,6 +61,8 @@ pub struct Outbox {
     stage: Stage,
     queues: [Queue; 2],
     shedding: bool,
+    /// As the leader last gave it, with all the new work that has yet to settle.
+    usage: Option<QuotaUsage>,
     log_time: Timestamp,
     reported_lag: Duration,
     leaderless_for: Duration,
@@ -83,6 +87,7 @@ impl Outbox {
             stage: Stage::Dialled,
             queues: Default::default(),
             shedding: false,
+            usage: None,
             log_time: Timestamp::ZERO,
             reported_lag: Duration::ZERO,
             leaderless_for: Duration::ZERO,
@@ -131,6 +136,9 @@ impl Outbox {
         if self.is_full(lane) {
             return Err(Busy::OVERLOADED);
         }
+        if lane == Lane::Starts {
+            self.usage = self.usage.map(|usage| usage.plus(submission.quota_bytes()));
+        }
         let queue = &mut self.queues[lane as usize];
         queue.unsent_weight += submission.weight();
         self.taken += 1;
@@ -178,6 +186,7 @@ impl Outbox {
         submission: &Submission,
         work: Work,
     ) -> Result<(), Shut> {
+        self.check_quota()?;
         let is_full = self.reaches_leader() && self.is_full(Lane::Starts);
         self.door.admit(now, submission, work, is_full)
     }
@@ -188,8 +197,15 @@ impl Outbox {
         now: Duration,
         outline: impl FnOnce() -> Option<Outline>,
     ) -> Result<(), Shut> {
+        self.check_quota()?;
         let outline = self.door.is_pacing().then(outline).flatten();
         outline.map_or(Ok(()), |outline| self.door.glance(now, &outline))
+    }
+
+    /// The leader enforces the quota, by making work wait. This is so that clients are told instead.
+    fn check_quota(&self) -> Result<(), Shut> {
+        let wait = self.usage.filter(|_| self.reaches_leader()).and_then(|usage| usage.wait());
+        wait.map_or(Ok(()), |wait| Err(Shut::OverQuota(wait)))
     }
 
     /// Whether these members are all keeping up, for work that waits for them before it can be sent.
@@ -309,6 +325,9 @@ impl Outbox {
                 !expired
             });
         }
+        let Queue { sent, unsent, .. } = &self.queues[Lane::Starts as usize];
+        let unsettled = sent.iter().chain(unsent).map(|(_, submission)| submission.quota_bytes());
+        self.usage = status.usage.map(|usage| usage.plus(unsettled.sum()));
     }
 }
 

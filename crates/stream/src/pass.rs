@@ -22,8 +22,7 @@ pub struct Pass(pub [u8; 32]);
 #[serde(transparent)]
 pub struct PassHash(#[serde(with = "hex")] pub [u8; 32]);
 
-/// The part of a change to the registry that is addressed to [`MemberId::SEQUENCER`]. A member that
-/// is not listed has never rotated, and its certificate is enough.
+/// A member that is not listed has never rotated, and its certificate is enough.
 pub type PassHashes = BTreeMap<MemberId, PassHash>;
 
 impl Pass {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Abandoned, Attendance, Batch, Class, MAX_SUBMISSION_BYTES, MemberId, Pass, Position,
-    Submission, Timestamp,
+    QuotaUsage, Submission, Timestamp,
 };
 
 /// Room for the largest submission and its recipients.
@@ -113,8 +113,8 @@ pub enum Resumption {
 /// The leader's report on one connection's submissions. It stops coming when commits stop.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// By [`Lane`], how many need never be sent again: committed, expired, or beaten by a committed
-    /// submission with the same tag.
+    /// By [`Lane`], how many need never be sent again: committed, expired, addressed to somebody
+    /// who is no member, or beaten by a committed submission with the same tag.
     pub settled: [u64; 2],
     /// A committed timestamp.
     pub time: Timestamp,
@@ -124,6 +124,8 @@ pub struct Status {
     pub is_holding: bool,
     /// For the readers that cannot keep up, in ascending order.
     pub paces: Vec<Pace>,
+    /// Without what is still waiting. `None` for a member that has no quota.
+    pub usage: Option<QuotaUsage>,
     /// How far behind the head this connection's last [`Request::HasRead`] was when it arrived.
     pub lag: Duration,
 }

@@ -33,7 +33,16 @@ impl Consortium {
             .and_then(|()| self.retention.check().map_err(|error| error.message))
             .and_then(|()| self.check_names())
             .and_then(|()| self.check_addresses())
+            .and_then(|()| self.check_quotas())
             .map_err(ClusterError::config)
+    }
+
+    fn check_quotas(&self) -> Result<(), String> {
+        let is_listed = |name: &String| self.participants.iter().any(|plan| plan.name == *name);
+        match self.quotas.keys().find(|name| !is_listed(name)) {
+            Some(name) => Err(format!("`{name}` has a quota, and is no participant. Name one.")),
+            None => Ok(()),
+        }
     }
 
     fn check_counts(&self) -> Result<(), String> {

@@ -148,8 +148,8 @@ impl Governance {
         keys: PublicKeys,
     ) -> Result<(MemberId, Made), ClusterError> {
         let plan = next.participants.last().expect("the newcomer is the last");
-        let change =
-            Change::Admit { name: plan.name.clone(), keys, parties: plan.parsed_parties()? };
+        let (parties, quota) = (plan.parsed_parties()?, next.quota_of(&plan.name));
+        let change = Change::Admit { name: plan.name.clone(), keys, parties, quota };
         let member_in =
             |registry: &seal::Registry| registry.roster.named(&plan.name).expect("it is admitted");
         // Before the log has anything, so that a missing file costs nothing.

@@ -14,7 +14,7 @@ use envelope::{PublicKeys, SecretKeys, Seed};
 use seal::{Directory, Listing, Registry};
 use shell::objects::{ARCHIVE, BACKUPS, LABEL, Label};
 use shell::{Authority, Credentials, Identity, ObjectStoreConfig, TlsFiles, TlsKey, TlsPublicKey};
-use stream::{MemberId, Timestamp};
+use stream::{MemberId, Terms, Timestamp};
 
 use super::secrets::{self, PublicHalf};
 use crate::files::{self, Readers};
@@ -34,12 +34,14 @@ pub(super) fn all_nodes(consortium: &Consortium, cluster: &Cluster) -> Result<()
     provisioner.write_governance(&governance)?;
 
     let mut members = BTreeMap::from([(MemberId::MEDIATOR, provisioner.write_mediators()?)]);
-    let mut directory = Directory::default();
+    let (mut directory, mut terms) = (Directory::default(), BTreeMap::new());
     let ids = (MemberId::FIRST_PARTICIPANT.0..=u16::MAX).map(MemberId);
     for (id, plan) in ids.zip(&consortium.participants) {
         let public = secrets::write(cluster, plan, &Seed::random(&mut rand::rng()))?;
         provisioner.write_participant(id, plan, &public)?;
         members.insert(id, Member { name: plan.name.clone(), keys: public.keys });
+        let own = Terms { quota: consortium.quota_of(&plan.name), ..Terms::default() };
+        terms.extend((own != Terms::default()).then_some((id, own)));
         directory.parties.extend(plan.parsed_parties()?.into_iter().map(|party| (party, id)));
     }
     for plan in &consortium.instruments {
@@ -48,7 +50,7 @@ pub(super) fn all_nodes(consortium: &Consortium, cluster: &Cluster) -> Result<()
     }
     let decision_timeout = Duration::from_millis(consortium.decision_timeout_ms.into());
     let founded_at = Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-    let roster = Roster { founded_at, decision_timeout, members, ..Roster::default() };
+    let roster = Roster { founded_at, decision_timeout, members, terms, ..Roster::default() };
     let registry = Registry { roster, directory };
     provisioner.write_sequencers(&registry, &governance_keys)?;
     provisioner.write_object_servers()?;

@@ -6,11 +6,12 @@
 mod flood;
 mod heavy;
 mod identity;
+mod quotas;
 #[path = "../support/mod.rs"]
 mod support;
 mod thief;
 
-use cluster::{NodeFile, Role, RoleConfig};
+use cluster::{Consortium, NodeFile, Role, RoleConfig};
 use shell::TlsFiles;
 use stream::MemberId;
 use support::TestCluster;
@@ -18,7 +19,11 @@ use support::trading::{commit, fund, leg, trade, trust};
 
 /// A cluster in which `bank-a` can pay `bank-b`.
 async fn market() -> TestCluster {
-    let market = TestCluster::start().await;
+    market_of(&support::consortium(3)).await
+}
+
+async fn market_of(consortium: &Consortium) -> TestCluster {
+    let market = TestCluster::start_with(consortium).await;
     fund(market.cluster(), "bank-a", "EUR", 1_000_000).await;
     trust(market.cluster(), "bank-b", "bank-a", &["EUR"]).await;
     market

@@ -32,6 +32,10 @@ pub fn refusal(shut: Shut, rng: &mut impl CryptoRng) -> Problem {
             Code::NodeSilent,
             "A node that the trade needs is not keeping up, so this send did not go out",
         ),
+        Shut::OverQuota(_) => (
+            Code::QuotaExceeded,
+            "This member has used up the quota that governance gave it, so this send did not go out",
+        ),
         Shut::Overloaded(_) => {
             (Code::Overloaded, "The ledger cannot take more now, so this send did not go out")
         }

@@ -7,7 +7,7 @@ use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
 use stream::{Batch, MemberId, StreamError, Timestamp};
 
-use super::{Archive, Boundary, Directories, End, Error, Pruning};
+use super::{Archive, Boundary, Directories, End, Error, Findings, Pruning};
 use crate::ConnectionId;
 use crate::entry::Base;
 use crate::segment::Segment;
@@ -48,8 +48,7 @@ pub struct Stored {
 
 pub struct Review {
     pub serial: u64,
-    /// The members that pruning found to have lost envelopes which no backup covers.
-    pub exposed: Result<Vec<MemberId>, String>,
+    pub findings: Result<Findings, String>,
 }
 
 pub enum Stretch {
@@ -120,14 +119,16 @@ impl Session {
                 Ok(Outcome::Read(*connection, Ok(stretch)))
             }
             Task::Review { serial, pruning } => {
-                let exposed = match pruning {
-                    _ if *serial != Some(found) => archive.look_for_gap().await.map(|()| vec![]),
+                let findings = match pruning {
+                    _ if *serial != Some(found) => {
+                        archive.look_for_gap().await.map(|()| Findings::default())
+                    }
                     Some(pruning) => archive.prune(pruning).await,
-                    None => Ok(Vec::new()),
+                    None => Ok(Findings::default()),
                 };
                 Ok(Outcome::Reviewed(Ok(Review {
                     serial: found,
-                    exposed: exposed.map_err(report),
+                    findings: findings.map_err(report),
                 })))
             }
         }

@@ -17,7 +17,8 @@ pub(super) const PRUNED: &str = "pruned";
 const GAPS: &str = "gaps";
 const MAX_PRUNED_AT_ONCE: usize = 256;
 
-/// How far each member has said that its backups reach.
+/// How far each member has said that its backups reach. One from which governance has released the
+/// archive counts as covered for ever.
 pub type Backups = BTreeMap<MemberId, Timestamp>;
 
 /// What a leader knows that lets it prune.
@@ -26,6 +27,17 @@ pub struct Pruning {
     pub backups: Backups,
     /// The archive keeps whatever is not, however well backups cover it.
     pub older_than: Timestamp,
+    /// Whoever keeps a segment that is older than this from being pruned is named.
+    pub overdue_before: Timestamp,
+}
+
+/// Whom pruning found to need an operator's attention.
+#[derive(Default)]
+pub struct Findings {
+    /// They have lost envelopes which no backup covers.
+    pub exposed: Vec<MemberId>,
+    /// The oldest segment is overdue, and their backups do not cover it.
+    pub holding: Vec<MemberId>,
 }
 
 pub fn is_covered(backups: &Backups, member: MemberId, envelope: Timestamp) -> bool {
@@ -35,14 +47,13 @@ pub fn is_covered(backups: &Backups, member: MemberId, envelope: Timestamp) -> b
 }
 
 impl Archive<'_> {
-    /// Deletes from the oldest on, and stops at the first segment that somebody still needs. Returns
-    /// the members that have lost envelopes which no backup covers.
+    /// Deletes from the oldest on, and stops at the first segment that somebody still needs.
     pub(super) async fn prune(
         &self,
-        Pruning { backups, older_than }: &Pruning,
-    ) -> Result<Vec<MemberId>, Error> {
+        Pruning { backups, older_than, overdue_before }: &Pruning,
+    ) -> Result<Findings, Error> {
         let mut pruned = self.pruned().await?;
-        let before = pruned.at;
+        let (before, mut holding) = (pruned.at, Vec::new());
         for _ in 0..MAX_PRUNED_AT_ONCE {
             let Some(opened) = self.open_if_sound(pruned.at).await? else {
                 if pruned.at < self.local.at {
@@ -52,9 +63,15 @@ impl Archive<'_> {
                 break;
             };
             let directory = &opened.directory;
-            if directory.through.offset >= *older_than
-                || !directory.recipients().all(|(member, last)| is_covered(backups, member, last))
-            {
+            if directory.through.offset >= *older_than {
+                break;
+            }
+            let uncovered = directory.recipients().filter(|it| !is_covered(backups, it.0, it.1));
+            let uncovered = Vec::from_iter(uncovered.map(|(member, _)| member));
+            if !uncovered.is_empty() {
+                if directory.through.offset < *overdue_before {
+                    holding = uncovered;
+                }
                 break;
             }
             pruned = directory.boundary.next(directory.through.offset, directory.recipients());
@@ -71,7 +88,7 @@ impl Archive<'_> {
                 }
             }
         }
-        Ok(exposed)
+        Ok(Findings { exposed, holding })
     }
 
     /// Looks for a gap just before the segments that this replica holds. Pruning would find it too,

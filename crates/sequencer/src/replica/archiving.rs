@@ -15,7 +15,8 @@ use shell::Alarm;
 use stream::{MemberId, ONCE_WINDOW, Timestamp};
 
 use super::history::History;
-use crate::archive::{Backups, Job, Pruning, Review, Stored, Task, is_covered};
+use super::list;
+use crate::archive::{Backups, Findings, Job, Pruning, Review, Stored, Task, is_covered};
 use crate::entry::{Boundary, Checkpoint};
 use crate::{Output, Retention, Write};
 
@@ -23,6 +24,11 @@ const RETRY: Duration = Duration::from_millis(250);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// These share the round trips that check the object store's label.
 const MAX_STORED_AT_ONCE: usize = 8;
+
+/// A segment is overdue once it is this many times [`Retention::archive_ms`] old, by default a quarter
+/// of an hour, and never before it is [`LEAST_OVERDUE_AGE`] old.
+const OVERDUE_FACTOR: u32 = 15;
+const LEAST_OVERDUE_AGE: Duration = Duration::from_secs(15);
 
 /// How much is waiting for the object store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,8 +57,8 @@ pub struct Archiving {
     store_problem: Option<String>,
     /// Why the last review did not find the ledger's own store.
     absence: Option<String>,
-    /// Who has lost envelopes that no backup covers, or why that cannot be told.
-    exposed: Result<Vec<MemberId>, String>,
+    /// Of the last pruning, or why it failed.
+    findings: Result<Findings, String>,
     /// The ends of the segments that have left memory but not the disk.
     on_disk_only: VecDeque<(Checkpoint, Arc<Boundary>)>,
     /// Not replicated: a leader that knows less only deletes less.
@@ -73,7 +79,7 @@ impl Archiving {
             review_at: Some(Duration::ZERO),
             store_problem: None,
             absence: None,
-            exposed: Ok(Vec::new()),
+            findings: Ok(Findings::default()),
             on_disk_only: VecDeque::new(),
             backups: Backups::new(),
             covered_through: Timestamp::ZERO,
@@ -105,16 +111,23 @@ impl Archiving {
     }
 
     pub fn alarms(&self) -> impl Iterator<Item = (Alarm, String)> {
-        let failing = match (self.problem(), &self.exposed) {
+        let failing = match (self.problem(), &self.findings) {
             (Some(problem), _) => Some(format!("old segments are not being archived ({problem})")),
             (None, Err(problem)) => Some(format!("the archive is not being pruned ({problem})")),
             (None, Ok(_)) => None,
         };
-        let gap = self.exposed.as_ref().ok().filter(|members| !members.is_empty()).map(|members| {
-            let members = Vec::from_iter(members.iter().map(MemberId::to_string)).join(", ");
+        let findings = self.findings.as_ref().ok();
+        let held = findings.and_then(|it| list(&it.holding)).map(|members| {
+            format!("the archive cannot be pruned until a backup is reported by {members}")
+        });
+        let gap = findings.and_then(|it| list(&it.exposed)).map(|members| {
             format!("the archive has lost envelopes that no backup is known to cover, of {members}")
         });
-        let alarms = [(Alarm::ArchiveFailing, failing), (Alarm::ArchiveGap, gap)];
+        let alarms = [
+            (Alarm::ArchiveFailing, failing),
+            (Alarm::ArchiveGap, gap),
+            (Alarm::PruningHeld, held),
+        ];
         alarms.into_iter().filter_map(|(alarm, what)| Some((alarm, what?)))
     }
 
@@ -137,8 +150,8 @@ impl Archiving {
     pub fn reviewed(&mut self, now: Duration, review: Result<Review, String>, history: &History) {
         self.review_at = Some(now + if review.is_ok() { REVIEW_EVERY } else { RETRY });
         self.absence = review.as_ref().err().cloned();
-        let Ok(Review { serial, exposed }) = review else { return self.backups.clear() };
-        self.exposed = exposed;
+        let Ok(Review { serial, findings }) = review else { return self.backups.clear() };
+        self.findings = findings;
         let earlier = self.serial.replace(serial);
         if earlier != Some(serial) {
             self.review_at = Some(now);
@@ -224,8 +237,10 @@ impl Archiving {
     fn review(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {
         self.review_at.take_if(|at| now >= *at)?;
         let pruning = is_leader.then(|| {
+            let mut backups = self.backups.clone();
+            backups.extend(history.policy.released().map(|member| (member, Timestamp::MAX)));
             let covered = history.closed.iter().take_while(|segment| {
-                segment.recipients().all(|(member, last)| is_covered(&self.backups, member, last))
+                segment.recipients().all(|(member, last)| is_covered(&backups, member, last))
             });
             let covered = covered.last().map(|segment| segment.through().offset);
             self.covered_through = self.covered_through.max(covered.unwrap_or_default());
@@ -233,7 +248,8 @@ impl Archiving {
             // A segment that this replica has yet to compare with its own may be an abandoned one.
             let compared = Timestamp(self.archived_through.0 + 1);
             let older_than = history.offset().minus(archive_time).min(compared);
-            Pruning { backups: self.backups.clone(), older_than }
+            let overdue_age = (archive_time * OVERDUE_FACTOR).max(LEAST_OVERDUE_AGE);
+            Pruning { backups, older_than, overdue_before: history.offset().minus(overdue_age) }
         });
         Some(Task::Review { serial: self.serial, pruning })
     }

@@ -5,12 +5,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use shell::NodeError;
-use stream::{Abandoned, Class, MemberId, ONCE_WINDOW, PassHashes, Position, Timestamp};
+use stream::{Abandoned, Class, MemberId, ONCE_WINDOW, Policy, Position, Timestamp};
 
 use super::once::OnceTags;
 use super::resends::Resends;
-use crate::entry::{Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
+use crate::entry::{
+    Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged, policy_in,
+};
 use crate::lineage::{self, Epoch, Placement};
+use crate::quotas::{Charge, Quotas};
 use crate::segment::Segment;
 
 pub struct History {
@@ -18,6 +21,9 @@ pub struct History {
     pub head: Stamp,
     pub tags: OnceTags,
     pub resends: Resends,
+    /// The sum of the changes to the registry.
+    pub policy: Policy,
+    pub quotas: Quotas,
     pub closed: VecDeque<Arc<Segment>>,
     pub open: Segment,
     closed_weight: usize,
@@ -31,6 +37,8 @@ impl History {
         base.tags.into_iter().for_each(|tagged| tags.insert(tagged));
         let mut resends = Resends::default();
         base.outboxes.into_iter().for_each(|reached| resends.insert(reached));
+        let mut policy = Policy::default();
+        base.registry.iter().for_each(|change| policy.amend(policy_in(&change.submission)));
         let boundary =
             Boundary { at: base.checkpoint.offset(), last_envelopes: base.last_envelopes };
         Self {
@@ -38,6 +46,8 @@ impl History {
             head: base.checkpoint.stamp,
             tags,
             resends,
+            policy,
+            quotas: base.quotas,
             closed: VecDeque::new(),
             open: Segment::new(base.checkpoint, boundary),
             closed_weight: 0,
@@ -72,8 +82,12 @@ impl History {
             if let Some(tag) = record.once {
                 self.tags.insert(Tagged { timestamp, sender: origin.sender, tag });
             }
-            if record.class == Class::Registry {
+            let (sender, class, common) = (origin.sender, record.class, record.common);
+            let charge = Charge { timestamp, sender, class, common, parts: &record.parts };
+            self.quotas.count(&charge, &self.policy);
+            if class == Class::Registry {
                 let submission = record.submission();
+                self.policy.amend(policy_in(&submission));
                 self.registry.push(RegistryChange { position: stamp.position, submission });
             }
         }
@@ -89,14 +103,6 @@ impl History {
             self.closed.push_back(Arc::new(std::mem::replace(&mut self.open, next)));
         }
         Ok(())
-    }
-
-    /// Each member's, as the latest change to the registry that speaks of it has it.
-    pub fn passes(&self) -> PassHashes {
-        let parts = self.registry.iter().filter_map(|it| it.submission.parts.last());
-        let ours = parts.filter(|(recipient, _)| *recipient == MemberId::SEQUENCER);
-        ours.flat_map(|(_, part)| postcard::from_bytes::<PassHashes>(part).unwrap_or_default())
-            .collect()
     }
 
     pub fn closed_weight(&self) -> usize {
@@ -120,10 +126,15 @@ impl History {
     pub fn base_at(&self, checkpoint: Checkpoint, boundary: &Boundary) -> Base {
         let time = checkpoint.offset();
         let (tags, outboxes) = (self.tags.through(time), self.resends.through(time));
-        Base { tags, outboxes, ..self.lasting_base_at(checkpoint, boundary) }
+        Base {
+            tags,
+            outboxes,
+            quotas: self.quotas.clone(),
+            ..self.lasting_base_at(checkpoint, boundary)
+        }
     }
 
-    /// Without what matters only for [`ONCE_WINDOW`] after the checkpoint.
+    /// Without the quotas, or what matters only for [`ONCE_WINDOW`] after the checkpoint.
     fn lasting_base_at(&self, checkpoint: Checkpoint, boundary: &Boundary) -> Base {
         Base {
             checkpoint,

@@ -9,8 +9,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use stream::wire::{Lane, Pace, Refusal, Reply, Status, WINDOW_WEIGHT};
-use stream::{MemberId, Position, Submission, Timestamp};
+use stream::{Class, MemberId, Policy, Position, Submission, Timestamp};
 
 use super::HEARTBEAT;
 use super::archiving::Backlog;
@@ -22,7 +23,8 @@ use super::once::OnceTags;
 use super::resends::Resends;
 use super::roll::Roll;
 use super::unread::Unread;
-use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
+use crate::entry::{Draft, Origin, Reached, Stamp, Tagged, policy_in};
+use crate::quotas::{Charge, Quotas};
 
 /// What arrives while this many entries are uncommitted shares the next one.
 const EAGER_ENTRIES: usize = 3;
@@ -87,8 +89,10 @@ pub struct Leader {
     cadence: Cadence,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
-    /// Including what is in flight.
+    /// These three include what is in flight.
     resends: Resends,
+    policy: Policy,
+    quotas: Quotas,
     tip: Stamp,
     segment_bytes: usize,
     open_segment_weight: usize,
@@ -112,6 +116,8 @@ impl Leader {
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
             resends: history.resends.clone(),
+            policy: history.policy.clone(),
+            quotas: history.quotas.clone(),
             tip: history.head.in_new_epoch(epoch),
             segment_bytes,
             open_segment_weight: history.open.weight(),
@@ -234,6 +240,11 @@ impl Leader {
         self.tip.position.offset
     }
 
+    /// See [`Quotas::running_low`].
+    pub fn running_low(&self) -> Vec<MemberId> {
+        self.quotas.running_low(self.last_timestamp(), &self.policy)
+    }
+
     /// The data of the entry at `index`, made of whatever is waiting.
     pub fn stamp(
         &mut self,
@@ -253,9 +264,8 @@ impl Leader {
             && let Some(waiting) = self.queue.pop(self.backlog == Backlog::Clear)
         {
             let (timestamp, sender) = (draft.next_timestamp(), waiting.origin.sender);
-            if let Err(reader) = self.unread.admit_to_entry(timestamp, sender, &waiting.submission)
-            {
-                self.queue.hold(waiting, reader);
+            if let Err(awaited) = self.find_room(timestamp, sender, &waiting.submission) {
+                self.queue.hold(waiting, awaited);
                 continue;
             }
             let Waiting { connection, origin, submission, .. } = waiting;
@@ -264,12 +274,20 @@ impl Leader {
             let class = submission.class;
             let tagged = submission.once.map(|tag| Tagged { timestamp, sender, tag });
             let is_second = |it| history.tags.forbids(it) || self.tags_in_flight.forbids(it);
+            // An envelope for somebody who is no member would never be covered by a backup.
+            let is_deliverable = class == Class::Registry
+                || submission.parts.iter().all(|(recipient, _)| self.policy.knows(*recipient));
             if timestamp <= submission.expires_at
+                && is_deliverable
                 && !self.resends.is_repeat(origin, class)
                 && !tagged.is_some_and(is_second)
             {
                 self.resends.insert(Reached { timestamp, origin, class });
                 tagged.into_iter().for_each(|tagged| self.tags_in_flight.insert(tagged));
+                self.quotas.count(&charge(timestamp, sender, &submission), &self.policy);
+                if class == Class::Registry {
+                    self.policy.amend(policy_in(&submission));
+                }
                 draft.push(origin, &submission);
             }
         }
@@ -285,6 +303,22 @@ impl Leader {
         (self.tip, data) = draft.finish(closes_segment);
         self.cadence.note_entry(now, data.len());
         data
+    }
+
+    /// Fails with the reader that the submission must wait for, or with the sequencer if it must wait
+    /// for its sender's quota. One that has expired needs no quota, since it will be passed over.
+    fn find_room(
+        &mut self,
+        timestamp: Timestamp,
+        sender: MemberId,
+        submission: &Submission,
+    ) -> Result<(), MemberId> {
+        if timestamp <= submission.expires_at
+            && !self.quotas.allows(&charge(timestamp, sender, submission), &self.policy)
+        {
+            return Err(MemberId::SEQUENCER);
+        }
+        self.unread.admit_to_entry(timestamp, sender, submission)
     }
 
     /// Only while still leading in this term: else other entries may have taken these indices.
@@ -350,6 +384,7 @@ impl Leader {
             shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
             is_holding: has_waited(HOLDING_AFTER),
             paces: self.paces.clone(),
+            usage: self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy),
             lag: inlet.lag,
         };
         if status.shedding || !status.paces.is_empty() {
@@ -363,4 +398,9 @@ impl Leader {
             connections.send(connection, Reply::Attendance(attendance.clone()));
         }
     }
+}
+
+fn charge(timestamp: Timestamp, sender: MemberId, submission: &Submission) -> Charge<'_, Bytes> {
+    let Submission { class, common, parts, .. } = submission;
+    Charge { timestamp, sender, class: *class, common, parts }
 }

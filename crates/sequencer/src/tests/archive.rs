@@ -11,7 +11,7 @@ use super::{SMALL, submission};
 use crate::Retention;
 
 /// Member 2 fills a segment for itself, and backs it up, each tenth of a second.
-fn trade(world: &mut World, member: usize, seconds: u64) {
+pub fn trade(world: &mut World, member: usize, seconds: u64) {
     for _ in 0..10 * seconds {
         world.send(member, submission(Class::Starts, vec![0; 4 << 10], &[2]));
         world.run_ms(100);
@@ -20,12 +20,12 @@ fn trade(world: &mut World, member: usize, seconds: u64) {
     }
 }
 
-fn alarm(world: &mut World, code: &str) -> Option<String> {
+pub fn alarm(world: &mut World, code: &str) -> Option<String> {
     let leader = world.leader();
     world.health(leader).alarms.remove(code)
 }
 
-fn pruned_through(world: &World) -> Timestamp {
+pub fn pruned_through(world: &World) -> Timestamp {
     let markers = world.store.list(Some(&"pruned".into())).try_collect::<Vec<_>>();
     let times = block_on(markers).unwrap().into_iter();
     Timestamp(times.filter_map(|it| it.location.filename()?.parse().ok()).max().unwrap_or(0))

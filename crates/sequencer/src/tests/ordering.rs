@@ -260,8 +260,9 @@ fn a_promise_of_backups_that_was_made_before_a_rotation_lets_nothing_be_pruned_a
 
     world.members[thief].is_frozen = true;
     let passes = stream::PassHashes::from([(MemberId(2), stream::Pass([7; 32]).hash())]);
+    let policy = stream::Policy { passes, ..Default::default() };
     let mut rotation = submission(Class::Registry, "rotation", &[]);
-    rotation.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&passes).unwrap().into()));
+    rotation.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));
     world.send(governance, rotation);
     world.run_ms(10_000);
     assert_eq!(block_on(world.store.list(Some(&"pruned".into())).count()), 0);

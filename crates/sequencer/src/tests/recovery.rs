@@ -177,7 +177,11 @@ fn a_build_from_before_versions_reads_a_header_as_one_of_another_format() {
 #[test]
 fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
     let segment = Segment::new(Checkpoint::default(), Default::default());
-    let pruning = Pruning { backups: Default::default(), older_than: Timestamp::MAX };
+    let pruning = Pruning {
+        backups: Default::default(),
+        older_than: Timestamp::MAX,
+        overdue_before: Timestamp::ZERO,
+    };
     let tasks = [
         Task::Store { serial: 0, segments: vec![segment.into()], end: Box::default() },
         Task::Read { connection: ConnectionId(0), member: MemberId(2), from: Timestamp::ZERO },
@@ -195,7 +199,7 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
                 Outcome::Stored(result) => assert_eq!(result.err().unwrap(), wanted),
                 Outcome::Read(_, result) => assert_eq!(result.err().unwrap(), wanted),
                 Outcome::Reviewed(result) => {
-                    assert_eq!(result.unwrap().exposed, Err(wanted.clone()))
+                    assert_eq!(result.unwrap().findings.err(), Some(wanted.clone()))
                 }
                 Outcome::End(_) => unreachable!("it was not asked for"),
             }

@@ -323,6 +323,12 @@ impl Clients {
                 env.tally.count(Group::Calls, "turned away for a silent node");
                 return Ok(());
             }
+            Err(problem) if problem.code == Code::QuotaExceeded => {
+                let is_small = env.scenario.quota != stream::Quota::default();
+                require!(is_small, "under the default quota, {} was told: {problem}", trade.id);
+                env.tally.count(Group::Calls, "turned away for the quota");
+                return Ok(());
+            }
             Err(problem) if problem.code == Code::StaleRegistry || env.is_too_early(&problem) => {
                 env.tally.count(Group::Calls, "turned away for an old registry");
                 self.registry = None;

@@ -48,7 +48,10 @@ impl<C: Command> Call<C> {
         host.failure.map_or(Ok(()), Err)?;
         if let (Err(problem), Some(until)) = (&polled, self.on_its_way_until) {
             require!(
-                !matches!(problem.code, Code::NotReady | Code::Overloaded | Code::NodeSilent),
+                !matches!(
+                    problem.code,
+                    Code::NotReady | Code::Overloaded | Code::QuotaExceeded | Code::NodeSilent
+                ),
                 "a call whose send may be sequenced until {until} was told: {problem}"
             );
             let is_unavailable = problem.code == Code::Unavailable;

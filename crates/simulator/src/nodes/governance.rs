@@ -8,6 +8,7 @@ use envelope::{SecretKeys, Seed};
 use seal::{Change, Governor, Standing};
 use stream::{Event, MemberId, StreamError, Timestamp};
 
+use super::hostile::HostileNode;
 use super::link::Link;
 use super::{Loss, Process};
 use crate::consortium::member_of;
@@ -39,6 +40,13 @@ impl GovernanceNode {
             // Each differs from the last, or there would be nothing to send.
             let timeout = env.dice.pick(&DECISION_TIMEOUTS) + millis(number as u64);
             plan(env.dice.up_to(scenario.calm_at), Change::DecisionTimeout(timeout));
+        }
+        if scenario.holds_the_archive {
+            let name = HostileNode::MEMBER.to_string();
+            plan(
+                env.dice.up_to(scenario.calm_at),
+                Change::ReleaseArchive { name, is_released: true },
+            );
         }
         let mut time = Duration::ZERO;
         for addition in &consortium.additions {
@@ -110,6 +118,8 @@ fn describe(change: &Change) -> &'static str {
         Change::RotateKeys { .. } => "keys rotated",
         Change::MoveSequencer { .. } => "sequencers moved",
         Change::DecisionTimeout(_) => "decision timeouts changed",
+        Change::SetQuota { .. } => "quotas changed",
+        Change::ReleaseArchive { .. } => "releases of the archive",
     }
 }
 

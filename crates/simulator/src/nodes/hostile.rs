@@ -221,10 +221,11 @@ impl Process for HostileNode {
         match step {
             Step::Tick => {
                 link.tick(env);
-                // Or no run with a hostile member would ever prune its log.
-                let head = env.witness.log.head().offset;
-                env.witness.promises.backed_up(Self::MEMBER, head);
-                link.backed_up(env, head);
+                if !env.scenario.holds_the_archive {
+                    let head = env.witness.log.head().offset;
+                    env.witness.promises.backed_up(Self::MEMBER, head);
+                    link.backed_up(env, head);
+                }
                 if !env.is_calm() {
                     self.act(env);
                 }

@@ -100,7 +100,9 @@ impl SequencerNode {
 
     pub fn archive_alarm(&self, env: &Environment) -> Option<String> {
         let mut alarms = self.running.as_ref()?.replica.health(self.now(env)).alarms;
-        [Alarm::ArchiveFailing, Alarm::ArchiveGap].iter().find_map(|it| alarms.remove(it.code()))
+        [Alarm::ArchiveFailing, Alarm::ArchiveGap, Alarm::PruningHeld]
+            .iter()
+            .find_map(|it| alarms.remove(it.code()))
     }
 
     /// Whether it is unready, and has raised the alarm for lost entries.
@@ -290,7 +292,9 @@ fn describe(outcome: &Outcome) -> &'static str {
         Outcome::Stored(Err(_)) | Outcome::Read(_, Err(_)) | Outcome::Reviewed(Err(_)) => {
             "archive jobs failed"
         }
-        Outcome::Reviewed(Ok(review)) if review.exposed.as_ref().is_ok_and(|it| !it.is_empty()) => {
+        Outcome::Reviewed(Ok(review))
+            if review.findings.as_ref().is_ok_and(|it| !it.exposed.is_empty()) =>
+        {
             "alarms of a gap in the archive"
         }
         Outcome::Reviewed(Ok(_)) => "reviews of the archive",

@@ -114,7 +114,9 @@ impl Promises {
         for it in gone.filter(|it| it.submission.class != Class::Registry) {
             for (member, _) in &it.submission.parts {
                 require!(
-                    *member < MemberId::FIRST_PARTICIPANT || it.timestamp <= self.reach(*member),
+                    *member < MemberId::FIRST_PARTICIPANT
+                        || it.timestamp <= self.reach(*member)
+                        || log.roster.terms_of(*member).is_archive_released,
                     "the envelope at {} is gone, though no backup of {member} covers it",
                     it.timestamp
                 );

@@ -1,10 +1,13 @@
 //! `harbourline govern`: changes to the consortium, while trades flow.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use cluster::{Address, Application, ClusterError, Endpoint, Governance, Made, NewKeys, Resumed};
+use cluster::{
+    Address, Application, ClusterError, Endpoint, Governance, Made, NewKeys, Quota, Resumed,
+};
 use ledger::{Instrument, InstrumentKind, Offset, Party};
 use serde_json::json;
 
@@ -24,6 +27,8 @@ Examples:
   harbourline govern rotate-keys bank-a
   harbourline govern move-sequencer sequencer-1 127.0.0.1:7103
   harbourline govern set-timeout 5s
+  harbourline govern set-quota bank-a --bytes-per-s 1000000 --burst-bytes 1000000000
+  harbourline govern release-archive bank-c
   harbourline govern resume-log")]
 pub struct Arguments {
     #[command(subcommand)]
@@ -115,6 +120,32 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
+    /// Change how much a participant may put into the log. Its votes are never held back
+    SetQuota {
+        /// A participant, by its name or as an alarm names it
+        member: String,
+        /// How much it may send each second, for ever [default: the consortium's]
+        #[arg(long, value_name = "BYTES")]
+        bytes_per_s: Option<NonZero<u64>>,
+        /// How far it may run ahead of that rate [default: the consortium's]
+        #[arg(long, value_name = "BYTES")]
+        burst_bytes: Option<NonZero<u64>>,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Prune the archive without waiting for a participant's backups, from now on
+    ///
+    /// If the participant has not read what is pruned, or loses its disk and has no backup that covers
+    /// it, its node can never serve again. Read docs/recovery.md first.
+    ReleaseArchive {
+        /// A participant, by its name or as an alarm names it
+        member: String,
+        /// Wait for its backups again. What has been pruned stays gone
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        governed: Governed,
+    },
     /// Go on from the best log that is left, after the sequencers have halted with LOG_LOST
     ///
     /// Without --lost-after it changes nothing, names the offset after which commits may be lost,
@@ -185,6 +216,22 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         }
         Action::RetireSequencer { node, governed } => governed.set_retired(&node, true, output),
         Action::ReinstateSequencer { node, governed } => governed.set_retired(&node, false, output),
+        Action::SetQuota { member, bytes_per_s, burst_bytes, governed } => {
+            governed.make_and_describe(output, async |it| {
+                let name = it.name_of(&member);
+                let (quota, made) = it.set_quota(&name, bytes_per_s, burst_bytes).await?;
+                let Quota { bytes_per_s, burst_bytes } = quota;
+                Ok((format!("{name} may send {bytes_per_s} bytes a second, and {burst_bytes} more in a burst"), made))
+            })
+        }
+        Action::ReleaseArchive { member, undo, governed } => {
+            governed.make_and_describe(output, async |it| {
+                let name = it.name_of(&member);
+                let waits = if undo { "waits" } else { "no longer waits" };
+                let made = it.release_archive(&name, !undo).await?;
+                Ok((format!("Pruning {waits} for the backups of {name}"), made))
+            })
+        }
         Action::ResumeLog { lost_after, governed } => {
             governed.resume_log(lost_after.map(Offset), output)
         }
@@ -246,10 +293,19 @@ impl Governed {
         output: Output,
         change: impl AsyncFnOnce(&mut Governance) -> Result<Made, ClusterError>,
     ) -> Result<ExitCode, Failure> {
+        self.make_and_describe(output, async |it| Ok((done.to_owned(), change(it).await?)))
+    }
+
+    /// For a change whose description depends on the registry.
+    fn make_and_describe(
+        self,
+        output: Output,
+        change: impl AsyncFnOnce(&mut Governance) -> Result<(String, Made), ClusterError>,
+    ) -> Result<ExitCode, Failure> {
         let (key, cluster) = (self.folder(), self.cluster.load()?);
         block_on(async {
             let mut governance = Governance::open(cluster, &key).await?;
-            let Made { offset, profiles, to_start } = change(&mut governance).await?;
+            let (done, Made { offset, profiles, to_start }) = change(&mut governance).await?;
             let (cluster, mut text) =
                 (governance.cluster(), format!("{done}, as of offset {offset}."));
             for profile in &profiles {

@@ -1,0 +1,132 @@
+//! A member cannot fill others' disks, or keep the archive from being pruned.
+
+use std::time::{Duration, Instant};
+
+use client::Wait;
+use cluster::{Consortium, Quota, Role};
+use ledger::{Code, Problem};
+use stream::{Class, Event, MemberId, Submission, Timestamp};
+
+use crate::flood::link;
+use crate::support::trading::{balance, fund, leg, trade, trust};
+use crate::support::{self, TestCluster, eventually, failure, harbourline, success};
+use crate::{market_of, member, pay};
+
+fn govern(market: &TestCluster, words: &str) -> std::process::Command {
+    let mut command = harbourline();
+    command.arg("govern").args(words.split(' ')).env("HARBOURLINE_DIR", market.dir());
+    command
+}
+
+async fn alarm(market: &TestCluster, role: Role, code: &str) -> Option<String> {
+    let statuses = cluster::status(market.cluster()).await.unwrap().into_iter();
+    statuses.filter(|it| it.node.role == role).find_map(|it| it.health?.alarms.remove(code))
+}
+
+fn junk(class: Class, bytes: usize, recipients: &[MemberId]) -> Submission {
+    let parts = recipients.iter().map(|member| (*member, vec![9; bytes].into())).collect();
+    Submission { class, expires_at: Timestamp::MAX, once: None, common: "junk".into(), parts }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flood_gets_no_further_than_its_quota_even_as_votes() {
+    const JUNK_BYTES: u64 = 3_000;
+    let quota = Quota::new(20_000, 300_000);
+    let quotas = [("bank-c".to_owned(), quota)].into();
+    let market = market_of(&Consortium { quotas, ..support::consortium(3) }).await;
+    market.nodes.stop("bank-c").await.unwrap();
+    let (hostile, (_reader, mut events)) = (member(&market, "bank-c"), link(&market, "mediator-0"));
+    assert!(matches!(events.recv().await, Some(Event::Head(_))));
+    let (sender, _unread) = link(&market, "bank-c");
+    for class in [Class::Starts, Class::Finishes].repeat(500) {
+        let junk = junk(class, JUNK_BYTES as usize, &[MemberId::MEDIATOR]);
+        eventually("it is taken", async || sender.send(junk.clone()).ok()).await;
+    }
+    let named = async || alarm(&market, Role::Sequencer, "QUOTA_LOW").await;
+    assert!(eventually("the leader names it", named).await.ends_with(&format!("by {hostile}")));
+    pay(&market, "t1").await;
+
+    let (mut began, mut bytes) = (None, 0);
+    while bytes < quota.burst_bytes.get() + 2 * quota.bytes_per_s.get() {
+        let Event::Batch(batch) = events.recv().await.unwrap() else { continue };
+        for junk in batch.deliveries.iter().filter(|it| it.sender == hostile && it.common == "junk")
+        {
+            let span_s = junk.timestamp.since(*began.get_or_insert(junk.timestamp)).as_secs_f64();
+            let leaked = (quota.bytes_per_s.get() as f64 * span_s) as u64;
+            assert!(bytes <= quota.burst_bytes.get() + leaked, "{bytes} bytes in {span_s} s");
+            bytes += JUNK_BYTES;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_over_its_quota_tells_its_clients_and_still_confirms_until_it_is_given_more() {
+    let market = market_of(&support::consortium(3)).await;
+    trust(market.cluster(), "bank-a", "bank-b", &["EUR"]).await;
+    success(&mut govern(&market, "set-quota bank-a --bytes-per-s 1 --burst-bytes 10000"));
+    let client = market.client("bank-a").await;
+    let (mut paid, began) = (0, Instant::now());
+    let refusal: Problem = loop {
+        let trade = trade("bank-a", &format!("t{paid}"), vec![leg("bank-a", "bank-b", "EUR", 1)]);
+        match client.submit_sealed(&trade, client.expiry().await.unwrap(), Wait::ForOutcome).await {
+            Ok(_) => paid += 1,
+            Err(problem) if problem.code == Code::NodeSilent => {}
+            Err(problem) => break problem,
+        }
+        assert!(paid < 20 && began.elapsed() < support::PATIENCE, "nothing is refused");
+    };
+    assert_eq!((refusal.code, refusal.retryable()), (Code::QuotaExceeded, true), "{refusal}");
+    assert!(paid > 0 && refusal.retry_after.unwrap() > Duration::from_secs(1));
+
+    let collection = trade("bank-b", "collection", vec![leg("bank-a", "bank-b", "EUR", 1)]);
+    support::trading::commit(market.cluster(), collection).await;
+    assert_eq!(failure(&mut govern(&market, "set-quota nobody --burst-bytes 1")).0, "BAD_CONFIG");
+    success(&mut govern(&market, &format!("set-quota {}", member(&market, "bank-a"))));
+    let update = pay(&market, &format!("t{paid}")).await;
+    assert_eq!(balance(market.cluster(), "bank-b", "EUR", update.offset).await, paid + 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_archive_is_released_from_a_member_that_never_reports_and_its_node_serves_no_hole() {
+    let market = market_of(&support::eager(support::consortium(3))).await;
+    fund(market.cluster(), "bank-c", "EUR", 5).await;
+    market.nodes.stop("bank-c").await.unwrap();
+    let (hostile, (sender, mut events)) = (member(&market, "bank-c"), link(&market, "bank-c"));
+    assert!(matches!(events.recv().await, Some(Event::Head(_))));
+    for recipient in [MemberId(999), hostile] {
+        sender.send(junk(Class::Starts, 20_000, &[recipient])).unwrap();
+    }
+    let sent_at = loop {
+        let Event::Batch(batch) = events.recv().await.unwrap() else { continue };
+        if let Some(junk) = batch.deliveries.iter().find(|it| it.common == "junk") {
+            break junk.timestamp;
+        }
+    };
+    drop((sender, events));
+    let is_pruned = |offset: Timestamp| {
+        let markers = market.cluster().objects_dir().join("archive/pruned").read_dir();
+        let names = markers.into_iter().flatten().flatten().map(|it| it.file_name());
+        names.filter_map(|name| name.to_str()?.parse().ok()).any(|at: u64| at >= offset.0)
+    };
+    let held = async || alarm(&market, Role::Sequencer, "PRUNING_HELD").await;
+    assert!(eventually("the leader names it", held).await.ends_with(&format!("by {hostile}")));
+    assert!(!is_pruned(sent_at));
+
+    assert_eq!(failure(&mut govern(&market, "release-archive mediator")).0, "INVALID_REQUEST");
+    success(&mut govern(&market, &format!("release-archive {hostile}")));
+    let is_over = async || (is_pruned(sent_at) && held().await.is_none()).then_some(());
+    eventually("the archive is pruned", is_over).await;
+
+    // A replica serves what it still holds, so more must follow before the envelope is gone from all.
+    let (sender, _unread) = link(&market, "bank-a");
+    for _ in 0..10 {
+        sender.send(junk(Class::Starts, 20_000, &[MemberId::MEDIATOR])).unwrap();
+    }
+    let paid_at = pay(&market, "t1").await.offset;
+    eventually("the archive is pruned further", async || is_pruned(paid_at).then_some(())).await;
+    market.nodes.start_node("bank-c").unwrap();
+    let lost = async || alarm(&market, Role::Participant, "ARCHIVE_GAP").await;
+    eventually("the node says what it lacks", lost).await;
+    let health = shell::health::probe(&market.cluster().node("bank-c").unwrap().health).await;
+    assert!(!health.unwrap().ready);
+}

@@ -1,0 +1,121 @@
+//! A leaky bucket for each member, which bounds what it puts into the log, and credits for its votes.
+//!
+//! **Invariant.** In any span of the log, a participant's submissions count for no more than its
+//! [`Quota`] allows and one submission, besides votes that are covered by credit. The buckets are a
+//! function of the log, so neither a restart nor a new leader empties them.
+//!
+//! The sequencer cannot tell a vote from anything else that goes to the mediator alone. So each request
+//! gives each of its recipients credit for votes, which is no more than the request's sender was
+//! charged for that envelope. An honest member votes only on requests, and so never runs out. What
+//! passes for a vote without credit counts against the quota like anything else.
+
+use serde::{Deserialize, Serialize};
+use stream::{
+    Class, LEAST_ENVELOPE_BYTES, LeakyBucket, MemberId, Policy, Quota, QuotaUsage, Timestamp,
+};
+
+/// Three votes that each travel alone: one from each of a member's replicas, and one after a restart.
+const CREDIT_PER_REQUEST_BYTES: u64 = LEAST_ENVELOPE_BYTES;
+/// Votes for the longest decision timeout, from two replicas, at 35,000 requests a second.
+const MAX_CREDIT_BYTES: u64 = 256 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quotas {
+    /// The last submission that was counted. A log may be replayed from before it.
+    through: Timestamp,
+    /// By member.
+    accounts: Vec<Account>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Account {
+    /// Under another quota the member starts afresh, since a lower rate could take days to drain the bucket.
+    quota: Quota,
+    bucket: LeakyBucket,
+    vote_credit_bytes: u64,
+}
+
+impl Account {
+    fn bucket_under(&self, quota: Quota) -> LeakyBucket {
+        if self.quota == quota { self.bucket } else { LeakyBucket::default() }
+    }
+}
+
+/// A submission, whether it is waiting or is in an entry.
+pub struct Charge<'a, Part> {
+    pub timestamp: Timestamp,
+    pub sender: MemberId,
+    pub class: Class,
+    pub common: &'a [u8],
+    pub parts: &'a [(MemberId, Part)],
+}
+
+impl<Part: AsRef<[u8]>> Charge<'_, Part> {
+    /// The credit that it needs, if it passes for votes.
+    fn vote_bytes(&self) -> Option<u64> {
+        let (Class::Finishes, [(MemberId::MEDIATOR, part)]) = (self.class, self.parts) else {
+            return None;
+        };
+        Some(stream::weight(self.common.len() + part.as_ref().len(), 1) as u64)
+    }
+}
+
+impl Quotas {
+    fn account(&self, member: MemberId) -> Account {
+        self.accounts.get(usize::from(member.0)).copied().unwrap_or_default()
+    }
+
+    fn account_mut(&mut self, member: MemberId) -> &mut Account {
+        let index = usize::from(member.0);
+        if index >= self.accounts.len() {
+            self.accounts.resize_with(index + 1, Account::default);
+        }
+        &mut self.accounts[index]
+    }
+
+    /// `None` for a member that has no quota.
+    pub fn usage(&self, now: Timestamp, member: MemberId, policy: &Policy) -> Option<QuotaUsage> {
+        let quota = policy.quota(member)?;
+        Some(self.account(member).bucket_under(quota).usage(now, quota))
+    }
+
+    fn credit_left_after(&self, charge: &Charge<impl AsRef<[u8]>>) -> Option<u64> {
+        let needed = charge.vote_bytes()?;
+        self.account(charge.sender).vote_credit_bytes.checked_sub(needed)
+    }
+
+    pub fn allows(&self, charge: &Charge<impl AsRef<[u8]>>, policy: &Policy) -> bool {
+        self.credit_left_after(charge).is_some()
+            || self
+                .usage(charge.timestamp, charge.sender, policy)
+                .and_then(|it| it.wait())
+                .is_none()
+    }
+
+    /// For each submission that the log takes, in order.
+    pub fn count(&mut self, charge: &Charge<impl AsRef<[u8]>>, policy: &Policy) {
+        let Charge { timestamp, sender, common, parts, .. } = *charge;
+        let Some(quota) = policy.quota(sender).filter(|_| timestamp > self.through) else { return };
+        self.through = timestamp;
+        if let Some(left) = self.credit_left_after(charge) {
+            self.account_mut(sender).vote_credit_bytes = left;
+            return;
+        }
+        let bytes = stream::quota_bytes(common.len(), parts.iter().map(|it| it.1.as_ref().len()));
+        let account = self.account_mut(sender);
+        (account.bucket, account.quota) = (account.bucket_under(quota), quota);
+        account.bucket.add(timestamp, quota, bytes);
+        // Even a request that leaves the mediator out is answered, so every envelope gives credit.
+        for (recipient, _) in parts {
+            let credit = &mut self.account_mut(*recipient).vote_credit_bytes;
+            *credit = (*credit + CREDIT_PER_REQUEST_BYTES).min(MAX_CREDIT_BYTES);
+        }
+    }
+
+    /// The members that have used more than half of their bursts.
+    pub fn running_low(&self, now: Timestamp, policy: &Policy) -> Vec<MemberId> {
+        let is_low = |usage: QuotaUsage| usage.used_bytes > usage.quota.burst_bytes.get() / 2;
+        let members = policy.terms.keys().copied();
+        members.filter(|member| self.usage(now, *member, policy).is_some_and(is_low)).collect()
+    }
+}

@@ -1,0 +1,119 @@
+//! A member that sends without end, and one that never reports a backup.
+
+use std::time::Duration;
+
+use stream::{Class, MemberId, Policy, Quota, Shut, Submission, Terms, Timestamp, Work};
+
+use super::archive::{alarm, pruned_through, trade};
+use super::world::World;
+use super::{SMALL, submission};
+
+const BYTES_PER_S: u64 = 10_000;
+const BURST_BYTES: u64 = 200_000;
+const JUNK_BYTES: usize = 2_000;
+
+/// Members 2 to 4 are all there are, and member 3 has these terms.
+fn govern(world: &mut World, terms: Terms) {
+    let mut policy = Policy::default();
+    policy.terms.extend([2, 4].map(|id| (MemberId(id), Terms::default())));
+    policy.terms.insert(MemberId(3), terms);
+    let mut change = submission(Class::Registry, "terms", &[]);
+    change.parts.push((MemberId::SEQUENCER, postcard::to_stdvec(&policy).unwrap().into()));
+    let governance = world.join(0, stream::Start::Recent(Duration::ZERO), 0);
+    world.send(governance, change);
+    world.until("the terms are in the log", |world| world.members[governance].outbox.is_empty());
+    world.members[governance].is_frozen = true;
+}
+
+fn with_a_small_quota() -> World {
+    let mut world = World::new(3, SMALL, 0);
+    let quota = Quota::new(BYTES_PER_S, BURST_BYTES);
+    govern(&mut world, Terms { quota, ..Terms::default() });
+    world
+}
+
+fn flood(world: &mut World, member: usize, junk: &Submission) {
+    (0..500).for_each(|_| world.send(member, junk.clone()));
+}
+
+#[test]
+fn a_member_keeps_to_its_quota_whatever_it_calls_its_bytes_and_whoever_leads() {
+    for (class, recipient) in [(Class::Starts, 2), (Class::Finishes, 2), (Class::Finishes, 1)] {
+        let mut world = with_a_small_quota();
+        let [hostile, reader] = [3, recipient].map(|id| world.join_from_the_beginning(id, 0));
+        let began = world.now;
+        flood(&mut world, hostile, &submission(class, vec![0; JUNK_BYTES], &[recipient]));
+        // Long enough for the burst to have left the replicas' disks.
+        world.run_ms(14_000);
+        assert!(alarm(&mut world, "QUOTA_LOW").unwrap().ends_with("by member-3"));
+        (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+        world.run_ms(4_000);
+
+        let junk = world.members[reader].read.iter().filter(|it| it.sender == MemberId(3));
+        let bytes = (junk.count() * JUNK_BYTES) as u64;
+        let allowed = BURST_BYTES + BYTES_PER_S * (world.now - began).as_secs();
+        assert!(bytes <= allowed + BYTES_PER_S, "{bytes} bytes of {class:?}, of {allowed}");
+        assert!(bytes >= allowed * 9 / 10, "only {bytes} bytes of {class:?}, of {allowed}");
+    }
+}
+
+#[test]
+fn a_member_that_is_over_its_quota_is_told_how_long_and_still_votes_on_every_request() {
+    let mut world = with_a_small_quota();
+    let [mediator, submitter, voter] = [1, 2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    let large = submission(Class::Starts, vec![0; (BURST_BYTES + 50 * BYTES_PER_S) as usize], &[3]);
+    world.send(voter, large.clone());
+    world.until("it has settled", |world| world.members[voter].outbox.is_empty());
+    let answer = world.members[voter].outbox.admit(world.now, &large, Work::New);
+    assert!(matches!(answer, Err(Shut::OverQuota(wait)) if (49..=50).contains(&wait.as_secs())));
+
+    for _ in 0..400 {
+        world.send(submitter, submission(Class::Starts, "request", &[1, 3]));
+    }
+    world.until("the requests have settled", |world| world.members[submitter].outbox.is_empty());
+    // Both replicas vote, and one of them does again after a restart.
+    for _ in 0..3 * 400 {
+        world.send(voter, submission(Class::Finishes, vec![0; 72], &[1]));
+    }
+    world.run_ms(500);
+    let votes = world.members[mediator].read.iter().filter(|it| it.sender == MemberId(3));
+    assert_eq!(votes.count(), 3 * 400);
+}
+
+#[test]
+fn nothing_is_sequenced_for_somebody_who_is_no_member() {
+    let mut world = with_a_small_quota();
+    let member = world.join_from_the_beginning(2, 0);
+    world.send(member, submission(Class::Starts, "for a stranger", &[2, 5]));
+    world.send(member, submission(Class::Starts, "for the sequencer", &[2, u16::MAX]));
+    trade(&mut world, member, 3);
+    assert!(!world.members[member].texts().iter().any(|text| text.starts_with("for")));
+    assert!(pruned_through(&world) > Timestamp::ZERO);
+}
+
+#[test]
+fn a_member_that_holds_up_pruning_is_named_and_once_released_is_told_what_it_has_lost() {
+    let mut world = with_a_small_quota();
+    let active = world.join_from_the_beginning(2, 0);
+    world.say(active, "unread");
+    let sent_at = world.members[active].read.last().unwrap().timestamp;
+    trade(&mut world, active, 18);
+    assert!(alarm(&mut world, "PRUNING_HELD").unwrap().ends_with("by member-3"));
+    assert!(pruned_through(&world) < sent_at);
+
+    govern(&mut world, Terms { is_archive_released: true, ..Terms::default() });
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    trade(&mut world, active, 4);
+    assert!(pruned_through(&world) > sent_at);
+    assert_eq!(alarm(&mut world, "PRUNING_HELD"), None);
+    let released = world.join_from_the_beginning(3, 0);
+    world.members[released].may_lose = true;
+    world.until("it is told", |world| world.members[released].lost_through == Some(sent_at));
+    assert!(world.members[released].position.offset < sent_at);
+
+    govern(&mut world, Terms::default());
+    world.say(active, "kept");
+    let sent_at = world.members[active].read.last().unwrap().timestamp;
+    trade(&mut world, active, 4);
+    assert!(pruned_through(&world) < sent_at);
+}
