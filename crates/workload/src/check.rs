@@ -30,8 +30,6 @@ mod outcomes;
 mod reads;
 mod record;
 mod recorder;
-#[cfg(test)]
-mod reference;
 mod runs;
 mod streams;
 #[cfg(test)]

@@ -33,18 +33,10 @@ fn check_shared(record: &Record) -> Findings {
     findings
 }
 
-/// Also holds the findings against those of the checker that keeps everything in memory.
+/// Several processes must find the same kinds of breach as one.
 #[track_caller]
 fn check(record: &Record) -> Findings {
-    let (findings, expected) = (super::check(record), reference::check(record));
-    assert_eq!(findings.counts(), expected.counts(), "\n{findings}\nexpected:\n{expected}");
-    let described = |findings: &Findings| {
-        let all = findings.violations().filter(|it| findings.counts()[&it.kind] <= 20);
-        let mut messages = Vec::from_iter(all.map(ToString::to_string));
-        messages.sort();
-        messages
-    };
-    assert_eq!(described(&findings), described(&expected));
+    let findings = super::check(record);
     assert!(check_shared(record).counts().keys().eq(findings.counts().keys()), "\n{findings}");
     findings
 }

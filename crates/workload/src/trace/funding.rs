@@ -16,9 +16,6 @@
 //!
 //! Both bounds are kept by position, so memory follows the world and not the number of trades.
 
-#[cfg(test)]
-mod reference;
-
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use rustc_hash::FxHashMap;

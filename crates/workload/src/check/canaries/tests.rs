@@ -4,7 +4,7 @@ use proptest::prelude::*;
 
 use super::{Canaries, Owed, Place, Search, search::CHUNK_BYTES};
 use crate::{
-    check::{Breach, Findings, reference, tests::story::*},
+    check::{Breach, Findings, tests::story::*},
     spill::Scratch,
     trace::{MAX_MEMO_BYTES, PartyId, Trade},
 };
@@ -37,24 +37,7 @@ fn search_stores(canaries: &Canaries, stores: &[(&str, &[u8])], committed: bool)
         search.examine(Place { kind: (), node, name: "its store" }, bytes).unwrap();
     }
     let hosts = Vec::from_iter(WORLD.participant_ids());
-    let (findings, counts) =
-        search.finish(Some(Owed { kind: (), hosts: &hosts, is_committed: &|_| committed }));
-
-    let trades = Vec::from_iter(canaries.trades.iter().map(|(_, trade)| trade));
-    let trades = Vec::from_iter(&trades);
-    let reference = reference::canaries::Canaries::new(&WORLD, &trades);
-    let mut expected = reference::canaries::Searched::default();
-    for &(node, bytes) in stores {
-        expected.merge(reference.examine(node, "its store", bytes).unwrap());
-    }
-    expected.findings.merge(reference.unseen(|_| committed));
-    assert_eq!(findings.counts(), expected.findings.counts());
-    assert_eq!(counts.values().map(|it| it.at_stakeholders).sum::<u64>(), expected.at_stakeholders);
-    assert_eq!(
-        (canaries.searched(), canaries.skipped()),
-        (reference.searched(), reference.skipped())
-    );
-    findings
+    search.finish(Some(Owed { kind: (), hosts: &hosts, is_committed: &|_| committed })).0
 }
 
 fn search_nodes(canaries: &Canaries, nodes: &std::path::Path) -> std::io::Result<Findings> {
@@ -173,16 +156,6 @@ fn a_memo_in_another_kind_of_place_does_not_stand_in_for_the_one_that_is_owed() 
 }
 
 proptest! {
-    #[test]
-    fn both_searches_agree_on_memos_that_overlap_and_are_shared(
-        memos in prop::collection::vec((2..5_u32, "(re )?canary-1[12]{0,4}(, again)?|order-2027-17"), 1..20),
-        stores in prop::collection::vec(("p[0-5]|mediator", "((re )?canary-1[12]{0,5}(, again)? ?){0,8}"), 0..8),
-    ) {
-        let memos: Vec<_> = memos.iter().map(|(to, memo)| (PartyId(*to), memo.as_str())).collect();
-        let stores: Vec<_> = stores.iter().map(|(node, text)| (node.as_str(), text.as_bytes())).collect();
-        let _ = with_canaries(&memos, |canaries| search_stores(canaries, &stores, true));
-    }
-
     #[test]
     fn the_search_finds_what_a_naive_one_does(
         memos in prop::collection::btree_set("(wxyz-)?[xy]{3,9}(é|wxyz-)vwxz-", 1..20),

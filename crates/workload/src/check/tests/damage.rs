@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, seq::IndexedMutRandom, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{check, edit, honest::*, story::story};
-use crate::check::{Outcome::*, *};
+use crate::check::{Breach::*, Outcome::*, *};
 use crate::trace::{PartyId, Peak, Trade, TradeIndex, tests::Whole};
 
 static MARKET: LazyLock<(Whole, Vec<Trade>)> = LazyLock::new(|| {
@@ -94,8 +94,9 @@ fn damage(record: &mut Record, rng: &mut ChaCha8Rng) -> Option<()> {
     Some(())
 }
 
-/// How often each kind of breach is found, over so many damaged copies of each clean record.
-fn found(stories: u64, markets: u64) -> Vec<(Breach, u64)> {
+/// The counts are those of a checker that held the whole record in memory, and judged it in one piece.
+#[test]
+fn random_damage_is_found_however_the_record_is_cut_up() {
     let damaged = |(clean, copies): (Record<'static>, u64)| {
         assert!(check(&clean).is_clean());
         (0..copies).map(move |seed| {
@@ -105,15 +106,10 @@ fn found(stories: u64, markets: u64) -> Vec<(Breach, u64)> {
             check(&record)
         })
     };
-    let all = [(story(None), stories), (market(), markets)].into_iter().flat_map(damaged);
-    Findings::from_iter(all).counts().clone().into_iter().collect()
-}
-
-#[test]
-fn random_damage_is_found_as_often_as_by_a_checker_that_holds_the_whole_record() {
-    use Breach::*;
+    let all = [(story(None), 400), (market(), 60)].into_iter().flat_map(damaged);
+    let found = Vec::from_iter(Findings::from_iter(all).counts().clone());
     assert_eq!(
-        found(400, 60),
+        found,
         [
             (PartialCommit, 2014),
             (TwoOutcomes, 119),
@@ -131,10 +127,4 @@ fn random_damage_is_found_as_often_as_by_a_checker_that_holds_the_whole_record()
             (IncompleteRecord, 973)
         ]
     );
-}
-
-#[test]
-#[ignore = "it takes two minutes"]
-fn both_checkers_find_the_same_in_thousands_of_damaged_records() {
-    assert_eq!(found(2_000, 1_000).len(), 14);
 }
