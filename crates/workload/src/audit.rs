@@ -29,7 +29,7 @@ pub(crate) use self::wire::{Listener, Wiretap};
 pub use crate::check::Count;
 use crate::check::{Breach, Canaries, Findings, Place, Search};
 use crate::driver::ReplayError;
-use crate::spill::Scratch;
+use crate::spill::{self, Scratch};
 use crate::trace::Trace;
 
 const SEARCHERS: usize = 8;
@@ -209,7 +209,8 @@ pub async fn audit_machine(
     audit.auditor.objects(cluster).await;
     let mut tally = audit.finish(&[]);
 
-    tally.merge(search_disks(cluster, &Canaries::new(&trace.world, trace, scratch), committed)?);
+    let disks = || search_disks(cluster, &Canaries::new(&trace.world, trace, scratch), committed);
+    tally.merge(spill::on_few_threads(disks)?);
     scratch.check().map_err(ReplayError::scratch)?;
     if tally.sources[&Source::Files].bytes == 0 {
         tally.could_not_search("any node", &"none has its folder on this machine");

@@ -56,7 +56,7 @@ use crate::audit::{self, Audit, Source};
 use crate::check::{Answer, Call, Canaries, Request, Said};
 use crate::faults::{Faults, Struck};
 use crate::report::{Gathered, Report, Run, Timed};
-use crate::spill::Scratch;
+use crate::spill::{self, Scratch};
 use crate::trace::{Trace, Trade};
 
 const MEMORY_SAMPLES: u32 = 60;
@@ -262,6 +262,10 @@ impl Replayed {
     /// `seed` is only noted in the report.
     pub fn judge(self, seed: Option<u64>, gzip_outcomes: bool) -> Result<Report, ReplayError> {
         let _spinner = progress::spinner("checking");
+        spill::on_few_threads(|| self.conclude(seed, gzip_outcomes))
+    }
+
+    fn conclude(self, seed: Option<u64>, gzip_outcomes: bool) -> Result<Report, ReplayError> {
         let (trace, scratch, timed) = (&self.context.trace, &self.context.scratch, &self.timed);
         let trades = AllTrades { trace, others: &self.others };
         let outcomes =

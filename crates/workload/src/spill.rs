@@ -20,6 +20,8 @@ pub(crate) use self::table::Table;
 
 /// How many blocks are worked on side by side. It bounds memory, whatever the number of cores.
 const BLOCKS_AT_ONCE: usize = 16;
+/// The allocator keeps what each thread has freed for some seconds, so threads cost memory too.
+const MAX_THREADS: usize = 8;
 
 /// Whatever can be spilled.
 pub(crate) trait Item: Serialize + DeserializeOwned + Send + Sync {}
@@ -30,6 +32,13 @@ impl<T: Serialize + DeserializeOwned + Send + Sync> Item for T {}
 /// of a release build have the real ones, and can be used to measure.
 pub(crate) const fn limit(real: usize, in_tests: usize) -> usize {
     if cfg!(all(test, debug_assertions)) { in_tests } else { real }
+}
+
+/// Runs work whose parallel parts must not take more memory on a machine with more cores.
+pub(crate) fn on_few_threads<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
+    pool.expect("a few threads can be started").install(work)
 }
 
 /// Works on a few inputs side by side, and yields the results in the order of the inputs.

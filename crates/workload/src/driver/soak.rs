@@ -92,6 +92,10 @@ fn soak() {
     if std::env::var_os(AS_LEDGER).is_some() {
         return play_ledger();
     }
+    spill::on_few_threads(drive);
+}
+
+fn drive() {
     let (dir, began) = (tempfile::tempdir().unwrap(), Instant::now());
     let scratch = &Scratch::in_folder(dir.path());
     let step = |done: &str| {
