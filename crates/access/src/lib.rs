@@ -7,7 +7,9 @@
 
 mod config;
 mod keys;
+mod metered;
 mod provider;
+mod quota;
 mod source;
 
 use std::convert::Infallible;
@@ -16,6 +18,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use api::token::{Claims, TokenKey};
+use api::v1::ledger_server::SERVICE_NAME;
 use futures::future::{BoxFuture, Either};
 use jsonwebtoken::Algorithm;
 use ledger::{Code, Problem};
@@ -29,7 +32,9 @@ use tower::{Service, ServiceExt};
 
 pub use crate::config::ProviderConfig;
 pub use crate::keys::KeySet;
+use crate::metered::metered;
 pub use crate::provider::Provider;
+pub use crate::quota::{Account, Accounts, TokenQuota};
 
 /// About what a request, and each of its headers, can make the node hold if its answer is never read.
 const REQUEST_BYTES: usize = 32 << 10;
@@ -37,11 +42,13 @@ const HEADER_BYTES: usize = 256;
 
 /// Looks at the token of every request to a port, and refuses none: that is for a [`Guard`].
 ///
-/// It tells the port's [reception](shell::Reception) which connections are a stranger's.
+/// It tells the port's [reception](shell::Reception) which connections are a stranger's. To a
+/// request with a good token it adds the caller's [`Account`], against which it meters the body.
 #[derive(Clone)]
 pub struct Identify<S> {
     service: S,
     issuers: Arc<Issuers>,
+    accounts: Arc<Accounts>,
 }
 
 /// Lets a call through to a gRPC service only with a good token, and adds its `Arc<Claims>`.
@@ -62,8 +69,8 @@ pub struct Issuers {
 type Identified = Result<Arc<Claims>, Problem>;
 
 impl<S> Identify<S> {
-    pub fn new(service: S, issuers: Arc<Issuers>) -> Self {
-        Self { service, issuers }
+    pub fn new(service: S, issuers: Arc<Issuers>, accounts: Arc<Accounts>) -> Self {
+        Self { service, issuers, accounts }
     }
 }
 
@@ -91,10 +98,9 @@ impl Issuers {
     }
 }
 
-impl<S, B> Service<Request<B>> for Identify<S>
+impl<S> Service<Request<Body>> for Identify<S>
 where
-    S: Service<Request<B>, Future: Send> + Clone + Send + 'static,
-    B: Send + 'static,
+    S: Service<Request<Body>, Future: Send> + Clone + Send + 'static,
 {
     type Response = S::Response;
     type Error = S::Error;
@@ -104,14 +110,20 @@ where
         Poll::Ready(Ok(()))
     }
 
-    fn call(&mut self, mut request: Request<B>) -> Self::Future {
-        let Self { service, issuers } = self.clone();
+    fn call(&mut self, mut request: Request<Body>) -> Self::Future {
+        let Self { service, issuers, accounts } = self.clone();
         Box::pin(async move {
             let identified = issuers.authenticate(request.headers()).await;
             let connection = request.extensions().get::<TlsConnectInfo<Arc<Visit>>>();
             let visit = connection.expect("it came through the port's reception").get_ref();
-            if identified.is_ok() {
+            if let Ok(claims) = &identified {
                 visit.showed_credentials();
+                let account = accounts.of(claims);
+                if let Some(unfinished) = account.begin_request() {
+                    let is_grpc = is_grpc(&request);
+                    request = request.map(|body| metered(body, is_grpc, unfinished));
+                }
+                request.extensions_mut().insert(account);
             } else {
                 let _ = visit.charge(REQUEST_BYTES + HEADER_BYTES * request.headers().len());
             }
@@ -149,6 +161,11 @@ where
 
 impl<S: NamedService> NamedService for Guard<S> {
     const NAME: &'static str = S::NAME;
+}
+
+/// By its path, which decides how its body is read, whatever its headers say.
+fn is_grpc<B>(request: &Request<B>) -> bool {
+    request.uri().path().strip_prefix('/').is_some_and(|it| it.starts_with(SERVICE_NAME))
 }
 
 fn rejected(why: &str) -> Problem {

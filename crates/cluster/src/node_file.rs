@@ -27,6 +27,7 @@ pub struct NodeFile {
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
+#[allow(clippy::large_enum_variant, reason = "a process has only one")]
 pub enum RoleConfig {
     Sequencer(sequencer::Config),
     Mediator(mediator::Config),

@@ -24,10 +24,15 @@ impl Upload {
     pub async fn receive(&self) -> Result<Bytes, Problem> {
         let mut body = self.0.lock().await;
         let whole = Limited::new(&mut *body, api::MAX_REQUEST_BYTES).collect();
+        let late = || Problem::new(Code::Unavailable, "The request's body did not arrive in time");
         match timeout(RECEIVE_TIMEOUT, whole).await {
             Ok(Ok(body)) => Ok(body.to_bytes()),
             Ok(Err(error)) if error.is::<LengthLimitError>() => Err(api::request_too_large()),
-            _ => Err(Problem::new(Code::Unavailable, "The request's body did not arrive in time")),
+            // The node may have cut the body short itself, for its caller's quota.
+            Ok(Err(error)) => {
+                Err(api::to_problem(&tonic::Status::from_error(error)).unwrap_or_else(late))
+            }
+            Err(_) => Err(late()),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::TryStreamExt;
 use object_store::path::Path;
@@ -15,24 +15,28 @@ use s3s::dto::{
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use shell::Visit;
 use shell::objects::LABEL;
+use tokio::time::timeout;
 
 use crate::metrics::METRICS;
+use crate::quota::FolderQuota;
 
-/// Twice the largest segment of the log.
-const MAX_OBJECT_BYTES: usize = 512 << 20;
+/// Longer than a node waits. An upload whose sender was cut off must give its folder's memory back.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(120);
 
 pub(crate) struct Bucket {
     store: Arc<dyn ObjectStore>,
     /// By key id. The signature has been checked by the time a call gets here.
     folders: BTreeMap<String, Path>,
+    quotas: BTreeMap<Path, FolderQuota>,
 }
 
 impl Bucket {
     pub(crate) fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, folders: BTreeMap::new() }
+        Self { store, folders: BTreeMap::new(), quotas: BTreeMap::new() }
     }
 
-    pub(crate) fn admit(&mut self, key_id: String, folder: &str) {
+    pub(crate) fn admit(&mut self, key_id: String, folder: &str, quota: FolderQuota) {
+        self.quotas.insert(folder.into(), quota);
         self.folders.insert(key_id, folder.into());
     }
 
@@ -74,9 +78,16 @@ impl S3 for Bucket {
         request: S3Request<PutObjectInput>,
     ) -> S3Result<S3Response<PutObjectOutput>> {
         let path = self.path(&request, &request.input.key)?;
+        let quota = &self.quotas[self.folder_of(&request)?];
+        let length = request.input.content_length.and_then(|length| length.try_into().ok());
+        let length = length.ok_or_else(|| s3_error!(MissingContentLength))?;
+        let _in_memory = quota.begin_upload(length).await?;
         let mut body = Body::from(request.input.body.ok_or_else(|| s3_error!(IncompleteBody))?);
-        let content = body.store_all_limited(MAX_OBJECT_BYTES).await;
+        let content = timeout(UPLOAD_PATIENCE, body.store_all_limited(length)).await;
+        let content = content.map_err(|_| s3_error!(RequestTimeout))?;
         let content = content.map_err(|_| s3_error!(IncompleteBody))?;
+        // Only now, since a client that is still sending would not hear the refusal.
+        quota.admit(content.len(), path.parts().count()).await?;
         let (began, bytes) = (Instant::now(), content.len() as u64);
         let put = self.store.put(&path, content.into()).await.map_err(failed)?;
         METRICS.put.observe(began.elapsed().as_secs_f64());

@@ -10,6 +10,7 @@
 
 mod bucket;
 mod metrics;
+mod quota;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
@@ -22,6 +23,7 @@ use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use serde::{Deserialize, Serialize};
+use shell::objects::ARCHIVE;
 use shell::{DataDir, Health, NodeError, ObjectStoreConfig, Reception, S3Credentials};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -30,6 +32,7 @@ use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use self::bucket::Bucket;
+use self::quota::{FolderQuota, Limit};
 
 /// The only bucket, and the name of its folder in the data directory.
 pub const BUCKET: &str = "ledger";
@@ -59,6 +62,9 @@ pub struct Config {
 pub struct Tenant {
     pub credentials: PathBuf,
     pub folder: String,
+    /// How much the folder may hold. Of tenants that share one, the first that gives a figure decides.
+    /// By default it is twice what is free on the disk, and for the archive there is no bound.
+    pub quota_bytes: Option<u64>,
 }
 
 /// Serves until `shutdown`. There is nothing to flush.
@@ -74,7 +80,7 @@ pub async fn run(
         wait_for(&folder, &health).await;
         label_if_empty(&folder, &config.ledger).await?;
         let store = ObjectStoreConfig::Directory { path: folder.clone() }.open()?;
-        let service = service(store, &config.tenants)?;
+        let service = service(store, &folder, &config.tenants)?;
         let listener = shell::listen(&config.listen)?;
         health.send_replace(Health { ready: true, ..Health::default() });
         let watch = async {
@@ -108,12 +114,21 @@ async fn label_if_empty(folder: &Path, ledger: &str) -> Result<(), NodeError> {
 
 fn service(
     store: Arc<dyn object_store::ObjectStore>,
+    root: &Path,
     tenants: &[Tenant],
 ) -> Result<S3Service, NodeError> {
     let (mut bucket, mut auth) = (Bucket::new(store), SimpleAuth::new());
     for tenant in tenants {
         let S3Credentials { key_id, secret } = S3Credentials::load(&tenant.credentials)?;
-        bucket.admit(key_id.clone(), &tenant.folder);
+        let mut sharing = tenants.iter().filter(|other| other.folder == tenant.folder);
+        let limit = match sharing.find_map(|other| other.quota_bytes) {
+            Some(bytes) => Limit::Bytes(bytes),
+            // Members' quotas bound its growth, and to refuse it would halt the ledger.
+            None if tenant.folder == ARCHIVE => Limit::None,
+            None => Limit::ShareOfFreeSpace,
+        };
+        let quota = FolderQuota::new(root.join(&tenant.folder), limit);
+        bucket.admit(key_id.clone(), &tenant.folder, quota);
         auth.register(key_id, secret.into());
     }
     let mut service = S3ServiceBuilder::new(bucket);

@@ -22,7 +22,8 @@ async fn start() -> (TempDir, String, Arc<dyn ObjectStore>) {
     let credentials = dir.path().join("tenant.key");
     fs::write(&credentials, "tenant:secret").unwrap();
     let listen = shell::listen("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    let tenants = vec![Tenant { credentials: credentials.clone(), folder: "own".into() }];
+    let tenants =
+        vec![Tenant { credentials: credentials.clone(), folder: "own".into(), quota_bytes: None }];
     let (data_dir, ledger) = (dir.path().into(), "test".to_owned());
     let config = Config { listen: listen.clone(), data_dir, ledger, tenants };
     let (health, mut reports) = watch::channel(Health::default());

@@ -43,3 +43,4 @@ pub use state::State;
 pub use sweep::{Pruning, Sweep};
 
 pub use crate::core::{Effects, Fault, OwnVotes, Participant, Theft, Topic, VotesUnread};
+pub use access::TokenQuota;

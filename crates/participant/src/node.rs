@@ -89,6 +89,11 @@ pub struct ApiConfig {
     pub token_key: PathBuf,
     /// Its tokens hold as well as those under `token_key`.
     pub identity_provider: Option<Box<access::ProviderConfig>>,
+    /// For each token that names the parties which it acts for.
+    #[serde(default)]
+    pub quota: access::TokenQuota,
+    /// For a token that acts for all of the node's parties. By default it has only the member's quota.
+    pub all_parties_quota: Option<access::TokenQuota>,
 }
 
 pub async fn run(

@@ -219,7 +219,7 @@ fn add_tenants(
         let credentials = Path::new("keys").join(format!("tenant-{name}-{replica}.key"));
         files::replace(&file.with_file_name("").join(&credentials), &secret, Readers::Owner)?;
         config.tenants.retain(|tenant| tenant.credentials != credentials);
-        config.tenants.push(objects::Tenant { credentials, folder });
+        config.tenants.push(objects::Tenant { credentials, folder, quota_bytes: None });
     }
     node.save(file)
 }

@@ -205,6 +205,8 @@ impl<'a> Provisioner<'a> {
                     key: secrets::API_KEY.into(),
                     token_key: secrets::TOKEN_KEY.into(),
                     identity_provider: None,
+                    quota: Default::default(),
+                    all_parties_quota: None,
                 },
                 backup: participant::BackupConfig {
                     replica: node.replica as u8,
@@ -254,7 +256,7 @@ impl<'a> Provisioner<'a> {
             let mut tenants = Vec::new();
             for (index, (credentials, folder)) in given_out.into_iter().enumerate() {
                 let credentials = keys.secret(&format!("tenant-{index}.key"), &credentials)?;
-                tenants.push(objects::Tenant { credentials, folder });
+                tenants.push(objects::Tenant { credentials, folder, quota_bytes: None });
             }
             let listen = plan.address.listen.to_string();
             let ledger = self.cluster.id.clone();

@@ -21,6 +21,7 @@ mod instructions;
 mod instruments;
 mod mandates;
 mod python;
+mod quotas;
 mod reads;
 mod receipts;
 mod reconciliation;

@@ -3,14 +3,16 @@
 use std::time::{Duration, Instant};
 
 use client::Wait;
-use cluster::{Consortium, Quota, Role};
+use cluster::{Consortium, ObjectStoreConfig, Quota, Role, RoleConfig};
 use ledger::{Code, Problem};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use stream::{Class, Event, MemberId, Submission, Timestamp};
 
 use crate::flood::link;
 use crate::support::trading::{balance, fund, leg, trade, trust};
 use crate::support::{self, TestCluster, eventually, failure, harbourline, success};
-use crate::{market_of, member, pay};
+use crate::{market_of, member, pay, role};
 
 fn govern(market: &TestCluster, words: &str) -> std::process::Command {
     let mut command = harbourline();
@@ -129,4 +131,59 @@ async fn the_archive_is_released_from_a_member_that_never_reports_and_its_node_s
     eventually("the node says what it lacks", lost).await;
     let health = shell::health::probe(&market.cluster().node("bank-c").unwrap().health).await;
     assert!(!health.unwrap().ready);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_tenant_that_fills_its_folder_on_an_object_server_stops_only_its_own_backups() {
+    const QUOTA_BYTES: u64 = 1 << 20;
+    let mut consortium = support::eager(support::consortium(5));
+    consortium.object_servers.extend(consortium.sequencers.drain(3..).take(1));
+    let market = TestCluster::init(&consortium);
+    let own = member(&market, "bank-c").to_string();
+    market
+        .cluster()
+        .configure("objects-0", |file| {
+            let RoleConfig::Objects(config) = &mut file.role else {
+                panic!("not an object server")
+            };
+            let tenant = config.tenants.iter_mut().find(|it| it.folder.ends_with(&own));
+            tenant.unwrap().quota_bytes = Some(QUOTA_BYTES);
+        })
+        .unwrap();
+    market.nodes.start_all().await.unwrap();
+    let RoleConfig::Participant(mut config) = role(&market, "bank-c") else { panic!() };
+    if let ObjectStoreConfig::S3 { credentials: Some(file), .. } = &mut config.backup.store {
+        *file = market.cluster().node_dir("bank-c").join(&file);
+    }
+    let store = config.backup.store.open().unwrap();
+    let name = |number: u64| Path::from(format!("{own}/junk-{number}"));
+    // One byte takes a block of the disk.
+    let mut stored = 0;
+    let refusal = loop {
+        match store.put(&name(stored), "x".into()).await {
+            Ok(_) => stored += 1,
+            Err(error) => break error.to_string(),
+        }
+        assert!(stored <= QUOTA_BYTES / 4096, "nothing is refused");
+    };
+    assert!(refusal.contains("QUOTA_EXCEEDED"), "{refusal}");
+
+    // A count is an upper bound until the folder is next looked at, so some room may come back.
+    let filler = async || store.put(&name(rand::random()), "x".into()).await;
+    let offset = fund(market.cluster(), "bank-c", "EUR", 5).await.offset;
+    let failing = async || {
+        while filler().await.is_ok() {}
+        trust(market.cluster(), "bank-c", "bank-a", &["EUR"]).await;
+        alarm(&market, Role::Participant, "BACKUP_FAILING").await
+    };
+    assert!(eventually("its own backups fail", failing).await.contains("QUOTA_EXCEEDED"));
+    let has_backed_up = async |node: &str| {
+        let health = shell::health::probe(&market.cluster().node(node).unwrap().health).await;
+        (health.ok()?.backed_up >= offset.0).then_some(())
+    };
+    eventually("another tenant backs up", async || has_backed_up("central-bank").await).await;
+    for number in 0..stored {
+        store.delete(&name(number)).await.unwrap();
+    }
+    eventually("it has room again", async || filler().await.ok()).await;
 }

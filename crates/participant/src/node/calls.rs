@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use access::Account;
 use api::token::Claims;
 use api::{ReadAt, convert_all, v1};
 use ledger::{Code, Offset, Party, Problem};
@@ -15,41 +16,54 @@ use crate::{Command, Desk, DeskError, Node, PendingCommand, Poll, ReadBarrier, T
 /// How often a party without updates is told how far its node has read.
 const QUIET_STREAM_PERIOD: Duration = Duration::from_millis(500);
 
-impl Node for &Shared {
+/// The node as one caller's command sees it. What the command sends counts against that caller's quota.
+struct Metered<'a> {
+    shared: &'a Shared,
+    account: &'a Account,
+}
+
+impl Node for Metered<'_> {
     fn ask<T>(
         &mut self,
         question: impl FnOnce(&Desk) -> Result<T, DeskError>,
     ) -> Result<T, Problem> {
-        Shared::ask(self, question)
+        self.shared.ask(question)
     }
 
     fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
-        Shared::admit(self, submission, work)
+        self.shared.admit(submission, work)
     }
 
     fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut> {
-        Shared::hears(self, members)
+        self.shared.hears(members)
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
-        Shared::send(self, submission)
+        let bytes = submission.quota_bytes();
+        self.shared.send(submission).inspect(|()| self.account.count_sent(bytes))
     }
 }
 
 impl Shared {
-    pub async fn run<C: Command>(&self, command: C) -> Result<C::Answer, Problem> {
-        self.drive(&mut PendingCommand::new(command, self.uptime())).await
+    pub async fn run<C: Command>(
+        &self,
+        account: &Account,
+        command: C,
+    ) -> Result<C::Answer, Problem> {
+        self.drive(account, &mut PendingCommand::new(command, self.uptime())).await
     }
 
     /// Polls a command until it has its answer.
     pub async fn drive<C: Command>(
-        mut self: &Self,
+        &self,
+        account: &Account,
         command: &mut PendingCommand<C>,
     ) -> Result<C::Answer, Problem> {
+        let mut node = Metered { shared: self, account };
         let mut listener = self.signals.listen(command.topic());
         loop {
             let now = self.uptime();
-            let patience = match command.poll(&mut self, now, &mut rand::rng())? {
+            let patience = match command.poll(&mut node, now, &mut rand::rng())? {
                 Poll::Ready(answer) => return Ok(answer),
                 Poll::Pending(patience) => patience,
             };
@@ -69,7 +83,9 @@ impl Shared {
         let passing = tokio::spawn(async move {
             let began = shared.uptime();
             // The store may be a batch ahead of the registry that calls are given, until it is reported.
-            let passed = async { shared.reach(shared.run(ReadBarrier::default()).await?).await };
+            let passed = async {
+                shared.reach(shared.run(&Account::default(), ReadBarrier::default()).await?).await
+            };
             *last = (began, passed.await);
             last.1.clone()
         });

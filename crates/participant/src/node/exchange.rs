@@ -5,19 +5,18 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::Arc;
 
-use api::token::Claims;
 use api::v1::exchange_request::Call;
 use api::v1::exchange_response::Answer;
 use api::v1::{ExchangeRequest, ExchangeResponse};
 use ledger::{Code, Problem, TradeState, TradeStatus};
+use prost::Message;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tonic::{Status, Streaming};
 
 use super::metrics::refused;
-use super::service::Service;
+use super::service::{Caller, Service};
 
 /// Enough for the answers that one batch of the log brings to go out in one write.
 pub const MAX_UNSENT_ANSWERS: usize = 64;
@@ -25,11 +24,11 @@ pub const MAX_UNSENT_ANSWERS: usize = 64;
 /// Returns once the client has gone, or no more calls can come and all have been answered.
 pub async fn serve(
     service: &Service,
-    claims: &Arc<Claims>,
+    opener: &Caller,
     mut requests: Streaming<ExchangeRequest>,
     answers: &mpsc::Sender<Result<ExchangeResponse, Status>>,
 ) -> Result<(), Status> {
-    let mut calls = Calls::default();
+    let (claims, mut calls) = (&opener.claims, Calls::default());
     let (mut expiry, mut gone) =
         (pin!(tokio::time::sleep(claims.time_left())), pin!(answers.closed()));
     let mut end = None;
@@ -44,7 +43,7 @@ pub async fn serve(
             }),
             request = requests.message(), if end.is_none() => {
                 match request {
-                    Ok(Some(request)) => calls.start(service, claims, request)?,
+                    Ok(Some(request)) => calls.start(service, opener, request)?,
                     Ok(None) => {
                         end = Some(Ok(()));
                         None
@@ -77,10 +76,11 @@ impl Calls {
     fn start(
         &mut self,
         service: &Service,
-        claims: &Arc<Claims>,
-        ExchangeRequest { number, call, brief }: ExchangeRequest,
+        opener: &Caller,
+        request: ExchangeRequest,
     ) -> Result<Option<ExchangeResponse>, Status> {
-        if let Some(Call::Cancel(_)) = call {
+        let ExchangeRequest { number, brief, .. } = request;
+        if let Some(Call::Cancel(_)) = request.call {
             self.unanswered.remove(&number).inspect(|task| task.abort());
             return Ok(None);
         }
@@ -88,12 +88,13 @@ impl Calls {
             let what = "Two unanswered calls of an exchange have the same number";
             return Err(api::to_status(Problem::new(Code::InvalidRequest, what)));
         }
-        let caller = match service.give_place(claims.clone()) {
+        let (claims, account) = (opener.claims.clone(), opener.account.clone());
+        let caller = match service.give_place(claims, account, || request.encoded_len()) {
             Ok(caller) => caller,
             Err(problem) => return Ok(Some(answer(number, Err(problem), brief))),
         };
         let service = service.clone();
-        let task = async move { answer(number, service.take(caller, call).await, brief) };
+        let task = async move { answer(number, service.take(caller, request.call).await, brief) };
         self.unanswered.insert(number, self.tasks.spawn(task));
         Ok(None)
     }

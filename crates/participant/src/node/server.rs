@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
-use access::{Guard, Identify, Issuers, Provider};
+use access::{Accounts, Guard, Identify, Issuers, Provider};
 use api::token::TokenKey;
 use api::v1::ledger_server::LedgerServer;
 use shell::{Alarm, ApiTls, Health, NodeError};
@@ -63,6 +63,7 @@ pub async fn serve(
         LedgerServer::new(Service::new(shared)).max_decoding_message_size(api::MAX_REQUEST_BYTES);
     let ledger = Guard::new(ledger, refused);
     let issuers = Arc::new(Issuers { own: tokens, provider });
+    let accounts = Arc::new(Accounts::new(config.quota, config.all_parties_quota));
 
     // A gRPC call is routed by its service's name, and never meets the gateway.
     let web = gateway::router(ledger.clone()).merge(console::routes(&[]));
@@ -75,7 +76,7 @@ pub async fn serve(
         .http2_keepalive_interval(Some(KEEPALIVE))
         .http2_keepalive_timeout(Some(KEEPALIVE))
         .layer(MapResponseLayer::new(api::explain_refusal))
-        .layer(layer_fn(move |routes| Identify::new(routes, issuers.clone())))
+        .layer(layer_fn(move |routes| Identify::new(routes, issuers.clone(), accounts.clone())))
         .add_routes(Routes::from(web))
         .add_service(ledger)
         .add_service(health.max_decoding_message_size(MAX_OPEN_REQUEST_BYTES))

@@ -15,11 +15,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use access::Account;
 use api::token::Claims;
 use api::v1::exchange_request::Call;
 use api::v1::ledger_server::Ledger;
 use api::{to_status, v1};
 use ledger::{Code, Offset, Party, Problem, TradeStatus};
+use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout;
 use tokio_stream::wrappers::ReceiverStream;
@@ -42,7 +44,8 @@ pub struct Service {
 
 #[derive(Clone)]
 pub struct Caller {
-    claims: Arc<Claims>,
+    pub claims: Arc<Claims>,
+    pub account: Account,
     /// Whatever outlives the call keeps the caller, and with it the call's place.
     _place: Arc<OwnedSemaphorePermit>,
 }
@@ -86,29 +89,41 @@ impl Service {
         Self { shared, places: Arc::new(Places::new()) }
     }
 
-    /// Gives a call one of the node's places, if one is free.
-    pub fn give_place(&self, claims: Arc<Claims>) -> Result<Caller, Problem> {
+    /// Gives a call one of the node's places, if its token's quota allows it and a place is free.
+    pub fn give_place(
+        &self,
+        claims: Arc<Claims>,
+        account: Account,
+        request_bytes: impl FnOnce() -> usize,
+    ) -> Result<Caller, Problem> {
+        account.admit_call(request_bytes)?;
         let place = self.places.take(&claims).ok_or_else(|| {
             let busy = Problem::new(Code::Overloaded, "The node has too many calls in progress");
             busy.retry_after(Duration::from_millis(100))
         })?;
-        Ok(Caller { claims, _place: Arc::new(place) })
+        Ok(Caller { claims, account, _place: Arc::new(place) })
     }
 
-    async fn answer<'a, T, R: Into<M>, M, F: Future<Output = Result<R, Problem>>>(
+    fn admit<T>(&self, request: &mut Request<T>, bytes: fn(&T) -> usize) -> Result<Caller, Status> {
+        let extensions = request.extensions_mut();
+        let identified = extensions.remove().zip(extensions.remove());
+        let (claims, account) = identified.expect("the server has verified the token");
+        let caller = self.give_place(claims, account, || bytes(request.get_ref()));
+        caller.map_err(|problem| to_status(refused(problem)))
+    }
+
+    async fn answer<'a, T: Message, R: Into<M>, M, F: Future<Output = Result<R, Problem>>>(
         &'a self,
         mut request: Request<T>,
         handle: impl FnOnce(&'a Arc<Shared>, Caller, T) -> F,
     ) -> Reply<M> {
-        let claims = request.extensions_mut().remove().expect("the server has verified the token");
-        let refuse = |problem| to_status(refused(problem));
-        let caller = self.give_place(claims).map_err(refuse)?;
+        let caller = self.admit(&mut request, T::encoded_len)?;
         let directory_size = self.shared.directory_size();
         let problem = match handle(&self.shared, caller.clone(), request.into_inner()).await {
             Ok(answer) => return Ok(Response::new(answer.into())),
             Err(problem) => problem,
         };
-        Err(refuse(self.shared.confirm(problem, directory_size).await))
+        Err(to_status(refused(self.shared.confirm(problem, directory_size).await)))
     }
 
     /// One call of an exchange, which is treated just as if it had come alone.
@@ -158,21 +173,18 @@ impl Ledger for Service {
 
     async fn exchange(
         &self,
-        request: Request<Streaming<v1::ExchangeRequest>>,
+        mut request: Request<Streaming<v1::ExchangeRequest>>,
     ) -> Reply<Self::ExchangeStream> {
-        self.answer(request, async |_, caller, calls| {
-            let (answers, receiver) = mpsc::channel(exchange::MAX_UNSENT_ANSWERS);
-            let service = self.clone();
-            tokio::spawn(async move {
-                let served = exchange::serve(&service, &caller.claims, calls, &answers).await;
-                if let Err(status) = served {
-                    let _ = answers.send(Err(status)).await;
-                }
-                drop(caller);
-            });
-            Ok(ReceiverStream::new(receiver))
-        })
-        .await
+        let (caller, calls) = (self.admit(&mut request, |_| 0)?, request.into_inner());
+        let (answers, receiver) = mpsc::channel(exchange::MAX_UNSENT_ANSWERS);
+        let service = self.clone();
+        tokio::spawn(async move {
+            let served = exchange::serve(&service, &caller, calls, &answers).await;
+            if let Err(status) = served {
+                let _ = answers.send(Err(status)).await;
+            }
+        });
+        Ok(Response::new(ReceiverStream::new(receiver)))
     }
 
     async fn get_trade(&self, request: Request<v1::GetTradeRequest>) -> Reply<v1::TradeStatus> {

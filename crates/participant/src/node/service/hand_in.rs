@@ -65,12 +65,12 @@ async fn run(
     let command = HandIn::new(errand, waits);
     let command = if has_default_expiry { command.with_default_expiry() } else { command };
     let mut command = PendingCommand::new(command, shared.uptime());
-    let answer = shared.drive(&mut command).await?;
+    let answer = shared.drive(&caller.account, &mut command).await?;
     if let Some(mut remainder) = command.remainder(&answer, shared.uptime()) {
         let shared = shared.clone();
         // The call keeps its permit until the node has done with it.
         tokio::spawn(async move {
-            let _ = shared.drive(&mut remainder).await;
+            let _ = shared.drive(&caller.account, &mut remainder).await;
             drop(caller);
         });
     }

@@ -53,5 +53,5 @@ pub async fn cancel_instruction(
     let party = caller.acting_for(&body.party)?;
     let key = TradeKey { submitter: body.coordinator.parse()?, id: body.trade_id.parse()? };
     reach(shared, &caller, body.min_offset).await?;
-    shared.run(Cancellation::new(party, key)).await
+    shared.run(&caller.account, Cancellation::new(party, key)).await
 }

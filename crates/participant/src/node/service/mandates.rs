@@ -24,7 +24,7 @@ pub async fn set_mandates(
     let id = Some(body.change_id).filter(|id| !id.is_empty());
     let id = id.unwrap_or_else(|| rand::random::<u128>().to_string());
     let change = MandateChange { grantor, revoke, grant, id, expires_at };
-    let offset = shared.run(ChangeMandates::new(change)).await?;
+    let offset = shared.run(&caller.account, ChangeMandates::new(change)).await?;
     Ok(v1::SetMandatesResponse { offset: offset.0 })
 }
 

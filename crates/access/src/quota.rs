@@ -1,0 +1,175 @@
+//! Leaky buckets for each caller, so that one customer cannot use up what a node's others need.
+//!
+//! Tokens that allow the same are one caller, or a party could make itself many by signing in again.
+
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use api::token::{Claims, Parties};
+use ledger::{Code, Problem};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stream::{LeakyBucket, Quota, Timestamp};
+
+/// Nothing says when another of the caller's requests will be finished.
+const AFTER_UNFINISHED: Duration = Duration::from_millis(200);
+/// Idle callers are forgotten only once there are this many callers.
+const FEW_CALLERS: usize = 1024;
+
+/// What one caller may use of one process, as a table of `node.toml`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct TokenQuota {
+    pub calls_per_s: NonZero<u64>,
+    /// Of its requests, and of what they make the node put into the log.
+    pub bytes_per_s: NonZero<u64>,
+    /// It may run ahead of both rates by this many seconds' worth.
+    pub burst_seconds: NonZero<u64>,
+    /// Of the requests that it has begun to send and not finished.
+    pub unfinished_bytes: NonZero<u64>,
+}
+
+/// Half of a member's default rate.
+impl Default for TokenQuota {
+    fn default() -> Self {
+        let [calls_per_s, bytes_per_s, burst_seconds, unfinished_bytes] =
+            [5_000, 4 << 20, 60, 128 << 20].map(|it| NonZero::new(it).expect("it is not zero"));
+        Self { calls_per_s, bytes_per_s, burst_seconds, unfinished_bytes }
+    }
+}
+
+impl TokenQuota {
+    fn at_rate(&self, per_s: NonZero<u64>) -> Quota {
+        Quota { bytes_per_s: per_s, burst_bytes: per_s.saturating_mul(self.burst_seconds) }
+    }
+}
+
+/// The accounts of a node's callers.
+pub struct Accounts {
+    quota: TokenQuota,
+    all_parties_quota: Option<TokenQuota>,
+    /// By a keyed hash of what the caller's token allows.
+    by_caller: Mutex<HashMap<u64, Account>>,
+}
+
+impl Accounts {
+    /// Tokens that act for all of the node's parties have the second quota, or none.
+    pub fn new(quota: TokenQuota, all_parties_quota: Option<TokenQuota>) -> Self {
+        Self { quota, all_parties_quota, by_caller: Mutex::default() }
+    }
+
+    pub(crate) fn of(&self, claims: &Claims) -> Account {
+        let quota =
+            if claims.act == Parties::All { self.all_parties_quota } else { Some(self.quota) };
+        let Some(quota) = quota else { return Account::default() };
+        let mut by_caller = self.by_caller.lock();
+        let caller = by_caller.hasher().hash_one((&claims.read, &claims.act));
+        // Only a map that is about to grow is swept, so that sweeping takes constant time for each caller.
+        if by_caller.len() >= by_caller.capacity().max(FEW_CALLERS) {
+            by_caller.retain(|_, account| !account.is_idle());
+            let kept = by_caller.len();
+            by_caller.reserve(kept);
+        }
+        by_caller.entry(caller).or_insert_with(|| Account::new(quota)).clone()
+    }
+}
+
+/// What one caller has used. The default has no quota, and counts nothing.
+#[derive(Clone, Default)]
+pub struct Account(Option<Arc<Usage>>);
+
+struct Usage {
+    quota: TokenQuota,
+    opened: Instant,
+    /// Of calls, and of bytes.
+    buckets: Mutex<[LeakyBucket; 2]>,
+    unfinished_bytes: AtomicU64,
+}
+
+impl Usage {
+    /// The buckets' clock, and the quota of each.
+    fn terms(&self) -> (Timestamp, [Quota; 2]) {
+        let rates = [self.quota.calls_per_s, self.quota.bytes_per_s];
+        (Timestamp::ZERO.plus(self.opened.elapsed()), rates.map(|it| self.quota.at_rate(it)))
+    }
+}
+
+impl Account {
+    fn new(quota: TokenQuota) -> Self {
+        let (buckets, unfinished_bytes) = Default::default();
+        Self(Some(Arc::new(Usage { quota, opened: Instant::now(), buckets, unfinished_bytes })))
+    }
+
+    fn is_idle(&self) -> bool {
+        self.0.as_ref().is_none_or(|usage| {
+            let ((now, quotas), buckets) = (usage.terms(), *usage.buckets.lock());
+            Arc::strong_count(usage) == 1
+                && buckets
+                    .iter()
+                    .zip(quotas)
+                    .all(|(it, quota)| it.usage(now, quota).used_bytes == 0)
+        })
+    }
+
+    /// Counts a call and its request, or refuses it and counts nothing.
+    pub fn admit_call(&self, request_bytes: impl FnOnce() -> usize) -> Result<(), Problem> {
+        let Some(usage) = &self.0 else { return Ok(()) };
+        let ((now, quotas), mut buckets) = (usage.terms(), usage.buckets.lock());
+        let waits = buckets.iter().zip(quotas).zip(["calls_per_s", "bytes_per_s"]);
+        let waits =
+            waits.filter_map(|((it, quota), name)| Some((it.usage(now, quota).wait()?, name)));
+        if let Some((wait, setting)) = waits.max() {
+            return Err(exceeded(setting, wait));
+        }
+        buckets[0].add(now, quotas[0], 1);
+        buckets[1].add(now, quotas[1], request_bytes() as u64);
+        Ok(())
+    }
+
+    /// Counts what a call has made the node send.
+    pub fn count_sent(&self, bytes: u64) {
+        if let Some(usage) = &self.0 {
+            let (now, quotas) = usage.terms();
+            usage.buckets.lock()[1].add(now, quotas[1], bytes);
+        }
+    }
+
+    /// For one request's body. `None` if there is no quota.
+    pub(crate) fn begin_request(&self) -> Option<Unfinished> {
+        self.0.clone().map(|usage| Unfinished { usage, bytes: 0 })
+    }
+}
+
+/// The bytes that the node holds of one request.
+pub(crate) struct Unfinished {
+    usage: Arc<Usage>,
+    bytes: u64,
+}
+
+impl Unfinished {
+    /// Fails if the request has grown, and the caller is then over its quota.
+    pub(crate) fn set(&mut self, bytes: u64) -> Result<(), Problem> {
+        let before = std::mem::replace(&mut self.bytes, bytes);
+        let change = bytes.wrapping_sub(before);
+        let total = self.usage.unfinished_bytes.fetch_add(change, Relaxed).wrapping_add(change);
+        if bytes > before && total > self.usage.quota.unfinished_bytes.get() {
+            return Err(exceeded("unfinished_bytes", AFTER_UNFINISHED));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        self.usage.unfinished_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+fn exceeded(setting: &str, wait: Duration) -> Problem {
+    let what = format!("This token has used up the `{setting}` that the node's operator gave it");
+    Problem::new(Code::QuotaExceeded, what).retry_after(wait)
+}
