@@ -199,6 +199,7 @@ class Faults:
 
         def whole():
             self.cluster.note_exits()
+            self.start(*NODES)  # An exit is a breach of F4 already. The other promises can still be judged.
             self.vouch()
             return not self.cluster.unready() and self._commits()
 

@@ -128,6 +128,7 @@ class Check:
             outcome = "DID NOT RECOVER" if took is None else f"whole again after {took:.1f} s"
             print(f"{time.time() - began:4.0f} s  {self.faults.name}: {outcome}", flush=True)
             if took is None:
+                self.api.patience = 1  # The run has failed, and need not wait long for what will not come.
                 break
         time.sleep(4)  # Lets the restarted nodes' memory fill with trades again, for the search.
         if self.short and took is not None:
