@@ -46,8 +46,7 @@ The short form's first version waited for a case that the API hardly ever shows,
 
 ## What it found after the fixes
 
-[docs/promises.md](../docs/promises.md#the-result) has the runs. Each of the three came from two things that met by chance, and each now has an episode or a probe that
-meets it every time, but for the first, which 900 random bytes meet once in some 140 runs.
+[docs/promises.md](../docs/promises.md#the-result) has the runs. All three were met by chance. The last two now have an episode that meets them every time.
 
 - Noise, handed in as a sealed trade, got the retryable `STALE_REGISTRY` in 22 tries of 3,000.
 - A restore from S3 began again for ever if one object took more than 30 s, although its bytes kept coming.
@@ -63,7 +62,9 @@ These were replaced after they had failed, and so need a second reader.
 | R3 in a `lost` run, on two reads | Abandoned offsets were struck from the record only up to the command that *asks* what would be lost. Nodes that had not yet heard of the way on still answered from them | They are struck until every node is ready again, and only those below the offset at which the log went on. The same record then held |
 | F3, once | It wanted a node with damaged backups to name the object. The node's keys had been rotated meanwhile, so it rightly said `BACKUP_UNVOUCHED` | That is accepted only if the check then had to vouch, which S5 holds to a rotation. The same record then held |
 | S4, once | The other build's node had never reached a sequencer, so its disk held nothing to refuse | The other build's whole cluster runs first |
+| S5, once | The episode's `govern rotate-keys` met the governing client's lock on the folder, so nothing was rotated | The command is repeated while the folder is in use. No rule changed |
 
 S1 changed after it had failed too, but its failure was real and stayed. Its line had been sized by the smaller of two chains, so the larger would have taken 200 s of a limit of 135.
 Now either takes 25 s, and its largest object 35 s more. The limit is unchanged, and the new episode still fails at `894d5dd`.
 A `rehearse` ended as untested on I3, since only one lapse in thirteen was given again in a form that can settle. A further client now does so every time.
+A node that ends by itself is now started again. That is still a breach of F4, but no longer hides the other verdicts.

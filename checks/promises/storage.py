@@ -91,12 +91,23 @@ def restore_is_slower_than_retention(f):
     bucket.shutdown()
 
 
+def _govern(f, *words):
+    """The governing client of a wide run may have the folder. Only the short form repeats what was cut short."""
+    for _ in range(f.trading.api.patience):
+        offset, error = govern(f.cluster, *words)
+        deadline = time.time() + HEALING_S
+        while "DATA_DIR_IN_USE" in (error or "") and time.time() < deadline:
+            time.sleep(0.2)
+            offset, error = govern(f.cluster, *words)
+        if error != "cut short":
+            break
+    return offset, error
+
+
 def _admits_a_member(f):
     """`govern` starts the newcomer. It is then ended, and started with an empty disk as one of this check's own."""
     cluster, name = f.cluster, f"newcomer-{len(f.cluster.processes)}"
-    for _ in range(f.trading.api.patience):
-        if (error := govern(cluster, "admit", name, "--parties", name)[1]) != "cut short":
-            break
+    error = _govern(f, "admit", name, "--parties", name)[1]
     with contextlib.suppress(OSError):
         process = os.pidfd_open(int((cluster.home(name) / "node.pid").read_text()))
         signal.pidfd_send_signal(process, signal.SIGKILL)
@@ -154,7 +165,7 @@ def object_store_comes_back_from_an_old_copy(f):
 
 def _rotate(f, member):
     words, after = ["rotate-keys", member, "--overlap", "1m"], f.trading.api.highest
-    offset, error = govern(f.cluster, *words)
+    offset, error = _govern(f, *words)
     f.record.add("governed", words=words, after=after, offset=offset, error=error)
 
 
