@@ -38,6 +38,8 @@ pub struct Retention {
     pub local_bytes: usize,
     /// How much more it keeps of what is archived but not yet covered by every member's backup, in
     /// case the object store is lost. It never counts for more than half of `backlog_bytes`.
+    /// Of older segments it keeps just the envelopes that their recipients' disks lack, and refuses
+    /// more of those once they take up this much again. With zero it keeps neither.
     pub spare_bytes: usize,
     /// How much more may pile up, in memory and on disk, while the object store is away. Beyond it
     /// new work is refused, and beyond one and a quarter times it, all work.

@@ -38,6 +38,7 @@ pub use survey::Loss;
 use writes::Unsynced;
 
 use crate::entry::{Base, Checkpoint, Entry, LogId};
+use crate::spare::Synced;
 use crate::{Now, Output, Recovered, Seat};
 
 const HEARTBEAT: Duration = Duration::from_millis(50);
@@ -305,7 +306,7 @@ impl Consensus {
         }
         let is_current = self.restart.check_passes(from, message.shown, message.issued);
         match message.body {
-            Body::Greeting => {}
+            Body::Greeting | Body::MembersSynced(_) => {}
             Body::Question { nonce, is_halted, loss } => {
                 loss.into_iter().for_each(|loss| self.note_loss(now.monotonic, loss));
                 if is_halted && self.node.raft.leader_id == INVALID_ID {
@@ -490,6 +491,10 @@ impl Consensus {
 
     fn send(&mut self, now: Now, to: u8, body: Body) {
         self.outputs.push(self.addressed(now, to, body));
+    }
+
+    pub fn gossip(&mut self, now: Now, synced: &Synced) {
+        self.seat.others().for_each(|to| self.send(now, to, Body::MembersSynced(synced.clone())));
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {

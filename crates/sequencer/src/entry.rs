@@ -8,6 +8,7 @@ use stream::{Class, Delivery, MemberId, OnceTag, Policy, Position, Submission, T
 
 use crate::lineage::Epoch;
 use crate::quotas::Quotas;
+use crate::spare::Excerpt;
 
 /// What an entry costs to keep even when it is empty.
 pub const ENTRY_WEIGHT: usize = 192;
@@ -284,4 +285,7 @@ pub struct Base {
     pub last_envelopes: LastEnvelopes,
     /// As they were when this was made, which may be after the checkpoint.
     pub quotas: Quotas,
+    /// Oldest first. It has a file of its own on a disk, and frames of its own on a connection.
+    #[serde(skip)]
+    pub spare: Vec<Excerpt>,
 }

@@ -16,6 +16,7 @@ mod node;
 mod quotas;
 mod replica;
 mod segment;
+mod spare;
 mod storage;
 #[cfg(test)]
 mod tests;

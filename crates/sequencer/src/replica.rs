@@ -58,6 +58,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(250);
 /// After this long without a commit, a follower takes back the connections that it relays. That is
 /// before their members would give up on it, and perhaps try the very leader that has stopped.
 const RECALL_AFTER: Duration = Duration::from_millis(200);
+/// How often the replicas tell each other how far the members' disks reach.
+const GOSSIP_EVERY: Duration = Duration::from_secs(1);
 const UNHEALTHY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
@@ -147,6 +149,7 @@ pub struct Replica {
     lobby: Lobby,
     committed_at: Option<Duration>,
     heartbeat_at: Duration,
+    gossip_at: Duration,
 }
 
 impl Replica {
@@ -172,6 +175,7 @@ impl Replica {
             lobby: Lobby::default(),
             committed_at: None,
             heartbeat_at: Duration::ZERO,
+            gossip_at: Duration::ZERO,
         }
     }
 
@@ -196,6 +200,9 @@ impl Replica {
                 self.clock.heard(now, from, message.wall_clock);
                 self.archiving.covered_through =
                     self.archiving.covered_through.max(message.covered_through);
+                for (member, through) in message.members_synced().into_iter().flatten() {
+                    self.history.spare.release(*member, *through);
+                }
                 let has_room = self.archiving.backlog(&self.history) < Backlog::Overflowing;
                 self.consensus.receive(now, from, message, has_room);
             }
@@ -235,6 +242,9 @@ impl Replica {
             }
             (Request::BackedUp(through), Some(_)) => {
                 self.archiving.backed_up(member, through.min(self.history.offset()));
+            }
+            (Request::Synced(through), Some(_)) => {
+                self.history.spare.release(member, through.min(self.history.offset()));
             }
             _ if self.lobby.has(connection) || self.readers.has(connection) => {
                 return Err(Refusal::OutOfTurn);
@@ -302,6 +312,10 @@ impl Replica {
             self.turn(now)?;
         }
         self.serve(now.monotonic);
+        if now.monotonic >= self.gossip_at && !self.history.spare.synced().is_empty() {
+            self.gossip_at = now.monotonic + GOSSIP_EVERY;
+            self.consensus.gossip(now, self.history.spare.synced());
+        }
 
         let mut outputs = self.consensus.take_outputs();
         for output in &mut outputs {
@@ -378,8 +392,8 @@ impl Replica {
             && self.history.applied_index == last_index
             && self.archive_end.allows_leading(now.monotonic)
         {
-            let (epoch, segment_bytes) = (self.consensus.fresh(), self.retention.segment_bytes);
-            self.leader = Some(Leader::new(term, epoch, &self.history, segment_bytes));
+            let epoch = self.consensus.fresh();
+            self.leader = Some(Leader::new(term, epoch, &self.history, self.retention));
         }
         let Some(leader) = &mut self.leader else { return false };
         leader.settle(now.monotonic, &self.history, &mut self.connections);

@@ -4,13 +4,15 @@
 //! copies nothing and dropping it frees next to nothing. Changes to the registry are not in the index,
 //! and so not in the archive: they are for every reader, and each replica keeps them all.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use stream::{Batch, Class, Delivery, MemberId, Position, Timestamp};
 
-use crate::entry::{Boundary, Checkpoint, ENTRY_WEIGHT, Record};
+use crate::entry::{Boundary, Checkpoint, ENTRY_WEIGHT, LastEnvelopes, Record};
+use crate::spare::{Contents, Envelopes, Excerpt};
 
 /// A batch ends at the first end of an entry after it has reached this.
 const BATCH_WEIGHT: usize = 512 << 10;
@@ -138,6 +140,34 @@ impl Segment {
             let data = &self.entries[submission.entry as usize].1;
             bulky.then(|| (submission.timestamp, data.slice(widen(&submission.common))))
         })
+    }
+
+    /// Copies of the envelopes that are wanted. For each recipient, those are all from some time on.
+    pub(crate) fn excerpts(&self, is_wanted: impl Fn(MemberId, Timestamp) -> bool) -> Vec<Excerpt> {
+        let mut by_entry = BTreeMap::<u32, (LastEnvelopes, BTreeMap<u32, Envelopes>)>::new();
+        for (member, slots) in (0..=u16::MAX).map(MemberId).zip(&self.by_recipient) {
+            let first = slots.partition_point(|slot| !is_wanted(member, slot.timestamp));
+            let mut last = match slots[..first].last() {
+                Some(slot) => slot.timestamp,
+                None => self.boundary.last_envelopes.get(&member).copied().unwrap_or_default(),
+            };
+            for &Slot { timestamp, submission, part } in &slots[first..] {
+                let &Located { sender, entry, ref common, .. } =
+                    &self.submissions[submission as usize];
+                let data = &self.entries[entry as usize].1;
+                let (previous, submissions) = by_entry.entry(entry).or_default();
+                previous.entry(member).or_insert(std::mem::replace(&mut last, timestamp));
+                let (common, parts) = (&data[widen(common)], Vec::new());
+                let none = Envelopes { timestamp, sender, common, parts };
+                let part = &data[widen(&self.parts[part as usize].1)];
+                submissions.entry(submission).or_insert(none).parts.push((member, part));
+            }
+        }
+        let excerpts = by_entry.into_iter().map(|(entry, (previous, submissions))| {
+            let contents = Contents { previous, submissions: submissions.into_values().collect() };
+            Excerpt::new(self.entries[entry as usize].0, &contents)
+        });
+        excerpts.collect()
     }
 
     /// The next of `reader`'s envelopes later than `from`. The work is in proportion to those.

@@ -8,6 +8,7 @@
 //! | `intact` | committed indices that the log has reached. Without it, the disk may have lost entries |
 //! | `loss` | the latest proof that committed entries were lost, if there has been any |
 //! | `retired` | the latest order that retired or reinstated a replica, if there has been any |
+//! | `spare` | the envelopes of discarded segments that some member's own disk lacks |
 //! | `N.log` | a header naming the checkpoint at index `N`, then the entries of one segment |
 //!
 //! Files are read only at a start. From then on the replica serves from memory.

@@ -69,6 +69,8 @@ pub enum Event {
     Strike(Fault, Duration),
     /// Cuts a process off from all others until the calm.
     Strand(ProcessId),
+    /// Cuts the power of every replica of the last participant until the calm.
+    Straggle,
     Start(ProcessId),
     Resume(Life),
     /// Freezes a process for this long in each [`STUTTER_PERIOD`], until the time given.
@@ -108,6 +110,12 @@ pub fn plan(env: &mut Environment) -> Vec<Duration> {
     if scenario.strands_a_mediator {
         env.schedule.at(WARM_UP, schedule::Event::Fault(Event::Strand(scenario.sequencers)));
     }
+    if scenario.has_straggler {
+        let (stops_at, outage) = (WARM_UP + env.dice.up_to(millis(2_000)), millis(300));
+        env.schedule.at(stops_at, schedule::Event::Fault(Event::Straggle));
+        let loss = Event::Strike(Fault::StoreLost, outage);
+        env.schedule.at(scenario.calm_at - outage, schedule::Event::Fault(loss));
+    }
     moments
 }
 
@@ -124,6 +132,12 @@ pub fn handle(
                 env.network.cut(process, other, env.scenario.calm_at);
                 env.network.cut(other, process, env.scenario.calm_at);
             }
+        }
+        Event::Straggle => {
+            let end = nodes.sequencers.len() + nodes.mediators.len() + nodes.participants.len();
+            let twins = env.scenario.twins.last().copied().map_or(0, usize::from);
+            let lasts = env.scenario.calm_at - env.now();
+            (end - twins..end).for_each(|it| crash(env, nodes, it, Loss::Unsynced, lasts));
         }
         Event::Start(process) => {
             if !nodes.start(env, process)? {

@@ -150,7 +150,11 @@ impl Bucket {
 
     /// Of an archive: nothing later than this has been pruned or lost.
     pub fn gone_through(&self) -> Timestamp {
-        self.latest("pruned").unwrap_or_default().max(self.volumes().lost_through)
+        self.latest("pruned").unwrap_or_default().max(self.lost_through())
+    }
+
+    pub fn lost_through(&self) -> Timestamp {
+        self.volumes().lost_through
     }
 
     /// A request on its way there, or an answer on its way back. Returns what is mounted then.

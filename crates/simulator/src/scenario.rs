@@ -32,6 +32,8 @@ pub const FIRST_MIXING_SEED: u64 = 5_000_000_000;
 pub const FIRST_BINDING_SEED: u64 = 12_000_000_000;
 /// In the billion seeds from this one on, restores outlast what the log keeps, and the object store is swapped or lost.
 pub const FIRST_STORAGE_SEED: u64 = 9_000_000_000;
+/// From this one of those on, the store is always lost, and a participant is further behind than whole segments are kept.
+pub const FIRST_STRAGGLER_SEED: u64 = 9_500_000_000;
 /// From this seed on, thieves also vote with the keys of two participants.
 pub const FIRST_THIEVING_SEED: u64 = 13_000_000_000;
 
@@ -66,6 +68,8 @@ pub struct Scenario {
     pub restore_time: Duration,
     /// Whether the run must end with backups in place, the log being pruned, and no alarm about it.
     pub must_heal: bool,
+    /// Whether a participant stops early on, and the object store is lost just before it is back.
+    pub has_straggler: bool,
     /// How much of it participants keep, if not all.
     pub history: Option<Duration>,
     pub reconcile_interval: Option<Duration>,
@@ -175,6 +179,7 @@ impl Scenario {
             },
             restore_time: Duration::ZERO,
             must_heal: false,
+            has_straggler: false,
             history: HISTORIES[(seed % HISTORIES.len() as u64) as usize],
             reconcile_interval: (seed >= FIRST_RECONCILING_SEED)
                 .then(|| millis(dice.pick(&[150, 1_000]))),
@@ -205,7 +210,7 @@ impl Scenario {
             calm_at,
         };
         if (FIRST_STORAGE_SEED..FIRST_STORAGE_SEED + 1_000_000_000).contains(&seed) {
-            return scenario.unsettle_the_storage(dice);
+            return scenario.unsettle_the_storage(seed >= FIRST_STRAGGLER_SEED, dice);
         }
         if seed >= FIRST_GOVERNED_SEED && dice.chance(15) {
             return scenario.strand_a_mediator();
@@ -214,8 +219,9 @@ impl Scenario {
     }
 
     /// A run loses either the object store or the nodes' disks, since losing both may lose trades.
-    fn unsettle_the_storage(mut self, dice: &mut Dice) -> Self {
-        let (loses_store, segment_bytes) = (dice.chance(40), dice.pick(&[1 << 10, 3 << 10]));
+    fn unsettle_the_storage(mut self, has_straggler: bool, dice: &mut Dice) -> Self {
+        let (loses_store, segment_bytes) =
+            (has_straggler || dice.chance(40), dice.pick(&[1 << 10, 3 << 10]));
         self.faults.extend([Fault::ShareUnmounted, Fault::ForeignStore]);
         if loses_store {
             let disks = [Fault::WipedDisk, Fault::OldDisk, Fault::RottenDisk];
@@ -227,7 +233,11 @@ impl Scenario {
         let retention = Retention {
             segment_bytes,
             local_bytes: segment_bytes * dice.pick(&[0, 1]),
-            spare_bytes: if loses_store { 1 << 30 } else { segment_bytes * dice.pick(&[0, 4]) },
+            spare_bytes: match (has_straggler, loses_store) {
+                (true, _) => segment_bytes,
+                (false, true) => 1 << 30,
+                (false, false) => segment_bytes * dice.pick(&[0, 4]),
+            },
             backlog_bytes: 1 << 30,
             archive_ms: dice.pick(&[0, 1_000]),
         };
@@ -235,6 +245,7 @@ impl Scenario {
             retention,
             restore_time: millis(dice.pick(&[0, 2_000, 5_000])),
             must_heal: true,
+            has_straggler,
             backup_interval: self.backup_interval.min(millis(700)),
             sequencer_percent: dice.pick(&[15, 50]),
             calm_at: self.calm_at.max(millis(7_000)),

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use harbourline_simulator::{
     DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
     FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED,
-    FIRST_THIEVING_SEED, Fault, Group, QUOTA_SEEDS, Sweep, sweep,
+    FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, QUOTA_SEEDS, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -153,6 +153,12 @@ fn nodes_catch_up_and_the_archive_heals_after_slow_restores_and_the_wrong_object
     for (group, name) in swaps.chain(recovery.map(|name| (Group::Recovery, name))) {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
+}
+
+#[test]
+fn a_participant_that_is_far_behind_catches_up_although_the_object_store_is_lost() {
+    let tally = passing((FIRST_STRAGGLER_SEED..).take(40), 4).tally;
+    assert!(tally.get(Group::Recovery, "alarms of a gap in the archive") > 0);
 }
 
 #[test]

@@ -183,6 +183,13 @@ impl Sender {
         self.link.has_requests.notify_one();
     }
 
+    /// Says that this replica's disk has synced everything up to `through`. Until one of a member's
+    /// replicas says so, the sequencers keep a copy of its envelopes outside the object store.
+    pub fn synced(&self, through: Timestamp) {
+        self.link.outbox().synced(through);
+        self.link.has_requests.notify_one();
+    }
+
     /// What the log has from this member to the mediator, later than `after` and not than `through`,
     /// which is a time that it has read. It asks on a connection of its own, until some replica tells.
     pub async fn read_sent(

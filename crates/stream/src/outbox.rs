@@ -68,6 +68,8 @@ pub struct Outbox {
     leaderless_for: Duration,
     backed_up: Timestamp,
     is_promise_due: bool,
+    /// Until it has been sent. One that is lost is made good by the next.
+    synced: Option<Timestamp>,
     read_through: Timestamp,
     /// Of the log on which all that it sends rests.
     position: Position,
@@ -93,6 +95,7 @@ impl Outbox {
             leaderless_for: Duration::ZERO,
             backed_up: Timestamp::ZERO,
             is_promise_due: false,
+            synced: None,
             read_through: Timestamp::ZERO,
             position: Position::default(),
             unreported_deliveries: 0,
@@ -164,6 +167,10 @@ impl Outbox {
 
     pub fn backed_up(&mut self, through: Timestamp) {
         (self.backed_up, self.is_promise_due) = (through, true);
+    }
+
+    pub fn synced(&mut self, through: Timestamp) {
+        self.synced = Some(through);
     }
 
     /// Returns whether a report is due.
@@ -275,6 +282,7 @@ impl Outbox {
                 self.is_promise_due = false;
                 Some(Request::BackedUp(self.backed_up))
             }
+            Stage::Welcomed if self.synced.is_some() => self.synced.take().map(Request::Synced),
             Stage::Welcomed if self.is_report_due() => {
                 (self.unreported_deliveries, self.unreported_for) = (0, Duration::ZERO);
                 Some(Request::HasRead(self.read_through))

@@ -67,6 +67,8 @@ pub enum Request {
     Resume { lost_after: Option<Timestamp> },
     /// From governance: the others shall do without this replica of five, or count on it again.
     Retire { replica: u8, is_retired: bool },
+    /// The member's own disk has everything up to here, so it could do without the object store.
+    Synced(Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

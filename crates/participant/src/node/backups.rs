@@ -100,6 +100,7 @@ pub async fn keep_backing_up(
         if let Err(error) = serving.state.flush().and_then(|()| disk.sync()) {
             return error;
         }
+        serving.link.synced(decided_through);
         keeper.writer.note_removed(serving.sweeper.take_removed_bytes());
         vault = vault.or_else(|_| open_vault(config, keyring.keychain()));
         vault = vault.map(|vault| with_keys(vault, &keyring));

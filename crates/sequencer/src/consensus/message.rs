@@ -12,6 +12,7 @@ use super::fail_slow::Probe;
 use super::retirement::Retirement;
 use super::survey::{Loss, Report};
 use crate::entry::{Base, Entry, LogId};
+use crate::spare::Synced;
 
 /// It may be lost, delayed, repeated or overtaken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,13 @@ impl PeerMessage {
             self.body,
             Body::Probe(_) | Body::Raft { call: Call::Append { .. } | Call::Snapshot(_), .. }
         )
+    }
+
+    pub(crate) fn members_synced(&self) -> Option<&Synced> {
+        match &self.body {
+            Body::MembersSynced(synced) => Some(synced),
+            _ => None,
+        }
     }
 
     pub(crate) fn snapshot_mut(&mut self) -> Option<&mut Base> {
@@ -80,6 +88,8 @@ pub(super) enum Body {
     /// From the leader of that entry's term: see [`super::shortcut`].
     Synced(LogId),
     Probe(Probe),
+    /// For the replica, and not for consensus.
+    MembersSynced(Synced),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -154,12 +154,16 @@ pub async fn listen(
     ended
 }
 
-/// Each of a snapshot's changes to the registry follows it in a frame of its own, so that no size of
-/// registry makes a frame too long.
+/// Each of a snapshot's changes to the registry follows it in a frame of its own, and so does each of
+/// its excerpts, so that no number of either makes a frame too long.
 fn put(buffer: &mut Vec<u8>, mut message: PeerMessage) {
     let registry = message.snapshot_mut().map(|base| std::mem::take(&mut base.registry));
     frame::put(buffer, &message);
     registry.iter().flatten().for_each(|change| frame::put(buffer, change));
+    if let Some(base) = message.snapshot_mut() {
+        frame::put(buffer, &base.spare.len());
+        base.spare.iter().for_each(|excerpt| frame::put(buffer, excerpt));
+    }
 }
 
 async fn next(frames: &mut frame::Reader<impl AsyncRead + Unpin>) -> io::Result<PeerMessage> {
@@ -167,6 +171,9 @@ async fn next(frames: &mut frame::Reader<impl AsyncRead + Unpin>) -> io::Result<
     if let Some(base) = message.snapshot_mut() {
         for _ in 0..base.checkpoint.stamp.registry_count {
             base.registry.push(frames.next().await?);
+        }
+        for _ in 0..frames.next::<usize>().await? {
+            base.spare.push(frames.next().await?);
         }
     }
     Ok(message)
@@ -178,6 +185,7 @@ mod tests {
 
     use super::*;
     use crate::entry::{Base, RegistryChange};
+    use crate::spare::Excerpt;
 
     #[tokio::test]
     async fn a_snapshot_arrives_whose_registry_is_longer_than_any_frame() {
@@ -190,7 +198,9 @@ mod tests {
             parts: Vec::new(),
         };
         let registry = vec![RegistryChange { position: Position::default(), submission }; 100];
-        let mut base = Base { registry, ..Base::default() };
+        let excerpt =
+            Excerpt { position: Position::default(), data: vec![7; FRAME_BYTES / 2].into() };
+        let mut base = Base { registry, spare: vec![excerpt; 100], ..Base::default() };
         base.checkpoint.stamp.registry_count = 100;
         let (message, mut bytes) = (PeerMessage::of_snapshot(base), Vec::new());
         put(&mut bytes, message.clone());

@@ -6,6 +6,7 @@
 //!
 //! Within [`Retention::spare_bytes`] it also keeps the segments that some member's backup does not
 //! cover yet. If the object store is then lost, it uploads them again to the one that replaces it.
+//! Beyond that it keeps only the envelopes that are still needed: see [`crate::spare`].
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -178,6 +179,12 @@ impl Archiving {
         let mut moved = None;
         while self.may_forget_oldest(history) {
             self.archived_weight -= history.closed[0].weight();
+            for member in history.policy.released() {
+                history.spare.release(member, history.closed[0].through().offset);
+            }
+            if self.retention.spare_bytes > 0 {
+                history.spare.keep_from(&history.closed[0]);
+            }
             history.forget_oldest_segment();
             moved = Some(history.start());
             self.on_disk_only.push_back((history.start(), history.boundary().clone()));

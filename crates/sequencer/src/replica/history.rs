@@ -15,6 +15,7 @@ use crate::entry::{
 use crate::lineage::{self, Epoch, Placement};
 use crate::quotas::{Charge, Quotas};
 use crate::segment::Segment;
+use crate::spare::Spare;
 
 pub struct History {
     pub applied_index: u64,
@@ -26,6 +27,8 @@ pub struct History {
     pub quotas: Quotas,
     pub closed: VecDeque<Arc<Segment>>,
     pub open: Segment,
+    /// Of the segments before those.
+    pub spare: Spare,
     closed_weight: usize,
     registry: Vec<RegistryChange>,
     epochs: Vec<Epoch>,
@@ -39,6 +42,11 @@ impl History {
         base.outboxes.into_iter().for_each(|reached| resends.insert(reached));
         let mut policy = Policy::default();
         base.registry.iter().for_each(|change| policy.amend(policy_in(&change.submission)));
+        let mut spare = Spare::default();
+        // A crash may have left its file ahead of the base, or on a history that has been given up.
+        let place = |position| lineage::place(&base.epochs, &base.checkpoint.stamp, position);
+        let on_log = base.spare.into_iter().filter(|it| place(it.position) == Placement::OnLog);
+        on_log.for_each(|excerpt| spare.insert(excerpt));
         let boundary =
             Boundary { at: base.checkpoint.offset(), last_envelopes: base.last_envelopes };
         Self {
@@ -50,6 +58,7 @@ impl History {
             quotas: base.quotas,
             closed: VecDeque::new(),
             open: Segment::new(base.checkpoint, boundary),
+            spare,
             closed_weight: 0,
             registry: base.registry,
             epochs: base.epochs,
@@ -130,11 +139,12 @@ impl History {
             tags,
             outboxes,
             quotas: self.quotas.clone(),
+            spare: self.spare.through(time),
             ..self.lasting_base_at(checkpoint, boundary)
         }
     }
 
-    /// Without the quotas, or what matters only for [`ONCE_WINDOW`] after the checkpoint.
+    /// Without the quotas, the excerpts, or what matters only for [`ONCE_WINDOW`] after the checkpoint.
     fn lasting_base_at(&self, checkpoint: Checkpoint, boundary: &Boundary) -> Base {
         Base {
             checkpoint,

@@ -23,6 +23,7 @@ use super::once::OnceTags;
 use super::resends::Resends;
 use super::roll::Roll;
 use super::unread::Unread;
+use crate::Retention;
 use crate::entry::{Draft, Origin, Reached, Stamp, Tagged, policy_in};
 use crate::quotas::{Charge, Quotas};
 
@@ -94,7 +95,7 @@ pub struct Leader {
     policy: Policy,
     quotas: Quotas,
     tip: Stamp,
-    segment_bytes: usize,
+    retention: Retention,
     open_segment_weight: usize,
     idle_entry_at: Duration,
     backlog: Backlog,
@@ -102,7 +103,7 @@ pub struct Leader {
 
 impl Leader {
     /// `history` must have applied the whole of this leader's log.
-    pub fn new(term: u64, epoch: u64, history: &History, segment_bytes: usize) -> Self {
+    pub fn new(term: u64, epoch: u64, history: &History, retention: Retention) -> Self {
         Self {
             term,
             roll: Roll::default(),
@@ -119,7 +120,7 @@ impl Leader {
             policy: history.policy.clone(),
             quotas: history.quotas.clone(),
             tip: history.head.in_new_epoch(epoch),
-            segment_bytes,
+            retention,
             open_segment_weight: history.open.weight(),
             idle_entry_at: Duration::ZERO,
             backlog: Backlog::Clear,
@@ -277,8 +278,10 @@ impl Leader {
             // An envelope for somebody who is no member would never be covered by a backup.
             let is_deliverable = class == Class::Registry
                 || submission.parts.iter().all(|(recipient, _)| self.policy.knows(*recipient));
+            let (room, is_present) = (self.retention.spare_bytes, |it| self.roll.is_present(it));
             if timestamp <= submission.expires_at
                 && is_deliverable
+                && !history.spare.refuses(room, sender, &submission, is_present)
                 && !self.resends.is_repeat(origin, class)
                 && !tagged.is_some_and(is_second)
             {
@@ -294,7 +297,7 @@ impl Leader {
         self.in_flight.push_back(Proposal { index, at: now, weight: taken_weight, settles });
         self.idle_entry_at = now + IDLE_ENTRY_EVERY;
         self.open_segment_weight += draft.weight;
-        let closes_segment = self.open_segment_weight >= self.segment_bytes;
+        let closes_segment = self.open_segment_weight >= self.retention.segment_bytes;
         if closes_segment {
             self.open_segment_weight = 0;
             self.resends.forget_idle(time);

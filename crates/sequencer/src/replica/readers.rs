@@ -275,8 +275,11 @@ impl Reader {
 
     fn next_envelopes(&mut self, history: &History) -> Option<Batch> {
         self.fetched.pop_front().or_else(|| {
-            let is_in_memory = (history.start().offset()..history.offset()).contains(&self.from);
-            is_in_memory.then(|| history.segment_after(self.from).batch(self.member, self.from))
+            if self.from < history.start().offset() {
+                return history.spare.batch(self.member, self.from);
+            }
+            let is_behind = self.from < history.offset();
+            is_behind.then(|| history.segment_after(self.from).batch(self.member, self.from))
         })
     }
 }

@@ -84,6 +84,10 @@ impl Roll {
         }
     }
 
+    pub fn is_present(&self, member: MemberId) -> bool {
+        self.present.contains_key(&member)
+    }
+
     /// Counts the changes to the attendance.
     pub fn edition(&self) -> u64 {
         self.edition

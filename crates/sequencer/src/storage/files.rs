@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::{Buf, Bytes};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shell::NodeError;
 use shell::version::Mismatch;
@@ -20,6 +21,7 @@ pub const STARTS: [&str; 2] = ["start-0", "start-1"];
 pub const INTACT: &str = "intact";
 pub const LOSS: &str = "loss";
 pub const RETIRED: &str = "retired";
+pub const SPARE: &str = "spare";
 /// Where a file is written before it is renamed into place.
 pub const DRAFT: &str = "draft";
 const WHAT: &str = "the sequencer's data directory";
@@ -110,16 +112,13 @@ pub struct Contents {
 /// Fails if any file has another version, even one that would not be kept.
 pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     let term = read_value(disk, TERM, checked::take_value)?;
-    let base = read_value(disk, BASE, take_base)?;
+    let mut base = read_value(disk, BASE, take_base)?;
+    base.spare = read_values(disk, SPARE)?;
     let [first, second] = STARTS.map(|name| read_value(disk, name, checked::take_value));
     let starts = [first?, second?];
     let retirement = read_value(disk, RETIRED, checked::take_value)?;
     let loss = read_value(disk, LOSS, checked::take_value)?;
-    let (mut marks, mut intact_through) =
-        (read_if_present(disk, INTACT)?.unwrap_or_default(), None);
-    while let Some(mark) = checked::take_value(&mut marks, WHAT)? {
-        intact_through = Some(mark);
-    }
+    let intact_through = read_values(disk, INTACT)?.pop();
     let names = disk.list().map_err(unusable)?;
     let mut indices: Vec<u64> = names.iter().filter_map(|n| segment_index(n)).collect();
     indices.sort_unstable();
@@ -157,6 +156,13 @@ fn read_value<T: Default>(
         tracing::warn!(name, "ignoring a damaged file");
         T::default()
     }))
+}
+
+/// Up to the first that is torn or damaged.
+fn read_values<T: DeserializeOwned>(disk: &mut impl Disk, name: &str) -> Result<Vec<T>, NodeError> {
+    let mut bytes = read_if_present(disk, name)?.unwrap_or_default();
+    let values = std::iter::from_fn(|| checked::take_value(&mut bytes, WHAT).transpose());
+    Ok(values.collect::<Result<_, _>>()?)
 }
 
 fn read_if_present(disk: &mut impl Disk, name: &str) -> Result<Option<Bytes>, NodeError> {

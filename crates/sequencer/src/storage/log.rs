@@ -18,10 +18,12 @@ use stream::{MemberId, ONCE_WINDOW, Submission, Timestamp};
 
 use super::Disk;
 use super::files::{
-    self, BASE, DRAFT, Header, INTACT, LOSS, RETIRED, STARTS, SegmentFile, TERM, segment_name,
+    self, BASE, DRAFT, Header, INTACT, LOSS, RETIRED, SPARE, STARTS, SegmentFile, TERM,
+    segment_name,
 };
 use crate::consensus::{Loss, Retirement};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
+use crate::spare::Excerpt;
 use crate::{Seat, checked};
 
 /// The file of marks is begun afresh once it holds this many.
@@ -116,6 +118,8 @@ pub struct Log<D> {
     marks_left: usize,
     /// Which of [`STARTS`] a recovery does not need.
     unused_start: usize,
+    /// The offset of the last excerpt in their file, and the bytes of all, if it can be appended to.
+    spare_end: Option<(Timestamp, usize)>,
 }
 
 impl<D: Disk> Log<D> {
@@ -199,8 +203,15 @@ impl<D: Disk> Log<D> {
         }
 
         let unused_start = used_start.map_or(0, |used| 1 - used);
-        let mut log =
-            Self { disk, seat, segments: VecDeque::new(), base_stamp, unused_start, marks_left: 0 };
+        let mut log = Self {
+            disk,
+            seat,
+            segments: VecDeque::new(),
+            base_stamp,
+            unused_start,
+            marks_left: 0,
+            spare_end: None,
+        };
         log.tidy(base.checkpoint, &segments).map_err(unusable)?;
         let entries: Vec<_> = segments.into_iter().flat_map(|segment| segment.entries).collect();
         let term = term.max(last.term);
@@ -241,7 +252,9 @@ impl<D: Disk> Log<D> {
     pub fn write(&mut self, write: &Write) -> io::Result<()> {
         // First, because on a full disk this is what makes room for the rest.
         if let Some(base) = &write.discard {
+            let spared = self.write_spare(&base.spare);
             self.discard_before(base)?;
+            spared.or_else(|_| self.write_spare(&base.spare))?;
         }
         if let Some(term) = write.term {
             self.replace(TERM, |buffer| checked::put_value(buffer, &term))?;
@@ -339,6 +352,8 @@ impl<D: Disk> Log<D> {
     fn install(&mut self, base: &Base) -> io::Result<()> {
         // These disagree with the snapshot, and must not be taken for what follows it.
         self.remove_segments_from(base.checkpoint.id.index)?;
+        self.spare_end = None;
+        self.write_spare(&base.spare)?;
         self.replace_base(base)?;
         self.discard_before(base)?;
         self.begin_segment(base.checkpoint)
@@ -359,6 +374,31 @@ impl<D: Disk> Log<D> {
             self.disk.sync_directory()?;
             self.segments.pop_front();
         }
+        Ok(())
+    }
+
+    /// Appends those that are new. The file is written afresh once half of it is no longer needed.
+    fn write_spare(&mut self, spare: &[Excerpt]) -> io::Result<()> {
+        let bytes_of = |excerpts: &[Excerpt]| excerpts.iter().map(|it| it.data.len()).sum();
+        let put = |buffer: &mut Vec<u8>, excerpts: &[Excerpt]| {
+            excerpts.iter().for_each(|excerpt| checked::put_value(buffer, excerpt));
+        };
+        let (needed, end): (usize, _) = (bytes_of(spare), self.spare_end.take());
+        let Some(newest) = spare.last().map(|it| it.position.offset) else {
+            return self.disk.remove(SPARE);
+        };
+        self.spare_end = Some(match end.filter(|(_, bytes)| *bytes <= 2 * needed) {
+            Some((last, bytes)) if last >= newest => (last, bytes),
+            Some((last, bytes)) => {
+                let new = &spare[spare.partition_point(|it| it.position.offset <= last)..];
+                let mut buffer = Vec::new();
+                put(&mut buffer, new);
+                self.disk.append(SPARE, &buffer)?;
+                self.disk.sync(SPARE)?;
+                (newest, bytes + bytes_of(new))
+            }
+            None => self.replace(SPARE, |buffer| put(buffer, spare)).map(|()| (newest, needed))?,
+        });
         Ok(())
     }
 

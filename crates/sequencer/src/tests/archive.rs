@@ -6,6 +6,7 @@ use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use stream::{Class, Start, Timestamp};
 
+use super::disk::FakeDisk;
 use super::world::World;
 use super::{SMALL, submission};
 use crate::Retention;
@@ -16,6 +17,7 @@ pub fn trade(world: &mut World, member: usize, seconds: u64) {
         world.send(member, submission(Class::Starts, vec![0; 4 << 10], &[2]));
         world.run_ms(100);
         let position = world.members[member].position;
+        world.members[member].outbox.synced(position.offset);
         world.members[member].outbox.backed_up(position.offset);
     }
 }
@@ -102,4 +104,57 @@ fn what_a_stopped_member_needs_outlasts_the_store_and_a_restart_within_the_spare
 
     let stopped = world.join_from_the_beginning(3, 0);
     world.until("it is read", |world| world.members[stopped].has_read("saved"));
+}
+
+const LITTLE_SPARE: Retention = Retention { spare_bytes: 16 << 10, ..SMALL };
+
+#[test]
+fn what_a_stopped_member_needs_outlasts_the_store_and_each_disk_however_far_behind_it_is() {
+    let mut world = World::new(3, LITTLE_SPARE, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    for text in ["first", "second"] {
+        world.say(active, text);
+        trade(&mut world, active, 12);
+    }
+    for replica in 0..3 {
+        world.restart(replica, |disk, _| *disk = FakeDisk::default());
+        world.all_ready();
+    }
+    world.say(active, "third");
+    trade(&mut world, active, 12);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.store = InMemory::new();
+    world.label_store(1);
+    trade(&mut world, active, 2);
+
+    for replica in 0..3 {
+        let stopped = world.join_from_the_beginning(3, replica);
+        let head = world.members[active].position.offset;
+        world.until("it has caught up", |world| world.members[stopped].position.offset > head);
+        assert_eq!(world.members[stopped].texts(), ["founding", "first", "second", "third"]);
+    }
+}
+
+#[test]
+fn a_sender_that_has_filled_the_spare_room_is_refused_until_the_reader_is_back_and_no_other_is() {
+    let mut world = World::new(3, LITTLE_SPARE, 0);
+    let [active, flooder] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));
+    for _ in 0..100 {
+        world.send(flooder, submission(Class::Finishes, vec![0; 100 << 10], &[3]));
+        world.run_ms(100);
+    }
+    world.say(active, "from another");
+    world.send(flooder, submission(Class::Starts, "to another", &[2]));
+    world.until("it is read", |world| world.members[active].has_read("to another"));
+    trade(&mut world, active, 12);
+    assert!(world.machines.iter().all(|machine| machine.disk.bytes() < 3 << 20));
+
+    let stopped = world.join_from_the_beginning(3, 0);
+    world.until("it is read", |world| world.members[stopped].has_read("from another"));
+    let position = world.members[stopped].position;
+    world.members[stopped].outbox.synced(position.offset);
+    trade(&mut world, active, 3);
+    assert!(world.machines.iter().all(|machine| machine.disk.bytes() < 1 << 20));
+    world.send(flooder, submission(Class::Starts, "again", &[3]));
+    world.until("it is read", |world| world.members[stopped].has_read("again"));
 }

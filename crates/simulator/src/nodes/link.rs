@@ -89,6 +89,11 @@ impl Link {
         self.pump(env);
     }
 
+    pub fn synced(&mut self, env: &mut Environment, through: Timestamp) {
+        self.outbox.synced(through);
+        self.pump(env);
+    }
+
     pub fn tick(&mut self, env: &mut Environment) {
         let now = env.schedule.uptime(self.process);
         self.outbox.tick(now);

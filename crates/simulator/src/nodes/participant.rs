@@ -297,6 +297,8 @@ impl ParticipantNode {
                 keeper.writer.note_removed(std::mem::take(&mut reading.removed_bytes));
                 let decided_through = reading.core.state().decided_through();
                 reading.core.state().flush().expect("memory does not fail");
+                reading.store.sync().expect("memory does not fail");
+                reading.link.synced(env, decided_through);
                 let (store, now) = (reading.store.clone(), env.now());
                 reading.reports.turn_began_at = now;
                 self.errands.start(env, async move {

@@ -374,7 +374,13 @@ impl Process for SequencerNode {
         let Some(input) = input else { return Ok(()) };
         if let Input::Archive(Outcome::Reviewed(_)) = input {
             let pruned = self.archive.latest("pruned").unwrap_or_default();
-            env.witness.promises.check_pruned(pruned, &env.witness.log)?;
+            // Pruning passes over what the store has lost. A straggler must be served that all the same.
+            let lost = env.scenario.has_straggler.then(|| self.archive.lost_through());
+            env.witness.promises.check_pruned(
+                lost.unwrap_or_default(),
+                pruned,
+                &env.witness.log,
+            )?;
             require!(
                 env.objects.has_lost || self.archive.latest("gaps").is_none(),
                 "the archive has a gap, though the object store has lost nothing"

@@ -108,9 +108,9 @@ impl Promises {
         self.0.get(&member).copied().unwrap_or_default()
     }
 
-    /// The archive has deleted what came before `through`.
-    pub fn check_pruned(&self, through: Timestamp, log: &TrueLog) -> Checked {
-        let gone = log.between(Timestamp::ZERO, through).iter();
+    /// The archive has deleted what lay between `after` and `through`.
+    pub fn check_pruned(&self, after: Timestamp, through: Timestamp, log: &TrueLog) -> Checked {
+        let gone = log.between(after, through).iter();
         for it in gone.filter(|it| it.submission.class != Class::Registry) {
             for (member, _) in &it.submission.parts {
                 require!(

@@ -1,0 +1,166 @@
+//! Hinted handoff: the envelopes that a replica keeps for members that are far behind, after their
+//! segments have left it. With them, the archive is never the only copy of what a member has yet to read.
+//!
+//! **Invariant.** An envelope is kept until its recipient has said that its own disk has it. A reader
+//! is never served past one that is missing, since each excerpt says which envelope came before it.
+//! What is kept is bounded by refusing further envelopes, and never by dropping any.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stream::{Batch, Delivery, MemberId, Position, Submission, Timestamp};
+
+use crate::entry::LastEnvelopes;
+use crate::segment::Segment;
+
+/// Each sender may have this much kept, however much the others have.
+const SENDERS_SHARE: usize = 1 << 20;
+
+/// Some of the envelopes of one committed entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub position: Position,
+    /// Its encoded [`Contents`]. They are a copy, so that the rest of the entry can go.
+    pub data: Bytes,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Contents<'a> {
+    /// Each recipient, with the time of its last envelope before these.
+    pub previous: LastEnvelopes,
+    #[serde(borrow)]
+    pub submissions: Vec<Envelopes<'a>>,
+}
+
+/// Of one submission.
+#[derive(Serialize, Deserialize)]
+pub struct Envelopes<'a> {
+    pub timestamp: Timestamp,
+    pub sender: MemberId,
+    pub common: &'a [u8],
+    #[serde(borrow)]
+    pub parts: Vec<(MemberId, &'a [u8])>,
+}
+
+impl Envelopes<'_> {
+    fn weight(&self) -> usize {
+        let parts: usize = self.parts.iter().map(|(_, part)| part.len()).sum();
+        stream::weight(self.common.len() + parts, self.parts.len())
+    }
+}
+
+impl Excerpt {
+    pub fn new(position: Position, contents: &Contents) -> Self {
+        Self { position, data: postcard::to_stdvec(contents).expect("it serialises").into() }
+    }
+
+    fn contents(&self) -> Contents<'_> {
+        postcard::from_bytes(&self.data).unwrap_or_default()
+    }
+}
+
+/// How far each member has said that its own disk reaches.
+pub type Synced = BTreeMap<MemberId, Timestamp>;
+
+#[derive(Default)]
+pub struct Spare {
+    /// By offset, each with the number of its recipients that still need it.
+    excerpts: BTreeMap<Timestamp, (Excerpt, usize)>,
+    needed: BTreeSet<(MemberId, Timestamp)>,
+    weight: usize,
+    weight_by_sender: BTreeMap<MemberId, usize>,
+    /// Not replicated: a replica that knows less only keeps more.
+    synced: Synced,
+}
+
+impl Spare {
+    pub fn insert(&mut self, excerpt: Excerpt) {
+        let (offset, contents) = (excerpt.position.offset, excerpt.contents());
+        if self.excerpts.contains_key(&offset) {
+            return;
+        }
+        for envelopes in &contents.submissions {
+            self.weight += envelopes.weight();
+            *self.weight_by_sender.entry(envelopes.sender).or_default() += envelopes.weight();
+        }
+        self.needed.extend(contents.previous.keys().map(|member| (*member, offset)));
+        let recipients = contents.previous.len();
+        self.excerpts.insert(offset, (excerpt, recipients));
+    }
+
+    /// Takes what is still needed out of a segment that is about to leave the replica.
+    pub fn keep_from(&mut self, segment: &Segment) {
+        let excerpts = segment.excerpts(|member, envelope| {
+            // The mediator and governance keep no disk, and need nothing but the recent past.
+            member >= MemberId::FIRST_PARTICIPANT && self.synced.get(&member) < Some(&envelope)
+        });
+        excerpts.into_iter().for_each(|excerpt| self.insert(excerpt));
+    }
+
+    pub fn synced(&self) -> &Synced {
+        &self.synced
+    }
+
+    /// The member needs nothing up to `through` any more.
+    pub fn release(&mut self, member: MemberId, through: Timestamp) {
+        let synced = self.synced.entry(member).or_default();
+        *synced = through.max(*synced);
+        let released = (member, Timestamp::ZERO)..=(member, *synced);
+        for (_, offset) in self.needed.extract_if(released, |_| true) {
+            let (excerpt, recipients) = self.excerpts.get_mut(&offset).expect("it is needed");
+            *recipients -= 1;
+            if *recipients == 0 {
+                for envelopes in excerpt.contents().submissions {
+                    self.weight -= envelopes.weight();
+                    *self.weight_by_sender.entry(envelopes.sender).or_default() -=
+                        envelopes.weight();
+                }
+                self.excerpts.remove(&offset);
+            }
+        }
+    }
+
+    pub fn through(&self, time: Timestamp) -> Vec<Excerpt> {
+        self.excerpts.range(..=time).map(|(_, (excerpt, _))| excerpt.clone()).collect()
+    }
+
+    fn next_for(&self, member: MemberId, from: Timestamp) -> Option<&Excerpt> {
+        let later = (Excluded((member, from)), Included((member, Timestamp::MAX)));
+        self.needed.range(later).next().map(|(_, offset)| &self.excerpts[offset].0)
+    }
+
+    /// The next of `reader`'s envelopes later than `from`, if those are here.
+    pub fn batch(&self, reader: MemberId, from: Timestamp) -> Option<Batch> {
+        let excerpt = self.next_for(reader, from)?;
+        let Contents { previous, submissions } = excerpt.contents();
+        let later = submissions.iter().filter(|envelopes| envelopes.timestamp > from);
+        let deliveries = later.filter_map(|&Envelopes { timestamp, sender, common, ref parts }| {
+            let (_, part) = parts.iter().find(|(recipient, _)| *recipient == reader)?;
+            let (common, part) = (excerpt.data.slice_ref(common), excerpt.data.slice_ref(part));
+            Some(Delivery { timestamp, sender, common, part, recipients: Vec::new() })
+        });
+        (previous[&reader] <= from)
+            .then(|| Batch { deliveries: deliveries.collect(), through: excerpt.position })
+    }
+
+    /// Once more than `room` is kept, a participant that has used up its share may write only to members
+    /// that keep up. Verdicts are never refused, as they answer requests that were let in.
+    pub fn refuses(
+        &self,
+        room: usize,
+        sender: MemberId,
+        submission: &Submission,
+        is_present: impl Fn(MemberId) -> bool,
+    ) -> bool {
+        let is_behind = |member| {
+            member >= MemberId::FIRST_PARTICIPANT
+                && (!is_present(member) || self.next_for(member, Timestamp::ZERO).is_some())
+        };
+        self.weight > room
+            && sender >= MemberId::FIRST_PARTICIPANT
+            && self.weight_by_sender.get(&sender) > Some(&SENDERS_SHARE)
+            && submission.parts.iter().any(|(recipient, _)| is_behind(*recipient))
+    }
+}
