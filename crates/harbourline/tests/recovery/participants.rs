@@ -9,7 +9,7 @@ use ledger::Offset;
 use crate::business::{Books, Business, CANARY, Objects, consortium};
 use crate::disks::{copy, files, flip_a_bit, limit_files, spoil_each, wipe};
 use crate::support;
-use crate::support::eager;
+use crate::support::{TestCluster, eager, eventually};
 
 const NODE: &str = "bank-a";
 const RESTORED: &str = "restored a backup";
@@ -211,4 +211,30 @@ async fn a_restore_that_is_cut_short_leaves_no_store_and_begins_again() {
     business.test.bring_up(NODE).await;
     assert_eq!(business.books(NODE, at).await, books);
     business.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_whose_keys_are_rotated_while_it_waits_to_restore_reads_its_seed_file_again() {
+    let test = TestCluster::start().await;
+    let rotate = || {
+        let mut command = support::harbourline();
+        command.env("HARBOURLINE_DIR", test.dir()).args(["govern", "rotate-keys", "bank-a"]);
+        support::success(&mut command);
+    };
+    let sequencers = ["sequencer-0", "sequencer-1", "sequencer-2"];
+    rotate();
+    test.nodes.kill("bank-a").unwrap();
+    wipe(&test.cluster().data_dir("bank-a"));
+    sequencers.iter().for_each(|sequencer| test.nodes.kill(sequencer).unwrap());
+    test.nodes.start_node("bank-a").unwrap();
+    let address = &test.cluster().node("bank-a").unwrap().health;
+    eventually("it has read its seed file, and asks the log", async || {
+        shell::health::probe(address).await.ok()?.waiting_for.filter(|it| it == "a sequencer")
+    })
+    .await;
+    test.nodes.pause("bank-a").unwrap();
+    sequencers.iter().for_each(|sequencer| test.nodes.start_node(sequencer).unwrap());
+    rotate();
+    test.nodes.resume("bank-a").unwrap();
+    test.nodes.wait_ready("bank-a", support::PATIENCE).await.unwrap();
 }

@@ -187,6 +187,10 @@ async fn announced_keys(
     if !roster.members.contains_key(&config.member) {
         return Ok(keyring);
     }
+    // The keys may have been rotated while it waited for the log.
+    if commit::read_keys(&config.seed)?.iter().len() != keys.iter().len() {
+        return Err(Stop::Wait("its seed file to be read again".to_owned()));
+    }
     keyring.with_roster(roster).map_err(|missing| Stop::Node(missing.into()))
 }
 
