@@ -34,6 +34,7 @@ use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 use restart::Restart;
 pub use retirement::Retirement;
 use shortcut::Shortcut;
+use stream::Timestamp;
 pub use survey::Loss;
 use writes::Unsynced;
 
@@ -98,6 +99,8 @@ pub struct Consensus {
     loss: Option<Loss>,
     /// The entry with which an operator has resumed the log here, until this replica is elected.
     chosen: Option<LogId>,
+    /// Set once it has found that its own log goes on from here into a history that was given up.
+    abandoned_after: Option<Timestamp>,
     outputs: Vec<Output>,
 }
 
@@ -154,6 +157,7 @@ impl Consensus {
             mark_at: Duration::ZERO,
             loss,
             chosen: None,
+            abandoned_after: None,
             outputs: Vec::new(),
         }
     }

@@ -55,6 +55,8 @@ pub struct Resumed {
     pub at: Timestamp,
     /// Where the history that was given up had left this log.
     pub lost_after: Timestamp,
+    /// Where this log ended then. It is later if old disks had gone on unnoticed.
+    pub kept_through: Timestamp,
 }
 
 impl Stamp {
@@ -136,15 +138,16 @@ impl Entry {
     /// Whether this was made to come straight after `previous`, and so belongs to the same log.
     pub fn follows(&self, previous: &Stamp) -> bool {
         postcard::take_from_bytes::<Stamp>(&self.data).is_ok_and(|(stamp, body)| {
-            let offset = stamp.position.offset;
-            offset > previous.position.offset && stamp.chain == chain(previous, offset, body)
+            let Position { offset, epoch, .. } = stamp.position;
+            offset > previous.position.offset && stamp.chain == chain(previous, offset, epoch, body)
         })
     }
 }
 
-fn chain(previous: &Stamp, offset: Timestamp, body: &[u8]) -> [u8; 16] {
+fn chain(previous: &Stamp, offset: Timestamp, epoch: [u8; 8], body: &[u8]) -> [u8; 16] {
     let mut hasher = blake3::Hasher::new();
-    truncated(hasher.update(&previous.chain).update(&offset.0.to_le_bytes()).update(body))
+    hasher.update(&previous.chain).update(&offset.0.to_le_bytes());
+    truncated(hasher.update(&epoch).update(body))
 }
 
 fn truncated<const BYTES: usize>(hasher: &blake3::Hasher) -> [u8; BYTES] {
@@ -189,7 +192,7 @@ impl Draft {
         let epoch = self.previous.position.epoch;
         let stamp = Stamp {
             position: Position { offset, epoch, mac: self.previous.mac(offset, epoch) },
-            chain: chain(&self.previous, offset, &self.body),
+            chain: chain(&self.previous, offset, epoch, &self.body),
             sequenced_bytes: self.previous.sequenced_bytes + self.body.len() as u64,
             registry_count: self.previous.registry_count + u64::from(self.has_registry),
             closes_segment,

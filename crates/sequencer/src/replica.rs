@@ -288,6 +288,7 @@ impl Replica {
 
     /// An error is the end of this replica.
     pub fn poll(&mut self, now: Now) -> Result<Vec<Output>, NodeError> {
+        self.consensus.check_disk_is_usable()?;
         // S3 refuses a wrong clock, and a leader that cannot archive refuses new work in the end.
         if self.leader.is_some()
             && self.archiving.problem().is_some()

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use shell::Authority;
 use stream::MemberId;
 
+use super::rotation::seed_file;
 use super::{Governance, Made};
 use crate::consortium::Loopback;
 use crate::files::{self, Readers};
@@ -76,6 +77,9 @@ impl Governance {
                 "that is not an application by {name}. Check the file."
             )));
         }
+        if let Some(plan) = self.abandoned_admission(name)? {
+            return self.admit_again(&plan, public.keys).await;
+        }
         let next = self.with_participant(plan, machines)?;
         let (member, made) = self.announce(&next, public.keys).await?;
         self.equip(next, member, &public).map(|()| made)
@@ -93,6 +97,11 @@ impl Governance {
                 "{name} makes its own keys, with `harbourline apply`. Give what that prints."
             );
             return Err(ClusterError::config(message));
+        }
+        if let Some(plan) = self.abandoned_admission(name)? {
+            let node = self.cluster.replicas_of(name).next().expect("a participant has a replica");
+            let (_, seed_file) = seed_file(&self.cluster.node_file(&node.name))?;
+            return self.admit_again(&plan, commit::read_keys(&seed_file)?.first().public()).await;
         }
         let mut loopback = Loopback::draw();
         let plan = ParticipantPlan {
@@ -122,6 +131,29 @@ impl Governance {
         Ok(Made { profiles, ..made })
     }
 
+    /// The first participant that the files have and the log has not, because the log was resumed from
+    /// before its admission. Its certificates name the next member, so nobody else may become that.
+    fn abandoned_admission(&self, name: &str) -> Result<Option<ParticipantPlan>, ClusterError> {
+        let roster = &self.governor.registry().roster;
+        match self.consortium.participants.iter().find(|plan| roster.named(&plan.name).is_none()) {
+            Some(plan) if plan.name != name => Err(ClusterError::config(format!(
+                "the admission of {0} was given up when the log was resumed. Admit {0} again first.",
+                plan.name
+            ))),
+            plan => Ok(plan.cloned()),
+        }
+    }
+
+    /// Its files stay as they are, and its nodes go on by themselves.
+    async fn admit_again(
+        &mut self,
+        plan: &ParticipantPlan,
+        keys: PublicKeys,
+    ) -> Result<Made, ClusterError> {
+        let change = admission(&self.consortium, plan, keys)?;
+        Ok(Made { offset: self.make(&change).await?, ..Made::default() })
+    }
+
     /// The consortium with the newcomer as its last participant.
     fn with_participant(
         &self,
@@ -148,8 +180,7 @@ impl Governance {
         keys: PublicKeys,
     ) -> Result<(MemberId, Made), ClusterError> {
         let plan = next.participants.last().expect("the newcomer is the last");
-        let (parties, quota) = (plan.parsed_parties()?, next.quota_of(&plan.name));
-        let change = Change::Admit { name: plan.name.clone(), keys, parties, quota };
+        let change = admission(next, plan, keys)?;
         let member_in =
             |registry: &seal::Registry| registry.roster.named(&plan.name).expect("it is admitted");
         // Before the log has anything, so that a missing file costs nothing.
@@ -195,6 +226,15 @@ impl Governance {
         files::sync_trees(&Vec::from_iter(nodes.iter().map(|it| cluster.node_dir_anywhere(it))))?;
         self.record(next)
     }
+}
+
+fn admission(
+    consortium: &Consortium,
+    plan: &ParticipantPlan,
+    keys: PublicKeys,
+) -> Result<Change, ClusterError> {
+    let (parties, quota) = (plan.parsed_parties()?, consortium.quota_of(&plan.name));
+    Ok(Change::Admit { name: plan.name.clone(), keys, parties, quota })
 }
 
 fn object_server(consortium: &Consortium, member: MemberId) -> Option<String> {

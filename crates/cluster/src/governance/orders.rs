@@ -1,6 +1,7 @@
 //! An operator's orders that go straight to the sequencer's replicas, because the log may be halted.
 //! The replicas decide everything. This only repeats an order until it has taken effect.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -91,8 +92,9 @@ pub async fn resume_log(
     let count = replicas.count;
     let (deadline, request) = (Instant::now() + PATIENCE, Request::Resume { lost_after });
     let (mut replica, mut begun_at, mut not_halted) = (0, None, 0);
+    let mut obstacles = BTreeMap::new();
     loop {
-        let reply = replicas.ask(replica, &request).await;
+        let (asked, reply) = (replica, replicas.ask(replica, &request).await);
         let obstacle = match (reply, begun_at) {
             (Some(Reply::Resumption(Resumption::NotHalted)), Some(at)) => {
                 return Ok(Resumed::At(at));
@@ -118,18 +120,29 @@ pub async fn resume_log(
                 begun_at = Some(at);
                 "the others to elect it".to_owned()
             }
-            (Some(Reply::Resumption(Resumption::Waiting(what))), _) => what,
             (Some(Reply::Redirect(best)), _) => {
                 replica = best;
                 "the others to say which has the best log".to_owned()
             }
-            _ => "a start or a connection, as it does not answer".to_owned(),
+            (reply, _) => {
+                // This one may have been retired, and then the others go on without it.
+                if begun_at.is_none() {
+                    replica = (replica + 1) % count;
+                }
+                match reply {
+                    Some(Reply::Resumption(Resumption::Waiting(what))) => what,
+                    _ => "a start or a connection, as it does not answer".to_owned(),
+                }
+            }
         };
+        obstacles.insert(asked, obstacle);
         if Instant::now() >= deadline {
-            let message = format!(
-                "sequencer-{replica} is waiting for {obstacle}. Every sequencer must be running, \
-                 if only on an empty disk. Then give the same command again."
-            );
+            let waits = obstacles
+                .iter()
+                .map(|(it, what)| format!("sequencer-{it} is waiting for {what}. "));
+            let message = String::from_iter(waits)
+                + "Every sequencer that is not retired must be running, if only on an empty disk. \
+                   Then give the same command again.";
             return Err(ClusterError::new("NOT_READY", message).retryable());
         }
         tokio::time::sleep(POLL_INTERVAL).await;

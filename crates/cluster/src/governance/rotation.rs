@@ -50,7 +50,7 @@ pub fn new_keys(node_files: &[PathBuf]) -> Result<NewKeys, ClusterError> {
     Ok(NewKeys { member, announcement: Announcement::from(&SecretKeys::derive(&seed)) })
 }
 
-fn seed_file(node_file: &Path) -> Result<(MemberId, PathBuf), ClusterError> {
+pub(super) fn seed_file(node_file: &Path) -> Result<(MemberId, PathBuf), ClusterError> {
     let NodeFile { name, role, .. } = NodeFile::load(node_file)?;
     let (member, seed) = match role {
         RoleConfig::Mediator(config) => (MemberId::MEDIATOR, config.seed),

@@ -173,6 +173,49 @@ async fn old_disks_halt_the_log_once_a_member_shows_that_it_has_read_further() {
     assert!(has_kept_evidence(&test, "bank-c"));
 }
 
+/// The nodes that an admission starts belong to no supervisor.
+struct DownOnDrop<'a>(&'a TestCluster);
+
+impl Drop for DownOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.nodes.kill_all();
+        let _ = harbourline().env("HARBOURLINE_DIR", self.0.dir()).arg("down").output();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_admission_that_was_given_up_is_made_again_and_nobody_else_gets_its_identity() {
+    let test = market(support::consortium(3)).await;
+    let _down = DownOnDrop(&test);
+    let admit = |name| ["govern", "admit", name, "--parties", name];
+    test.nodes.kill("sequencer-2").unwrap();
+    assert_eq!(run(&test, &admit("bank-x")).0, 0);
+    for sequencer in &SEQUENCERS[..2] {
+        test.nodes.kill(sequencer).unwrap();
+        wipe(&test.cluster().data_dir(sequencer));
+    }
+    SEQUENCERS.iter().for_each(|sequencer| test.nodes.start_node(sequencer).unwrap());
+    all_halt(&test, "the disks of sequencer-0 and sequencer-1").await;
+    resume(&test, "sequencer-2");
+
+    let error = failure(harbourline().env("HARBOURLINE_DIR", test.dir()).args(admit("bank-y")));
+    assert!(error.1.contains("Admit bank-x again first"), "{error:?}");
+    assert_eq!(run(&test, &admit("bank-x")).0, 0);
+    let admitted_at = Offset(run(&test, &admit("bank-y")).1["offset"].as_u64().unwrap());
+    let cluster = cluster::Cluster::load(test.dir()).unwrap();
+    for node in &cluster.nodes {
+        let is_back = |health: &Health| health.ready && health.offset >= admitted_at.0;
+        eventually("it is back", async || {
+            shell::health::probe(&node.health).await.ok().filter(is_back)
+        })
+        .await;
+    }
+    for name in ["bank-x", "bank-y"] {
+        let at = fund(&cluster, name, "EUR", 5).await.offset;
+        assert_eq!(balance(&cluster, name, "EUR", at).await, 5);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn with_every_disk_lost_the_log_goes_on_from_the_archive() {
     let test = market(consortium()).await;
@@ -217,4 +260,19 @@ async fn five_sequencers_outlive_a_dead_one_once_it_is_retired_and_take_its_repl
     SEQUENCERS[..2].iter().for_each(|sequencer| test.nodes.kill(sequencer).unwrap());
     let at = pay(&test, "with", 600).await;
     assert_eq!(balance(test.cluster(), "bank-c", "EUR", at).await, 1000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_log_is_resumed_without_a_first_sequencer_that_is_dead_and_retired() {
+    let test = market(support::consortium(5)).await;
+    let lost = ["sequencer-1", "sequencer-2"];
+    ["sequencer-0"].iter().chain(&lost).for_each(|sequencer| test.nodes.kill(sequencer).unwrap());
+    for sequencer in lost {
+        wipe(&test.cluster().data_dir(sequencer));
+        test.nodes.start_node(sequencer).unwrap();
+    }
+    assert_eq!(run(&test, &["govern", "retire-sequencer", "sequencer-0"]).0, 0);
+    health_when(&test, "sequencer-3", "it halts", |it| it.alarms.contains_key("LOG_LOST")).await;
+    resume(&test, "sequencer-");
+    health_when(&test, "sequencer-1", "it is refilled", |it| it.ready).await;
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use raft::INVALID_ID;
 use raft::eraftpb::Snapshot;
+use shell::NodeError;
 use stream::Timestamp;
 
 use super::entries::to_raft;
@@ -25,7 +26,7 @@ impl Consensus {
         Report {
             term: self.node.raft.term,
             synced: self.synced,
-            resumed_at: self.node.store().stamp_at(self.synced.index).resumed.at,
+            resumed: self.node.store().stamp_at(self.synced.index).resumed,
             is_suspect: self.is_suspect,
             loss: self.loss,
             is_suspended: self.restart.waiting_for().is_some() && self.is_settled(),
@@ -54,6 +55,9 @@ impl Consensus {
     pub(super) fn on_answer(&mut self, now: Now, from: u8, nonce: u64, report: Report) {
         match self.restart.answer(now.monotonic, from, nonce, report, self.report()) {
             Some(Answered::GoOn { adopt }) => {
+                if adopt.is_some() {
+                    self.check_not_abandoned();
+                }
                 adopt.into_iter().for_each(|term| self.adopt(term));
                 self.check_floor(now.monotonic);
                 self.seat.others().for_each(|peer| self.send(now, peer, Body::Greeting));
@@ -66,6 +70,31 @@ impl Consensus {
             }
             None => {}
         }
+    }
+
+    /// A replica that had no part in resuming the log, because it was retired or its disk was missing,
+    /// may hold what was given up. Raft would let it serve that, or else overwrite the only copy.
+    fn check_not_abandoned(&mut self) {
+        let resumed = self.restart.survey().map(Survey::resumed).unwrap_or_default();
+        let last = self.last_stamp();
+        let committed = self.node.store().stamp_at(self.node.raft.raft_log.committed);
+        // One that took part may have entries that were never committed, and so may one being refilled.
+        let may_have_taken_part =
+            self.is_suspect || self.loss.is_some_and(|loss| loss.through >= last.resumed.at);
+        let is_abandoned = last.resumed.at < resumed.at
+            && (committed.position.offset > resumed.kept_through
+                || (last.position.offset > resumed.lost_after && !may_have_taken_part));
+        self.abandoned_after = is_abandoned.then_some(resumed.lost_after);
+    }
+
+    /// An error is the end of this replica.
+    pub fn check_disk_is_usable(&self) -> Result<(), NodeError> {
+        let Some(lost_after) = self.abandoned_after else { return Ok(()) };
+        let message = format!(
+            "this replica's disk holds entries after {lost_after}, which an operator has given up; \
+             keep its data directory as evidence, and start it on an empty one"
+        );
+        Err(NodeError::permanent("LOG_ABANDONED", message))
     }
 
     fn adopt(&mut self, heard: u64) {
@@ -160,11 +189,13 @@ impl Consensus {
         // Lost disks may turn up again, with terms that no survivor has heard of. The `time` in
         // milliseconds is above them all.
         let term = (survey.term().max(self.node.raft.term) + 1).max(time.0 / 1000);
-        let unused = LogId { term, index: survey.last_index() + 1 };
+        let last_index = survey.last_index();
         self.node.raft.become_follower(term, INVALID_ID);
         let mut previous = self.last_stamp();
         if let Some(mut base) = archived {
-            // Under an id that no replica has, so that each is sent it whole.
+            // Under an id that no replica has, so that each is sent it whole. Indices must not go
+            // back, or Raft would take an older copy of a lost disk for one that is ahead.
+            let unused = LogId { term, index: last_index.max(base.checkpoint.id.index) + 1 };
             (base.checkpoint.id, previous) = (unused, base.checkpoint.stamp);
             let mut snapshot = Snapshot::default();
             let metadata = snapshot.mut_metadata();

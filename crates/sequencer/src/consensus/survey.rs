@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use stream::Timestamp;
 
-use crate::entry::LogId;
+use crate::entry::{LogId, Resumed};
 
 /// The knowledge that the log lacks committed entries. It is kept on disk and spreads to every
 /// replica, and it stands until the log is resumed at a time later than `through`.
@@ -25,8 +25,8 @@ pub struct Loss {
 pub struct Report {
     pub term: u64,
     pub synced: LogId,
-    /// When its synced log was last resumed.
-    pub resumed_at: Timestamp,
+    /// Of its synced log.
+    pub resumed: Resumed,
     /// Its disk was found new or damaged, and has not reached a floor since.
     pub is_suspect: bool,
     pub loss: Option<Loss>,
@@ -59,8 +59,12 @@ impl Survey {
         self.greatest(|report| report.synced.index)
     }
 
+    pub fn resumed(&self) -> Resumed {
+        self.0.iter().map(|report| report.resumed).max_by_key(|it| it.at).unwrap_or_default()
+    }
+
     pub fn resumed_at(&self) -> Timestamp {
-        self.greatest(|report| report.resumed_at)
+        self.resumed().at
     }
 
     /// One that no operator has dealt with.

@@ -71,6 +71,10 @@ impl Replica {
     /// Takes the order one step further. The operator repeats it until it has begun.
     pub(super) fn resume(&mut self, now: Now, confirmed: Option<Timestamp>) -> Reply {
         let waiting = |what: &str| Reply::Resumption(Resumption::Waiting(what.to_owned()));
+        // What it last heard from the others may be out of date, and they would not follow it.
+        if self.consensus.retired() == Some(self.consensus.seat().replica) {
+            return waiting("an operator to reinstate it");
+        }
         if self.consensus.has_work() {
             return waiting("its own disk");
         }
@@ -117,7 +121,11 @@ impl Replica {
         let floor = if archived.is_some() { end.plus(ONCE_WINDOW) } else { end };
         let time = self.clock.latest(now);
         let at = Timestamp(time.max(floor).max(loss.through).0 + 1);
-        self.consensus.resume(archived.cloned(), Resumed { at, lost_after }, time);
+        self.consensus.resume(
+            archived.cloned(),
+            Resumed { at, lost_after, kept_through: end },
+            time,
+        );
         Reply::Resumption(Resumption::Begun { at })
     }
 }

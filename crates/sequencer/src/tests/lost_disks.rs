@@ -1,11 +1,12 @@
 //! When the replicas must halt for lost entries, and when they must not.
 
+use stream::wire::{Request, Resumption};
 use stream::{Class, Position, Start, StreamError, Timestamp};
 
 use super::disk::FakeDisk;
 use super::world::World;
 use super::{SMALL, submission};
-use crate::{Disk, Retention};
+use crate::{Disk, Log, Retention, Seat};
 
 fn running(count: usize, retention: Retention) -> (World, usize) {
     let mut world = World::new(count, retention, 0);
@@ -152,4 +153,99 @@ fn a_retired_replica_counts_as_a_lost_disk() {
     (0..2).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
     world.run_ms(5000);
     assert!((0..4).all(|replica| world.health(replica).alarms.contains_key("LOG_LOST")));
+}
+
+fn fill_segments(world: &mut World, member: usize) {
+    for number in 0..60 {
+        world.say(member, &format!("{number} {}", "x".repeat(SMALL.segment_bytes / 2)));
+        world.run_ms(200);
+    }
+}
+
+/// A new reader at `replica` follows the log, and none of the `running` replicas has halted.
+fn goes_on(world: &mut World, replica: usize, running: std::ops::Range<usize>) {
+    let reader = world.join(2, Start::Recent(Default::default()), replica);
+    world.run_ms(3000);
+    world.say(reader, &format!("at {:?}", world.now));
+    assert!(running.into_iter().all(|replica| world.health(replica).ready));
+}
+
+#[test]
+fn an_old_disk_is_repaired_after_the_log_has_gone_on_from_the_archive() {
+    let (mut world, member) = running(3, SMALL);
+    fill_segments(&mut world, member);
+    let old = world.machines[0].disk.copy();
+    fill_segments(&mut world, member);
+    world.members[member].is_frozen = true;
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.resume_log();
+    world.all_ready();
+    world.restart(0, |disk, _| *disk = old);
+    goes_on(&mut world, 0, 0..3);
+    let offsets = [0, 1].map(|replica| world.health(replica).offset);
+    assert!(offsets[0] + 1_000_000 > offsets[1], "{offsets:?}");
+}
+
+#[test]
+fn a_lost_disk_that_turns_up_after_the_log_was_resumed_is_refused_and_left_whole() {
+    let (mut world, member) = running(3, Retention::default());
+    world.lose_power(2);
+    world.say(member, "lost");
+    world.members[member].is_frozen = true;
+    let found = world.machines[0].disk.copy();
+    (0..2).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.start(2);
+    world.resume_log();
+    world.all_ready();
+
+    let entries = |disk: &FakeDisk| {
+        Log::open(disk.copy(), Seat::new(0, 3).unwrap()).unwrap().1.entries().to_vec()
+    };
+    let evidence = entries(&found);
+    world.machines[0].may_end = true;
+    world.restart(0, |disk, _| *disk = found);
+    goes_on(&mut world, 0, 1..3);
+    assert_eq!(world.machines[0].ended_with.as_deref(), Some("LOG_ABANDONED"));
+    assert_eq!(entries(&world.machines[0].disk), evidence);
+    world.restart(0, |disk, _| wipe(disk));
+    world.all_ready();
+}
+
+#[test]
+fn a_replica_that_was_retired_while_the_log_was_resumed_brings_nothing_lost_back() {
+    for has_heard_of_the_loss in [false, true] {
+        let (mut world, member) = running(5, Retention::default());
+        (2..4).for_each(|replica| world.lose_power(replica));
+        world.say(member, "lost");
+        world.run_ms(10_000);
+        world.members[member].is_frozen = true;
+        world.machines[4].is_cut_off = !has_heard_of_the_loss;
+        (0..2).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+        (2..4).for_each(|replica| world.start(replica));
+        if has_heard_of_the_loss {
+            // Three disks are lost, and the order to go on from this one is cut short.
+            world.restart(2, |disk, _| wipe(disk));
+            world.run_ms(2000);
+            world.order(4, Request::Resume { lost_after: None });
+            world.run_ms(10);
+            let Some(Resumption::Proposed { lost_after, .. }) = world.told_operator.take() else {
+                panic!("it has the best log")
+            };
+            world.order(4, Request::Resume { lost_after: Some(lost_after) });
+            world.run_ms(2000);
+            assert!(world.is_waiting_for(4, "an operator, as an order to resume"));
+        }
+        world.set_retired(0, 4, true);
+        world.run_ms(500);
+        world.resume_log();
+        goes_on(&mut world, 0, 0..4);
+
+        (world.machines[4].is_cut_off, world.machines[4].may_end) = (false, true);
+        world.set_retired(0, 4, false);
+        world.run_ms(1000);
+        let reader = world.join_from_the_beginning(3, 4);
+        goes_on(&mut world, 4, 0..4);
+        assert!(!world.members[reader].has_read("lost"));
+        assert_eq!(world.machines[4].ended_with.as_deref(), Some("LOG_ABANDONED"));
+    }
 }

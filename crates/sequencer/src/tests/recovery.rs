@@ -232,3 +232,11 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_entry_does_not_follow_another_leaders_entry_of_the_same_time_and_contents() {
+    let next = |previous| Draft::new(previous, Timestamp::ZERO).finish(false);
+    let [own, other] = [1, 2].map(|epoch| next(Stamp::default().in_new_epoch(epoch)).0);
+    let entry = Entry { id: LogId::default(), data: next(own).1.into() };
+    assert!(entry.follows(&own) && !entry.follows(&other));
+}

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shell::Health;
 use shell::objects::Label;
-use stream::wire::{Reply, Request};
+use stream::wire::{Reply, Request, Resumption};
 use stream::{
     Batch, Class, Delivery, Event, MemberId, Outbox, Position, Route, Start, StreamError,
     Submission, Subscription, Timestamp,
@@ -44,6 +44,9 @@ pub struct Machine {
     pub is_frozen: bool,
     /// From the other replicas, but not from members.
     pub is_cut_off: bool,
+    /// Whether the test expects its replica to end with an error, and the code if it has.
+    pub may_end: bool,
+    pub ended_with: Option<String>,
 }
 
 struct Wire {
@@ -131,6 +134,7 @@ pub struct World {
     pub max_delay_ms: u64,
     retention: Retention,
     counter: u64,
+    pub told_operator: Option<Resumption>,
 }
 
 impl World {
@@ -147,6 +151,7 @@ impl World {
             max_delay_ms: 1,
             retention,
             counter: 0,
+            told_operator: None,
         };
         world.label_store(0);
         let founding = [submission(Class::Registry, "founding", &[1, 2, 3, 4])];
@@ -255,13 +260,31 @@ impl World {
         }
     }
 
-    /// An operator's order, which `at` takes unless it is down.
     pub fn set_retired(&mut self, at: usize, replica: usize, is_retired: bool) {
+        self.order(at, Request::Retire { replica: replica as u8, is_retired });
+    }
+
+    /// An operator's order, which `at` takes unless it is down.
+    pub fn order(&mut self, at: usize, request: Request) {
         self.counter += 1;
-        let (connection, replica) = (ConnectionId(self.counter), replica as u8);
+        let connection = ConnectionId(self.counter);
         self.post(at, 0, Input::Connected { connection, member: MemberId::GOVERNANCE });
-        let request = Request::Retire { replica, is_retired };
         self.post(at, 0, Input::Request { connection, request });
+    }
+
+    /// As `govern resume-log` does, agreeing to whatever is proposed.
+    pub fn resume_log(&mut self) {
+        let (mut at, mut lost_after) = (0, None);
+        self.until("the log is resumed", |world| {
+            at = (at + 1) % world.machines.len();
+            world.order(at, Request::Resume { lost_after });
+            match world.told_operator.take() {
+                Some(Resumption::Proposed { lost_after: it, .. }) => lost_after = Some(it),
+                Some(Resumption::Begun { .. }) => return true,
+                _ => {}
+            }
+            false
+        });
     }
 
     pub fn true_time(&self) -> Timestamp {
@@ -345,13 +368,19 @@ impl World {
         while let Some(next) = process.inputs.first_entry().filter(|it| it.key().0 <= self.now) {
             process.replica.handle(now, next.remove());
         }
-        for output in process.replica.poll(now).unwrap() {
-            self.carry_out(replica, output);
+        match process.replica.poll(now) {
+            Ok(outputs) => outputs.into_iter().for_each(|output| self.carry_out(replica, output)),
+            Err(error) => {
+                assert!(self.machines[replica].may_end, "{error:?}");
+                self.machines[replica].ended_with = Some(error.code.to_string());
+                self.lose_power(replica);
+            }
         }
     }
 
     fn carry_out(&mut self, replica: usize, output: Output) {
         match output {
+            Output::Reply { reply: Reply::Resumption(it), .. } => self.told_operator = Some(it),
             Output::Reply { connection, reply, weight } => {
                 self.reply(connection, Some((reply, weight)));
             }
@@ -444,6 +473,7 @@ impl World {
                     member.lost_through = Some(through);
                 }
                 Event::Broken(error) => member.broken = Some(error),
+                Event::Abandoned(_) => {}
                 event => panic!("{}: {event:?}", member.id),
             }
         }
