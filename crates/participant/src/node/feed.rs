@@ -141,7 +141,7 @@ fn apply(
         let _ = serving.link.send(vote);
     }
     core.follow_up(&mut rand::rng(), |submission, work| {
-        serving.link.admit(&submission, work).is_ok() && serving.link.send(submission).is_ok()
+        serving.link.admit(&submission, work).is_ok() && serving.send(submission).is_ok()
     })?;
     for (sender, statement) in effects.statements {
         serving.reconciliation.deliver(sender, statement);

@@ -25,6 +25,7 @@ pub struct Metrics {
     decision: Histogram,
     refused: Labelled<Counter>,
     pub backup: Histogram,
+    pub quota_bytes: Counter,
 }
 
 impl Metrics {
@@ -34,6 +35,7 @@ impl Metrics {
             aborted: Labelled::new("trades_aborted", "Those that aborted", "code"),
             decision: metrics::histogram("decision_seconds", "From sequenced to decided"),
             refused: Labelled::new("calls_refused", "Calls that ended in an error", "code"),
+            quota_bytes: metrics::counter("quota_bytes", "What it has sent against its quota"),
             backup: metrics::histogram("backup_step_seconds", "To store one part of a backup"),
         };
         // A rate misses the first count of a series that was not there before.

@@ -94,7 +94,7 @@ impl Reconciliation {
         if let Some((peer, statement)) = done.send
             && serving.link.hears(&[peer]).is_ok()
         {
-            let _ = serving.link.send(statement);
+            let _ = serving.send(statement);
         }
         if let Some((author, comparisons)) = done.found {
             self.record(author, comparisons, shared);

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::flusher::Flusher;
+use super::metrics::METRICS;
 use super::reconciliation::Reconciliation;
 use super::signals::Signals;
 use super::sweeper::Sweeper;
@@ -61,6 +62,12 @@ impl Serving {
         if let Some(error) = block_until(&self.stop, work) {
             self.fail(error);
         }
+    }
+
+    /// For all but votes, which the member's quota does not count.
+    pub fn send(&self, submission: Submission) -> Result<(), stream::Busy> {
+        let bytes = submission.quota_bytes();
+        self.link.send(submission).inspect(|()| _ = METRICS.quota_bytes.inc_by(bytes))
     }
 
     pub fn fail(&self, error: StoreError) {
@@ -172,7 +179,7 @@ impl Shared {
 
     pub fn send(&self, submission: Submission) -> Result<(), Problem> {
         let serving = self.serving()?;
-        serving.link.send(submission).map_err(|busy| {
+        serving.send(submission).map_err(|busy| {
             // Unlike an overload, this is worth taking to the node's other replica.
             if !serving.link.reaches_leader() {
                 return not_ready("the sequencer's leader").retry_after(busy.retry_after);
