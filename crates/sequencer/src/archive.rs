@@ -7,9 +7,9 @@
 //!
 //! **Invariant.** No envelope is deleted before its recipient's backup covers it, unless governance has
 //! released the archive from that member. Either way a reader is told rather than served a gap.
-//! Nothing counts as stored until a guard has seen it in the
-//! ledger's own store. Every segment is a function of the committed log and never changes, so
-//! replicas that race, or a deposed leader, can only repeat each other's work.
+//! Nothing counts as stored until a guard has seen it in the ledger's own store. Every segment is a
+//! function of the committed log and never changes, so replicas that race, or a deposed leader, can
+//! only repeat each other's work.
 
 mod ends;
 mod jobs;
