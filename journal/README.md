@@ -25,3 +25,4 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Closing blind spots** | [waiting calls as a core](calls-as-a-core.md), [starved machines](starved-machines.md) |
 | **Machines that limp** | [who judges, and what moves](machines-that-limp.md) |
 | **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
+| **Long runs** | [a driver that streams](a-driver-that-streams.md) |

@@ -4,6 +4,8 @@
 all of those. The driver was written against the API's definition before any node ran. All figures here are from a
 32-core machine that was shared with several builds and clusters, at a load average of 30 to 100.
 
+It has since been rebuilt to [keep neither its trace nor its record in memory](a-driver-that-streams.md).
+
 ## Not flattering the ledger
 
 | question | choice | the other way |
