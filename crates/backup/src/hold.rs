@@ -2,7 +2,7 @@
 //!
 //! Such a replica keeps renewing a *hold*, an empty object whose name says from where it needs the
 //! log. While a twin sees a hold, it promises the sequencer no more than that. A hold at zero is a
-//! restore's, and the twin then deletes no chain either. The sequencer knows nothing of holds, so a
+//! restore's, and the twin then deletes no backup either. The sequencer knows nothing of holds, so a
 //! change of leader cannot lose one. A hold that has not been renewed for a while lapses, by the
 //! twin's own clock.
 //!
@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use object_store::Error;
 use object_store::path::Path;
+use store::LsmStore;
 use stream::Timestamp;
 
 use crate::{BackupError, Vault};
@@ -31,15 +32,22 @@ const FAR_BEHIND: Duration = Duration::from_secs(2);
 pub enum Need {
     #[default]
     Nothing,
-    /// Every chain, and all of the log that follows any of them.
+    /// Every backup, and all of the log that follows any of them.
     Backups,
     LogAfter(Timestamp),
 }
 
 impl Need {
     /// Of a replica that has read up to `position`, when it last heard of the log at `head`.
-    pub fn of_reader(has_caught_up: bool, position: Timestamp, head: Timestamp) -> Self {
+    pub fn of_reader(
+        store: &LsmStore,
+        has_caught_up: bool,
+        position: Timestamp,
+        head: Timestamp,
+    ) -> Self {
         match has_caught_up && head.since(position) <= FAR_BEHIND {
+            // If a table that it still lacks proves damaged, it will have to begin again.
+            _ if !store.is_whole() => Self::Backups,
             true => Self::Nothing,
             false => Self::LogAfter(position),
         }

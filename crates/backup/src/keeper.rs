@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use store::{Store, StoreError};
+use store::{LsmStore, StoreError};
 use stream::Timestamp;
 
 use crate::hold::Twins;
@@ -21,7 +21,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub enum Turn {
     /// Take the next turn at once.
     Again,
-    /// Sync the disk, so that it is never behind a promise, and then tell the sequencer `promise`.
+    /// Tell the sequencer `promise`. The disk has been synced that far.
     BackedUp { through: Timestamp, promise: Timestamp },
     /// Withdraw the promise, and raise the alarm with these words.
     Failed(String),
@@ -39,9 +39,11 @@ impl Turn {
 }
 
 pub struct Keeper {
-    pub writer: Writer,
+    writer: Writer,
     twins: Twins,
     lapse: Duration,
+    /// Of the backup that is under way.
+    ceiling: Option<Timestamp>,
 }
 
 impl Keeper {
@@ -49,20 +51,29 @@ impl Keeper {
     pub fn new(limits: Limits, lapse: Duration) -> Self {
         let mut writer = Writer::new(limits);
         // It has yet to look for holds.
-        writer.keeps_old_chains = true;
-        Self { writer, twins: Twins::default(), lapse }
+        writer.keeps_old_backups = true;
+        Self { writer, twins: Twins::default(), lapse, ceiling: None }
+    }
+
+    /// Whether the next turn carries on with a backup or a restore, rather than beginning a backup.
+    pub fn is_midway(&self) -> bool {
+        self.ceiling.is_some()
     }
 
     /// `vault` is an error while the object store cannot even be opened. `now` never goes back.
+    /// A backup of the store as it is now needs the log after `ceiling`, so no more is promised.
     pub async fn take_turn(
         &mut self,
         now: Duration,
         vault: Result<&Vault, String>,
-        store: &dyn Store,
+        store: &LsmStore,
+        ceiling: Timestamp,
     ) -> Result<Turn, StoreError> {
+        // A backup that takes several turns holds the store as it was at the first.
+        let ceiling = self.ceiling.take().unwrap_or(ceiling);
         let why = match vault {
             Err(why) => why,
-            Ok(vault) => match self.try_turn(now, vault, store).await {
+            Ok(vault) => match self.try_turn(now, vault, store, ceiling).await {
                 Ok(turn) => return Ok(turn),
                 Err(BackupError::Store(error)) => return Err(error),
                 Err(BackupError::Objects(error)) => error.to_string(),
@@ -82,19 +93,22 @@ impl Keeper {
         &mut self,
         now: Duration,
         vault: &Vault,
-        store: &dyn Store,
+        store: &LsmStore,
+        ceiling: Timestamp,
     ) -> Result<Turn, BackupError> {
         match self.writer.advance(vault, store).await? {
-            Advanced::Partly => Ok(Turn::Again),
-            Advanced::Found(damage) => {
-                Ok(Turn::Failed(format!("{damage}; a full backup is being taken")))
+            Advanced::Partly => {
+                self.ceiling = Some(ceiling);
+                Ok(Turn::Again)
             }
+            Advanced::Found(damage) => Ok(Turn::Failed(format!("{damage}; it is being replaced"))),
             Advanced::BackedUp(through) => {
                 let held = self.twins.earliest_hold(vault, now, self.lapse).await?;
                 // An empty mount point has no holds either.
                 vault.check_label().await?;
-                self.writer.keeps_old_chains = held == Some(Timestamp::ZERO);
-                Ok(Turn::BackedUp { through, promise: held.unwrap_or(through).min(through) })
+                self.writer.keeps_old_backups = held == Some(Timestamp::ZERO);
+                let promise = held.unwrap_or(through).min(through).min(ceiling);
+                Ok(Turn::BackedUp { through, promise })
             }
         }
     }

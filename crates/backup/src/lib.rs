@@ -1,47 +1,45 @@
-//! Encrypted, incremental backups of a key-value store, in an object store.
+//! Encrypted, incremental backups of a log-structured store, in an object store.
 //!
-//! The store's owner passes its writes through [`record`], which puts a copy of each in a *journal*
-//! inside the same write. A [`Writer`] moves the journal to the object store, in *pieces* of bounded
-//! size. A piece never changes, and its name holds its own hash and its parent's, so pieces form a
-//! *chain*. The first pieces of a chain also carry a copy of every row. A *backup* is a piece that
-//! leaves nothing in the journal and nothing to copy.
+//! The store's tables never change, so each is stored once, as a *part*. A *backup* is a *catalog*:
+//! one small object that lists the runs of the store as of one sync, with the hash of each table.
+//! The store's owner passes its writes through [`record`], so that a catalog can be named for its offset.
 //!
-//! **Invariant:** applying a chain in order, up to a backup, gives the store exactly as it was when
-//! that piece was read from it. It holds because every write since the chain began is in it, in
-//! order, and every row not written since then was copied. So the copy needs no frozen store.
+//! **Invariant:** a catalog's runs hold the store exactly as it was at that offset. Each is a run of
+//! the store, or one of several that lead between the same two marks.
 //!
-//! **Why crashes and old disks do no harm:** how far the chain has got is a row of the store itself,
-//! written after the piece is stored and together with the journal's trimming. A disk that holds any
-//! prefix of its writes thus holds a tip and exactly the journal that follows it. If the object
-//! store has later pieces, the chain branches, and [`restore()`] takes the branch that reaches furthest.
+//! **Why crashes and old disks do no harm:** a part is named for its contents, and a catalog needs no
+//! other catalog. An old disk adds backups beside the later ones, and [`restore()`] takes the furthest.
 //!
-//! **Why a backup is never given up:** a replica deletes only in its own folder, and only when
-//! its own chain has been read back whole and reaches at least as far as every backup there.
+//! **Why a backup is never given up:** a replica deletes only in its own folder, and only when its own
+//! last backup has been read back whole and reaches at least as far as every other there. A store
+//! that is being restored takes no backup until it has fetched and checked every table.
 //!
 //! A [`Keeper`] drives the writer and decides what the sequencer is promised. A [`Holder`] keeps a
 //! replica's twins from promising or deleting what it still needs.
 //!
-//! **Why a stolen seed forges nothing after a rotation:** a restore ends only at a piece under the
-//! announced keys, whose hashes fix all that comes before it. A replica adds one as soon as it has
-//! read the rotation, to the chain that its own disk names.
+//! **Why a stolen seed forges nothing after a rotation:** a restore takes only a catalog under the
+//! announced keys, whose hashes fix every byte of its parts. A replica adds one as soon as it has read
+//! the rotation.
 //!
 //! Nothing here has a clock, a thread or a runtime. Over an in-memory object store, every future is
 //! ready at its first poll.
 
 mod abandoned;
-mod chain;
 mod hold;
-mod journal;
 mod keeper;
+mod names;
+mod parts;
+mod progress;
 mod restore;
-mod rows;
+mod retention;
 mod vault;
 mod writer;
 
 pub use abandoned::AbandonedHistories;
 pub use hold::{Holder, Need, RENEW_EVERY};
-pub use journal::{OWN_ROWS, record};
 pub use keeper::{HOLD_LAPSES_AFTER, Keeper, Turn};
+pub use parts::Inline;
+pub use progress::{OWN_ROWS, last_change, reach, record, record_idle};
 pub use restore::{Restored, restore};
 pub use vault::{Damage, Vault};
 pub use writer::{Advanced, Limits, Writer};
@@ -53,7 +51,7 @@ pub enum BackupError {
     Store(#[from] store::StoreError),
     #[error(transparent)]
     Objects(#[from] object_store::Error),
-    /// The member's folder holds a piece of another version. It may be the only copy of what the log
+    /// The member's folder holds an object of another version. It may be the only copy of what the log
     /// has pruned, so nothing is restored past it, and nothing is written or deleted beside it.
     #[error(transparent)]
     Version(#[from] shell::version::Mismatch),

@@ -1,24 +1,22 @@
-//! Builds a store from the backup that reaches furthest, whichever replica made it.
+//! Instant restore: a store begins as the catalog that reaches furthest, whichever replica made it,
+//! and its newest tables. The others follow while it is in use.
 
 use std::cmp::Reverse;
-use std::mem;
+use std::sync::Arc;
 
-use futures::{StreamExt, stream::iter};
-use store::{Changes, Store, StoreError};
+use futures::future::try_join_all;
+use store::{Disk, LsmStore, StoreError, lsm};
 use stream::Timestamp;
 
-use crate::chain::{Listing, Name, Piece};
-use crate::journal::{Bookmark, Place};
-use crate::rows::Decoder;
-use crate::{BackupError, Damage, Vault};
+use crate::names::{Listing, Name};
+use crate::{BackupError, Damage, Limits, Vault, progress};
 
-const PIECES_FETCHED_AHEAD: usize = 8;
-const MAX_ROWS_PER_WRITE: usize = 10_000;
+const PARTS_AT_ONCE: usize = 4;
 
-pub struct Restored<S> {
+pub struct Restored<D> {
     /// With the backup's offset. `None` if the object store answered, and has no sound backup that
     /// reaches far enough.
-    pub backup: Option<(S, Timestamp)>,
+    pub backup: Option<(Arc<D>, Timestamp)>,
     /// What stood in the way of a later backup.
     pub damage: Vec<Damage>,
 }
@@ -26,94 +24,95 @@ pub struct Restored<S> {
 /// Restores the newest sound backup, provided that it reaches `at_least`. It must be under the keys
 /// that the vault has as announced, or else be one that an operator [vouches for](Vault::vouching_for).
 ///
-/// `empty_store` is called for each backup that is tried. A store that is not returned holds a
-/// mixture of times, so the caller must keep it from ever being used, even after a crash.
-pub async fn restore<S: Store>(
+/// All of its parts are there, but only [`Limits::eager_bytes`] of them have been fetched. If another
+/// turns out to be damaged, so is the store, and the caller should restore again without that limit.
+///
+/// `empty_disk` is called for each backup that is tried.
+pub async fn restore<D: Disk + 'static>(
     vault: &Vault,
     at_least: Timestamp,
-    mut empty_store: impl FnMut() -> Result<S, StoreError>,
-) -> Result<Restored<S>, BackupError> {
-    let mut unsound: Vec<(Name, Damage)> = Vec::new();
+    limits: Limits,
+    mut empty_disk: impl FnMut() -> Result<D, StoreError>,
+) -> Result<Restored<D>, BackupError> {
+    let (mut passed_over, mut damage) = (Vec::new(), Vec::new());
     loop {
-        // Listed afresh each time: a piece may be gone because a twin has made a better chain.
         vault.check().await?;
-        let mut listing = vault.list().await?;
+        let listing = vault.list().await?;
         vault.check_label().await?;
-        let mut damage = Vec::new();
-        for (name, found) in &unsound {
-            listing.remove(name);
-            damage.push(found.clone());
-        }
-        let (chain, gap) = choose(vault, listing, at_least);
-        if damage.is_empty() {
-            damage.extend(gap);
-        }
-        let Some(tip) = chain.last().map(|piece| piece.name) else {
+        let names = listing.catalogs.iter().map(|(name, _)| *name);
+        let names = names.filter(|name| name.offset >= at_least && !passed_over.contains(name));
+        let (mut names, unvouched): (Vec<_>, Vec<_>) = names.partition(|name| vault.trusts(name));
+        if names.is_empty() {
+            if damage.is_empty() && !unvouched.is_empty() {
+                damage.push(Damage::Unvouched);
+            }
             return Ok(Restored { backup: None, damage });
-        };
-        let store = empty_store()?;
-        if let Err(found) = apply(vault, &chain, &store).await? {
-            vault.check_label().await?;
-            unsound.push(found);
-            continue;
         }
-        let journal_from = Place::at(tip.offset);
-        store.write(
-            &Bookmark { tip: Some(tip), copy_from: None, journal_from }.with_trimming(&[]),
-        )?;
-        return Ok(Restored { backup: Some((store, tip.offset)), damage });
-    }
-}
-
-/// The best chain without a gap, which may be empty, and the first gap that was met on the way.
-fn choose(
-    vault: &Vault,
-    mut listing: Listing,
-    at_least: Timestamp,
-) -> (Vec<Piece>, Option<Damage>) {
-    let mut tips: Vec<_> =
-        listing.names().filter(|name| name.is_backup && name.offset >= at_least).collect();
-    let has_any = !tips.is_empty();
-    tips.retain(|tip| vault.trusts(tip));
-    if has_any && tips.is_empty() {
-        return (Vec::new(), Some(Damage::Unvouched));
-    }
-    // A chain of its own is one that the replica can carry on with.
-    tips.sort_by_key(|name| Reverse((name.rank(), name.replica == vault.replica)));
-    let mut gap = None;
-    for tip in tips {
-        match listing.take_chain(&tip) {
-            Ok(chain) => return (chain, gap),
-            Err(hash) => gap = gap.or_else(|| Some(vault.missing(tip.replica, hash))),
-        }
-    }
-    (Vec::new(), gap)
-}
-
-async fn apply(
-    vault: &Vault,
-    chain: &[Piece],
-    store: &dyn Store,
-) -> Result<Result<(), (Name, Damage)>, BackupError> {
-    let fetches = chain.iter().map(async |piece| (piece.name, vault.get(&piece.name).await));
-    let mut fetched = iter(fetches).buffered(PIECES_FETCHED_AHEAD);
-    let mut changes = Changes::new();
-    while let Some((name, rows)) = fetched.next().await {
-        let rows = match rows? {
-            Ok(rows) => rows,
-            Err(damage) => return Ok(Err((name, damage))),
-        };
-        let mut rows = Decoder::new(&rows);
-        while !rows.is_finished() {
-            let Some((key, value)) = rows.take() else {
-                return Ok(Err((name, vault.altered(&name))));
-            };
-            changes.insert(key, value);
-            if changes.len() >= MAX_ROWS_PER_WRITE {
-                store.write(&mem::take(&mut changes))?;
+        // A replica that restores its own backup need not store the same tables again.
+        names.sort_by_key(|name| Reverse((name.rank(), name.replica == vault.replica)));
+        for name in names {
+            let found =
+                match try_backup(vault, &listing, name, &damage, limits, &mut empty_disk).await? {
+                    Ok(disk) => return Ok(Restored { backup: Some((disk, name.offset)), damage }),
+                    Err(found) => found,
+                };
+            passed_over.push(name);
+            if !damage.contains(&found) {
+                vault.check_label().await?;
+                damage.push(found);
+                // An object may be gone because a twin has made a better backup, so it looks again.
+                break;
             }
         }
-        store.write(&mem::take(&mut changes))?;
     }
-    Ok(Ok(()))
+}
+
+async fn try_backup<D: Disk + 'static>(
+    vault: &Vault,
+    listing: &Listing,
+    name: Name,
+    known: &[Damage],
+    limits: Limits,
+    empty_disk: &mut impl FnMut() -> Result<D, StoreError>,
+) -> Result<Result<Arc<D>, Damage>, BackupError> {
+    let runs = match vault.get(&name).await? {
+        Ok(runs) => runs,
+        Err(damage) => return Ok(Err(damage)),
+    };
+    for table in runs.iter().flat_map(|run| &run.tables) {
+        let altered = vault.altered(vault.part(name.replica, table).to_path());
+        let found = vault.find(listing, name.replica, table).err();
+        if let Some(damage) = found.or(known.contains(&altered).then_some(altered)) {
+            return Ok(Err(damage));
+        }
+    }
+    let disk = Arc::new(empty_disk()?);
+    LsmStore::create_from(&*disk, runs, &progress::label(Some(name)))?;
+    let store = LsmStore::open(disk.clone(), lsm::Limits::default(), None)?;
+    let mut fetched_bytes = 0;
+    while !store.is_whole() && fetched_bytes < limits.eager_bytes {
+        match download(vault, &store, name.replica, limits).await? {
+            Ok(bytes) => fetched_bytes += bytes,
+            Err(damage) => return Ok(Err(damage)),
+        }
+    }
+    Ok(Ok(disk))
+}
+
+/// Installs a few of the tables that the store lacks, and returns their size.
+pub(crate) async fn download(
+    vault: &Vault,
+    store: &LsmStore,
+    replica: u8,
+    limits: Limits,
+) -> Result<Result<u64, Damage>, BackupError> {
+    let tables = store.absent(limits.history, PARTS_AT_ONCE);
+    let files = try_join_all(tables.iter().map(|table| vault.get_part(replica, table))).await?;
+    for (table, file) in tables.iter().zip(files) {
+        match file {
+            Ok(file) => store.install(table, &file)?,
+            Err(damage) => return Ok(Err(damage)),
+        }
+    }
+    Ok(Ok(tables.iter().map(lsm::Table::bytes).sum()))
 }

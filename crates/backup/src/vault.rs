@@ -1,20 +1,24 @@
-//! One member's pieces in an object store, and the key to them.
+//! One member's backups in an object store, and the keys to them. `parts.rs` has the tables.
 
 use std::sync::Arc;
 
 use envelope::{Keychain, Purpose, SecretKeys, SymmetricKey};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
 use shell::objects::Guard;
 use shell::version;
+use store::lsm::{Run, Table};
 use stream::{Abandoned, MemberId, Timestamp};
 
-use crate::chain::{self, Hash, Listing, NO_PARENT, Name, Piece};
+use crate::names::{self, Hash, Listing, Name, PartName};
+use crate::parts::sealed_bytes;
 use crate::{AbandonedHistories, BackupError};
 
 const KEY: Purpose = "harbourline backup";
 const UNVOUCHED: &str = "BACKUP_UNVOUCHED";
+const NAMING_KEY: Purpose = "harbourline backup names";
+const PROBES_AT_ONCE: usize = 16;
 const CODE: &str = "BACKUP_DAMAGED";
 
 /// Something that was stored, and that the object store does not have as it was written.
@@ -36,12 +40,14 @@ pub enum Damage {
 /// Members may share an object store: each keeps to its own folder.
 #[derive(Clone)]
 pub struct Vault {
-    objects: Arc<dyn ObjectStore>,
-    member: MemberId,
+    pub(crate) objects: Arc<dyn ObjectStore>,
+    pub(crate) member: MemberId,
     pub(crate) replica: u8,
-    key: SymmetricKey,
-    /// A chain may be older than a rotation.
-    other_keys: Vec<SymmetricKey>,
+    /// It outlasts rotations, so that a table keeps its name.
+    pub(crate) naming_key: SymmetricKey,
+    pub(crate) key: SymmetricKey,
+    /// A part may be older than a rotation.
+    pub(crate) other_keys: Vec<SymmetricKey>,
     /// Of `key`.
     pub(crate) key_epoch: u32,
     is_vouched_for: Arc<dyn Fn(&str) -> bool + Send + Sync>,
@@ -52,6 +58,7 @@ pub struct Vault {
 
 impl Vault {
     /// Every replica of a member must have a number of its own. It reads the others' backups too.
+    /// `keys` are the first that the member ever had.
     pub fn new(
         objects: Arc<dyn ObjectStore>,
         member: MemberId,
@@ -62,6 +69,7 @@ impl Vault {
             objects,
             member,
             replica,
+            naming_key: keys.own_key(NAMING_KEY),
             key: keys.own_key(KEY),
             other_keys: Vec::new(),
             key_epoch: 0,
@@ -77,7 +85,7 @@ impl Vault {
         Self { guard: Some(Arc::new(guard)), ..self }
     }
 
-    /// For a restore, which then passes over every piece of those histories.
+    /// For a restore, which then passes over every backup of those histories.
     pub fn without(self, abandoned: &AbandonedHistories) -> Self {
         Self { abandoned: abandoned.ranges().to_vec(), ..self }
     }
@@ -95,27 +103,33 @@ impl Vault {
         Self { is_vouched_for: Arc::new(trusts), ..self }
     }
 
-    /// Whether a restore may end at this piece. It names its parent's hash, and so vouches for its chain.
+    /// Whether this catalog may be restored. It holds its tables' hashes, and so vouches for them.
     pub(crate) fn trusts(&self, tip: &Name) -> bool {
         tip.key_epoch == self.key_epoch || (self.is_vouched_for)(&tip.to_path())
     }
 
-    /// For an audit: the plaintext of each of this replica's pieces, whether or not a restore needs it.
-    pub async fn for_each_piece(
+    /// For an audit: the plaintext of each of this replica's objects, whether or not a restore needs it.
+    pub async fn for_each_object(
         &self,
         mut visit: impl FnMut(Result<Vec<u8>, Damage>),
     ) -> Result<(), BackupError> {
-        for name in self.list().await?.names().filter(|name| name.replica == self.replica) {
-            match self.get(&name).await? {
-                // The replica has made a better chain meanwhile.
-                Err(Damage::Missing(_)) => {}
-                piece => visit(piece),
+        // What is missing has been replaced meanwhile.
+        let mut visit = |found| {
+            if !matches!(found, Err(Damage::Missing(_))) {
+                visit(found);
             }
+        };
+        let Listing { catalogs, parts } = self.list().await?;
+        for (name, _) in catalogs.iter().filter(|(name, _)| name.replica == self.replica) {
+            visit(self.open(name).await?);
+        }
+        for name in parts.into_keys().filter(|name| name.replica == self.replica) {
+            visit(self.open_part(name, None).await?);
         }
         Ok(())
     }
 
-    /// Fails if any of the member's pieces has another version, whatever the store's label says.
+    /// Fails if any of the member's objects has another version, whatever the store's label says.
     pub async fn check_version(&self) -> Result<(), BackupError> {
         self.list().await.map(drop)
     }
@@ -126,41 +140,51 @@ impl Vault {
         let mut objects = self.objects.list(Some(&folder.as_str().into()));
         while let Some(object) = objects.try_next().await? {
             let Some(path) = object.location.as_ref().strip_prefix(&folder) else { continue };
-            if let Some(version) = chain::version_of(path) {
+            if let Some(version) = names::version_of(path) {
                 version.check(format_args!("a backup in {folder}"))?;
             }
             if let Some(name) = Name::from_path(path)
                 && !self.abandoned.iter().any(|range| range.contains(name.offset))
             {
-                listing.insert(Piece { name, bytes: object.size });
+                listing.catalogs.push((name, object.size));
+            } else if let Some(name) = PartName::from_path(path) {
+                listing.parts.insert(name, object.size);
             }
         }
         Ok(listing)
     }
 
-    /// Adds a piece after `tip`, and makes sure that the ledger's own store has both.
+    /// Whether the listing has the table's part, at its full size.
+    pub(crate) fn find(&self, listing: &Listing, replica: u8, table: &Table) -> Result<(), Damage> {
+        let name = self.part(replica, table);
+        match listing.parts.get(&name) {
+            None => Err(Damage::Missing(self.path(name.to_path()).into())),
+            Some(bytes) if *bytes != sealed_bytes(table) => Err(self.altered(name.to_path())),
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Adds a catalog, and makes sure that the ledger's own store has both it and the objects `needed`.
     pub(crate) async fn put(
         &self,
-        tip: Option<Name>,
         offset: Timestamp,
-        is_backup: bool,
-        rows: &[u8],
-    ) -> Result<Piece, Error> {
-        let parent = tip.map_or(NO_PARENT, |tip| tip.hash);
+        runs: &[Run],
+        needed: Vec<String>,
+    ) -> Result<Name, Error> {
         let (replica, key_epoch) = (self.replica, self.key_epoch);
-        let name = Name { replica, offset, hash: Hash::default(), parent, is_backup, key_epoch };
-        let ciphertext = self.key.encrypt(&self.context(&name), rows);
-        let piece = Piece {
-            name: Name { hash: hash(&ciphertext), ..name },
-            bytes: ciphertext.len() as u64,
-        };
-        let (serial, path) = (self.check().await?, self.path(&piece.name));
+        let name = Name { replica, offset, hash: Hash::default(), key_epoch };
+        let catalog = postcard::to_stdvec(runs).expect("a catalog is plain data");
+        let ciphertext = self.key.encrypt(&self.context(&name), &catalog);
+        let name = Name { hash: hash(&ciphertext), ..name };
+        let (serial, path) = (self.check().await?, self.path(name.to_path()));
         self.objects.put(&path, ciphertext.into()).await?;
+        self.check_label().await?;
+        let probe = |name| async { self.objects.get_range(&self.path(name), 0..1).await.map(drop) };
+        iter(needed).map(probe).buffered(PROBES_AT_ONCE).try_collect::<()>().await?;
         if let Some((guard, serial)) = self.guard.as_ref().zip(serial) {
-            let paths = Vec::from_iter(tip.iter().map(|tip| self.path(tip)).chain([path]));
-            guard.confirm(&*self.objects, serial, offset.0, &paths).await?;
+            guard.confirm(&*self.objects, serial, offset.0, &[path]).await?;
         }
-        Ok(piece)
+        Ok(name)
     }
 
     /// See [`Guard::check`].
@@ -185,7 +209,7 @@ impl Vault {
         guard.serial(&*self.objects).await.map(drop)
     }
 
-    pub(crate) async fn has(&self, name: &Name) -> Result<bool, Error> {
+    pub(crate) async fn has(&self, name: String) -> Result<bool, Error> {
         match self.objects.get_range(&self.path(name), 0..1).await {
             Err(Error::NotFound { .. }) => Ok(false),
             found => found.map(|_| true),
@@ -205,22 +229,26 @@ impl Vault {
         self.objects.put(path, "".into()).await.map(drop)
     }
 
-    /// The outer error says nothing about the piece: the object store may only be away.
-    pub(crate) async fn get(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, Error> {
-        let path = self.path(name);
+    /// The outer error says nothing about the catalog: the object store may only be away.
+    pub(crate) async fn get(&self, name: &Name) -> Result<Result<Vec<Run>, Damage>, Error> {
+        let decode =
+            |it: Vec<u8>| postcard::from_bytes(&it).map_err(|_| self.altered(name.to_path()));
+        Ok(self.open(name).await?.and_then(decode))
+    }
+
+    async fn open(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, Error> {
+        let path = self.path(name.to_path());
         let ciphertext = match self.objects.get(&path).await {
             Err(Error::NotFound { .. }) => return Ok(Err(Damage::Missing(path.into()))),
             found => found?.bytes().await?,
         };
-        // A piece that claims to be under the announced keys must be.
+        // A catalog that claims to be under the announced keys must be.
         let others = self.other_keys.iter().filter(|_| name.key_epoch != self.key_epoch);
         let mut keys = std::iter::once(&self.key).chain(others);
-        let rows = keys.find_map(|key| key.decrypt(&self.context(name), &ciphertext).ok());
-        Ok(rows.filter(|_| hash(&ciphertext) == name.hash).ok_or_else(|| self.altered(name)))
-    }
-
-    pub(crate) async fn delete(&self, name: &Name) -> Result<(), Error> {
-        self.remove(&self.path(name)).await
+        let plain = keys.find_map(|key| key.decrypt(&self.context(name), &ciphertext).ok());
+        Ok(plain
+            .filter(|_| hash(&ciphertext) == name.hash)
+            .ok_or_else(|| self.altered(name.to_path())))
     }
 
     pub(crate) async fn remove(&self, path: &Path) -> Result<(), Error> {
@@ -230,22 +258,17 @@ impl Vault {
         }
     }
 
-    pub(crate) fn altered(&self, name: &Name) -> Damage {
+    pub(crate) fn altered(&self, name: String) -> Damage {
         Damage::Altered(self.path(name).into())
     }
 
-    /// Of a piece that only its child speaks of.
-    pub(crate) fn missing(&self, replica: u8, hash: Hash) -> Damage {
-        Damage::Missing(format!("{}/replica-{replica}/*-{}-*", self.member, hex::encode(hash)))
+    pub(crate) fn path(&self, name: String) -> Path {
+        format!("{}/{name}", self.member).into()
     }
 
-    fn path(&self, name: &Name) -> Path {
-        format!("{}/{}", self.member, name.to_path()).into()
-    }
-
-    /// So a piece that is renamed, or moved to another chain, does not open.
+    /// So a catalog that is renamed does not open.
     fn context(&self, name: &Name) -> Vec<u8> {
-        let context = (self.member, name.replica, name.offset, name.parent, name.is_backup);
+        let context = ("catalog", self.member, name.replica, name.offset);
         version::marked(&postcard::to_stdvec(&context).expect("a name is plain data"))
     }
 }

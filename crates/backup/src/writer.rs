@@ -1,35 +1,47 @@
-//! Extends one replica's chain, checks it, replaces it when it is long or damaged, and tidies up.
+//! Takes one replica's backups: stores the tables that are new and a catalog, scrubs, and tidies up.
+//!
+//! **Why a merge delays no backup:** a catalog may go on naming the runs that a merge has replaced.
+//! The merged run takes their place once it has been stored, a little with each backup. A small one
+//! is not worth storing until it replaces many.
 
-use store::{Read, Store, StoreError};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use store::lsm::{Run, Table, View};
+use store::{LsmStore, Store, StoreError};
 use stream::Timestamp;
 
-use crate::chain::{Name, Piece};
-use crate::journal::{self, Bookmark, OWN_ROWS, Place};
-use crate::rows::Encoder;
-use crate::{BackupError, Damage, Vault};
+use crate::names::{Name, PartName};
+use crate::{BackupError, Damage, Vault, progress, restore, retention};
 
-/// In judging a chain's length, a piece counts as at least this share of a full one, for the round
-/// trip that it costs a restore. A chain may also outgrow its copy by this many full pieces.
-const SLACK: u64 = 16;
-
-/// Pieces read back for each backup. It is more than a quiet node adds, so the check comes round.
+/// A merged run is stored whatever its size, if it replaces this many.
+const MANY_RUNS: usize = 24;
+/// Objects read back for each backup, beside those that it has stored.
 const CHECKED_AT_ONCE: usize = 2;
-
-/// Dropping a long journal is done in writes of this many entries.
-const MAX_DROPPED_AT_ONCE: usize = 10_000;
+const BACKUPS_PER_TIDYING: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// About the largest object, and so the memory that a backup takes.
-    pub piece_bytes: usize,
-    /// While the object store is away the journal may grow to this. Then it is dropped, and the next
-    /// backup is a full one.
-    pub journal_bytes: u64,
+    /// A restore fetches this much before the store is used.
+    pub eager_bytes: u64,
+    /// The first bytes of the keys that no vote reads. Their tables are fetched last.
+    pub history: &'static [u8],
+    /// A backup stores up to this much of merged runs, and twice what it had to store anyway.
+    pub merged_bytes: u64,
+    /// What older backups may take, beside a share of the newest.
+    pub spare_bytes: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { piece_bytes: 4 << 20, journal_bytes: 1 << 30 }
+        Self { eager_bytes: 64 << 20, history: &[], merged_bytes: 32 << 20, spare_bytes: 4 << 20 }
+    }
+}
+
+impl Limits {
+    /// For a restore that checks every byte before the store is used.
+    pub fn thorough(self) -> Self {
+        Self { eager_bytes: u64::MAX, ..self }
     }
 }
 
@@ -37,25 +49,36 @@ impl Default for Limits {
 pub enum Advanced {
     /// Advance again without waiting.
     Partly,
-    /// Every recorded write up to here is in a fully stored backup, and there was no other. This is
-    /// what the sequencer may be told.
+    /// Every write up to here is in a fully stored backup, and no later one that is worth a backup had
+    /// been made when it began. This is what the sequencer may be told.
     BackedUp(Timestamp),
-    /// The chain is no good and a new one has begun. Advance again without waiting.
+    /// The last backup is no good. Advance again without waiting, to replace what is damaged.
     Found(Damage),
 }
 
 pub struct Writer {
     limits: Limits,
-    /// The chain up to the bookmark's tip, oldest first. `None` when it is time for a listing.
-    chain: Option<Vec<Piece>>,
-    /// How many of those have been read back.
+    /// The runs of the store's last backup. `None` when it is time for a listing.
+    catalog: Option<Vec<Run>>,
+    /// The parts that the last listing had.
+    listed: BTreeSet<PartName>,
+    /// Those that have been read back, by this writer or for the newest backup.
+    sound: BTreeSet<PartName>,
+    under_way: Option<Attempt>,
+    is_restoring: bool,
+    /// How many objects the scrub has read.
     checked: usize,
-    /// How much of the journal has been measured since it was last trimmed: up to where, and bytes.
-    backlog: Option<(Place, u64)>,
-    /// Of the chain, about how much the store has deleted since.
-    removed_bytes: u64,
+    /// Since the last tidying: how many backups there have been, and the size of the largest.
+    untidied: (u32, u64),
     /// A twin may be restoring from one of them.
-    pub(crate) keeps_old_chains: bool,
+    pub(crate) keeps_old_backups: bool,
+}
+
+/// One backup in the making.
+struct Attempt {
+    view: View,
+    /// The tables that it has yet to store, last first.
+    due: Vec<Table>,
 }
 
 impl Writer {
@@ -63,244 +86,286 @@ impl Writer {
     pub fn new(limits: Limits) -> Self {
         Self {
             limits,
-            chain: None,
+            catalog: None,
+            listed: BTreeSet::new(),
+            sound: BTreeSet::new(),
+            under_way: None,
+            is_restoring: false,
             checked: 0,
-            backlog: None,
-            removed_bytes: 0,
-            keeps_old_chains: false,
+            untidied: (BACKUPS_PER_TIDYING, 0),
+            keeps_old_backups: false,
         }
     }
 
-    /// The store has shrunk by about this much, which a chain does only by beginning afresh.
-    pub fn note_removed(&mut self, bytes: u64) {
-        self.removed_bytes += bytes;
-    }
-
-    /// Stores at most one piece. The store's owner may go on writing meanwhile.
+    /// Syncs the store if a backup is to begin, and moves a few tables at most. A store that is being
+    /// restored is completed first. Its owner may go on writing meanwhile.
     pub async fn advance(
         &mut self,
         vault: &Vault,
-        store: &dyn Store,
+        store: &LsmStore,
     ) -> Result<Advanced, BackupError> {
+        if self.under_way.is_none() && !std::mem::take(&mut self.is_restoring) {
+            store.sync()?;
+        }
         let advanced = self.try_to_advance(vault, store).await;
-        if let Err(BackupError::Objects(_) | BackupError::Version(_)) = advanced {
-            self.wait(store)?;
+        if advanced.is_err() {
+            self.forget();
         }
         advanced
+    }
+
+    /// Takes the place of [`Self::advance`] while the object store cannot even be opened.
+    pub fn wait(&mut self, store: &LsmStore) -> Result<(), StoreError> {
+        self.forget();
+        store.sync()
+    }
+
+    /// The object store that comes back may not be the one that went away.
+    fn forget(&mut self) {
+        (self.catalog, self.under_way) = (None, None);
     }
 
     async fn try_to_advance(
         &mut self,
         vault: &Vault,
-        store: &dyn Store,
+        store: &LsmStore,
     ) -> Result<Advanced, BackupError> {
-        let mut bookmark = Bookmark::read(&*store.snapshot())?;
-        if bookmark.tip.is_some_and(|tip| tip.replica != vault.replica) {
-            // The store came from a twin, which may delete that chain at any time.
-            bookmark = Bookmark::new_chain(bookmark.journal_from);
+        let tip = progress::tip(store)?;
+        if let Some(origin) = tip.filter(|_| !store.is_whole()) {
+            let fetched = restore::download(vault, store, origin.replica, self.limits).await?;
+            vault.or_store_damaged(fetched).await?;
+            self.is_restoring = !store.is_whole();
+            return Ok(Advanced::Partly);
         }
-        // Storing a piece checks as much.
-        if self.chain.is_none() || is_idle(vault, store, &bookmark)? {
-            let mut lost_through = Timestamp::ZERO;
-            if let Some(tip) = bookmark.tip
-                && !vault.has(&tip).await?
-            {
-                (self.chain, lost_through) = (None, tip.offset);
-            }
-            // A chain that has lost its end may betray an older copy of the store.
-            vault.check_against(lost_through, bookmark.journal_from.offset).await?;
-        }
-        let mut chain = match self.chain.take() {
-            Some(chain) => chain,
-            None => match survey(vault, bookmark.tip, self.keeps_old_chains).await? {
-                Ok(chain) => chain,
-                Err(damage) => return abandon(vault, store, &bookmark, damage).await,
+        // A twin may delete its backups at any time, so nothing is built on one of those.
+        let mut tip = tip.filter(|tip| tip.replica == vault.replica);
+        let mut attempt = match self.under_way.take() {
+            Some(attempt) => Some(attempt),
+            None => match self.look(vault, store, tip).await? {
+                Ok(()) => self.plan(vault, store.synced(), tip)?,
+                Err(damage) => return Ok(Advanced::Found(damage)),
             },
         };
-
-        if self.is_stale(&chain)
-            || (self.is_long(&chain, store) && !is_idle(vault, store, &bookmark)?)
-        {
-            self.removed_bytes = 0;
-            (bookmark, chain) = (Bookmark::new_chain(bookmark.journal_from), Vec::new());
-        }
-        let is_first = !chain.iter().any(|piece| piece.name.is_backup);
-        if !is_idle(vault, store, &bookmark)? {
-            let piece = self.extend(vault, store, &mut bookmark).await?;
-            chain.push(piece);
-            if !piece.name.is_backup {
-                self.chain = Some(chain);
+        if let Some(Attempt { view, due }) = &mut attempt {
+            if let Some(table) = due.pop() {
+                if let Err(damage) = self.store_table(vault, view, &table).await? {
+                    vault.check().await?;
+                    return Ok(Advanced::Found(damage));
+                }
+                self.under_way = attempt;
                 return Ok(Advanced::Partly);
             }
+            tip = Some(self.store_catalog(vault, store, view, tip).await?);
         }
-
-        // So that rot is met while there is still a disk to copy from.
-        let due = chain.iter().skip(self.checked).take(CHECKED_AT_ONCE);
-        if let Err(damage) = read_back(vault, due).await? {
-            return abandon(vault, store, &bookmark, damage).await;
-        }
-        self.checked += CHECKED_AT_ONCE;
-        // A listing is due after each round, and when an older chain may have become needless.
-        if is_first || self.checked >= chain.len() {
-            self.checked = 0;
-        } else {
-            self.chain = Some(chain);
-        }
-        Ok(Advanced::BackedUp(bookmark.journal_from.offset))
+        let Some(tip) = tip else { return Ok(Advanced::BackedUp(Timestamp::ZERO)) };
+        let scrubbed = self.scrub(vault, store, tip).await?;
+        Ok(scrubbed.map_or_else(Advanced::Found, |()| Advanced::BackedUp(tip.offset)))
     }
 
-    /// Whether restoring it would cost more than twice what its first backup did, and well more than
-    /// a copy made now. Starting afresh then keeps space and restore time in proportion to the store,
-    /// whatever its age, while a store that only grows is not copied again and again.
-    fn is_long(&self, chain: &[Piece], store: &dyn Store) -> bool {
-        let piece_bytes = self.limits.piece_bytes as u64;
-        let cost = |pieces: &[Piece]| -> u64 {
-            pieces.iter().map(|piece| piece.bytes.max(piece_bytes / SLACK)).sum()
-        };
-        let first = chain.iter().position(|piece| piece.name.is_backup);
-        let exceeds = |bytes| cost(chain) > bytes + SLACK * piece_bytes;
-        first.is_some_and(|first| exceeds(2 * cost(&chain[..=first])))
-            && exceeds(store.approximate_bytes() * 3 / 2)
-    }
-
-    /// Whether a third of it, and more than a piece, is of rows that have been deleted since.
-    fn is_stale(&self, chain: &[Piece]) -> bool {
-        let bytes: u64 = chain.iter().map(|piece| piece.bytes).sum();
-        chain.iter().any(|piece| piece.name.is_backup)
-            && self.removed_bytes > (bytes / 3).max(self.limits.piece_bytes as u64)
-    }
-
-    async fn extend(
+    /// Makes sure of the last backup before the next is built on it, and deletes what that has replaced.
+    async fn look(
         &mut self,
         vault: &Vault,
-        store: &dyn Store,
-        bookmark: &mut Bookmark,
-    ) -> Result<Piece, BackupError> {
-        let (rows, taken, is_backup) = self.gather(&*store.snapshot(), bookmark)?;
-        let piece = vault.put(bookmark.tip, bookmark.journal_from.offset, is_backup, &rows).await?;
-        bookmark.tip = Some(piece.name);
-        store.write(&bookmark.with_trimming(&taken))?;
-        self.backlog = None;
-        Ok(piece)
-    }
-
-    /// The journal goes first and the copy fills up the rest. Returns the rows, the entries that are
-    /// among them, and whether nothing was left over.
-    fn gather(
-        &self,
-        db: &dyn Read,
-        bookmark: &mut Bookmark,
-    ) -> Result<(Vec<u8>, Vec<Place>, bool), StoreError> {
-        let (mut rows, mut taken) = (Vec::new(), Vec::new());
-        for entry in journal::entries(db, bookmark.journal_from) {
-            let (place, entry) = entry?;
-            if rows.len() >= self.limits.piece_bytes {
-                return Ok((rows, taken, false));
-            }
-            rows.extend_from_slice(&entry);
-            taken.push(place);
-            bookmark.journal_from = place.next();
+        store: &LsmStore,
+        tip: Option<Name>,
+    ) -> Result<Result<(), Damage>, BackupError> {
+        let mut lost_through = Timestamp::ZERO;
+        if let Some(tip) = tip
+            && !vault.has(tip.to_path()).await?
+        {
+            (self.catalog, lost_through) = (None, tip.offset);
         }
-        let Some(copy_from) = bookmark.copy_from.take() else { return Ok((rows, taken, true)) };
-        let mut rows = Encoder::after(rows);
-        for row in db.scan(copy_from..vec![OWN_ROWS]) {
-            let (key, value) = row?;
-            if rows.bytes.len() >= self.limits.piece_bytes {
-                bookmark.copy_from = Some(key);
-                break;
-            }
-            rows.push(&key, Some(&value));
-        }
-        Ok((rows.bytes, taken, bookmark.copy_from.is_none()))
-    }
-
-    /// Takes the place of [`Self::advance`] while the object store is known to be away, and keeps the
-    /// journal bounded. Dropping it loses nothing: the log keeps whatever no backup covers.
-    pub fn wait(&mut self, store: &dyn Store) -> Result<(), StoreError> {
-        // What comes back may not be what went away.
-        self.chain = None;
-        let mut start = Bookmark::read(&*store.snapshot())?.journal_from;
-        let (mut end, mut bytes) = self.backlog.take().unwrap_or((start, 0));
-        for entry in journal::entries(&*store.snapshot(), end) {
-            let (place, entry) = entry?;
-            (end, bytes) = (place.next(), bytes + entry.len() as u64);
-        }
-        if bytes <= self.limits.journal_bytes {
-            self.backlog = Some((end, bytes));
-            return Ok(());
-        }
-        while start < end {
-            let dropped = journal::entries(&*store.snapshot(), start)
-                .take(MAX_DROPPED_AT_ONCE)
-                .map(|entry| entry.map(|(place, _)| place))
-                .collect::<Result<Vec<_>, _>>()?;
-            start = dropped.last().map_or(end, |place| place.next());
-            store.write(&Bookmark::new_chain(start).with_trimming(&dropped))?;
-        }
-        Ok(())
-    }
-}
-
-/// Finds the chain that ends in `tip`, and deletes what it has made needless.
-async fn survey(
-    vault: &Vault,
-    tip: Option<Name>,
-    keeps_old_chains: bool,
-) -> Result<Result<Vec<Piece>, Damage>, BackupError> {
-    // Also before a new chain, which must not begin beside one of another version.
-    let mut listing = vault.list().await?;
-    let Some(tip) = tip else { return Ok(Ok(Vec::new())) };
-    let is_own = |name: &Name| name.replica == vault.replica;
-    let reach = listing.names().filter(|name| is_own(name) && name.is_backup);
-    let reach = reach.map(|name| name.rank()).max();
-    let chain = match listing.take_chain(&tip) {
-        Ok(chain) => chain,
-        Err(hash) => return Ok(Err(vault.missing(tip.replica, hash))),
-    };
-    if !keeps_old_chains && tip.is_backup && Some(tip.rank()) >= reach {
-        // No backup is given up for one that has not been read back.
-        if listing.names().any(|name| is_own(&name) && name.is_backup)
-            && let Err(damage) = read_back(vault, &chain).await?
+        // A backup that is gone may betray an older copy of the store.
+        vault.check_against(lost_through, progress::reach(&store.synced())?).await?;
+        if self.catalog.is_none()
+            && let Err(damage) = self.survey(vault, store, tip).await?
         {
             return Ok(Err(damage));
         }
-        for name in listing.names().filter(is_own) {
-            vault.delete(&name).await?;
+        let (Some(tip), Some(runs)) = (tip, &self.catalog) else { return Ok(Ok(())) };
+        let (backups, largest) = self.untidied;
+        let is_due = backups >= BACKUPS_PER_TIDYING
+            || retention::has_shrunk(largest, retention::bytes(runs), self.limits);
+        if is_due && !self.keeps_old_backups && self.is_sound(vault, runs) {
+            let local = store.synced();
+            let wanted = parts(vault, runs.iter().chain(local.runs().iter().map(Arc::as_ref)));
+            let wanted = BTreeSet::from_iter(wanted);
+            self.sound.retain(|part| wanted.contains(part));
+            self.listed.retain(|part| wanted.contains(part));
+            retention::tidy(vault, tip, runs, wanted, self.limits).await?;
+            self.untidied = (0, 0);
         }
+        Ok(Ok(()))
     }
-    Ok(Ok(chain))
-}
 
-async fn read_back(
-    vault: &Vault,
-    pieces: impl IntoIterator<Item = &Piece>,
-) -> Result<Result<(), Damage>, BackupError> {
-    for piece in pieces {
-        if let Err(damage) = vault.get(&piece.name).await? {
+    async fn survey(
+        &mut self,
+        vault: &Vault,
+        store: &LsmStore,
+        tip: Option<Name>,
+    ) -> Result<Result<(), Damage>, BackupError> {
+        // Also before a first backup, which must not be stored beside one of another version.
+        let listing = vault.list().await?;
+        self.listed =
+            listing.parts.keys().filter(|it| it.replica == vault.replica).copied().collect();
+        self.sound.retain(|part| self.listed.contains(part));
+        self.catalog = Some(Vec::new());
+        let Some(tip) = tip else { return Ok(Ok(())) };
+        let runs = match vault.get(&tip).await? {
+            Ok(runs) => runs,
+            Err(damage) => {
+                // A share that has just gone away is no reason to give up a backup.
+                vault.check().await?;
+                store.set_label(&progress::label(None))?;
+                return Ok(Err(damage));
+            }
+        };
+        // An old disk may name a backup whose parts have been found damaged since.
+        let is_newest = !listing
+            .catalogs
+            .iter()
+            .any(|(it, _)| it.replica == tip.replica && it.rank() > tip.rank());
+        let mut found = Ok(());
+        for table in runs.iter().flat_map(|run| &run.tables) {
+            let is_there = vault.find(&listing, tip.replica, table);
+            if is_there.is_ok() && is_newest {
+                self.sound.insert(vault.part(tip.replica, table));
+            }
+            found = found.and(is_there);
+        }
+        self.catalog = Some(runs);
+        Ok(found)
+    }
+
+    /// `None` if no backup is due.
+    fn plan(
+        &self,
+        vault: &Vault,
+        view: View,
+        tip: Option<Name>,
+    ) -> Result<Option<Attempt>, StoreError> {
+        let catalog = self.catalog.as_deref().unwrap_or_default();
+        let local_bytes = view.runs().iter().map(|run| run.bytes()).sum();
+        let is_due = progress::last_change(&view)? > tip.map_or(Timestamp::ZERO, |tip| tip.offset)
+            // A catalog under the new keys vouches for the parts under the old.
+            || tip.is_some_and(|tip| tip.key_epoch < vault.key_epoch)
+            || !self.is_sound(vault, catalog)
+            || retention::has_shrunk(retention::bytes(catalog), local_bytes, self.limits);
+        if !is_due {
+            return Ok(None);
+        }
+        let (mut due, mut merged) = (Vec::new(), Vec::new());
+        for run in view.runs().iter().rev() {
+            let unstored =
+                run.tables.iter().filter(|it| !self.sound.contains(&vault.part(vault.replica, it)));
+            match self.stand_in(vault, run) {
+                None => due.extend(unstored.cloned()),
+                Some(old) => {
+                    let is_worth_storing = old.len() >= MANY_RUNS
+                        || run.bytes() >= self.limits.merged_bytes
+                        || retention::bytes(old)
+                            > run.bytes() + run.bytes() / 4 + self.limits.spare_bytes;
+                    merged.extend(unstored.filter(|_| is_worth_storing));
+                }
+            }
+        }
+        let mut budget = self.limits.merged_bytes + 2 * due.iter().map(Table::bytes).sum::<u64>();
+        let is_allowed = |table: &&Table| {
+            let left = budget;
+            budget = budget.saturating_sub(table.bytes());
+            left > 0
+        };
+        due.extend(merged.into_iter().take_while(is_allowed).cloned());
+        Ok(Some(Attempt { view, due }))
+    }
+
+    /// The runs of the last backup that hold the same writes as `run`, if they are sound.
+    fn stand_in(&self, vault: &Vault, run: &Run) -> Option<&[Run]> {
+        let catalog = self.catalog.as_deref()?;
+        let first = catalog.iter().position(|old| old.from == run.from)?;
+        let last = catalog.iter().position(|old| old.to == run.to)?;
+        catalog.get(first..=last).filter(|old| self.is_sound(vault, *old))
+    }
+
+    fn is_sound<'a>(&self, vault: &Vault, runs: impl IntoIterator<Item = &'a Run>) -> bool {
+        parts(vault, runs).all(|part| self.sound.contains(&part))
+    }
+
+    async fn store_table(
+        &mut self,
+        vault: &Vault,
+        view: &View,
+        table: &Table,
+    ) -> Result<Result<(), Damage>, BackupError> {
+        let part = vault.part(vault.replica, table);
+        if !self.listed.remove(&part) || vault.get_part(vault.replica, table).await?.is_err() {
+            vault.put_part(table, &view.file(table)?).await?;
+            // No backup is given up for one that has not been read back.
+            if let Err(damage) = vault.get_part(vault.replica, table).await? {
+                return Ok(Err(damage));
+            }
+        }
+        self.sound.insert(part);
+        Ok(Ok(()))
+    }
+
+    async fn store_catalog(
+        &mut self,
+        vault: &Vault,
+        store: &LsmStore,
+        view: &View,
+        last: Option<Name>,
+    ) -> Result<Name, BackupError> {
+        let stored = |run: &Arc<Run>| match self.is_sound(vault, [&**run]) {
+            true => vec![Run::clone(run)],
+            false => {
+                self.stand_in(vault, run).expect("the plan has stored all the others").to_vec()
+            }
+        };
+        let runs = Vec::from_iter(view.runs().iter().flat_map(stored));
+        let old = BTreeSet::from_iter(parts(vault, self.catalog.iter().flatten()));
+        let new = parts(vault, &runs).filter(|part| !old.contains(part)).map(PartName::to_path);
+        let needed = new.chain(last.map(Name::to_path)).collect();
+        let tip = vault.put(progress::reach(view)?, &runs, needed).await?;
+        store.set_label(&progress::label(Some(tip)))?;
+        let sizes = self.catalog.iter().chain([&runs]).map(|runs| retention::bytes(runs));
+        self.untidied = (self.untidied.0.saturating_add(1), sizes.fold(self.untidied.1, u64::max));
+        self.catalog = Some(runs);
+        Ok(tip)
+    }
+
+    /// Reads back the catalog and the next of its parts, so that rot is met while the disk can mend it.
+    async fn scrub(
+        &mut self,
+        vault: &Vault,
+        store: &LsmStore,
+        tip: Name,
+    ) -> Result<Result<(), Damage>, BackupError> {
+        if let Err(damage) = vault.get(&tip).await? {
+            vault.check().await?;
+            store.set_label(&progress::label(None))?;
             return Ok(Err(damage));
         }
+        let tables = Vec::from_iter(self.catalog.iter().flatten().flat_map(|run| &run.tables));
+        for _ in 0..CHECKED_AT_ONCE.min(tables.len()) {
+            self.checked = if self.checked < tables.len() { self.checked + 1 } else { 1 };
+            let table = tables[self.checked - 1];
+            if let Err(damage) = vault.get_part(tip.replica, table).await? {
+                vault.check().await?;
+                let part = vault.part(tip.replica, table);
+                self.sound.remove(&part);
+                // Or a listing after a restart would take it for sound.
+                vault.remove(&vault.path(part.to_path())).await?;
+                return Ok(Err(damage));
+            }
+        }
+        Ok(Ok(()))
     }
-    Ok(Ok(()))
 }
 
-async fn abandon(
+fn parts<'a>(
     vault: &Vault,
-    store: &dyn Store,
-    old: &Bookmark,
-    damage: Damage,
-) -> Result<Advanced, BackupError> {
-    // A share that has just gone away is no reason for a full backup.
-    vault.check().await?;
-    store.write(&Bookmark::new_chain(old.journal_from).with_trimming(&[]))?;
-    Ok(Advanced::Found(damage))
-}
-
-/// After a rotation a piece is due even if nothing has changed, to vouch for the chain under the new keys.
-fn is_idle(vault: &Vault, store: &dyn Store, bookmark: &Bookmark) -> Result<bool, StoreError> {
-    let is_new = bookmark.journal_from.offset == Timestamp::ZERO;
-    let is_whole =
-        is_new || bookmark.tip.is_some_and(|tip| tip.is_backup && tip.key_epoch >= vault.key_epoch);
-    let db = store.snapshot();
-    let next = journal::entries(&*db, bookmark.journal_from).next().transpose()?;
-    Ok(is_whole && next.is_none())
+    runs: impl IntoIterator<Item = &'a Run>,
+) -> impl Iterator<Item = PartName> {
+    runs.into_iter().flat_map(|run| &run.tables).map(|table| vault.part(vault.replica, table))
 }

@@ -57,7 +57,8 @@ pub mod store_rows {
     }
 }
 
-/// The rows of a piece, encrypted and named as the node would. The input is also tried as a name.
+/// A catalog, encrypted and named as the node would, beside the parts of a real backup. The input is
+/// also tried as a name.
 pub mod backups {
     use std::sync::Arc;
 
@@ -70,51 +71,60 @@ pub mod backups {
     use object_store::{ObjectStore, ObjectStoreExt};
     use shell::version::{self, Version};
     use simulator::stage::{keys, member};
+    use store::{LsmStore, MemoryDisk, lsm};
     use stream::Timestamp;
 
     use super::*;
 
     const KEY: &str = "harbourline backup";
 
-    fn vault() -> (Arc<InMemory>, Vault) {
-        let objects = Arc::new(InMemory::new());
-        (objects.clone(), Vault::new(objects, member("a"), 0, &keys(member("a"))))
+    thread_local! {
+        /// The parts, and the plaintext of their catalog.
+        static BACKUP: (InMemory, Vec<u8>) = block_on(back_up()).expect("memory does not fail");
     }
 
-    /// Of the first piece of a chain.
-    fn context(offset: u64) -> Vec<u8> {
-        version::marked(&encode(&(member("a"), 0u8, Timestamp(offset), [0u8; 20], true)))
+    fn vault(objects: &Arc<InMemory>) -> Vault {
+        Vault::new(objects.clone(), member("a"), 0, &keys(member("a")))
+    }
+
+    fn context() -> Vec<u8> {
+        version::marked(&encode(&("catalog", member("a"), 0u8, Timestamp(1))))
+    }
+
+    async fn back_up() -> Option<(InMemory, Vec<u8>)> {
+        let store =
+            LsmStore::open(Arc::new(MemoryDisk::default()), lsm::Limits::default(), None).ok()?;
+        let rows = rows(&crate::members::stage().disk("a")).into_iter();
+        let mut changes = rows.map(|(key, value)| (key, Some(value))).collect();
+        backup::record(&mut changes, Timestamp(1));
+        store.write(&changes).ok()?;
+        let (objects, mut writer) = (Arc::new(InMemory::new()), Writer::new(Limits::default()));
+        while writer.advance(&vault(&objects), &store).await.ok()? == Advanced::Partly {}
+        let path = objects.list(None).try_next().await.ok()??.location;
+        let catalog = objects.get(&path).await.ok()?.bytes().await.ok()?;
+        objects.delete(&path).await.ok()?;
+        Some((objects.fork(), keys(member("a")).own_key(KEY).decrypt(&context(), &catalog).ok()?))
     }
 
     pub fn run(input: &[u8]) -> bool {
-        let ciphertext = keys(member("a")).own_key(KEY).encrypt(&context(1), input);
+        let ciphertext = keys(member("a")).own_key(KEY).encrypt(&context(), input);
         let hash = hex::encode(&blake3::hash(&ciphertext).as_bytes()[..20]);
-        let name = format!("replica-0/{:020}-{hash}-{:040}.v{}.backup", 1, 0, Version::CURRENT.0);
-        let (objects, vault) = vault();
+        let name = format!("replica-0/{:020}-{hash}.v{}.backup", 1, Version::CURRENT.0);
+        let objects = Arc::new(BACKUP.with(|(parts, _)| parts.fork()));
         for name in [name, String::from_utf8_lossy(input).into()] {
             let path = Path::from(format!("{}/{name}", member("a")));
             block_on(objects.put(&path, ciphertext.clone().into())).expect("it is memory");
         }
-        let empty = || Ok(MemoryStore::default());
-        let restored = block_on(backup::restore(&vault, Timestamp::ZERO, empty));
-        restored.expect("memory does not fail").backup.is_some()
+        let (vault, empty) = (vault(&objects), || Ok(MemoryDisk::default()));
+        let restored = block_on(backup::restore(&vault, Timestamp::ZERO, Limits::default(), empty));
+        restored.expect("memory does not fail").backup.is_some_and(|(disk, _)| {
+            let store = LsmStore::open(disk, lsm::Limits::default(), None);
+            store.is_ok_and(|it| it.snapshot().scan(vec![]..vec![u8::MAX]).all(|row| row.is_ok()))
+        })
     }
 
     pub fn samples() -> Vec<Vec<u8>> {
-        let ((objects, vault), disk) = (vault(), crate::members::stage().disk("a"));
-        let mut writer = Writer::new(Limits::default());
-        block_on(async {
-            let through = loop {
-                if let Advanced::BackedUp(through) = writer.advance(&vault, &disk).await.ok()? {
-                    break through;
-                }
-            };
-            let piece = objects.list(None).try_next().await.ok()??.location;
-            let piece = objects.get(&piece).await.ok()?.bytes().await.ok()?;
-            keys(member("a")).own_key(KEY).decrypt(&context(through.0), &piece).ok()
-        })
-        .into_iter()
-        .collect()
+        vec![BACKUP.with(|(_, catalog)| catalog.clone())]
     }
 }
 

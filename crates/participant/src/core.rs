@@ -150,7 +150,7 @@ impl Participant {
         let (allegements, diary) = (Allegements::load(&*db)?, Diary::load(&*db, position.offset)?);
         drop(db);
         Ok(Self {
-            state: State::new(store, position.offset).into(),
+            state: State::new(store).into(),
             governance,
             context: Context {
                 keyring: keyring.into(),
@@ -244,7 +244,7 @@ impl Participant {
             effects: Effects::default(),
         };
         step.read_batch(batch, &self.governance)?;
-        // The backups' journal needs a later offset for each write.
+        // Backups tell a change by its later offset.
         if let Some(pruning) = self.pruning.take_if(|_| batch.through.offset > self.position.offset)
         {
             pruning.carry_out(&mut step.db)?;

@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::path::Path;
 
 use ledger::{Contract, Offset, Party, Update};
-use store::{RocksStore, Row, Store, StoreError};
+use store::lsm::View;
+use store::{Read, Row, StoreError};
 
 use crate::node::{STORE_DIRECTORY, store_version};
 use crate::schema::{CONTRACTS, HOLDINGS, LOTS, POSITION, PRUNED_THROUGH, UPDATES};
 
-/// The store as it was when [`inspect`] opened it. Its node may be running.
-pub struct Inspection(RocksStore);
+/// The store as of its last sync before [`inspect`] opened it. Its node may be running.
+pub struct Inspection(View);
 
 pub fn inspect(data_dir: &Path) -> Result<Inspection, StoreError> {
     store_version::open_read_only(&data_dir.join(STORE_DIRECTORY)).map(Inspection)
@@ -19,39 +20,39 @@ pub fn inspect(data_dir: &Path) -> Result<Inspection, StoreError> {
 impl Inspection {
     /// How far into the log the store reaches.
     pub fn offset(&self) -> Result<Offset, StoreError> {
-        let position = POSITION.get(&*self.0.snapshot(), &())?;
+        let position = POSITION.get(&self.0, &())?;
         Ok(position.map_or(Offset::ZERO, |(_, position)| position.offset))
     }
 
     /// The history of every party on the node.
     pub fn updates(&self) -> Result<Vec<(Party, Update)>, StoreError> {
-        let db = self.0.snapshot();
-        let rows = UPDATES.with_prefix(&*db, &());
+        let db = &self.0;
+        let rows = UPDATES.with_prefix(db, &());
         rows.map(|row| row.map(|(key, entry)| (key.0.clone(), entry.into_update(key)))).collect()
     }
 
     /// Whether some updates, and with them their memos, are gone.
     pub fn is_pruned(&self) -> Result<bool, StoreError> {
-        let first = PRUNED_THROUGH.with_prefix(&*self.0.snapshot(), &()).next();
+        let first = PRUNED_THROUGH.with_prefix(&self.0, &()).next();
         Ok(first.transpose()?.is_some())
     }
 
     pub fn contracts(&self) -> Result<Vec<Contract>, StoreError> {
-        let db = self.0.snapshot();
+        let db = &self.0;
         let mut live = Vec::new();
-        for row in HOLDINGS.with_prefix(&*db, &()) {
+        for row in HOLDINGS.with_prefix(db, &()) {
             let (account, holding) = row?;
-            for row in CONTRACTS.between(&*db, &(account.clone(), holding.front), &account) {
+            for row in CONTRACTS.between(db, &(account.clone(), holding.front), &account) {
                 live.push(row.map(|(_, pooled)| pooled.contract(&account))?);
             }
-            for row in LOTS.with_prefix(&*db, &account) {
+            for row in LOTS.with_prefix(db, &account) {
                 live.push(row.map(|((_, name), lot)| lot.contract(&account, &name))?);
             }
         }
         Ok(live)
     }
 
-    /// Every row of every table, decompressed, so that a search for a memo cannot miss it.
+    /// Every row of every table, with its whole key, so that a search for a memo cannot miss it.
     pub fn for_each_row(&self, mut visit: impl FnMut(Row)) -> Result<(), StoreError> {
         Self::PARTS.into_iter().try_for_each(|part| self.for_each_row_in(part, &mut visit))
     }
@@ -60,6 +61,6 @@ impl Inspection {
     pub const PARTS: Range<u8> = 0..u8::MAX;
 
     pub fn for_each_row_in(&self, part: u8, mut visit: impl FnMut(Row)) -> Result<(), StoreError> {
-        self.0.snapshot().scan(vec![part]..vec![part + 1]).try_for_each(|row| row.map(&mut visit))
+        self.0.scan(vec![part]..vec![part + 1]).try_for_each(|row| row.map(&mut visit))
     }
 }

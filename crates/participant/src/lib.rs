@@ -39,7 +39,7 @@ pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};
 pub use notice::{Notice, SharedLegs};
 pub use reconcile::{Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement};
-pub use state::State;
+pub use state::{HISTORY_TABLES, State};
 pub use sweep::{Pruning, Sweep};
 
 pub use crate::core::{Effects, Fault, OwnVotes, Participant, Theft, Topic, VotesUnread};

@@ -4,8 +4,10 @@
 //! | --- | --- | --- |
 //! | `core` | has the link and the core: reads, votes and applies | `reader.rs`, `feed.rs` |
 //! | the API's | takes clients' calls to the desk, and waits for the log | `server.rs`, `service.rs`, `calls.rs` |
-//! | `flusher` | takes the state to the disk | `flusher.rs` |
-//! | `backups` | takes it from there to the object store | `backups.rs` |
+//! | `flusher` | sorts the latest changes into the store's write buffers | `flusher.rs` |
+//! | `merger` | merges the store's files | `merger.rs` |
+//! | `backups` | syncs the store, and takes its files to the object store or back | `backups.rs` |
+//! | `fetcher` | reads blocks from the backup, until a restore has ended | `fetcher.rs` |
 //! | `sweeper` | finds old history, and compares contracts with peers | `sweeper.rs`, `reconciliation.rs` |
 //!
 //! They meet in `shared.rs`.
@@ -14,7 +16,9 @@ mod backups;
 mod calls;
 mod exchange;
 mod feed;
+mod fetcher;
 mod flusher;
+mod merger;
 mod metrics;
 mod places;
 mod reader;

@@ -1,37 +1,27 @@
 //! Where a participant's rows are: the latest in memory, and the rest on its disk.
 //!
 //! The log is the node's write-ahead log, so nothing waits for a flush. A crash loses what came
-//! after the last one, and the node reads that from the log again.
+//! after the last sync of its disk, and the node reads that from the log again.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use ledger::Offset;
-use store::{FilterLimits, Overlay, Read, StagedStore, Store, StoreError};
+use store::{Overlay, Read, StagedStore, Store, StoreError};
 
-use crate::schema::{CONTRIBUTORS, INSTRUCTIONS, POSITION, TRADES};
+use crate::schema::{POSITION, PROOFS, UNDO, UPDATES};
 
-/// From 40 KiB to 40 MiB.
-pub(crate) const FILTER: FilterLimits = FilterLimits {
-    tables: &[TRADES.tag(), INSTRUCTIONS.tag(), CONTRIBUTORS.tag()],
-    first_keys: 32 << 10,
-    most_keys: 32 << 20,
-    scanned_per_write: 10_000,
-};
+/// The first bytes of the keys that no vote or commit reads.
+pub const HISTORY_TABLES: &[u8] = &[UPDATES.tag(), PROOFS.tag(), UNDO.tag()];
 
 pub struct State {
     store: StagedStore,
-    flushed_through: AtomicU64,
     decided_through: AtomicU64,
 }
 
 impl State {
-    pub(crate) fn new(disk: Arc<dyn Store>, reaches: Offset) -> Self {
-        Self {
-            store: StagedStore::new(disk, FILTER),
-            flushed_through: reaches.0.into(),
-            decided_through: 0.into(),
-        }
+    pub(crate) fn new(disk: Arc<dyn Store>) -> Self {
+        Self { store: StagedStore::new(disk), decided_through: 0.into() }
     }
 
     pub(crate) fn stage(&self, changes: Overlay, decided_through: Offset) {
@@ -59,21 +49,15 @@ impl State {
         self.store.weight()
     }
 
-    pub fn flushed_through(&self) -> Offset {
-        Offset(self.flushed_through.load(Ordering::Acquire))
-    }
-
-    /// One write to the disk, which also puts it in the journal from which backups are made.
+    /// One write to the store, which notes for the backups how far it reaches.
     pub fn flush(&self) -> Result<(), StoreError> {
-        let mut through = Offset::ZERO;
         self.store.flush(|changes| {
-            through = POSITION.among(changes, &()).expect("every batch stages it").1.offset;
-            // The mere passing of time is not worth a backup.
-            if changes.len() > 1 {
-                backup::record(changes, through);
+            let through = POSITION.among(changes, &()).expect("every batch stages it").1.offset;
+            match changes.len() {
+                // The mere passing of time is not worth a backup.
+                1 => backup::record_idle(changes, through),
+                _ => backup::record(changes, through),
             }
-        })?;
-        self.flushed_through.fetch_max(through.0, Ordering::Release);
-        Ok(())
+        })
     }
 }

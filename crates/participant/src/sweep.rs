@@ -144,12 +144,6 @@ impl Sweep {
         };
         Ok(Some(found))
     }
-
-    /// Where the updates and proofs were that it has found. They are the bulk of all that is pruned.
-    pub fn emptied(&self) -> impl Iterator<Item = Range<Vec<u8>>> {
-        let keys = |party: &Party| UPDATES.keys(party, &(party.clone(), self.horizon));
-        self.parties.iter().map(keys).chain([PROOFS.keys(&(), &self.horizon)])
-    }
 }
 
 /// Collects the keys of the stale among the first `rows`, and returns the key that comes next.

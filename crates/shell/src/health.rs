@@ -36,7 +36,8 @@ pub struct Health {
     pub leader: bool,
     /// Sequencers only: the bytes of all submissions in the committed log.
     pub sequenced_bytes: u64,
-    /// Participants only: how far its store on disk reaches, which is up to a second behind.
+    /// Participants only: its disk has every change up to here. While it is busy that is up to
+    /// a backup's interval behind, and during a restore it stands still.
     pub flushed: u64,
     /// Participants only: how far the newest backup reaches. It stands still while nothing happens.
     pub backed_up: u64,

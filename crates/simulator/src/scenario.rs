@@ -9,11 +9,26 @@ use std::time::Duration;
 use backup::Limits;
 use ledger::Right;
 use sequencer::Retention;
+use store::lsm;
 use stream::Quota;
 
 use crate::dice::{Dice, micros, millis};
 use crate::faults::Fault;
 use crate::hostile::Attack;
+
+/// A restore fetches nothing before the node starts, and merged runs are stored a table at a time.
+const LAZY_BACKUPS: Limits = Limits {
+    eager_bytes: 0,
+    history: participant::HISTORY_TABLES,
+    merged_bytes: 1,
+    spare_bytes: 100_000,
+};
+
+/// So small that a run sees tables cut, merged and pushed out of the cache.
+fn store_limits(table_bytes: usize, fan_in: u64) -> lsm::Limits {
+    let (buffer_bytes, cache_bytes) = (4 * table_bytes, 4 * table_bytes);
+    lsm::Limits { buffer_bytes, cache_bytes, table_bytes, block_bytes: table_bytes / 40, fan_in }
+}
 
 pub const DECISION_TIMEOUTS: [Duration; 3] = [millis(400), millis(2_000), millis(2_000)];
 
@@ -63,6 +78,7 @@ pub struct Scenario {
     pub rotations: usize,
     pub retention: Retention,
     pub backup_interval: Duration,
+    pub store_limits: lsm::Limits,
     pub backup_limits: Limits,
     /// How much longer than its requests alone a restore takes.
     pub restore_time: Duration,
@@ -173,10 +189,12 @@ impl Scenario {
                 archive_ms: dice.pick(&[0, 1_000, 6_000, 60_000]),
             },
             backup_interval: millis(dice.pick(&[100, 700, 3_000])),
-            backup_limits: Limits {
-                piece_bytes: dice.pick(&[400, 2_000, 4 << 20]),
-                journal_bytes: dice.pick(&[2_000, 1 << 30]),
-            },
+            store_limits: dice.pick(&[
+                store_limits(2_000, 2),
+                store_limits(20_000, 3),
+                lsm::Limits::default(),
+            ]),
+            backup_limits: dice.pick(&[LAZY_BACKUPS, Limits::default()]),
             restore_time: Duration::ZERO,
             must_heal: false,
             has_straggler: false,

@@ -51,6 +51,8 @@ pub enum Step {
     DiskDone,
     /// It is time to take a backup, or to try to restore one.
     Backups,
+    /// It is time for a participant to try its store again.
+    Reopen,
     /// It is time to renew or release a hold.
     Hold,
     /// The object store is ready for the next request of this errand.

@@ -18,7 +18,6 @@ use crate::objects::Objects;
 use crate::scenario::Scenario;
 use crate::schedule::{Event, Life, Schedule, Step};
 use crate::tally::{Group, Tally};
-use crate::witness::stores::rows;
 use crate::witness::{Ballots, TrueLog, Witness, check_quota};
 
 /// After the last fault. It covers the longest expiry of a trade, and the slowest election.
@@ -79,7 +78,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     let Simulation { mut env, mut nodes, clients } = simulation;
     narrate!(env, "the run is over");
     ended?;
-    // As the closing reads make a real node do, so that the disks hold all there is to search.
+    // As a real node does once it is quiet, so that the disks hold all there is to search.
     nodes.participants.iter().try_for_each(|node| node.flush())?;
     clients.close(&mut env, &mut nodes)?;
     // Reading a stream afresh is the dearest check, so each run makes it of one process.
@@ -231,9 +230,7 @@ fn digest(env: &mut Environment, nodes: &Nodes) -> u128 {
     for disk in &env.witness.log.disks {
         disk.0.borrow().contents().for_each(|file| _ = hasher.update(file));
     }
-    for (key, value) in
-        nodes.participants.iter().flat_map(|node| &node.disk.store).flat_map(|it| rows(&**it))
-    {
+    for (key, value) in nodes.participants.iter().flat_map(|node| node.rows()) {
         hasher.update(&key).update(&value);
     }
     u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("it has 32 bytes"))

@@ -1,13 +1,13 @@
-//! An ordered key-value store: RocksDB in production, memory in tests.
+//! An ordered key-value store: a log-structured merge tree, and a plain map to test it against.
 //!
 //! A write is atomic but not durable. The log is everyone's write-ahead log, so all that a node
 //! needs of its disk is that after a crash it holds some prefix of the writes. For the same
 //! reason a [`Transaction`] may wait in a [`StagedStore`], and be written with many others.
 
-mod filter;
+mod disk;
+pub mod lsm;
 mod memory;
 mod overlay;
-mod rocks;
 mod staged;
 mod transaction;
 
@@ -15,10 +15,10 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub use filter::FilterLimits;
+pub use disk::{Disk, Folder, MemoryDisk};
+pub use lsm::LsmStore;
 pub use memory::MemoryStore;
 pub use overlay::Overlay;
-pub use rocks::RocksStore;
 pub use staged::StagedStore;
 pub use transaction::Transaction;
 
@@ -36,6 +36,9 @@ pub enum StoreError {
     /// Such as a full disk. What was written before is intact.
     #[error("the store cannot be used: {0}")]
     Unavailable(String),
+    /// The rows are still in a backup alone, and that cannot be reached. Others can be read.
+    #[error("the store is not yet fully restored: {0}")]
+    NotRestored(String),
 }
 
 pub trait Read {
@@ -57,16 +60,8 @@ pub trait Store: Send + Sync {
 
     fn write(&self, changes: &Changes) -> Result<(), StoreError>;
 
-    /// About the bytes of its keys and values, uncompressed. It may leave out the latest writes, and
-    /// count some that have been replaced.
-    fn approximate_bytes(&self) -> u64;
-
-    /// Gives back the space of what has been deleted among `keys` now, rather than in the course of
-    /// later writes. It may take long, and holds up nobody else.
-    fn reclaim(&self, _keys: Range<Vec<u8>>) {}
-
-    /// Makes the writes so far survive a loss of power. That bounds how much of the log has to be
-    /// read again, and lets the disk stand in for a backup that the object store loses.
+    /// Makes the writes so far survive a crash. That bounds how much of the log has to be read
+    /// again, and lets the disk stand in for a backup that the object store loses.
     fn sync(&self) -> Result<(), StoreError> {
         Ok(())
     }

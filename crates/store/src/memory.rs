@@ -30,10 +30,6 @@ impl Store for MemoryStore {
         Box::new(self.contents().clone())
     }
 
-    fn approximate_bytes(&self) -> u64 {
-        self.contents().iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
-    }
-
     fn write(&self, changes: &Changes) -> Result<(), StoreError> {
         let mut contents = self.contents();
         let rows = Arc::make_mut(&mut contents);

@@ -8,14 +8,13 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::filter::{Filter, Filters};
-use crate::{Changes, FilterLimits, Overlay, Read, Rows, Store, StoreError};
+use crate::{Changes, Overlay, Read, Rows, Store, StoreError};
 
 pub struct StagedStore {
     disk: Arc<dyn Store>,
     current: Mutex<Snapshot>,
     /// Locked for the whole of a flush.
-    filters: Mutex<Filters>,
+    flushing: Mutex<()>,
 }
 
 #[derive(Clone)]
@@ -25,21 +24,7 @@ struct Snapshot {
     flushed: Arc<Flushed>,
 }
 
-struct DiskSnapshot<'a> {
-    rows: Box<dyn Read + Send + Sync + 'a>,
-    filter: Option<Arc<Filter>>,
-}
-
-impl Read for DiskSnapshot<'_> {
-    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
-        let is_absent = self.filter.as_ref().is_some_and(|filter| filter.rules_out(key));
-        if is_absent { Ok(None) } else { self.rows.get(key) }
-    }
-
-    fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
-        self.rows.scan(keys)
-    }
-}
+type DiskSnapshot<'a> = Box<dyn Read + Send + Sync + 'a>;
 
 self_cell::self_cell! {
     /// The disk as the last flush left it.
@@ -51,16 +36,16 @@ self_cell::self_cell! {
 }
 
 impl Flushed {
-    fn of(disk: &Arc<dyn Store>, filter: Option<Arc<Filter>>) -> Arc<Self> {
-        Arc::new(Self::new(disk.clone(), |disk| DiskSnapshot { rows: disk.snapshot(), filter }))
+    fn of(disk: &Arc<dyn Store>) -> Arc<Self> {
+        Arc::new(Self::new(disk.clone(), |disk| disk.snapshot()))
     }
 }
 
 impl StagedStore {
     /// Others may go on writing to `disk`, but only under keys that are neither staged nor read here.
-    pub fn new(disk: Arc<dyn Store>, filter: FilterLimits) -> Self {
-        let current = Snapshot { overlays: Vec::new(), flushed: Flushed::of(&disk, None) };
-        Self { disk, current: current.into(), filters: Filters::new(filter).into() }
+    pub fn new(disk: Arc<dyn Store>) -> Self {
+        let current = Snapshot { overlays: Vec::new(), flushed: Flushed::of(&disk) };
+        Self { disk, current: current.into(), flushing: Mutex::default() }
     }
 
     /// A point read is cheap. A scan also costs a look at all that is staged.
@@ -92,7 +77,7 @@ impl StagedStore {
     /// Writes all that is staged, if anything is, together with whatever `amend` adds. Staging and
     /// reading go on meanwhile.
     pub fn flush(&self, amend: impl FnOnce(&mut Changes)) -> Result<(), StoreError> {
-        let mut filters = lock(&self.filters);
+        let _flushing = lock(&self.flushing);
         let due = lock(&self.current).overlays.clone();
         let mut changes = match &due[..] {
             [] => return Ok(()),
@@ -105,8 +90,7 @@ impl StagedStore {
         };
         amend(&mut changes);
         self.disk.write(&changes)?;
-        let filter = filters.after_write(&changes, &*self.disk.snapshot())?;
-        let mut flushed = Flushed::of(&self.disk, filter);
+        let mut flushed = Flushed::of(&self.disk);
         let mut current = lock(&self.current);
         current.overlays.drain(..due.len());
         // So that the old one is released outside the lock.
@@ -123,7 +107,7 @@ impl Read for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
         Overlay::get(
             self.overlays.iter().rev().map(Arc::as_ref),
-            self.flushed.borrow_dependent(),
+            &**self.flushed.borrow_dependent(),
             key,
         )
     }

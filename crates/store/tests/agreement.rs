@@ -1,17 +1,53 @@
-//! The simulator's findings carry over to production only if the stores behave alike.
+//! The stores must read as a plain map would, whatever is merged, lost or still in a backup.
 #![allow(clippy::unwrap_used)]
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use harbourline_store::lsm::{Limits, Remote, Run, Table, View};
 use harbourline_store::{
-    Changes, FilterLimits, MemoryStore, Read, RocksStore, Row, StagedStore, Store, Transaction,
+    Changes, Disk, Folder, LsmStore, MemoryDisk, MemoryStore, Read, Row, StagedStore, Store,
+    StoreError, Transaction,
 };
 use proptest::prelude::*;
 
-/// So small that a few steps see filters built, outgrown and given up.
-const FILTER: FilterLimits =
-    FilterLimits { tables: &[2, 0, 3], first_keys: 2, most_keys: 8, scanned_per_write: 3 };
+/// So small that a few steps see tables cut, adopted and merged, and blocks pushed out of the cache.
+const TINY: Limits =
+    Limits { buffer_bytes: 900, cache_bytes: 600, table_bytes: 160, block_bytes: 6, fan_in: 2 };
+const SMALL: Limits = Limits {
+    buffer_bytes: 1 << 20,
+    cache_bytes: 64 << 10,
+    table_bytes: 64 << 10,
+    block_bytes: 512,
+    fan_in: 4,
+};
+
+fn open(disk: &Arc<MemoryDisk>, limits: Limits) -> LsmStore {
+    LsmStore::open(disk.clone(), limits, None).unwrap()
+}
+
+fn all(reader: &dyn Read) -> Result<Vec<Row>, StoreError> {
+    reader.scan(vec![]..vec![u8::MAX]).collect()
+}
+
+fn stored_bytes(disk: &MemoryDisk) -> u64 {
+    disk.list().unwrap().values().sum()
+}
+
+fn write_and_merge(store: &LsmStore, changes: Changes) {
+    store.write(&changes).unwrap();
+    store.sync().unwrap();
+    while store.maintain().unwrap() {}
+}
+
+/// Rows of a series that only grows at its end.
+fn history(numbers: Range<u32>, value: Option<[u8; 100]>) -> Changes {
+    numbers
+        .map(|it| ([&b"history\0"[..], &it.to_be_bytes()].concat(), value.map(Vec::from)))
+        .collect()
+}
 
 fn key() -> impl Strategy<Value = Vec<u8>> {
     prop::collection::vec(0..4u8, 1..3)
@@ -33,6 +69,8 @@ enum Step {
     Flush(Changes),
     HoldSnapshot,
     DropSnapshot,
+    Sync,
+    Maintain,
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -41,6 +79,8 @@ fn step() -> impl Strategy<Value = Step> {
         1 => changes().prop_map(Step::Flush),
         1 => Just(Step::HoldSnapshot),
         1 => Just(Step::DropSnapshot),
+        1 => Just(Step::Sync),
+        1 => Just(Step::Maintain),
     ]
 }
 
@@ -49,11 +89,12 @@ proptest! {
 
     #[test]
     fn a_staged_store_reads_as_if_every_write_had_gone_to_the_disk_at_once(
-        steps in prop::collection::vec(step(), 1..24), from in key(), until in key(),
+        steps in prop::collection::vec(step(), 1..32), from in key(), until in key(),
     ) {
         let directory = tempfile::tempdir().unwrap();
-        let disk = Arc::new(RocksStore::open(directory.path()).unwrap());
-        let (staged, model) = (StagedStore::new(disk.clone(), FILTER), MemoryStore::default());
+        let folder = Arc::new(Folder::create(directory.path()).unwrap());
+        let disk = Arc::new(LsmStore::open(folder, TINY, None).unwrap());
+        let (staged, model) = (StagedStore::new(disk.clone()), MemoryStore::default());
         let see = |reader: &dyn Read| (look(reader, &from, &until), look(reader, &[], &[9]));
         let stage = |changes: &Changes| {
             let mut transaction = Transaction::new(staged.snapshot());
@@ -82,6 +123,8 @@ proptest! {
                 }
                 Step::HoldSnapshot => held.push((staged.snapshot(), see(&*model.snapshot()))),
                 Step::DropSnapshot => drop(held.pop()),
+                Step::Sync => disk.sync().unwrap(),
+                Step::Maintain => _ = disk.maintain().unwrap(),
             }
             prop_assert_eq!(see(&*staged.snapshot()), see(&*model.snapshot()));
             for (snapshot, expected) in &held {
@@ -89,11 +132,45 @@ proptest! {
             }
         }
     }
+
+    #[test]
+    fn a_crash_at_any_moment_leaves_some_prefix_of_the_writes_and_all_that_were_synced(
+        writes in prop::collection::vec((changes(), 0..4u8, 0..4u8), 1..24), mut dice: usize,
+    ) {
+        let disk = Arc::new(MemoryDisk::default());
+        let (store, model) = (open(&disk, TINY), MemoryStore::default());
+        // Each state, with the age of the disk at which a sync of it had returned.
+        let (mut states, mut held) = (vec![(Vec::new(), Some(0))], Vec::new());
+        for (changes, then, merge_steps) in writes {
+            store.write(&changes).unwrap();
+            model.write(&changes).unwrap();
+            match then {
+                0 => held.push((store.snapshot(), all(&*model.snapshot()))),
+                1 => store.note_deleted(1_000).unwrap(),
+                _ => store.sync().unwrap(),
+            }
+            states.push((all(&*model.snapshot()).unwrap(), (then > 0).then(|| disk.age())));
+            (0..merge_steps).for_each(|_| _ = store.maintain().unwrap());
+            held.pop_if(|_| merge_steps == 3);
+            for (snapshot, expected) in &held {
+                prop_assert_eq!(&all(&**snapshot), expected);
+            }
+        }
+        for age in 0..=disk.age() {
+            let roll = |sides| {
+                dice = dice.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
+                (dice >> 33) % sides
+            };
+            let left = all(&*open(&disk.after_crash(age, roll).into(), TINY).snapshot()).unwrap();
+            let synced = states.iter().rposition(|(_, at)| at.is_some_and(|at| at <= age)).unwrap();
+            prop_assert!(states[synced..].iter().any(|(state, _)| *state == left), "at {age}");
+        }
+    }
 }
 
 #[test]
 fn a_row_that_comes_and_goes_between_two_flushes_never_reaches_the_disk() {
-    let staged = StagedStore::new(Arc::new(MemoryStore::default()), FILTER);
+    let staged = StagedStore::new(Arc::new(MemoryStore::default()));
     let mut first = Transaction::new(staged.snapshot());
     first.insert(b"flight", b"waiting");
     first.insert(b"trade", b"pending");
@@ -108,12 +185,83 @@ fn a_row_that_comes_and_goes_between_two_flushes_never_reaches_the_disk() {
 }
 
 #[test]
-fn a_store_on_disk_knows_about_how_much_it_holds_however_well_that_compresses() {
-    let directory = tempfile::tempdir().unwrap();
-    let rows = (0..1000u32).map(|key| (key.to_be_bytes().to_vec(), Some(vec![0; 996])));
-    let disk = RocksStore::open(directory.path()).unwrap();
-    disk.write(&rows.collect()).unwrap();
-    disk.close_durably().unwrap();
-    let bytes = RocksStore::open(directory.path()).unwrap().approximate_bytes();
-    assert!((1_000_000..1_020_000).contains(&bytes), "{bytes}");
+fn a_change_to_any_byte_and_the_loss_of_any_file_is_reported_as_damage() {
+    let disk = Arc::new(MemoryDisk::default());
+    write_and_merge(&open(&disk, TINY), history(0..3, Some([7; 100])));
+    for (name, length) in disk.list().unwrap() {
+        let sound = disk.read(&name, 0..length).unwrap();
+        let flipped = (0..sound.len())
+            .map(|at| Some([&sound[..at], &[sound[at] ^ 1], &sound[at + 1..]].concat()));
+        for harmed in flipped.chain([Some(sound[1..].to_vec()), None]) {
+            let copy = Arc::new(disk.after_crash(disk.age(), |_| 0));
+            harmed.map_or_else(|| copy.remove(&name), |it| copy.write(&name, &it)).unwrap();
+            let read = LsmStore::open(copy, TINY, None).and_then(|store| all(&*store.snapshot()));
+            assert!(matches!(read, Err(StoreError::Damaged(_))), "{name}: {read:?}");
+        }
+    }
+}
+
+#[test]
+fn history_is_written_once_however_often_its_runs_are_merged_and_its_space_comes_back() {
+    let disk = Arc::new(MemoryDisk::default());
+    let store = open(&disk, SMALL);
+    for round in 0..64 {
+        let mut changes = history(round * 1_000..(round + 1) * 1_000, Some([7; 100]));
+        changes.extend([b"a", b"z"].map(|key| (key.to_vec(), Some(vec![round as u8]))));
+        write_and_merge(&store, changes);
+    }
+    assert_eq!(store.synced().runs().len(), 1);
+    let stored = stored_bytes(&disk);
+    assert!((disk.all_written().len() as u64) < stored + stored / 10);
+
+    store.write(&history(0..63_000, None)).unwrap();
+    store.note_deleted(6_300_000).unwrap();
+    while store.maintain().unwrap() {}
+    assert!(stored_bytes(&disk) < stored / 50);
+    assert_eq!(all(&*store.snapshot()).unwrap().len(), 1_002);
+}
+
+/// Another store's tables, and how many bytes of them have been asked for.
+struct Backup(View, AtomicUsize);
+
+impl Backup {
+    fn file(&self, table: &Table) -> Vec<u8> {
+        let mut tables = self.0.runs().iter().flat_map(|run| &run.tables);
+        self.0.file(tables.find(|it| it.hash() == table.hash()).unwrap()).unwrap()
+    }
+}
+
+impl Remote for Backup {
+    fn read(&self, _: &[u8], table: &Table, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
+        self.1.fetch_add(range.clone().count(), Relaxed);
+        Ok(self.file(table)[range.start as usize..range.end as usize].to_vec())
+    }
+}
+
+#[test]
+fn a_store_without_its_tables_fetches_only_what_a_read_needs_and_never_answers_short() {
+    let original = open(&Arc::default(), SMALL);
+    for round in 0..10 {
+        let mut changes = history(round * 1_000..(round + 1) * 1_000, Some([7; 100]));
+        changes.insert(vec![b'a', round as u8], Some(Vec::new()));
+        write_and_merge(&original, changes);
+    }
+    let (disk, backup) =
+        (Arc::new(MemoryDisk::default()), Arc::new(Backup(original.synced(), 0.into())));
+    let runs = backup.0.runs().iter().map(|run| Run::clone(run)).collect();
+    LsmStore::create_from(&*disk, runs, &[]).unwrap();
+    assert!(matches!(all(&*open(&disk, SMALL).snapshot()), Err(StoreError::NotRestored(_))));
+
+    let store = LsmStore::open(disk.clone(), SMALL, Some(backup.clone())).unwrap();
+    let (key, value) = history(5..6, Some([7; 100])).pop_first().unwrap();
+    assert_eq!(store.snapshot().get(&key).unwrap().map(Cow::into_owned), value);
+    assert!(backup.1.load(Relaxed) < 5_000);
+    (0..8).for_each(|_| write_and_merge(&store, [(b"b".to_vec(), None)].into()));
+    assert_eq!(all(&*store.snapshot()), all(&backup.0));
+
+    let tables = store.absent(b"h", usize::MAX);
+    assert!(tables[0].bytes() < 200 && tables[tables.len() - 1].bytes() > 10_000);
+    tables.iter().for_each(|table| store.install(table, &backup.file(table)).unwrap());
+    drop(store);
+    assert_eq!(all(&*open(&disk, SMALL).snapshot()), all(&backup.0));
 }

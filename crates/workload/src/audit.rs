@@ -32,6 +32,10 @@ use crate::driver::ReplayError;
 use crate::spill::{self, Scratch};
 use crate::trace::Trace;
 
+const STORED_POLL: std::time::Duration = std::time::Duration::from_millis(200);
+/// A node that has just been restored may still have its history to fetch.
+const STORED_PATIENCE: std::time::Duration = std::time::Duration::from_secs(900);
+
 const SEARCHERS: usize = 8;
 /// Beyond this, whoever has more to search waits, which slows the run and misses nothing.
 const WAITING_SEARCHES: usize = 2048;
@@ -189,6 +193,21 @@ impl Auditor {
     }
 }
 
+/// Waits until each participant that is ready has on its disk all that it has read so far. One that
+/// takes too long is left for the search to find wanting.
+pub(crate) async fn until_stored(cluster: &Cluster) {
+    let stored = async |node: &cluster::Node| {
+        let health = async || shell::health::probe(&node.health).await.ok().filter(|it| it.ready);
+        let Some(offset) = health().await.map(|it| it.offset) else { return };
+        while health().await.is_some_and(|it| it.flushed < offset) {
+            tokio::time::sleep(STORED_POLL).await;
+        }
+    };
+    let nodes = cluster.nodes_here().filter(|node| node.role == cluster::Role::Participant);
+    let _ =
+        tokio::time::timeout(STORED_PATIENCE, futures::future::join_all(nodes.map(stored))).await;
+}
+
 /// Audits the nodes of a cluster that are on this machine, as they are now. They need not be running.
 pub async fn audit_machine(
     cluster: &Cluster,
@@ -196,6 +215,7 @@ pub async fn audit_machine(
     committed: Option<&Committed>,
     scratch: &Scratch,
 ) -> Result<Tally, ReplayError> {
+    until_stored(cluster).await;
     let audit = Audit::start(trace.clone(), scratch.clone());
     for NodeStatus { node, pid, health } in cluster::status(cluster).await? {
         if let Some(pid) = pid {

@@ -193,6 +193,7 @@ pub async fn replay(
         costs: after.since(&before, &testbed, rss_kib).await,
         faults: struck,
     };
+    audit::until_stored(&testbed.cluster).await;
     testbed.audit_memory(&testbed.select(|_| true)).await;
     if let Some(auditor) = &testbed.auditor {
         futures::future::join_all(testbed.cluster.nodes.iter().map(|it| auditor.metrics(it))).await;

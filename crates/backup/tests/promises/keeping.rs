@@ -36,7 +36,12 @@ impl Replica {
         }
         self.now += Duration::from_secs(1);
         loop {
-            let turn = self.keeper.take_turn(self.now, Ok(&self.node.vault), &self.node.disk);
+            let turn = self.keeper.take_turn(
+                self.now,
+                Ok(&self.node.vault),
+                &self.node.store,
+                Timestamp::MAX,
+            );
             match block_on(turn).unwrap() {
                 Turn::Again => {}
                 Turn::BackedUp { promise, .. } => return Ok(promise.0),
@@ -61,7 +66,7 @@ fn twins() -> (Arc<Objects>, Replica, Replica) {
 }
 
 #[test]
-fn a_twin_keeps_its_chains_and_the_log_for_as_long_as_a_replica_restores_or_replays() {
+fn a_twin_keeps_its_backups_and_the_log_for_as_long_as_a_replica_restores_or_replays() {
     let (objects, mut ahead, behind) = twins();
     assert_eq!(ahead.work(3), Ok(3));
     let first = objects.all().into_iter().find(|it| it.location.extension() == Some("backup"));
@@ -113,7 +118,7 @@ fn no_backup_is_promised_from_the_wrong_store_and_an_idle_node_refills_its_repla
         label(&objects, "ours", 1);
         // A restore that is tried first must not make the new store look like an older copy.
         replica.node.restore(6).unwrap();
-        assert!(replica.work(0).unwrap_err().contains("a full backup is being taken"));
+        assert!(replica.work(0).unwrap_err().contains("it is being replaced"));
         assert_eq!(replica.work(0), Ok(6));
         assert_eq!(replica.node.restorable(), Some(6));
     }

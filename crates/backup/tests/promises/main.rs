@@ -4,17 +4,28 @@ mod keeping;
 mod node;
 mod objects;
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
 use harbourline_backup::{Advanced, BackupError, Damage};
-use node::{CANARY, LIMITS, Node, position};
+use node::{CANARY, Node, assert_is_sound, position};
 use object_store::path::Path;
 use objects::Objects;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use store::MemoryStore;
+use store::{MemoryDisk, Store, StoreError};
 
 fn stored_bytes(objects: &Objects) -> u64 {
     objects.all().iter().map(|object| object.size).sum()
+}
+
+/// Returns the parts that it added, and then the catalog.
+fn work_once(objects: &Objects, node: &mut Node) -> Vec<Path> {
+    let all = || [objects.ending_in("part"), objects.ending_in("backup")].concat();
+    let before = all();
+    node.work(1);
+    all().into_iter().filter(|it| !before.contains(it)).collect()
 }
 
 #[test]
@@ -32,7 +43,7 @@ fn a_backup_holds_only_what_changed_and_an_idle_node_adds_none() {
     let before = objects.all();
     for _ in 0..100 {
         node.back_up();
-        node.restart_on(node.disk.clone());
+        node.restart_on(node.copy_of_disk());
     }
     assert_eq!(objects.all(), before);
     assert_eq!(node.restorable(), Some(1003));
@@ -42,7 +53,7 @@ fn a_backup_holds_only_what_changed_and_an_idle_node_adds_none() {
 fn no_object_or_name_shows_any_plaintext_and_another_seed_opens_nothing() {
     let objects = Objects::new();
     Node::new(&objects, 0).work(20);
-    assert_eq!(objects.all().len(), 20);
+    assert!(objects.ending_in("part").len() >= 20);
     for object in objects.all() {
         let text = String::from_utf8_lossy(&objects.read(&object.location)).into_owned();
         assert!(!format!("{} {text}", object.location).contains(&CANARY[..6]));
@@ -68,14 +79,14 @@ fn space_and_the_number_of_objects_do_not_grow_with_age() {
 }
 
 #[test]
-fn a_bulk_write_is_stored_in_pieces_and_restored_whole_or_not_at_all() {
+fn a_bulk_write_is_stored_in_parts_and_restored_whole_or_not_at_all() {
     let objects = Objects::new();
     let mut node = Node::new(&objects, 0);
     node.work(1);
     let mut bulk: store::Changes =
         (0..100_000u32).map(|serial| (serial.to_be_bytes().to_vec(), None)).collect();
     harbourline_backup::record(&mut bulk, stream::Timestamp(4));
-    store::Store::write(&node.disk, &bulk).unwrap();
+    node.store.write(&bulk).unwrap();
     let mut parts = 0;
     while node.advance().unwrap() == Advanced::Partly {
         assert_eq!(node.restorable(), Some(3));
@@ -96,16 +107,17 @@ fn any_one_damaged_object_is_reported_and_never_restored_wrong() {
             objects.write(path, bytes);
         },
     ];
-    for harm in harms {
-        for victim in 0..5 {
+    for (kind, harm) in harms.into_iter().enumerate() {
+        // Each part, and the newest catalog. If that is removed, nothing shows that it was ever there.
+        for victim in (0..12).step_by(2).chain((kind > 0).then_some(11)) {
             let objects = Objects::new();
             let mut node = Node::new(&objects, 0);
-            node.work(6);
-            let all = objects.all();
-            harm(&objects, &all[victim].location, &all[5].location);
+            let added = Vec::from_iter((0..6).flat_map(|_| work_once(&objects, &mut node)));
+            assert_eq!(added.len(), 12);
+            harm(&objects, &added[victim], &added[(victim + 2) % 12]);
 
             let restored = node.restore(0).unwrap();
-            assert_eq!(restored.backup.map_or(0, |(_, offset)| offset.0), 3 * victim as u64);
+            assert_eq!(restored.backup.map_or(0, |(_, offset)| offset.0), victim as u64 / 2 * 3);
             assert_eq!(restored.damage.len(), 1);
             assert!(node.restore(18).unwrap().backup.is_none());
         }
@@ -117,7 +129,7 @@ fn a_renamed_object_does_not_pass_for_a_later_backup() {
     let objects = Objects::new();
     let mut node = Node::new(&objects, 0);
     node.work(2);
-    let newest = objects.all()[1].location.clone();
+    let newest = objects.ending_in("backup")[1].clone();
     let later = newest.as_ref().replace("00000000000000000006-", "00000000000000000009-");
     objects.write(&later.into(), objects.read(&newest));
     objects.remove(&newest);
@@ -125,12 +137,14 @@ fn a_renamed_object_does_not_pass_for_a_later_backup() {
 }
 
 #[test]
-fn a_running_node_finds_damage_and_replaces_its_chain() {
-    for (victim, is_removed) in (0..10).flat_map(|victim| [(victim, false), (victim, true)]) {
+fn a_running_node_finds_damage_and_mends_it() {
+    for (victim, is_removed) in (0..11).flat_map(|victim| [(victim, false), (victim, true)]) {
         let objects = Objects::new();
         let mut node = Node::new(&objects, 0);
         node.work(10);
-        let path = &objects.all()[victim].location;
+        // The ten parts, and the catalog that names them all.
+        let newest = objects.ending_in("backup").pop();
+        let path = &objects.ending_in("part").get(victim).cloned().or(newest).unwrap();
         if is_removed {
             objects.remove(path)
         } else {
@@ -143,29 +157,31 @@ fn a_running_node_finds_damage_and_replaces_its_chain() {
 }
 
 #[test]
-fn an_old_disk_gives_up_no_sound_backup_for_its_own_damaged_chain() {
+fn an_old_disk_gives_up_no_sound_backup_for_its_own_damaged_one() {
     back_up_from_an_old_disk(|_| {});
 }
 
-/// The check that goes round the chain then never gets as far as the damage.
+/// The check that goes round the backup then never gets as far as the damage.
 #[test]
 fn an_old_disk_that_keeps_restarting_gives_up_no_sound_backup_either() {
-    back_up_from_an_old_disk(|node| node.restart_on(node.disk.clone()));
+    back_up_from_an_old_disk(|node| node.restart_on(node.copy_of_disk()));
 }
 
 fn back_up_from_an_old_disk(after_each_backup: fn(&mut Node)) {
     let objects = Objects::new();
     let mut node = Node::new(&objects, 0);
-    node.work(10);
-    let (old_disk, old_chain) = (node.disk.clone(), objects.all());
-    objects.write(&old_chain[9].location, vec![0; 40]);
-    node.read(1);
-    while node.back_up().is_empty() {}
+    node.work(6);
+    let part = work_once(&objects, &mut node).remove(0);
+    let (old_disk, mut rotten) = (node.copy_of_disk(), objects.read(&part));
+    rotten[9] ^= 1;
+    // The later backups do without that part, once its run has been merged and stored.
+    node.work(70);
+    objects.write(&part, rotten);
     node.restart_on(old_disk);
     for _ in 0..10 {
-        node.read(1);
+        node.read(30);
         node.back_up();
-        assert!(node.restorable() >= Some(31));
+        assert!(node.restorable() >= Some(231.max(position(&node.store))));
         after_each_backup(&mut node);
     }
 }
@@ -202,7 +218,7 @@ fn a_backup_of_another_version_is_never_passed_over_written_beside_or_deleted() 
 }
 
 #[test]
-fn the_journal_stays_bounded_while_the_store_is_away_and_backups_then_carry_on() {
+fn the_disk_stays_bounded_while_the_object_store_is_away_and_backups_then_carry_on() {
     let objects = Objects::new();
     let mut node = Node::new(&objects, 0);
     node.work(5);
@@ -210,12 +226,73 @@ fn the_journal_stays_bounded_while_the_store_is_away_and_backups_then_carry_on()
     for _ in 0..1000 {
         node.read(3);
         assert!(node.advance().is_err());
-        assert!(node.journal_bytes() < LIMITS.journal_bytes as usize * 11 / 10);
+        assert!(store::Disk::list(&*node.disk).unwrap().values().sum::<u64>() < 160 << 10);
     }
     objects.come_back();
     assert_eq!(node.restorable(), Some(15));
     assert_eq!(node.back_up(), []);
     assert_eq!(node.restorable(), Some(3015));
+}
+
+#[test]
+fn history_is_sent_once_though_its_runs_are_merged_and_its_node_restarts_or_is_restored() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    for round in 1..=80u32 {
+        let key = |row: u32| [&b"history\0"[..], &round.to_be_bytes(), &row.to_be_bytes()].concat();
+        let mut changes =
+            store::Changes::from_iter((0..8).map(|row| (key(row), Some(vec![7; 50_000]))));
+        harbourline_backup::record(&mut changes, stream::Timestamp(round.into()));
+        node.store.write(&changes).unwrap();
+        while node.advance().unwrap() == Advanced::Partly {}
+        while node.store.maintain().unwrap() {}
+        match round % 20 {
+            5 => node.restart_on(node.copy_of_disk()),
+            15 => node.restore_lazily(),
+            _ => {}
+        }
+    }
+    assert!(objects.put_bytes.load(Relaxed) < 80 * 8 * 50_000 * 11 / 10);
+}
+
+#[test]
+fn a_store_is_used_before_it_is_whole_says_what_it_cannot_reach_and_promises_nothing_until_then() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(20);
+    node.restore_lazily();
+    node.read(5);
+    assert_is_sound(&node.store);
+
+    objects.go_away_after(0);
+    let rows = node.store.snapshot().scan(vec![]..vec![u8::MAX]).collect::<Result<Vec<_>, _>>();
+    assert!(matches!(rows, Err(StoreError::NotRestored(_))));
+    assert!(matches!(node.advance(), Err(BackupError::Objects(_))));
+    objects.come_back();
+    while !node.store.is_whole() {
+        assert_eq!(node.advance().unwrap(), Advanced::Partly);
+        node.restart_on(node.copy_of_disk());
+    }
+    node.work(1);
+    objects.go_away_after(0);
+    assert_is_sound(&node.store);
+}
+
+#[test]
+fn a_part_that_proves_damaged_after_the_store_is_in_use_is_never_read_and_condemns_the_store() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(3);
+    let part = work_once(&objects, &mut node).remove(0);
+    node.work(2);
+    let mut bytes = objects.read(&part);
+    bytes[9] ^= 1;
+    objects.write(&part, bytes);
+    node.restore_lazily();
+    let rows = node.store.snapshot().scan(vec![]..vec![u8::MAX]).collect::<Result<Vec<_>, _>>();
+    assert!(matches!(rows, Err(StoreError::Damaged(why)) if why.contains(part.as_ref())));
+    assert!(matches!(node.advance(), Err(BackupError::Store(StoreError::Damaged(_)))));
+    assert_eq!(node.restorable(), Some(9));
 }
 
 #[test]
@@ -241,9 +318,10 @@ fn what_was_once_promised_can_always_be_restored() {
         let (mut rng, objects) = (ChaCha8Rng::seed_from_u64(seed), Objects::new());
         let replicas = rng.random_range(1..=2);
         let mut nodes: Vec<_> = (0..replicas)
-            .map(|replica| (Node::new(&objects, replica), vec![MemoryStore::default()]))
+            .map(|replica| (Node::new(&objects, replica), vec![(Arc::default(), 0)]))
             .collect();
         let mut promised = 0;
+        let copy = |(disk, age): &(Arc<MemoryDisk>, usize)| disk.after_crash(*age, |_| 0).into();
         for _ in 0..400 {
             let (node, past) = &mut nodes[usize::from(rng.random_range(0..replicas))];
             match rng.random_range(0..100) {
@@ -258,16 +336,17 @@ fn what_was_once_promised_can_always_be_restored() {
                     objects.come_back();
                 }
                 // A loss of power takes the last few writes, and an old disk any number.
-                92..96 => node.restart_on(
-                    past.iter().take(past.len().max(4) - 3).next_back().unwrap().clone(),
-                ),
-                96..98 => node.restart_on(past.choose(&mut rng).unwrap().clone()),
+                92..96 => {
+                    let earlier = past.iter().take(past.len().max(4) - 3).next_back().unwrap();
+                    node.restart_on(copy(earlier));
+                }
+                96..98 => node.restart_on(copy(past.choose(&mut rng).unwrap())),
                 _ => {
                     let restored = node.restore(0).unwrap().backup;
                     node.restart_on(restored.map(|(disk, _)| disk).unwrap_or_default());
                 }
             }
-            past.push(node.disk.clone());
+            past.push((node.disk.clone(), node.disk.age()));
             if rng.random_bool(0.1) {
                 assert!(node.restorable().unwrap_or(0) >= promised, "seed {seed}");
             }
@@ -275,7 +354,7 @@ fn what_was_once_promised_can_always_be_restored() {
         for (node, _) in &mut nodes {
             node.read(1);
             node.back_up();
-            assert!(node.restorable() >= Some(promised.max(position(&node.disk))), "seed {seed}");
+            assert!(node.restorable() >= Some(promised.max(position(&node.store))), "seed {seed}");
         }
     }
 }

@@ -6,23 +6,36 @@ use std::sync::Arc;
 use envelope::{SecretKeys, Seed};
 use futures::executor::block_on;
 use harbourline_backup::{
-    Advanced, BackupError, Damage, Limits, OWN_ROWS, Restored, Vault, Writer, record, restore,
+    Advanced, BackupError, Damage, Inline, Limits, OWN_ROWS, Restored, Vault, Writer, record,
+    restore,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use store::{Changes, MemoryStore, Store};
+use store::{Changes, LsmStore, MemoryDisk, Store, lsm};
 use stream::{MemberId, Timestamp};
 
 use crate::objects::Objects;
 
-pub const LIMITS: Limits = Limits { piece_bytes: 1024, journal_bytes: 16 << 10 };
+pub const LIMITS: Limits =
+    Limits { eager_bytes: u64::MAX, history: &[], merged_bytes: 4 << 10, spare_bytes: 16 << 10 };
+pub const LAZY: Limits = Limits { eager_bytes: 0, ..LIMITS };
+const STORE: lsm::Limits = lsm::Limits {
+    buffer_bytes: 1 << 20,
+    cache_bytes: 4 << 10,
+    table_bytes: 8 << 10,
+    block_bytes: 256,
+    fan_in: 8,
+};
 pub const CANARY: &str = "canary-of-bank-a";
 const POSITION: &[u8] = b"position";
 
 pub struct Node {
-    pub disk: MemoryStore,
+    pub disk: Arc<MemoryDisk>,
+    pub store: LsmStore,
     pub vault: Vault,
     writer: Writer,
+    /// Whether a backup is under way, which holds the store as it was when it began.
+    is_midway: bool,
 }
 
 impl Node {
@@ -33,34 +46,55 @@ impl Node {
     pub fn with_seed(objects: &Arc<Objects>, replica: u8, seed: u64) -> Self {
         let keys = SecretKeys::derive(&Seed::random(&mut ChaCha8Rng::seed_from_u64(seed)));
         let vault = Vault::new(objects.clone(), MemberId(7), replica, &keys);
-        Self { disk: MemoryStore::default(), writer: Writer::new(LIMITS), vault }
+        let disk = Arc::default();
+        Self {
+            store: open(&disk, &vault),
+            disk,
+            writer: Writer::new(LIMITS),
+            vault,
+            is_midway: false,
+        }
     }
 
-    pub fn restart_on(&mut self, disk: MemoryStore) {
+    pub fn restart_on(&mut self, disk: Arc<MemoryDisk>) {
+        self.store = open(&disk, &self.vault);
         (self.disk, self.writer) = (disk, Writer::new(LIMITS));
+    }
+
+    /// As a loss of power would leave it.
+    pub fn copy_of_disk(&self) -> Arc<MemoryDisk> {
+        self.disk.after_crash(self.disk.age(), |_| 2).into()
     }
 
     /// Applies that many entries of the log in one write.
     pub fn read(&self, entries: u64) {
-        let from = position(&self.disk);
+        let from = position(&self.store);
         let mut changes: Changes = (from + 1..=from + entries).flat_map(entry).collect();
         record(&mut changes, Timestamp(from + entries));
-        self.disk.write(&changes).unwrap();
+        self.store.write(&changes).unwrap();
+        self.store.maintain().unwrap();
     }
 
     pub fn advance(&mut self) -> Result<Advanced, BackupError> {
-        block_on(self.writer.advance(&self.vault, &self.disk))
+        let advanced = block_on(self.writer.advance(&self.vault, &self.store));
+        self.is_midway = matches!(advanced, Ok(Advanced::Partly));
+        advanced
     }
 
     /// Returns the damage that it met.
     pub fn back_up(&mut self) -> Vec<Damage> {
         let mut found = Vec::new();
+        while self.is_midway {
+            if let Advanced::Found(damage) = self.advance().unwrap() {
+                found.push(damage);
+            }
+        }
         loop {
             match self.advance().unwrap() {
                 Advanced::Partly => {}
                 Advanced::Found(damage) => found.push(damage),
                 Advanced::BackedUp(through) => {
-                    assert_eq!(through.0, position(&self.disk));
+                    assert_eq!(through.0, position(&self.store));
                     return found;
                 }
             }
@@ -75,15 +109,13 @@ impl Node {
     }
 
     /// Fails the test if what comes back is not the state at the offset that it claims.
-    pub fn restore(&self, at_least: u64) -> Result<Restored<MemoryStore>, BackupError> {
-        let empty = || Ok(MemoryStore::default());
-        let restored = block_on(restore(&self.vault, Timestamp(at_least), empty))?;
+    pub fn restore(&self, at_least: u64) -> Result<Restored<MemoryDisk>, BackupError> {
+        let empty = || Ok(MemoryDisk::default());
+        let restored = block_on(restore(&self.vault, Timestamp(at_least), LIMITS, empty))?;
         if let Some((disk, offset)) = &restored.backup {
-            let log: Changes = (1..=offset.0).flat_map(entry).collect();
-            let expected: BTreeMap<_, _> =
-                log.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
-            let rows = disk.snapshot().scan(vec![]..vec![OWN_ROWS]).map(Result::unwrap).collect();
-            assert!(expected == rows, "the backup at {offset} is not the state at {offset}");
+            let store = open(disk, &self.vault);
+            assert_eq!(position(&store), offset.0);
+            assert_is_sound(&store);
         }
         Ok(restored)
     }
@@ -92,19 +124,34 @@ impl Node {
         self.restore(0).unwrap().backup.map(|(_, offset)| offset.0)
     }
 
-    pub fn journal_bytes(&self) -> usize {
-        let db = self.disk.snapshot();
-        db.scan(vec![OWN_ROWS]..vec![OWN_ROWS; 2]).map(|row| row.unwrap().1.len()).sum()
+    /// Carries on from the newest backup without having fetched any of it, or else from nothing.
+    pub fn restore_lazily(&mut self) {
+        let empty = || Ok(MemoryDisk::default());
+        let restored = block_on(restore(&self.vault, Timestamp::ZERO, LAZY, empty)).unwrap();
+        self.restart_on(restored.backup.map(|(disk, _)| disk).unwrap_or_default());
     }
 }
 
-pub fn position(disk: &MemoryStore) -> u64 {
-    let snapshot = disk.snapshot();
+fn open(disk: &Arc<MemoryDisk>, vault: &Vault) -> LsmStore {
+    LsmStore::open(disk.clone(), STORE, Some(Arc::new(Inline(vault.clone())))).unwrap()
+}
+
+pub fn assert_is_sound(store: &LsmStore) {
+    let offset = position(store);
+    let log: Changes = (1..=offset).flat_map(entry).collect();
+    let expected: BTreeMap<_, _> =
+        log.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
+    let rows = store.snapshot().scan(vec![]..vec![OWN_ROWS]).map(Result::unwrap).collect();
+    assert!(expected == rows, "the store at {offset} is not the state at {offset}");
+}
+
+pub fn position(store: &LsmStore) -> u64 {
+    let snapshot = store.snapshot();
     let row = snapshot.get(POSITION).unwrap();
     row.map_or(0, |bytes| u64::from_be_bytes(bytes[..].try_into().unwrap()))
 }
 
-/// Few enough keys that the state stops growing, and enough that a copy takes several pieces.
+/// Few enough keys that the state stops growing, and enough that it takes several tables.
 fn entry(offset: u64) -> [(Vec<u8>, Option<Vec<u8>>); 3] {
     let mut rng = ChaCha8Rng::seed_from_u64(offset);
     let mut key = || format!("{CANARY}/{}", rng.random_range(0..300)).into_bytes();

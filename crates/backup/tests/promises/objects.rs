@@ -18,11 +18,12 @@ use object_store::{
 pub struct Objects {
     inner: InMemory,
     calls_left: AtomicU64,
+    pub put_bytes: AtomicU64,
 }
 
 impl Objects {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { inner: InMemory::new(), calls_left: u64::MAX.into() })
+        Arc::new(Self { inner: InMemory::new(), calls_left: u64::MAX.into(), put_bytes: 0.into() })
     }
 
     /// A put counts twice, so that one can take effect and still be reported as failed.
@@ -37,6 +38,11 @@ impl Objects {
     /// By replica, and then by offset.
     pub fn all(&self) -> Vec<ObjectMeta> {
         block_on(self.inner.list(None).try_collect()).unwrap()
+    }
+
+    pub fn ending_in(&self, kind: &str) -> Vec<Path> {
+        let paths = self.all().into_iter().map(|object| object.location);
+        paths.filter(|path| path.extension() == Some(kind)).collect()
     }
 
     pub fn read(&self, path: &Path) -> Vec<u8> {
@@ -68,6 +74,7 @@ impl fmt::Display for Objects {
 impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
         self.call()?;
+        self.put_bytes.fetch_add(body.content_length() as u64, Ordering::Relaxed);
         let put = self.inner.put_opts(path, body, how).await;
         self.call().and(put)
     }
@@ -93,7 +100,7 @@ impl ObjectStore for Objects {
         _: &Path,
         _: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        unreachable!("a piece is one put")
+        unreachable!("an object is one put")
     }
 
     async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
@@ -101,7 +108,7 @@ impl ObjectStore for Objects {
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
-        unreachable!("a piece never moves")
+        unreachable!("an object never moves")
     }
 }
 

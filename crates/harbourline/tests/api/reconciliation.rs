@@ -5,7 +5,7 @@ use std::num::NonZero;
 
 use cluster::{Consortium, NodeFile, RoleConfig};
 use ledger::Comparison;
-use store::{RocksStore, Store};
+use store::Store;
 
 use crate::helpers::*;
 use crate::support::{consortium, failure, harbourline, success};
@@ -42,7 +42,7 @@ async fn is_alarmed(test: &TestCluster, node: &str) -> bool {
 /// Returns the offset at which the node is back.
 async fn alter_a_contract(test: &TestCluster, from: u8, to: u8) -> Offset {
     test.nodes.stop("custodian").await.unwrap();
-    let store = RocksStore::open(&test.cluster().data_dir("custodian").join("store")).unwrap();
+    let store = crate::support::open_store(&test.cluster().data_dir("custodian").join("store"));
     let account = b"cbank-b\0XS0001\0".to_vec()..b"cbank-b\0XS0001\x01".to_vec();
     let (key, mut value) = store.snapshot().scan(account).nth(1_500).unwrap().unwrap();
     // After it come the sum of those before, in three bytes, and the queue's front, in one.
@@ -50,7 +50,7 @@ async fn alter_a_contract(test: &TestCluster, from: u8, to: u8) -> Offset {
     assert_eq!(value[amount], from);
     value[amount] = to;
     store.write(&[(key, Some(value))].into()).unwrap();
-    store.close_durably().unwrap();
+    store.sync().unwrap();
     test.nodes.start_all().await.unwrap();
     test.client("bank-b").await.offset().await.unwrap()
 }

@@ -7,7 +7,7 @@ use cluster::{NodeFile, RoleConfig};
 use envelope::Keychain;
 use ledger::Offset;
 use shell::ObjectStoreConfig;
-use store::{Changes, MemoryStore, Store};
+use store::{Changes, LsmStore, MemoryDisk, Store, lsm};
 
 use crate::market::Market;
 use crate::support::eventually;
@@ -32,8 +32,11 @@ async fn forge(market: &Market, stolen: &Keychain, replica: u8) {
     let backups =
         ObjectStoreConfig::Directory { path: market.cluster().objects_dir().join("backups") };
     let vault = Vault::new(backups.open().unwrap(), config.member, replica, stolen.first());
-    let restored = backup::restore(&vault, Offset::ZERO, || Ok(MemoryStore::default())).await;
-    let (store, offset) = restored.unwrap().backup.unwrap();
+    let restored =
+        backup::restore(&vault, Offset::ZERO, Limits::default(), || Ok(MemoryDisk::default()))
+            .await;
+    let (disk, offset) = restored.unwrap().backup.unwrap();
+    let store = LsmStore::open(disk, lsm::Limits::default(), None).unwrap();
     let holdings = store.snapshot().scan(vec![b'h']..vec![b'i']).collect::<Vec<_>>();
     let mut changes = Changes::from_iter(holdings.into_iter().map(|row| (row.unwrap().0, None)));
     backup::record(&mut changes, Offset(offset.0 + 3_600_000_000));

@@ -135,7 +135,7 @@ async fn a_copy_of_the_old_keys_neither_reads_nor_writes_the_log_nor_opens_new_b
     eventually("a backup is closed to the old keys", async || {
         let mut is_closed = false;
         vault
-            .for_each_piece(|piece| is_closed |= matches!(piece, Err(backup::Damage::Altered(_))))
+            .for_each_object(|piece| is_closed |= matches!(piece, Err(backup::Damage::Altered(_))))
             .await
             .ok()?;
         is_closed.then_some(())

@@ -8,7 +8,7 @@ use cluster::{NodeFile, RoleConfig};
 use shell::tls::Tls;
 use shell::version::{self, Version};
 use shell::{Identity, TlsFiles};
-use store::{RocksStore, Store};
+use store::Store;
 
 use crate::operator::*;
 use crate::support::trading::commit;
@@ -54,7 +54,8 @@ async fn another_versions_store_log_or_backup_is_refused_by_name_and_left_whole(
     let store = disk.join("store");
     let named = |version: Version| store.join(format!("format-version-{}", version.0));
     let set_row = |row: Vec<u8>| {
-        RocksStore::open(&store).unwrap().write(&[(b"P".to_vec(), Some(row))].into()).unwrap();
+        let store = support::open_store(&store);
+        store.write(&[(b"P".to_vec(), Some(row))].into()).and_then(|()| store.sync()).unwrap();
     };
     fs::rename(named(Version::CURRENT), named(LATER)).unwrap();
     assert_refuses(&test, node, &disk, &sentence("the store", LATER)).await;
@@ -62,8 +63,12 @@ async fn another_versions_store_log_or_backup_is_refused_by_name_and_left_whole(
     // Before versions, this row held the store's owner and its position.
     set_row(vec![4; 18]);
     assert_refuses(&test, node, &disk, &sentence("the store", Version::UNMARKED)).await;
-    // A store that has only lost the file is still this build's.
+    // Those builds kept their rows in RocksDB, whose files this one cannot read at all.
     set_row(version::marked(&[]));
+    fs::write(store.join("CURRENT"), "MANIFEST-000005\n").unwrap();
+    assert_refuses(&test, node, &disk, &sentence("the store", Version::UNMARKED)).await;
+    fs::remove_file(store.join("CURRENT")).unwrap();
+    // A store that has only lost the file is still this build's.
     test.bring_up(node).await;
     test.nodes.stop(node).await.unwrap();
     assert!(named(Version::CURRENT).exists() && !disk.join("damaged").exists());

@@ -99,12 +99,12 @@ async fn a_damaged_disk_comes_back_the_same(objects: Objects) {
     type Harm = fn(&Path);
     let harms: [(&str, Harm); 6] = [
         // These two show only when a block is read: the registry's by the core, history by a client.
-        (".sst", |file| flip_a_bit(file, 0.01)),
-        (".sst", |file| spoil_each(file, CANARY)),
-        (".sst", |file| fs::remove_file(file).unwrap()),
+        (".table", |file| flip_a_bit(file, 0.01)),
+        (".table", |file| spoil_each(file, CANARY)),
+        (".table", |file| fs::remove_file(file).unwrap()),
         ("MANIFEST", |file| flip_a_bit(file, 0.1)),
         ("MANIFEST", |file| fs::remove_file(file).unwrap()),
-        ("CURRENT", |file| fs::write(file, "nonsense").unwrap()),
+        ("MANIFEST", |file| fs::write(file, "nonsense").unwrap()),
     ];
     let business = Business::open(objects, consortium()).await;
     let (disk, (at, books)) = (business.cluster().data_dir(NODE), until_pruned(&business).await);
@@ -153,16 +153,15 @@ async fn a_damaged_backup_is_reported_and_never_restored(objects: Objects) {
     let (at, books) = until_pruned(&business).await;
     business.test.nodes.kill(NODE).unwrap();
     wipe(&business.cluster().data_dir(NODE));
-    let no_parent = format!("-{}.", "0".repeat(40));
-    let mut roots = backups_of_node(&business);
-    roots.retain(|file| file.to_str().unwrap().contains(&no_parent));
-    roots.iter().for_each(|file| flip_a_bit(file, 0.5));
+    let mut parts = backups_of_node(&business);
+    parts.retain(|file| file.extension().is_some_and(|it| it == "part"));
+    parts.iter().for_each(|file| flip_a_bit(file, 0.5));
     business.test.nodes.start_node(NODE).unwrap();
     business.waits_for(NODE, "BACKUP_DAMAGED").await;
     assert_eq!(business.times_logged(NODE, RESTORED), 0);
 
     // As an operator would put the object back, from a versioned bucket or a copy.
-    roots.iter().for_each(|file| flip_a_bit(file, 0.5));
+    parts.iter().for_each(|file| flip_a_bit(file, 0.5));
     assert_eq!(business.books(NODE, at).await, books);
     business.close().await;
 }

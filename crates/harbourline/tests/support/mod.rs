@@ -192,3 +192,9 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
+
+/// The store of a participant that is not running.
+pub fn open_store(folder: &std::path::Path) -> store::LsmStore {
+    let folder = std::sync::Arc::new(store::Folder::create(folder).expect("the folder opens"));
+    store::LsmStore::open(folder, store::lsm::Limits::default(), None).expect("the store opens")
+}

@@ -147,7 +147,7 @@ mod tests {
         fn reading_ahead_consumes_what_point_reads_would(
             steps in prop::collection::vec((0..3u32, 0..150u32, 1..40u64, 1..120u128), 1..80),
         ) {
-            let staged = StagedStore::new(Arc::new(MemoryStore::default()), crate::state::FILTER);
+            let staged = StagedStore::new(Arc::new(MemoryStore::default()));
             let mut fronts = Fronts::default();
             let account = ("a".parse().unwrap(), "EUR".parse().unwrap());
             let mut holding = Holding::default();

@@ -16,8 +16,10 @@ use store::{Store, StoreError};
 use stream::Timestamp;
 
 use super::Config;
+use super::merger::MAX_REST;
 use super::metrics::METRICS;
 use super::shared::{Serving, Shared};
+use crate::HISTORY_TABLES;
 
 /// An object store that hangs takes minutes to fail a call.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
@@ -43,6 +45,10 @@ pub struct BackupConfig {
 
 impl BackupConfig {
     pub const DEFAULT_INTERVAL_MS: NonZero<u32> = NonZero::new(10_000).unwrap();
+}
+
+pub fn limits() -> Limits {
+    Limits { history: HISTORY_TABLES, ..Limits::default() }
 }
 
 /// The error says why the object store cannot be used at present.
@@ -78,14 +84,9 @@ pub async fn keep_holding(config: &Config, shared: &Shared) -> Infallible {
 }
 
 /// Ends only with a failure of the node's own store.
-pub async fn keep_backing_up(
-    config: &Config,
-    disk: &dyn Store,
-    serving: &Serving,
-    shared: &Shared,
-) -> StoreError {
+pub async fn keep_backing_up(config: &Config, serving: &Serving, shared: &Shared) -> StoreError {
     let interval = Duration::from_millis(config.backup.interval_ms.get().into());
-    let (mut keeper, started) = (Keeper::new(Limits::default(), HOLD_LAPSES_AFTER), Instant::now());
+    let (mut keeper, started) = (Keeper::new(limits(), HOLD_LAPSES_AFTER), Instant::now());
     // Opened when it first can be, so that a node can start while its object store is away.
     let mut vault = Err(String::new());
     // Or nodes that started together would go on taking their backups at the same moment.
@@ -96,15 +97,16 @@ pub async fn keep_backing_up(
         // These are read before the flush, so that the backup is at least as late as they are.
         let decided_through = serving.state.decided_through();
         let keyring = serving.context.read().keyring.clone();
-        // The kernel would take up to a minute, all of which a loss of power would have to replay.
-        if let Err(error) = serving.state.flush().and_then(|()| disk.sync()) {
-            return error;
+        if !keeper.is_midway() {
+            if let Err(error) = serving.state.flush().and_then(|()| serving.store.sync()) {
+                return error;
+            }
+            serving.link.synced(decided_through);
         }
-        serving.link.synced(decided_through);
-        keeper.writer.note_removed(serving.sweeper.take_removed_bytes());
         vault = vault.or_else(|_| open_vault(config, keyring.keychain()));
         vault = vault.map(|vault| with_keys(vault, &keyring));
-        let step = keeper.take_turn(started.elapsed(), vault.as_ref().map_err(Clone::clone), disk);
+        let opened = vault.as_ref().map_err(Clone::clone);
+        let step = keeper.take_turn(started.elapsed(), opened, &serving.store, decided_through);
         let (began, mut step) = (Instant::now(), std::pin::pin!(step));
         let turn = match tokio::time::timeout(STALLED_AFTER, &mut step).await {
             Ok(turn) => turn,
@@ -118,7 +120,7 @@ pub async fn keep_backing_up(
             Ok(turn) => turn,
             Err(error) => return error,
         };
-        let pause = turn.pause(spread);
+        let pause = turn.pause(spread).max(began.elapsed().min(MAX_REST));
         match turn {
             Turn::Again => {}
             Turn::Failed(what) => {
@@ -126,10 +128,7 @@ pub async fn keep_backing_up(
                 warn(Some(what));
             }
             Turn::BackedUp { through, promise } => {
-                if let Err(error) = disk.sync() {
-                    return error;
-                }
-                serving.link.backed_up(promise.min(decided_through));
+                serving.link.backed_up(promise);
                 shared.note(|health| {
                     (health.backed_up, health.backed_up_at) = (through.0, Some(Instant::now()));
                 });
@@ -137,8 +136,6 @@ pub async fn keep_backing_up(
                 spread = interval;
             }
         }
-        // Even a pause of no length lets the thread be stopped.
-        tokio::task::yield_now().await;
         // Until a backup is under the new keys, none can be restored.
         let _ = tokio::time::timeout(pause, serving.has_rotated.notified()).await;
     }

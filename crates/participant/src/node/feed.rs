@@ -6,6 +6,7 @@ use std::sync::Arc;
 use backup::Need;
 use ledger::Offset;
 use shell::Alarm;
+use store::Store;
 use stream::{Batch, Delivery, Event, StreamError};
 use tokio::runtime::Handle;
 
@@ -37,8 +38,7 @@ pub async fn feed(
         };
         shared.report(core.position().offset, waiting_for);
         let (position, head) = (core.position().offset, serving.link.log_time());
-        shared.set_need(Need::of_reader(core.has_caught_up(), position, head));
-        shared.report_flush(core.state().flushed_through());
+        shared.set_need(Need::of_reader(&serving.store, core.has_caught_up(), position, head));
         vitals.take_if_due(&core, &serving.link, shared)?;
         if next.is_some() || !events.is_empty() {
             // Or the last batch's votes would wait for the whole backlog.
@@ -151,6 +151,7 @@ fn apply(
     if core.has_caught_up() && !had_caught_up {
         // So a node whose disk is full does not serve for a moment after each attempt.
         serving.state.flush()?;
+        serving.store.sync()?;
         shared.set_serving(Some(serving.clone()));
         shared.set_alarm(Alarm::ArchiveGap, None);
     }

@@ -1,4 +1,4 @@
-//! Decides when the state goes to the disk, and takes it there on a thread of its own.
+//! Decides when staged changes go to the store, and takes them there on a thread of its own.
 
 use std::time::Duration;
 
@@ -7,7 +7,6 @@ use tokio::sync::Notify;
 
 use crate::State;
 
-/// About how much of the log a crash makes the node read again.
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A busy node flushes sooner, so that what it has staged stays within a processor's cache.
 const DUE_BYTES: usize = 1 << 20;

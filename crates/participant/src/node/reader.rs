@@ -7,13 +7,12 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use backup::AbandonedHistories;
 use envelope::Keychain;
 use ledger::Offset;
 use parking_lot::RwLock;
 use shell::NodeError;
 use shell::version::Mismatch;
-use store::{Store, StoreError};
+use store::{LsmStore, Store, StoreError};
 use stream::{Abandoned, Home, Start};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -23,8 +22,9 @@ use super::Config;
 use super::backups::keep_backing_up;
 use super::feed::feed;
 use super::flusher::Flusher;
+use super::merger::keep_merging;
 use super::reconciliation::Reconciliation;
-use super::recovery::{self, Finding};
+use super::recovery::{self, Finding, Findings};
 use super::shared::{Serving, Shared};
 use super::sweeper::Sweeper;
 use super::threads::{block_until, named};
@@ -70,44 +70,40 @@ pub async fn keep_reading(
 }
 
 fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Result<(), NodeError> {
-    let (mut finding, mut asked_at) = (Finding::Nothing, Instant::now());
-    let mut abandoned = AbandonedHistories::default();
+    let (mut findings, mut asked_at) = (Findings::default(), Instant::now());
     shared.report(Offset::ZERO, Some("its store to open"));
     while !stop.is_cancelled() {
         let keys = commit::read_keys(&config.seed)?;
-        let waiting_for = match open_and_read(
-            config,
-            &keys,
-            &mut finding,
-            &mut abandoned,
-            shared,
-            stop,
-        ) {
+        let waiting_for = match open_and_read(config, &keys, &mut findings, shared, stop) {
             Ok(()) => continue,
             Err(Stop::Node(error)) => return Err(error),
             Err(Stop::Wait(what)) => what,
             Err(Stop::Stranded(what)) => {
                 if asked_at.elapsed() >= ASK_THE_LOG_AGAIN_AFTER {
-                    (finding, asked_at) = (Finding::Nothing, Instant::now());
+                    (findings.store, asked_at) = (Finding::Nothing, Instant::now());
                 }
                 what
             }
             Err(Stop::Store(StoreError::Unavailable(why))) => format!("its disk ({why})"),
+            Err(Stop::Store(StoreError::NotRestored(why))) => {
+                format!("the object store with its backups ({why})")
+            }
             Err(Stop::Store(StoreError::Damaged(why))) => {
                 tracing::error!(code = "STORE_DAMAGED", why, "setting the store aside");
-                finding = Finding::Damaged;
+                findings.store = Finding::Damaged;
+                findings.distrusts_backups |= findings.is_partial;
                 "a backup, as its store is damaged".to_owned()
             }
             Err(Stop::Abandoned(range)) => {
                 let lost_after = range.after;
                 tracing::error!(code = "LOG_ABANDONED", %lost_after, "setting the store aside");
-                finding = Finding::Abandoned(lost_after);
-                abandoned.add(range);
+                findings.store = Finding::Abandoned(lost_after);
+                findings.abandoned.add(range);
                 format!("a backup, as the history after {lost_after} has been abandoned")
             }
             Err(Stop::Pruned(through)) => {
                 tracing::warn!(code = "LOG_PRUNED", %through, "the store is older than the log");
-                finding = Finding::OlderThan(through);
+                findings.store = Finding::OlderThan(through);
                 "a backup, as its store is older than the log".to_owned()
             }
         };
@@ -121,16 +117,16 @@ fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Res
 fn open_and_read(
     config: &Config,
     keys: &Keychain,
-    finding: &mut Finding,
-    abandoned: &mut AbandonedHistories,
+    findings: &mut Findings,
     shared: &Shared,
     stop: &CancellationToken,
 ) -> Result<(), Stop> {
-    let Some(store) = recovery::open_store(config, keys, finding, abandoned, shared, stop)? else {
+    let Some(store) = recovery::open_store(config, keys, findings, shared, stop)? else {
         return Ok(());
     };
-    let store: Arc<dyn Store> = Arc::new(store);
+    let store = Arc::new(store);
     let result = run_threads(config, keys, store.clone(), shared, stop.child_token());
+    findings.is_partial = !store.is_whole();
     // A client's read may still be under way.
     while Arc::strong_count(&store) > 1 {
         std::thread::sleep(CLOSE_POLL);
@@ -138,11 +134,11 @@ fn open_and_read(
     result
 }
 
-/// Feeds the core on this thread, while others flush, back up, sweep and reconcile its store.
+/// Feeds the core on this thread, while others flush, merge, back up, sweep and reconcile its store.
 fn run_threads(
     config: &Config,
     keys: &Keychain,
-    store: Arc<dyn Store>,
+    store: Arc<LsmStore>,
     shared: &Shared,
     stop: CancellationToken,
 ) -> Result<(), Stop> {
@@ -165,6 +161,7 @@ fn run_threads(
     let (state, flusher, failure) = (core.state().clone(), Flusher::default(), OnceLock::new());
     let serving = Arc::new(Serving {
         state,
+        store: store.clone(),
         flusher,
         sweeper: Sweeper::default(),
         reconciliation: Reconciliation::default(),
@@ -178,7 +175,7 @@ fn run_threads(
     std::thread::scope(|threads| {
         named("backups")
             .spawn_scoped(threads, || {
-                serving.rely_on(&runtime, keep_backing_up(config, &*store, &serving, shared));
+                serving.rely_on(&runtime, keep_backing_up(config, &serving, shared));
             })
             .expect("a node can have a few threads");
         named("flusher")
@@ -186,13 +183,17 @@ fn run_threads(
                 serving.rely_on(&runtime, serving.flusher.keep_flushing(&serving.state));
             })
             .expect("a node can have a few threads");
+        named("merger")
+            .spawn_scoped(threads, || serving.rely_on(&runtime, keep_merging(&store, shared)))
+            .expect("a node can have a few threads");
         named("sweeper")
             .spawn_scoped(threads, || {
                 let history = Duration::from_secs(config.history_seconds.get().into());
-                let sweeps = serving.sweeper.keep_sweeping(&*store, &serving.state, history);
+                let sweeps = serving.sweeper.keep_sweeping(&store, &serving.state, history);
                 let rounds =
                     serving.reconciliation.keep_reconciling(config, &*store, &serving, shared);
                 serving.rely_on(&runtime, async {
+                    serving.until_whole().await;
                     tokio::select! { error = sweeps => error, error = rounds => error }
                 });
             })
@@ -202,7 +203,7 @@ fn run_threads(
         serving.stop.cancel();
         // It may be looking up a name, which cannot be interrupted.
         this_thread.shutdown_background();
-        result.and_then(|()| Ok(serving.state.flush()?))
+        result.and_then(|()| Ok(serving.state.flush().and_then(|()| store.sync())?))
     })
 }
 

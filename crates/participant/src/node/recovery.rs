@@ -1,13 +1,14 @@
 //! Gives the reader a store to start from, whatever has happened to the disk.
 //!
 //! **Invariant:** the folder `store` holds the state at some position of the log, or is not there.
-//! It holds because a backup is restored in another folder, and takes that name only when it is whole
-//! and synced. Which position does not matter: the reader catches up before it votes or answers, and
+//! It holds because a backup is restored in another folder, and takes that name only when it is synced.
+//! It may then still lack tables, which it reads from the backup until it has fetched them. Which position does not matter: the reader catches up before it votes or answers, and
 //! the sequencer says so if the log no longer goes back that far.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use backup::{AbandonedHistories, BackupError, Damage, Need, Restored};
@@ -16,11 +17,12 @@ use commit::{Keyring, Message, Roster};
 use envelope::Keychain;
 use ledger::Offset;
 use shell::Alarm;
-use store::{RocksStore, StoreError};
+use store::{Folder, LsmStore, StoreError};
 use stream::{Event, Start, StreamError};
 use tokio_util::sync::CancellationToken;
 
-use super::backups::{open_vault, with_keys};
+use super::backups::{limits, open_vault, with_keys};
+use super::fetcher::Fetcher;
 use super::reader::Stop;
 use super::shared::Shared;
 use super::threads::block_until;
@@ -32,6 +34,17 @@ const OUTDATED_DIRECTORY: &str = "outdated";
 const DAMAGED_DIRECTORY: &str = "damaged";
 /// Holds each store of an abandoned history, as evidence, until an operator removes it.
 const ABANDONED_DIRECTORY: &str = "abandoned";
+
+/// What one run of the node has learned about its store and its backups.
+#[derive(Default)]
+pub struct Findings {
+    pub store: Finding,
+    pub abandoned: AbandonedHistories,
+    /// The store may still lack tables, so damage to it may be damage to its backup.
+    pub is_partial: bool,
+    /// Until a restore succeeds, it checks every byte of a backup before it uses any.
+    pub distrusts_backups: bool,
+}
 
 /// What the last reader learned about the store.
 #[derive(Clone, Copy, Default)]
@@ -46,41 +59,40 @@ pub enum Finding {
 }
 
 /// Acts on the finding, and clears it once that is done. `None` if it was told to stop. No backup of
-/// an `abandoned` history is restored.
+/// an abandoned history is restored.
 pub fn open_store(
     config: &Config,
     keys: &Keychain,
-    finding: &mut Finding,
-    abandoned: &mut AbandonedHistories,
+    findings: &mut Findings,
     shared: &Shared,
     stop: &CancellationToken,
-) -> Result<Option<RocksStore>, Stop> {
+) -> Result<Option<LsmStore>, Stop> {
     let directory = config.data_dir.join(STORE_DIRECTORY);
-    let aside = match *finding {
+    let aside = match findings.store {
         Finding::Damaged => Some(config.data_dir.join(DAMAGED_DIRECTORY)),
         Finding::Abandoned(lost_after) => Some(place_for_evidence(&config.data_dir, lost_after)?),
         _ => None,
     };
     if let Some(aside) = aside {
         replace(&aside, &directory)?;
-        *finding = Finding::Nothing;
+        findings.store = Finding::Nothing;
     }
-    let needed = match *finding {
+    let needed = match findings.store {
         Finding::OlderThan(through) => Some(through),
         _ => (!directory.try_exists().map_err(unavailable)?).then_some(Offset::ZERO),
     };
     if let Some(at_least) = needed {
-        let Some(restored) = block_until(stop, restore(config, keys, at_least, abandoned, shared))
+        let Some(restored) = block_until(stop, restore(config, keys, at_least, findings, shared))
         else {
             return Ok(None);
         };
         restored?;
-        *finding = Finding::Nothing;
+        findings.store = Finding::Nothing;
     }
     for leftover in [RESTORING_DIRECTORY, OUTDATED_DIRECTORY] {
         remove(&config.data_dir.join(leftover))?;
     }
-    store_version::open(&directory).map(Some)
+    store_version::open(&directory, Arc::new(Fetcher::new(config, keys, stop))).map(Some)
 }
 
 /// Without a backup it leaves the disk as it is, which will do if the whole log is still there.
@@ -88,24 +100,25 @@ async fn restore(
     config: &Config,
     keys: &Keychain,
     at_least: Offset,
-    abandoned: &mut AbandonedHistories,
+    findings: &mut Findings,
     shared: &Shared,
 ) -> Result<(), Stop> {
     let away = |why: String| Stop::Wait(format!("the object store with its backups ({why})"));
-    let vault = open_vault(config, keys).map_err(away)?.without(abandoned);
+    let vault = open_vault(config, keys).map_err(away)?.without(&findings.abandoned);
     let restoring = config.data_dir.join(RESTORING_DIRECTORY);
-    let empty_store = || {
+    let empty_disk = || {
         shared.report(Offset::ZERO, Some("its backup to be restored"));
         remove(&restoring)?;
-        RocksStore::open(&restoring)
+        Folder::create(&restoring).map_err(unavailable)
     };
     let vault = with_keys(vault, &announced_keys(config, keys, shared).await?);
     // The hold comes before the choice of a backup, so that no twin can overtake that choice.
     shared.set_need(Need::Backups);
+    let limits = if findings.distrusts_backups { limits().thorough() } else { limits() };
     let restored = async {
         vault.check_version().await?;
         shared.renew_hold(&vault).await?;
-        backup::restore(&vault, at_least, empty_store).await
+        backup::restore(&vault, at_least, limits, empty_disk).await
     };
     let Restored { backup, damage } = match restored.await {
         Ok(restored) => restored,
@@ -117,13 +130,12 @@ async fn restore(
         tracing::error!(%damage, "passing over a backup");
     }
     match backup {
-        Some((store, offset)) => {
-            store.close_durably().map_err(bad_disk)?;
+        Some((_, offset)) => {
             // The old store leaves in one step, as half of one could pass for a store.
             let directory = config.data_dir.join(STORE_DIRECTORY);
             replace(&config.data_dir.join(OUTDATED_DIRECTORY), &directory)?;
             replace(&directory, &restoring)?;
-            abandoned.note_restored(offset);
+            (findings.is_partial, findings.distrusts_backups) = (true, false);
             tracing::info!(%offset, "restored a backup");
             Ok(())
         }

@@ -7,7 +7,7 @@ use backup::{BackupError, Holder, Need, Vault};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::{Mutex, RwLock};
 use shell::{Alarm, Health};
-use store::StoreError;
+use store::{LsmStore, StoreError};
 use stream::Submission;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -43,6 +43,7 @@ pub struct Shared {
 /// One opening of the store, with its link to the sequencer.
 pub struct Serving {
     pub state: Arc<State>,
+    pub store: Arc<LsmStore>,
     pub flusher: Flusher,
     pub sweeper: Sweeper,
     pub reconciliation: Reconciliation,
@@ -68,6 +69,13 @@ impl Serving {
     pub fn send(&self, submission: Submission) -> Result<(), stream::Busy> {
         let bytes = submission.quota_bytes();
         self.link.send(submission).inspect(|()| _ = METRICS.quota_bytes.inc_by(bytes))
+    }
+
+    /// For work that would otherwise fetch the whole of a backup block by block.
+    pub async fn until_whole(&self) {
+        while !self.store.is_whole() {
+            tokio::time::sleep(NOT_READY_DELAY).await;
+        }
     }
 
     pub fn fail(&self, error: StoreError) {
@@ -150,6 +158,9 @@ impl Shared {
         match Desk::new(&*snapshot, &context).and_then(|desk| question(&desk)) {
             Ok(answer) => Ok(answer),
             Err(DeskError::Problem(problem)) => Err(problem),
+            Err(DeskError::Store(StoreError::NotRestored(why))) => {
+                Err(not_ready(&format!("the part of its backup that this call needs ({why})")))
+            }
             Err(DeskError::Store(error)) => {
                 serving.fail(error);
                 Err(not_ready("its store"))

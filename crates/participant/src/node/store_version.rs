@@ -5,37 +5,40 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use shell::version::{self, Mismatch, Version};
-use store::{RocksStore, Store, StoreError};
+use store::lsm::{Limits, Remote, View};
+use store::{Folder, LsmStore, Read, Store, StoreError};
 
 use super::reader::Stop;
 use crate::schema::VERSION;
 
 const WHAT: &str = "the store";
 const FILE_PREFIX: &str = "format-version-";
-/// Builds from before versions read the row as an owner and a position, and must find enough bytes
-/// there to refuse the store as another member's.
-const PADDING: [u8; 16] = [0; 16];
+/// Builds from before versions kept their rows in RocksDB, which always has this file.
+const UNMARKED_FILE: &str = "CURRENT";
 
 /// Creates the store if there is none.
-pub fn open(directory: &Path) -> Result<RocksStore, Stop> {
+pub fn open(directory: &Path, remote: Arc<dyn Remote>) -> Result<LsmStore, Stop> {
+    if directory.join(UNMARKED_FILE).exists() {
+        Version::UNMARKED.check(WHAT)?;
+    }
     let named = named_version(directory);
     match named {
         Some(version) => version.check(WHAT)?,
         // Opening it to write would change its files. If it cannot be read, that opening says why.
         None => {
-            if let Ok(Some(version)) =
-                RocksStore::open_read_only(directory).and_then(|store| stored_version(&store))
-            {
+            if let Ok(Some(version)) = look_at(directory).and_then(|db| stored_version(&db)) {
                 version.check(WHAT)?;
             }
         }
     }
-    let store = RocksStore::open(directory)?;
-    match stored_version(&store)? {
+    let folder = Folder::create(directory).map_err(|it| StoreError::Unavailable(it.to_string()))?;
+    let store = LsmStore::open(Arc::new(folder), Limits::default(), Some(remote))?;
+    match stored_version(&store.synced())? {
         Some(version) => version.check(WHAT)?,
-        None => store.write(&[(vec![VERSION.tag()], Some(version::marked(&PADDING)))].into())?,
+        None => store.write(&[(vec![VERSION.tag()], Some(version::marked(&[])))].into())?,
     }
     if named.is_none() {
         let file = directory.join(format!("{FILE_PREFIX}{}", Version::CURRENT.0));
@@ -46,14 +49,18 @@ pub fn open(directory: &Path) -> Result<RocksStore, Stop> {
 }
 
 /// For a tool that only looks.
-pub fn open_read_only(directory: &Path) -> Result<RocksStore, StoreError> {
+pub fn open_read_only(directory: &Path) -> Result<View, StoreError> {
     let check = |version: Option<Version>| {
         let checked = version.map_or(Ok(()), |version| version.check(WHAT));
         checked.map_err(|mismatch: Mismatch| StoreError::Unavailable(mismatch.to_string()))
     };
     check(named_version(directory))?;
-    let store = RocksStore::open_read_only(directory)?;
+    let store = look_at(directory)?;
     check(stored_version(&store)?).map(|()| store)
+}
+
+fn look_at(directory: &Path) -> Result<View, StoreError> {
+    LsmStore::inspect(Arc::new(Folder::pinning(directory)))
 }
 
 /// If files name several versions, one that this build does not read.
@@ -64,6 +71,6 @@ fn named_version(directory: &Path) -> Option<Version> {
 }
 
 /// `None` if the store is new.
-fn stored_version(store: &RocksStore) -> Result<Option<Version>, StoreError> {
-    Ok(store.snapshot().get(&[VERSION.tag()])?.map(|row| Version::split(&row).0))
+fn stored_version(db: &View) -> Result<Option<Version>, StoreError> {
+    Ok(db.get(&[VERSION.tag()])?.map(|row| Version::split(&row).0))
 }

@@ -5,20 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backup::{
-    AbandonedHistories, BackupError, Damage, Holder, Keeper, Need, RENEW_EVERY, Restored, Turn,
-    Vault,
+    AbandonedHistories, BackupError, Damage, Holder, Inline, Keeper, Need, RENEW_EVERY, Restored,
+    Turn, Vault,
 };
 use commit::Keyring;
 use ledger::{Code, Problem};
-use participant::{Desk, DeskError, Participant, Reconciler, Sweep, Topic};
+use participant::{Desk, DeskError, Fault, Participant, Reconciler, Sweep, Topic};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use store::{Store, StoreError};
+use store::{LsmStore, MemoryDisk, Row, Store, StoreError};
 use stream::{Batch, Event, Position, Start, StreamError, Submission, Timestamp};
 use workload::check::Node;
 
 use super::link::Link;
-use super::store::{ForgetfulStore, StoreDisk};
+use super::store::StoreDisk;
 use super::{Loss, Process};
 use crate::consortium::member_of;
 use crate::dice::millis;
@@ -27,7 +27,7 @@ use crate::objects::{Bucket, Errands, LEDGER, Stall};
 use crate::schedule::{ProcessId, Step};
 use crate::stage::own_votes;
 use crate::tally::Group;
-use crate::witness::stores::{Reports, check_state, replay};
+use crate::witness::stores::{Reports, check_state, replay, rows};
 
 const RETRY_RESTORE: Duration = millis(300);
 /// Shorter than a node's, so that holds lapse within a run.
@@ -37,13 +37,15 @@ enum Phase {
     Down,
     /// It needs a backup that reaches this far, and with zero it can do without one.
     Restoring(Timestamp),
+    /// Its store needs a table that is still in the object store alone, which is away.
+    Stalled,
     Reading(Box<Reading>),
 }
 
 struct Reading {
     core: Participant,
     link: Link,
-    store: Arc<ForgetfulStore>,
+    store: Arc<LsmStore>,
     flush_at: Duration,
     /// `None` while it is at work.
     keeper: Option<Keeper>,
@@ -76,6 +78,19 @@ impl Reading {
         Ok(())
     }
 
+    /// What the sweeper, the flusher and the merger do.
+    fn look_after_its_store(&mut self, env: &mut Environment) -> Result<(), StoreError> {
+        if self.store.is_whole() {
+            self.sweep(env)?;
+        }
+        if env.schedule.now >= self.flush_at {
+            self.flush_at = env.schedule.now + env.scenario.backup_interval / 3;
+            self.core.state().flush()?;
+        }
+        env.tally.add(Group::Recovery, "steps of merges", self.store.maintain()?.into());
+        Ok(())
+    }
+
     /// Hands the core the next step that removes anything, if there is one before the sweep's end.
     fn sweep(&mut self, env: &mut Environment) -> Result<(), StoreError> {
         let Some(history) = env.scenario.history.filter(|_| !self.core.is_pruning()) else {
@@ -93,18 +108,20 @@ impl Reading {
                 self.removed_bytes += pruning.bytes();
                 self.core.prune(pruning);
                 self.sweep = Some(sweep);
-                break;
+                return Ok(());
             }
         }
-        Ok(())
+        match std::mem::take(&mut self.removed_bytes) {
+            0 => Ok(()),
+            bytes => self.store.note_deleted(bytes),
+        }
     }
 }
 
 /// What comes back from the object store.
 enum Done {
-    Restore(Result<Restored<ForgetfulStore>, BackupError>),
-    /// With how far requests had been decided when it began.
-    Backup(Keeper, Timestamp, Result<Turn, StoreError>),
+    Restore(Result<Restored<MemoryDisk>, BackupError>),
+    Backup(Box<Keeper>, Result<Turn, StoreError>),
     Hold(Holder),
 }
 
@@ -161,6 +178,7 @@ impl ParticipantNode {
         match Desk::new(&*snapshot, reading.core.context()).and_then(|desk| question(&desk)) {
             Ok(answer) => Ok(Ok(answer)),
             Err(DeskError::Problem(problem)) => Ok(Err(problem)),
+            Err(DeskError::Store(_)) if !reading.store.is_whole() => Ok(Err(Code::NotReady.into())),
             Err(DeskError::Store(error)) => Err(self.halted(error)),
         }
     }
@@ -187,7 +205,15 @@ impl ParticipantNode {
 
     pub fn flush(&self) -> Checked {
         let Phase::Reading(reading) = &self.phase else { return Ok(()) };
-        reading.core.state().flush().map_err(|error| self.halted(error))
+        let flushed = reading.core.state().flush().and_then(|()| reading.store.sync());
+        flushed.map_err(|error| self.halted(error))
+    }
+
+    pub fn rows(&self) -> Vec<Row> {
+        match &self.phase {
+            Phase::Reading(reading) if reading.store.is_whole() => rows(&*reading.store),
+            _ => Vec::new(),
+        }
     }
 
     /// What the node would be if it had never pruned anything.
@@ -234,15 +260,26 @@ impl ParticipantNode {
     }
 
     fn open(&mut self, env: &mut Environment) -> Checked {
-        let Some(store) = self.disk.store.clone() else {
+        let Some(files) = self.disk.files.clone() else {
             self.restore(env, Timestamp::ZERO);
             return Ok(());
         };
         let member = member_of(self.node.participant);
         let (keys, governance) =
             (env.seed_files[&member].clone(), env.consortium.governance.public());
-        let core = Participant::open(member, keys, governance, store.clone());
-        let core = core.map_err(|fault| self.halted(fault))?;
+        let remote = Arc::new(Inline(self.vault(env)));
+        let store = LsmStore::open(files, env.scenario.store_limits, Some(remote));
+        let store = Arc::new(store.map_err(|error| self.halted(error))?);
+        env.objects.set_time(env.now());
+        env.tally.add(
+            Group::Recovery,
+            "stores used before they were whole",
+            (!store.is_whole()).into(),
+        );
+        let core = match Participant::open(member, keys, governance, self.disk.watch(&store)) {
+            Ok(core) => core,
+            Err(fault) => return self.recover_from(env, fault, &store),
+        };
         let link = Link::open(env, self.process, member, Start::After(core.position()));
         let keeper = Some(Keeper::new(env.scenario.backup_limits, HOLD_LAPSES_AFTER));
         let flush_at = env.schedule.now;
@@ -265,6 +302,31 @@ impl ParticipantNode {
         Ok(())
     }
 
+    /// Only a store that is being restored may fail: the object store can be away, or have lost a table.
+    fn recover_from(&mut self, env: &mut Environment, fault: Fault, store: &LsmStore) -> Checked {
+        let (Fault::Store(error), false) = (&fault, store.is_whole()) else {
+            return Err(self.halted(fault));
+        };
+        narrate!(env, "{} closes its store: {error}", self.name());
+        env.begin_again(self.process);
+        self.errands = Errands::new(self.process);
+        self.begin_holding(env);
+        match error {
+            StoreError::NotRestored(_) => {
+                env.tally.count(Group::Recovery, "restores that the object store interrupted");
+                self.phase = Phase::Stalled;
+                env.schedule.step_after(RETRY_RESTORE, self.process, Step::Reopen);
+            }
+            StoreError::Damaged(why) if why.contains("is missing") => {
+                env.tally.count(Group::Recovery, "restores whose backup had gone");
+                self.disk.files = None;
+                self.restore(env, Timestamp::ZERO);
+            }
+            _ => return Err(self.halted(error)),
+        }
+        Ok(())
+    }
+
     fn restore(&mut self, env: &mut Environment, at_least: Timestamp) {
         self.phase = Phase::Restoring(at_least);
         self.wake_after(env, Duration::ZERO);
@@ -281,32 +343,36 @@ impl ParticipantNode {
                 let is_vouched_for = std::mem::take(&mut self.operator_vouches);
                 let vault = vault.vouching_for(move |_| is_vouched_for);
                 let (stall, restore_time) = (Stall::default(), env.scenario.restore_time);
+                let limits = env.scenario.backup_limits;
                 self.errands.start_with_stalls(env, stall.clone(), async move {
                     // The time passes after it has chosen a backup, and before it has read any of it.
-                    let empty_store = || {
+                    let empty_disk = || {
                         stall.set(restore_time);
-                        Ok(ForgetfulStore::default())
+                        Ok(MemoryDisk::default())
                     };
                     Done::Restore(
-                        backup::restore(&vault.without(&abandoned), at_least, empty_store).await,
+                        backup::restore(&vault.without(&abandoned), at_least, limits, empty_disk)
+                            .await,
                     )
                 });
             }
             Phase::Reading(reading) => {
                 let mut keeper = reading.keeper.take().expect("backups are taken one at a time");
-                keeper.writer.note_removed(std::mem::take(&mut reading.removed_bytes));
                 let decided_through = reading.core.state().decided_through();
-                reading.core.state().flush().expect("memory does not fail");
-                reading.store.sync().expect("memory does not fail");
-                reading.link.synced(env, decided_through);
+                if !keeper.is_midway() {
+                    reading.core.state().flush().expect("memory does not fail");
+                    reading.store.sync().expect("memory does not fail");
+                    self.disk.note_report();
+                    reading.link.synced(env, decided_through);
+                }
                 let (store, now) = (reading.store.clone(), env.now());
                 reading.reports.turn_began_at = now;
                 self.errands.start(env, async move {
-                    let turn = keeper.take_turn(now, Ok(&vault), &*store).await;
-                    Done::Backup(keeper, decided_through, turn)
+                    let turn = keeper.take_turn(now, Ok(&vault), &store, decided_through).await;
+                    Done::Backup(keeper.into(), turn)
                 });
             }
-            Phase::Down => {}
+            Phase::Down | Phase::Stalled => {}
         }
     }
 
@@ -319,10 +385,10 @@ impl ParticipantNode {
     fn renew_hold(&mut self, env: &mut Environment) {
         let need = match &self.phase {
             Phase::Down => Need::Nothing,
-            Phase::Restoring(_) => Need::Backups,
+            Phase::Restoring(_) | Phase::Stalled => Need::Backups,
             Phase::Reading(it) => {
                 let (position, head) = (it.core.position().offset, it.link.log_time());
-                Need::of_reader(it.core.has_caught_up(), position, head)
+                Need::of_reader(&it.store, it.core.has_caught_up(), position, head)
             }
         };
         let mut holder = self.holder.take().expect("a hold is renewed once at a time");
@@ -339,19 +405,19 @@ impl ParticipantNode {
                 backup.is_none() && !matches!(self.phase, Phase::Restoring(Timestamp::ZERO));
         }
         match (done, &mut self.phase) {
-            (Done::Restore(Err(BackupError::Store(error))), _)
-            | (Done::Backup(_, _, Err(error)), _) => {
-                return Err(self.halted(error));
+            (Done::Restore(Err(BackupError::Store(error))), _) => return Err(self.halted(error)),
+            (Done::Backup(_, Err(error)), Phase::Reading(reading)) => {
+                let store = reading.store.clone();
+                self.recover_from(env, error.into(), &store)?;
             }
             (Done::Restore(Ok(Restored { backup: Some((store, offset)), .. })), _) => {
                 narrate!(env, "{} has restored a backup of {offset}", self.name());
                 env.tally.count(Group::Recovery, "backups restored");
-                self.abandoned.note_restored(offset);
                 self.disk.install(store);
                 self.open(env)?;
             }
             (Done::Restore(Ok(_)), Phase::Restoring(Timestamp::ZERO)) => {
-                self.disk.install(ForgetfulStore::default());
+                self.disk.install(Arc::default());
                 self.open(env)?;
             }
             (Done::Restore(Ok(restored)), _) if restored.damage.contains(&Damage::Unvouched) => {
@@ -366,21 +432,21 @@ impl ParticipantNode {
                 self.holder = Some(holder);
                 env.schedule.step_after(RENEW_EVERY, self.process, Step::Hold);
             }
-            (Done::Backup(keeper, decided_through, Ok(turn)), Phase::Reading(reading)) => {
-                reading.keeper = Some(keeper);
+            (Done::Backup(keeper, Ok(turn)), Phase::Reading(reading)) => {
+                reading.keeper = Some(*keeper);
                 match turn {
                     Turn::Again => {}
                     Turn::Failed(_) => reading.link.backed_up(env, Timestamp::ZERO),
                     Turn::BackedUp { through, promise } => {
                         reading.reports.backed_up(env, through)?;
-                        reading.store.sync().expect("memory does not fail");
+                        self.disk.note_report();
                         env.tally.add(
                             Group::Recovery,
                             "promises held back",
                             (promise < through).into(),
                         );
                         env.witness.promises.backed_up(member_of(self.node.participant), through);
-                        reading.link.backed_up(env, promise.min(decided_through));
+                        reading.link.backed_up(env, promise);
                     }
                 }
                 self.wake_after(env, turn.pause(env.scenario.backup_interval));
@@ -408,7 +474,7 @@ impl ParticipantNode {
                 narrate!(env, "{} sets its store aside, for {range:?}", self.name());
                 env.tally.count(Group::Recovery, "stores of an abandoned history set aside");
                 env.begin_again(self.process);
-                (self.errands, self.disk.store) = (Errands::new(self.process), None);
+                (self.errands, self.disk.files) = (Errands::new(self.process), None);
                 self.abandoned.add(range);
                 self.restore(env, Timestamp::ZERO);
             }
@@ -430,7 +496,9 @@ impl ParticipantNode {
 
     fn apply(&mut self, env: &mut Environment, batch: &Batch) -> Checked {
         let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
+        let store = reading.store.clone();
         let Reading { core, link, reconciler, .. } = &mut **reading;
+        env.objects.set_time(env.now());
         let keys = &env.seed_files[&member_of(self.node.participant)];
         let has_keys = if batch.is_governed() { core.on_keys(keys.clone()) } else { Ok(()) };
         let own_votes = own_votes(&env.witness.log.submissions, member_of(self.node.participant));
@@ -438,7 +506,7 @@ impl ParticipantNode {
         drop(own_votes);
         let effects = match applied {
             Ok(effects) => effects,
-            Err(fault) => return Err(self.halted(fault)),
+            Err(fault) => return self.recover_from(env, fault, &store),
         };
         let (offset, head) = (batch.through.offset, link.head_at_start);
         require!(
@@ -461,7 +529,7 @@ impl ParticipantNode {
             env.tally.count(Group::Instructions, "sends by the nodes themselves");
             link.admit(now, &submission, work).is_ok() && link.send(env, submission).is_ok()
         });
-        followed.map_err(|fault| self.halted(fault))
+        followed.or_else(|fault| self.recover_from(env, fault, &store))
     }
 }
 
@@ -479,6 +547,7 @@ impl Process for ParticipantNode {
     fn step(&mut self, env: &mut Environment, step: Step) -> Checked {
         match (step, &mut self.phase) {
             (Step::Backups, _) => self.visit_backups(env),
+            (Step::Reopen, _) => self.open(env)?,
             (Step::Hold, _) => self.renew_hold(env),
             (Step::Objects(errand), _) => {
                 if let Some(done) = self.errands.advance(env, errand) {
@@ -487,13 +556,11 @@ impl Process for ParticipantNode {
             }
             (Step::Tick, Phase::Reading(reading)) => {
                 reading.link.tick(env);
-                reading.reconcile(env)?;
-                if let Err(error) = reading.sweep(env) {
-                    return Err(self.halted(error));
+                if reading.store.is_whole() {
+                    reading.reconcile(env)?;
                 }
-                if env.schedule.now >= reading.flush_at {
-                    reading.flush_at = env.schedule.now + env.scenario.backup_interval / 3;
-                    self.flush()?;
+                if let Err(error) = reading.look_after_its_store(env) {
+                    return Err(self.halted(error));
                 }
             }
             (Step::Packet(connection, packet), Phase::Reading(reading)) => {
@@ -513,9 +580,11 @@ impl Process for ParticipantNode {
     fn health(&self, _: &Environment) -> Result<Timestamp, String> {
         match &self.phase {
             Phase::Down => Err("a start".into()),
+            Phase::Stalled => Err("the object store".into()),
             Phase::Restoring(at_least) => Err(format!("a backup that reaches {at_least}")),
             Phase::Reading(it) if !it.link.is_connected => Err("a sequencer".into()),
             Phase::Reading(it) if !it.core.has_caught_up() => Err("the head of the log".into()),
+            Phase::Reading(it) if !it.store.is_whole() => Err("the rest of its backup".into()),
             Phase::Reading(it) => Ok(it.core.position().offset),
         }
     }

@@ -1,108 +1,79 @@
-//! A participant's disk. A crash may leave any prefix of the writes since its store was last synced.
+//! A participant's disk, beneath its real store. A crash may come in the middle of a sync or a merge,
+//! and lose or tear whatever had not been synced.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
-use store::{Changes, MemoryStore, Read, Store, StoreError};
+use store::{Changes, LsmStore, MemoryDisk, Read, Store, StoreError};
 
 use super::Loss;
 use crate::dice::Dice;
 
-const CACHED_WRITES: usize = 12;
-
-#[derive(Default)]
-pub struct ForgetfulStore {
-    rows: MemoryStore,
-    writes: Mutex<Vec<Changes>>,
-    /// Those of a restore, which is synced before it is used.
-    synced_writes: usize,
-    /// Those that survive a loss of power, though not a return to an old disk.
-    durable_writes: AtomicUsize,
-}
-
-impl ForgetfulStore {
-    fn writes(&self) -> MutexGuard<'_, Vec<Changes>> {
-        self.writes.lock().expect("a panic ends the run")
-    }
-
-    fn unsynced_writes(&self) -> usize {
-        self.writes().len() - self.durable_writes.load(Relaxed)
-    }
-
-    /// The store with at most `most` of its last writes lost.
-    fn forget(&self, most: usize, dice: &mut Dice) -> Self {
-        let writes = self.writes();
-        let kept =
-            dice.between(writes.len().saturating_sub(most).max(self.synced_writes), writes.len());
-        let store = Self { synced_writes: self.synced_writes, ..Self::default() };
-        for changes in &writes[..kept] {
-            store.write(changes).expect("memory does not fail");
-        }
-        store.durable_writes.store(kept.min(self.durable_writes.load(Relaxed)), Relaxed);
-        store
-    }
-}
-
-impl Store for ForgetfulStore {
-    fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
-        self.rows.snapshot()
-    }
-
-    fn sync(&self) -> Result<(), StoreError> {
-        self.durable_writes.store(self.writes().len(), Relaxed);
-        Ok(())
-    }
-
-    fn approximate_bytes(&self) -> u64 {
-        self.rows.approximate_bytes()
-    }
-
-    fn write(&self, changes: &Changes) -> Result<(), StoreError> {
-        self.writes().push(changes.clone());
-        self.rows.write(changes)
-    }
-}
+/// How far back from its last operation a loss of power may strike.
+const RECENT_OPERATIONS: usize = 12;
 
 #[derive(Default)]
 pub struct StoreDisk {
-    /// `None` on an empty disk.
-    pub store: Option<Arc<ForgetfulStore>>,
-    /// Every store that has been on it, the present one included.
-    all: Vec<Arc<ForgetfulStore>>,
+    /// `None` if it has no store.
+    pub files: Option<Arc<MemoryDisk>>,
+    /// Its age when the node last told anybody what it had synced.
+    reported_age: usize,
+    /// Every store that has been on it, the present one included, each with its age when it was whole.
+    all: Vec<(Arc<MemoryDisk>, usize)>,
+    /// Every value that was given to any of them. One that is soon deleted may never reach a file.
+    values: Arc<Mutex<Vec<u8>>>,
+}
+
+struct Watched(Arc<LsmStore>, Arc<Mutex<Vec<u8>>>);
+
+impl Store for Watched {
+    fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
+        self.0.snapshot()
+    }
+
+    fn write(&self, changes: &Changes) -> Result<(), StoreError> {
+        self.1.lock().expect("a panic ends the run").extend(changes.values().flatten().flatten());
+        self.0.write(changes)
+    }
 }
 
 impl StoreDisk {
-    pub fn install(&mut self, store: ForgetfulStore) {
-        let synced_writes = store.writes().len();
-        self.replace(ForgetfulStore { synced_writes, ..store });
+    pub fn install(&mut self, files: Arc<MemoryDisk>) {
+        self.reported_age = files.age();
+        self.all.push((self.files.insert(files).clone(), self.reported_age));
+    }
+
+    /// What the core is given, so that [`Self::all_written`] has its writes.
+    pub fn watch(&self, store: &Arc<LsmStore>) -> Arc<dyn Store> {
+        Arc::new(Watched(store.clone(), self.values.clone()))
+    }
+
+    pub fn note_report(&mut self) {
+        self.reported_age = self.files.as_ref().map_or(0, |files| files.age());
     }
 
     pub fn suffer(&mut self, loss: Loss, dice: &mut Dice) {
-        match (loss, &self.store) {
-            (Loss::Unsynced, Some(store)) => {
-                self.replace(store.forget(CACHED_WRITES.min(store.unsynced_writes()), dice));
+        let (files, earliest) = match (loss, &self.files) {
+            (Loss::Unsynced, Some(files)) => {
+                let recent = files.age().saturating_sub(RECENT_OPERATIONS);
+                (files.clone(), self.reported_age.max(recent))
             }
-            (Loss::Recent, _) if !self.all.is_empty() => {
-                let store = dice.pick(&self.all).forget(usize::MAX, dice);
-                self.replace(store);
-            }
+            (Loss::Recent, _) if !self.all.is_empty() => dice.pick(&self.all),
             // A store that fails a checksum is set aside.
-            (Loss::Everything | Loss::OneBit, _) => self.store = None,
-            _ => {}
-        }
+            (Loss::Everything | Loss::OneBit, _) => return self.files = None,
+            _ => return,
+        };
+        let age = dice.between(earliest, files.age());
+        let left = Arc::new(files.after_crash(age, |sides| dice.between(0, sides - 1)));
+        // An old disk can be from any time since its store was made.
+        let made_at = self.all.iter().find(|(it, _)| Arc::ptr_eq(it, &files)).map_or(0, |it| it.1);
+        self.reported_age = left.age();
+        self.all.push((self.files.insert(left).clone(), made_at.min(self.reported_age)));
     }
 
-    /// Every value that it has held, those deleted or lost since included.
+    /// Every byte that it has held, those deleted or lost since included.
     pub fn all_written(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        for store in &self.all {
-            let writes = store.writes();
-            writes.iter().flat_map(Changes::values).flatten().for_each(|it| bytes.extend(it));
-        }
-        bytes
-    }
-
-    fn replace(&mut self, store: ForgetfulStore) {
-        self.all.push(self.store.insert(store.into()).clone());
+        let mut all = self.values.lock().expect("a panic ends the run").clone();
+        self.all.iter().for_each(|(files, _)| all.extend(files.all_written()));
+        all
     }
 }

@@ -5,10 +5,10 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backup::Vault;
+use backup::{Limits, Vault};
 use futures::executor::block_on;
 use participant::{Participant, Sweep};
-use store::{MemoryStore, Read, Row, Store, StoreError, Transaction};
+use store::{MemoryDisk, MemoryStore, Read, Row, Store, StoreError, Transaction};
 use stream::{Batch, Class, MemberId, Position, Timestamp};
 
 use super::TrueLog;
@@ -128,7 +128,10 @@ impl Promises {
     /// The object store must be reachable.
     pub fn check_kept(&self, member: MemberId, vault: &Vault) -> Checked {
         let reach = self.reach(member);
-        let restored = block_on(backup::restore(vault, reach, || Ok(MemoryStore::default())));
+        let restored =
+            block_on(backup::restore(vault, reach, Limits::default().thorough(), || {
+                Ok(MemoryDisk::default())
+            }));
         let restored =
             restored.map_err(|error| Breach(format!("{member} cannot restore: {error}")))?;
         require!(

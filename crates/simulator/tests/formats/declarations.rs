@@ -4,7 +4,7 @@
 use super::*;
 
 /// The others encode only text files and the API, which name their fields.
-const CRATES: [&str; 9] = [
+const CRATES: [&str; 10] = [
     "backup",
     "commit",
     "envelope",
@@ -12,6 +12,7 @@ const CRATES: [&str; 9] = [
     "participant",
     "seal",
     "sequencer",
+    "store",
     "stream",
     "tree",
 ];

@@ -15,7 +15,7 @@ use mediator::Mediator;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use participant::Participant;
-use store::{MemoryStore, Store};
+use store::{LsmStore, MemoryDisk, Store, lsm};
 use stream::wire::Reply;
 use stream::{Batch, MemberId, Position, Submission, Timestamp};
 
@@ -80,7 +80,8 @@ impl Digests {
     }
 
     fn add_participant(&mut self, log: &Log, me: MemberId) {
-        let (store, governance) = (Arc::new(MemoryStore::default()), keys(MemberId::GOVERNANCE));
+        let store = LsmStore::open(Arc::new(MemoryDisk::default()), lsm::Limits::default(), None);
+        let (store, governance) = (Arc::new(store.unwrap()), keys(MemberId::GOVERNANCE));
         let mut core = Participant::open(me, keys(me), governance.public(), store.clone()).unwrap();
         core.on_head(Timestamp::ZERO);
         for batch in stream(log, me) {
@@ -97,10 +98,10 @@ impl Digests {
         }
         let (objects, mut writer) = (Arc::new(InMemory::new()), Writer::new(Limits::default()));
         let vault = Vault::new(objects.clone(), me, 0, &keys(me));
-        while block_on(writer.advance(&vault, &*store)).unwrap() == Advanced::Partly {}
-        // The name of a piece holds the hash of its bytes.
-        for piece in block_on(objects.list(None).try_collect::<Vec<_>>()).unwrap() {
-            self.add("backups", piece.location.as_ref().as_bytes());
+        while block_on(writer.advance(&vault, &store)).unwrap() == Advanced::Partly {}
+        // The name of a catalog holds the hash of its bytes, and so of every table's.
+        for object in block_on(objects.list(None).try_collect::<Vec<_>>()).unwrap() {
+            self.add("backups", object.location.as_ref().as_bytes());
         }
     }
 

@@ -59,7 +59,7 @@ impl Auditor {
             Ok(rows) => self.owned_by(&node.name, Source::Backups, place(), rows),
             Err(damage) => self.could_not_search(place(), damage),
         };
-        Ok(vault.for_each_piece(search).await?)
+        Ok(vault.for_each_object(search).await?)
     }
 
     async fn raw(&self, store: &ObjectStoreConfig) -> Searched {

@@ -1,0 +1,87 @@
+//! The names of a member's objects. One listing shows every backup, and whether its parts are there.
+
+use std::collections::BTreeMap;
+
+use hex::FromHex;
+use serde::{Deserialize, Serialize};
+use shell::version::Version;
+use stream::Timestamp;
+
+pub type Hash = [u8; 20];
+
+/// Of a catalog: `replica-R/OFFSET-HASH.vVERSION.backup`. After a rotation, `-KEY_EPOCH` follows the hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Name {
+    pub replica: u8,
+    /// The position of the store that it holds.
+    pub offset: Timestamp,
+    /// Of the ciphertext, which in turn authenticates the rest of the name.
+    pub hash: Hash,
+    /// How often the member's keys had been rotated, which says what key it is under.
+    pub key_epoch: u32,
+}
+
+impl Name {
+    pub fn to_path(self) -> String {
+        let (replica, offset, hash) = (self.replica, self.offset.0, hex::encode(self.hash));
+        let epoch = if self.key_epoch > 0 { format!("-{}", self.key_epoch) } else { String::new() };
+        format!("replica-{replica}/{offset:020}-{hash}{epoch}.v{}.backup", Version::CURRENT.0)
+    }
+
+    /// A backup under later keys outranks any under earlier ones, which a thief may have made.
+    pub fn rank(&self) -> (u32, Timestamp) {
+        (self.key_epoch, self.offset)
+    }
+
+    pub fn from_path(path: &str) -> Option<Self> {
+        let mut fields = path.strip_prefix("replica-")?.split(['-', '/', '.']);
+        let name = Self {
+            replica: fields.next()?.parse().ok()?,
+            offset: Timestamp(fields.next()?.parse().ok()?),
+            hash: Hash::from_hex(fields.next()?).ok()?,
+            key_epoch: fields.next()?.parse().unwrap_or(0),
+        };
+        (name.to_path() == path).then_some(name)
+    }
+}
+
+/// Of the copy of one table: `replica-R/HASH.vVERSION.part`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PartName {
+    pub replica: u8,
+    /// A keyed hash of the table, so that nobody can use it to test a guess at the contents.
+    pub hash: Hash,
+}
+
+impl PartName {
+    pub fn to_path(self) -> String {
+        format!("replica-{}/{}.v{}.part", self.replica, hex::encode(self.hash), Version::CURRENT.0)
+    }
+
+    pub fn from_path(path: &str) -> Option<Self> {
+        let mut fields = path.strip_prefix("replica-")?.split(['/', '.']);
+        let replica = fields.next()?.parse().ok()?;
+        let name = Self { replica, hash: Hash::from_hex(fields.next()?).ok()? };
+        (name.to_path() == path).then_some(name)
+    }
+}
+
+/// `None` if the object is no part of a backup. Whatever else changes, names end in `.vVERSION.KIND`.
+pub fn version_of(path: &str) -> Option<Version> {
+    let (stem, kind) = path.rsplit_once('/')?.1.rsplit_once('.')?;
+    match stem.rsplit_once(".v") {
+        Some((_, number)) => number.parse().ok().map(Version),
+        None => {
+            let has_old_form = stem.split('-').take(2).map(str::len).eq([20, 40]);
+            (has_old_form && ["backup", "part"].contains(&kind)).then_some(Version::UNMARKED)
+        }
+    }
+}
+
+/// What the object store holds of all the member's replicas.
+#[derive(Default)]
+pub struct Listing {
+    /// Each with its size.
+    pub catalogs: Vec<(Name, u64)>,
+    pub parts: BTreeMap<PartName, u64>,
+}

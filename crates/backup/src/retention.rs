@@ -1,0 +1,67 @@
+//! Mark and sweep over one replica's folder: which older backups stay, and so which parts.
+//!
+//! An older backup is what a node falls back on if the newest is damaged, or holds a history that has
+//! been abandoned. So they stay for as long as they take little space that the newest does not.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use store::lsm::Run;
+
+use crate::names::{Name, PartName};
+use crate::{BackupError, Limits, Vault};
+
+/// This many stay whatever they cost, unless the store has shrunk since.
+const LEAST_KEPT: usize = 6;
+const MOST_KEPT: usize = 256;
+/// Older backups may add this share to the size of the newest.
+const SPARE_SHARE: u64 = 16;
+
+pub fn bytes(runs: &[Run]) -> u64 {
+    runs.iter().map(Run::bytes).sum()
+}
+
+pub fn has_shrunk(before: u64, now: u64, limits: Limits) -> bool {
+    before > now + now / 2 + limits.spare_bytes
+}
+
+/// Deletes what `tip` has made needless, but none of the parts that are `wanted`.
+pub async fn tidy(
+    vault: &Vault,
+    tip: Name,
+    runs: &[Run],
+    mut wanted: BTreeSet<PartName>,
+    limits: Limits,
+) -> Result<(), BackupError> {
+    let listing = vault.list().await?;
+    let own = listing.catalogs.iter().filter(|(name, _)| name.replica == tip.replica);
+    let mut others = Vec::from_iter(own.filter(|(name, _)| *name != tip));
+    others.sort_by_key(|(name, _)| Reverse(name.rank()));
+    // An old disk may be behind what the replica has promised.
+    if others.first().is_some_and(|(newest, _)| newest.rank() > tip.rank()) {
+        return Ok(());
+    }
+    let (newest_bytes, mut extra_bytes) = (bytes(runs), 0);
+    let mut is_full = false;
+    for (age, (name, catalog_bytes)) in (1..).zip(others) {
+        if !is_full && let Ok(older) = vault.get(name).await? {
+            let tables = older.iter().flat_map(|run| &run.tables);
+            let parts = tables.map(|table| (vault.part(tip.replica, table), table.bytes()));
+            let extra = Vec::from_iter(parts.filter(|(part, _)| !wanted.contains(part)));
+            extra_bytes += catalog_bytes + extra.iter().map(|(_, bytes)| bytes).sum::<u64>();
+            let is_cheap = extra_bytes <= limits.spare_bytes + newest_bytes / SPARE_SHARE;
+            let is_recent = age < LEAST_KEPT && !has_shrunk(bytes(&older), newest_bytes, limits);
+            is_full = age >= MOST_KEPT || !(is_cheap || is_recent);
+            if !is_full {
+                wanted.extend(extra.into_iter().map(|(part, _)| part));
+                continue;
+            }
+        }
+        vault.remove(&vault.path(name.to_path())).await?;
+    }
+    for part in listing.parts.keys().filter(|it| it.replica == tip.replica && !wanted.contains(it))
+    {
+        vault.remove(&vault.path(part.to_path())).await?;
+    }
+    Ok(())
+}

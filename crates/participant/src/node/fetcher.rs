@@ -1,0 +1,101 @@
+//! Demand paging: reads a block from the backup, for a store that does not have its table yet.
+//!
+//! A read of the store cannot wait asynchronously, so the requests run on a thread of their own.
+
+use std::ops::Range;
+use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
+use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
+
+use backup::Vault;
+use envelope::Keychain;
+use parking_lot::Mutex;
+use store::StoreError;
+use store::lsm::{Remote, Table};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio_util::sync::CancellationToken;
+
+use super::Config;
+use super::backups::open_vault;
+use super::threads::named;
+
+/// A client's read holds up other clients, so it gives up after this. The core waits on.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// After a client's read has given up, others do so at once for this long.
+const REST: Duration = Duration::from_secs(2);
+
+type Request = (Vec<u8>, Table, Range<u64>, SyncSender<Result<Vec<u8>, StoreError>>);
+
+pub struct Fetcher {
+    config: Config,
+    keys: Keychain,
+    core: ThreadId,
+    stop: CancellationToken,
+    /// To the thread, once there is one. Each sender waits for its answer, which bounds the queue.
+    requests: Mutex<Option<UnboundedSender<Request>>>,
+    gave_up_at: Mutex<Option<Instant>>,
+}
+
+impl Fetcher {
+    /// For the core's thread to call.
+    pub fn new(config: &Config, keys: &Keychain, stop: &CancellationToken) -> Self {
+        Self {
+            config: config.clone(),
+            keys: keys.clone(),
+            core: thread::current().id(),
+            stop: stop.clone(),
+            requests: Mutex::default(),
+            gave_up_at: Mutex::default(),
+        }
+    }
+
+    fn send(&self, request: Request) -> Result<(), String> {
+        let mut requests = self.requests.lock();
+        let sender = match &mut *requests {
+            Some(sender) => sender,
+            None => {
+                let vault = open_vault(&self.config, &self.keys)?;
+                let vault = vault.with_keys(&self.keys, self.keys.first(), 0);
+                requests.insert(start(vault).map_err(|error| error.to_string())?)
+            }
+        };
+        sender.send(request).map_err(|error| error.to_string())
+    }
+}
+
+impl Remote for Fetcher {
+    fn read(&self, origin: &[u8], table: &Table, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
+        let silent = || StoreError::NotRestored("the object store does not answer".to_owned());
+        let is_core = thread::current().id() == self.core;
+        if !is_core && self.gave_up_at.lock().is_some_and(|at| at.elapsed() < REST) {
+            return Err(silent());
+        }
+        let (reply, answer) = sync_channel(1);
+        self.send((origin.into(), table.clone(), range, reply)).map_err(StoreError::NotRestored)?;
+        loop {
+            match answer.recv_timeout(PATIENCE) {
+                Ok(fetched) => return fetched,
+                Err(RecvTimeoutError::Timeout) if is_core && !self.stop.is_cancelled() => {}
+                Err(_) => {
+                    *self.gave_up_at.lock() = Some(Instant::now());
+                    return Err(silent());
+                }
+            }
+        }
+    }
+}
+
+/// The thread ends when the sender is dropped.
+fn start(vault: Vault) -> std::io::Result<UnboundedSender<Request>> {
+    let (sender, mut requests) = unbounded_channel::<Request>();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    named("fetcher").spawn(move || {
+        runtime.block_on(async {
+            while let Some((origin, table, range, reply)) = requests.recv().await {
+                let vault = vault.clone();
+                tokio::spawn(async move { reply.send(vault.fetch(&origin, &table, range).await) });
+            }
+        });
+    })?;
+    Ok(sender)
+}

@@ -1,0 +1,384 @@
+//! A log-structured merge tree whose files are also its backup.
+//!
+//! Writes gather in memory. A sync turns them into a *run* of immutable *tables*, and merges keep the
+//! runs few. There is no write-ahead file, since the sequencer's log is one.
+//!
+//! **Invariant:** after any crash the disk holds the store as of some sync, and at least as of the
+//! last one that returned. It holds because a table is durable before a manifest names it, a manifest
+//! is replaced in one step, and a table is removed only once a durable manifest does without it.
+//!
+//! **Why a restore takes no longer with age:** a store can begin as a manifest alone. It reads the
+//! blocks that it needs from a [`Remote`], while its owner [installs](LsmStore::install) the tables.
+//!
+//! Nothing here has a clock or a thread. The owner calls [`LsmStore::maintain`].
+
+mod block;
+mod buffer;
+mod cursor;
+mod files;
+mod manifest;
+mod merge;
+mod run;
+mod table;
+mod view;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use self::buffer::Buffer;
+use self::cursor::Cursor;
+pub use self::files::Remote;
+use self::files::{Cache, Files};
+use self::manifest::Manifest;
+use self::merge::Merge;
+use self::run::RunWriter;
+pub use self::run::{Mark, Run};
+pub use self::table::Table;
+pub use self::view::View;
+use crate::{Changes, Disk, Read, Store, StoreError};
+
+const DOWNLOAD: &str = "download";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// A sync is due once writes take this much memory. At twice that, a write syncs by itself.
+    pub buffer_bytes: usize,
+    /// Indexes and filters count against it too, so memory does not grow with the data.
+    pub cache_bytes: usize,
+    pub table_bytes: usize,
+    pub block_bytes: usize,
+    /// How many runs of one size are merged into one. At least two.
+    pub fan_in: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            buffer_bytes: 24 << 20,
+            cache_bytes: 48 << 20,
+            table_bytes: 4 << 20,
+            block_bytes: 4 << 10,
+            fan_in: 8,
+        }
+    }
+}
+
+impl Limits {
+    /// A series of this size gets tables of its own.
+    fn series_bytes(&self) -> usize {
+        self.table_bytes / 16
+    }
+}
+
+pub struct LsmStore {
+    limits: Limits,
+    files: Arc<Files>,
+    view: Mutex<Arc<View>>,
+    /// Held by whoever changes the view's fresh buffers.
+    writing: Mutex<()>,
+    syncing: Mutex<()>,
+    /// Held by whoever changes the manifest.
+    retired: Mutex<VecDeque<Retired>>,
+    merging: Mutex<Merging>,
+}
+
+/// What one merge replaced. A reader may still have the runs.
+struct Retired {
+    runs: Vec<Weak<Run>>,
+    needless_serials: Vec<u64>,
+}
+
+#[derive(Default)]
+struct Merging {
+    merges: Vec<Merge>,
+    /// The deleted bytes for whose sake the merge of the oldest run was begun.
+    reclaimed_bytes: u64,
+}
+
+impl LsmStore {
+    /// Creates the store if the disk has none, and removes what a crash has left over.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        limits: Limits,
+        remote: Option<Arc<dyn Remote>>,
+    ) -> Result<Self, StoreError> {
+        let listing = disk.list()?;
+        let is_table = |name: &&String| name.ends_with(".table");
+        if !listing.keys().any(|name| name == manifest::NAME || is_table(&name)) {
+            Manifest::default().write(&*disk)?;
+        }
+        let store = Self::load(disk.clone(), limits, remote)?;
+        // The last owner may have died before the manifest that was just read was durable.
+        disk.sync()?;
+        let named =
+            BTreeSet::from_iter(store.view().manifest.tables().map(|it| files::name(it.serial)));
+        for name in listing.keys().filter(is_table).filter(|name| !named.contains(*name)) {
+            disk.remove(name)?;
+        }
+        Ok(store)
+    }
+
+    /// The store as of its last sync, which another process may have open. It changes nothing.
+    pub fn inspect(disk: Arc<dyn Disk>) -> Result<View, StoreError> {
+        let view = Self::load(disk.clone(), Limits::default(), None)?.synced();
+        // A disk that keeps its files open then has them all.
+        for table in view.manifest.tables().filter(|it| !view.files.is_absent(it)) {
+            disk.read(&files::name(table.serial), 0..0)?;
+        }
+        Ok(view)
+    }
+
+    /// Makes a store of these runs on an empty disk, without any of their tables.
+    pub fn create_from(
+        disk: &dyn Disk,
+        mut runs: Vec<Run>,
+        label: &[u8],
+    ) -> Result<(), StoreError> {
+        let tables = runs.iter_mut().flat_map(|run| &mut run.tables);
+        tables.zip(0..).for_each(|(table, serial)| table.serial = serial);
+        let runs = runs.into_iter().map(Arc::new).collect();
+        Manifest { runs, is_partial: true, deleted_bytes: 0, label: label.into() }.write(disk)
+    }
+
+    fn load(
+        disk: Arc<dyn Disk>,
+        limits: Limits,
+        remote: Option<Arc<dyn Remote>>,
+    ) -> Result<Self, StoreError> {
+        let listing = disk.list()?;
+        let lost = |name: &str| StoreError::Damaged(format!("{name} is missing or cut short"));
+        let bytes = listing.get(manifest::NAME).ok_or_else(|| lost(manifest::NAME))?;
+        let (manifest, mut absent) = (Manifest::read(&*disk, *bytes)?, BTreeSet::new());
+        for table in manifest.tables() {
+            let name = files::name(table.serial);
+            match listing.get(&name) {
+                None if manifest.is_partial => _ = absent.insert(table.serial),
+                found if found == Some(&table.bytes()) => {}
+                _ => return Err(lost(&name)),
+            }
+        }
+        let files = Arc::new(Files {
+            disk,
+            remote,
+            origin: manifest.label.clone(),
+            absent: absent.into(),
+            next_serial: manifest.tables().map(|it| it.serial + 1).max().unwrap_or(0).into(),
+            cache: Cache::new(limits.cache_bytes).into(),
+        });
+        let (manifest, syncing, fresh) = (manifest.into(), Vec::new(), Vec::new());
+        let view = View { files: files.clone(), manifest, syncing, fresh, fills_cache: true };
+        Ok(Self {
+            limits,
+            files,
+            view: Arc::new(view).into(),
+            writing: Mutex::default(),
+            syncing: Mutex::default(),
+            retired: Mutex::default(),
+            merging: Mutex::default(),
+        })
+    }
+
+    /// The store as of its last sync, which is its runs alone.
+    pub fn synced(&self) -> View {
+        View { syncing: Vec::new(), fresh: Vec::new(), ..View::clone(&self.view()) }
+    }
+
+    /// Whether every table is on the disk.
+    pub fn is_whole(&self) -> bool {
+        self.files.absent.lock().is_empty()
+    }
+
+    /// The next tables to install. Those are the newest, but a table comes last if its keys all begin
+    /// with the same one of the bytes of `history`.
+    pub fn absent(&self, history: &[u8], most: usize) -> Vec<Table> {
+        let (view, absent) = (self.view(), self.files.absent.lock().clone());
+        let is_history = |table: &&Table| {
+            let first = table.first_key.first();
+            first == table.last_key.first() && first.is_some_and(|it| history.contains(it))
+        };
+        let tables = || view.manifest.tables().rev().filter(|it| absent.contains(&it.serial));
+        let urgent = tables().filter(|it| !is_history(it));
+        urgent.chain(tables().filter(is_history)).take(most).cloned().collect()
+    }
+
+    /// A few bytes of the owner's, which describe this disk and are in no run.
+    pub fn label(&self) -> Vec<u8> {
+        self.view().manifest.label.clone()
+    }
+
+    /// It is durable when this returns.
+    pub fn set_label(&self, label: &[u8]) -> Result<(), StoreError> {
+        self.commit(|manifest| manifest.label = label.into(), None)
+    }
+
+    /// `file` is an absent table's, and [intact](Table::is_intact).
+    pub fn install(&self, table: &Table, file: &[u8]) -> Result<(), StoreError> {
+        self.files.disk.write(DOWNLOAD, file)?;
+        self.files.disk.sync()?;
+        self.files.disk.rename(DOWNLOAD, &files::name(table.serial))?;
+        // Once the store is whole, its backup may be deleted.
+        self.files.disk.sync()?;
+        self.files.absent.lock().remove(&table.serial);
+        Ok(())
+    }
+
+    /// The writes so far have deleted about this much. A deletion itself does not tell how much it hides.
+    pub fn note_deleted(&self, bytes: u64) -> Result<(), StoreError> {
+        self.sync()?;
+        self.commit(|manifest| manifest.deleted_bytes += bytes, None)
+    }
+
+    /// Does a bounded piece of syncing, merging or tidying. Returns whether there may be more to do.
+    pub fn maintain(&self) -> Result<bool, StoreError> {
+        if self.buffered_bytes() >= self.limits.buffer_bytes {
+            self.sync()?;
+        }
+        self.remove_needless_tables()?;
+        let Merging { merges, reclaimed_bytes } = &mut *self.merging.lock();
+        let (manifest, files) = (self.view().manifest.clone(), &*self.files);
+        let runs = &manifest.runs;
+        if merges.is_empty() && merge::is_bloated(&manifest, self.limits.fan_in) && self.is_whole()
+        {
+            merges.push(Merge::new(files, runs)?);
+            *reclaimed_bytes = manifest.deleted_bytes;
+        }
+        let is_busy = |run: &Run| {
+            merges.iter().any(|it| it.has(run)) || run.tables.iter().any(|it| files.is_absent(it))
+        };
+        if let Some(due) = merge::due(runs, self.limits.fan_in, is_busy) {
+            merges.push(Merge::new(files, &runs[due])?);
+        }
+        let Some(smallest) = (0..merges.len()).min_by_key(|it| merges[*it].bytes) else {
+            return Ok(false);
+        };
+        // A merge that fails is dropped, since it may have lost a row on the way.
+        let mut merge = merges.remove(smallest);
+        match merge.step(files, &self.limits)? {
+            None => merges.push(merge),
+            Some(run) => {
+                let reclaimed =
+                    if run.from.syncs == 0 { std::mem::take(reclaimed_bytes) } else { 0 };
+                self.replace(&merge.inputs, run, reclaimed)?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn replace(&self, inputs: &[Arc<Run>], run: Run, reclaimed: u64) -> Result<(), StoreError> {
+        let kept = BTreeSet::from_iter(run.tables.iter().map(|table| table.serial));
+        let serials = inputs.iter().flat_map(|input| &input.tables).map(|table| table.serial);
+        let needless_serials = serials.filter(|serial| !kept.contains(serial)).collect();
+        let retired =
+            Retired { runs: inputs.iter().map(Arc::downgrade).collect(), needless_serials };
+        let change = |manifest: &mut Manifest| {
+            let first = manifest.runs.iter().position(|it| it.from == run.from);
+            let first = first.expect("only a merge removes its inputs");
+            manifest.runs.splice(first..first + inputs.len(), [run.into()]);
+            manifest.deleted_bytes -= reclaimed;
+        };
+        self.commit(change, Some(retired))
+    }
+
+    /// In order, since a table that one merge made needless may also be in a run that an earlier retired.
+    fn remove_needless_tables(&self) -> Result<(), StoreError> {
+        let is_unread = |it: &Retired| it.runs.iter().all(|run| run.strong_count() == 0);
+        loop {
+            let mut queue = self.retired.lock();
+            let due = queue.front().is_some_and(is_unread).then(|| queue.pop_front());
+            drop(queue);
+            let Some(retired) = due.flatten() else { return Ok(()) };
+            for serial in retired.needless_serials {
+                self.files.disk.remove(&files::name(serial))?;
+            }
+        }
+    }
+
+    fn commit(
+        &self,
+        change: impl FnOnce(&mut Manifest),
+        retired: Option<Retired>,
+    ) -> Result<(), StoreError> {
+        let mut queue = self.retired.lock();
+        let mut manifest = Manifest::clone(&self.view().manifest);
+        change(&mut manifest);
+        manifest.is_partial = !self.is_whole();
+        manifest.write(&*self.files.disk)?;
+        self.change_view(|view| view.manifest = manifest.into());
+        queue.extend(retired);
+        Ok(())
+    }
+
+    fn buffered_bytes(&self) -> usize {
+        self.view().buffers().map(|buffer| buffer.weight()).sum()
+    }
+
+    fn view(&self) -> Arc<View> {
+        self.view.lock().clone()
+    }
+
+    fn change_view(&self, change: impl FnOnce(&mut View)) {
+        let mut view = self.view.lock();
+        let mut changed = View::clone(&view);
+        change(&mut changed);
+        let old = std::mem::replace(&mut *view, changed.into());
+        // Its buffers are freed outside the lock.
+        drop(view);
+        drop(old);
+    }
+}
+
+impl Store for LsmStore {
+    fn snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
+        Box::new(View::clone(&self.view()))
+    }
+
+    fn uncached_snapshot(&self) -> Box<dyn Read + Send + Sync + '_> {
+        Box::new(View { fills_cache: false, ..View::clone(&self.view()) })
+    }
+
+    fn write(&self, changes: &Changes) -> Result<(), StoreError> {
+        if self.buffered_bytes() >= 2 * self.limits.buffer_bytes {
+            self.sync()?;
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let _writing = self.writing.lock();
+        let (mut fresh, mut newest) = (self.view().fresh.clone(), Buffer::new(changes));
+        // Each buffer is over twice the next, so there are few to search. Large ones are left alone.
+        let most = self.limits.buffer_bytes / 8;
+        while let Some(older) = fresh.pop_if(|it| it.weight() <= most.min(2 * newest.weight())) {
+            newest = Buffer::merge(&older, &newest);
+        }
+        fresh.push(newest.into());
+        self.change_view(|view| view.fresh = fresh);
+        Ok(())
+    }
+
+    fn sync(&self) -> Result<(), StoreError> {
+        let (_syncing, files) = (self.syncing.lock(), &*self.files);
+        let writing = self.writing.lock();
+        self.change_view(|view| view.syncing.append(&mut view.fresh));
+        drop(writing);
+        let buffers = self.view().syncing.clone();
+        if buffers.is_empty() {
+            return Ok(());
+        }
+        let mut cursor = Cursor::seek(files, &[], buffers.iter(), &[], false)?;
+        let mut writer = RunWriter::default();
+        while let Some((key, value)) = cursor.change(files)? {
+            writer.push(files, &self.limits, key, value)?;
+            cursor.advance(files)?;
+        }
+        let tables = writer.finish(files, &self.limits)?;
+        let add_run = |manifest: &mut Manifest| {
+            let from = manifest.runs.last().map(|run| run.to).unwrap_or_default();
+            manifest.runs.push(Run { from, to: from.after(&tables), tables }.into());
+        };
+        self.commit(add_run, None)?;
+        self.change_view(|view| view.syncing.clear());
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! Reads and checks blocks, through a cache, from the disk or else from a backup.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use hashbrown::HashMap;
+use parking_lot::Mutex;
+
+use super::block::{self, Block, Hash, Pointer};
+use super::table::{Table, TableWriter};
+use crate::{Disk, StoreError};
+
+/// About what an entry of the cache takes beside its block.
+const ENTRY_BYTES: usize = 96;
+
+/// The backup from which a store is being restored.
+pub trait Remote: Send + Sync {
+    /// Blocks until it has those bytes of the table. `origin` is the label that the store was opened with.
+    fn read(&self, origin: &[u8], table: &Table, range: Range<u64>) -> Result<Vec<u8>, StoreError>;
+}
+
+pub struct Files {
+    pub disk: Arc<dyn Disk>,
+    pub remote: Option<Arc<dyn Remote>>,
+    pub origin: Vec<u8>,
+    /// The serial numbers of the tables that are not on the disk yet.
+    pub absent: Mutex<BTreeSet<u64>>,
+    pub next_serial: AtomicU64,
+    pub cache: Mutex<Cache>,
+}
+
+impl Files {
+    pub fn block(
+        &self,
+        table: &Table,
+        pointer: Pointer,
+        fills_cache: bool,
+    ) -> Result<Block, StoreError> {
+        if let Some(block) = self.cache.lock().get(&pointer.hash) {
+            return Ok(block);
+        }
+        let bytes = match (self.is_absent(table), &self.remote) {
+            (false, _) => self.read(table, pointer.range())?,
+            (true, Some(remote)) => remote.read(&self.origin, table, pointer.range())?,
+            (true, None) => return Err(StoreError::NotRestored("it has no backup".into())),
+        };
+        if block::hash(&bytes) != pointer.hash {
+            return Err(altered(table));
+        }
+        let block = Block::from(bytes);
+        if fills_cache {
+            self.cache.lock().insert(pointer.hash, block.clone());
+        }
+        Ok(block)
+    }
+
+    pub fn is_absent(&self, table: &Table) -> bool {
+        self.absent.lock().contains(&table.serial)
+    }
+
+    /// Of a table that is on the disk.
+    pub fn whole(&self, table: &Table) -> Result<Vec<u8>, StoreError> {
+        let file = self.read(table, 0..table.bytes())?;
+        if table.is_intact(&file) { Ok(file) } else { Err(altered(table)) }
+    }
+
+    /// `None` if the writer has no row.
+    pub fn write(&self, writer: TableWriter) -> Result<Option<Table>, StoreError> {
+        let Some((table, file)) = writer.finish(|| self.next_serial.fetch_add(1, Relaxed)) else {
+            return Ok(None);
+        };
+        self.disk.write(&name(table.serial), &file)?;
+        Ok(Some(table))
+    }
+
+    fn read(&self, table: &Table, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
+        Ok(self.disk.read(&name(table.serial), range)?)
+    }
+}
+
+pub fn name(serial: u64) -> String {
+    format!("{serial:08}.table")
+}
+
+fn altered(table: &Table) -> StoreError {
+    StoreError::Damaged(format!("a block of {} does not match its hash", name(table.serial)))
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::NotFound | ErrorKind::UnexpectedEof => {
+                Self::Damaged(format!("a file is missing or cut short ({error})"))
+            }
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+/// Two generations of blocks. One that is used moves to the recent, and when that is full the older goes.
+#[derive(Default)]
+pub struct Cache {
+    recent: HashMap<Hash, Block>,
+    older: HashMap<Hash, Block>,
+    recent_bytes: usize,
+    generation_bytes: usize,
+}
+
+impl Cache {
+    pub fn new(bytes: usize) -> Self {
+        Self { generation_bytes: bytes / 2, ..Self::default() }
+    }
+
+    fn get(&mut self, hash: &Hash) -> Option<Block> {
+        self.recent.get(hash).cloned().or_else(|| {
+            let block = self.older.remove(hash)?;
+            self.insert(*hash, block.clone());
+            Some(block)
+        })
+    }
+
+    fn insert(&mut self, hash: Hash, block: Block) {
+        if self.recent_bytes >= self.generation_bytes {
+            mem::swap(&mut self.recent, &mut self.older);
+            self.recent.clear();
+            self.recent_bytes = 0;
+        }
+        self.recent_bytes += block.len() + ENTRY_BYTES;
+        self.recent.insert(hash, block);
+    }
+}

@@ -1,0 +1,94 @@
+//! A snapshot of a log-structured store: its buffers and runs, which never change, read newest first.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::block::filter_hash;
+use super::buffer::Buffer;
+use super::cursor::Cursor;
+use super::files::Files;
+use super::manifest::Manifest;
+use super::run::Run;
+use super::table::Table;
+use crate::{Read, Row, Rows, StoreError, overlay};
+
+/// While it lives, its tables stay on the disk.
+#[derive(Clone)]
+pub struct View {
+    pub(super) files: Arc<Files>,
+    pub(super) manifest: Arc<Manifest>,
+    /// Those that a sync is writing out, and those that came later. Each has the oldest first.
+    pub(super) syncing: Vec<Arc<Buffer>>,
+    pub(super) fresh: Vec<Arc<Buffer>>,
+    pub(super) fills_cache: bool,
+}
+
+impl View {
+    /// Oldest first.
+    pub fn runs(&self) -> &[Arc<Run>] {
+        &self.manifest.runs
+    }
+
+    /// The file of one of its tables, checked in full.
+    pub fn file(&self, table: &Table) -> Result<Vec<u8>, StoreError> {
+        self.files.whole(table)
+    }
+
+    pub(super) fn buffers(&self) -> impl DoubleEndedIterator<Item = &Arc<Buffer>> {
+        self.syncing.iter().chain(&self.fresh)
+    }
+
+    /// `cursor` is at the row that was returned last, if any has been.
+    fn next_row(
+        &self,
+        cursor: &mut Option<Cursor>,
+        keys: &Range<Vec<u8>>,
+    ) -> Result<Option<Row>, StoreError> {
+        let (files, runs) = (&*self.files, self.runs());
+        let cursor = match cursor {
+            Some(cursor) => cursor.advance(files).map(|()| cursor)?,
+            None => cursor.insert(Cursor::seek(
+                files,
+                runs,
+                self.buffers(),
+                &keys.start,
+                self.fills_cache,
+            )?),
+        };
+        while cursor.key().is_some_and(|key| key < &keys.end[..]) {
+            if let Some((key, Some(value))) = cursor.change(files)? {
+                return Ok(Some((key.to_vec(), value.to_vec())));
+            }
+            cursor.advance(files)?;
+        }
+        Ok(None)
+    }
+}
+
+impl Read for View {
+    fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError> {
+        let hash = overlay::hash(key);
+        if let Some(value) = self.buffers().rev().find_map(|buffer| buffer.get(key, hash)) {
+            return Ok(value.map(Cow::Borrowed));
+        }
+        let hash = filter_hash(key);
+        for run in self.runs().iter().rev() {
+            if let Some(table) = run.tables.get(run.find(key)).filter(|it| &it.first_key[..] <= key)
+                && let Some(value) = table.get(&self.files, key, hash)?
+            {
+                return Ok(value.map(Cow::Owned));
+            }
+        }
+        Ok(None)
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
+        let (mut cursor, mut has_ended) = (None, keys.is_empty());
+        Box::new(std::iter::from_fn(move || {
+            let row = if has_ended { None } else { self.next_row(&mut cursor, &keys).transpose() };
+            has_ended = !matches!(row, Some(Ok(_)));
+            row
+        }))
+    }
+}

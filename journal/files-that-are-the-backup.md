@@ -1,0 +1,64 @@
+# Files that are the backup
+
+**A participant's store is our own log-structured merge tree. Its immutable files are also its backup, and a restored store reads from the
+backup what it does not have yet.** It replaces [RocksDB](participant-store.md) and [the chain of change sets](backups.md).
+
+## The problem
+
+At `33de29a`, after 13 million trades, a wiped replica of the cash issuer took 201 s to serve, since it replayed every row that it had ever kept.
+Each change was written to the write-ahead file, to the backups' journal, to a table, to the object store, and again with each compaction and each
+full copy. And a filter of all ids was built in memory at every start, and given up at 32 million.
+
+## The trial
+
+One store gets the rows of a cash issuer for 13 million trades, with a backup every 40,000: an id that is looked up and added, two contracts, two holdings, an
+update and a proof, at the sizes that the busiest node of a `bench` had. It is then restored from a directory, and replays ten seconds of the peak.
+
+- **RocksDB used well** has no write-ahead file, four column families, history that is never compacted, tiered compaction for the rest, four threads, and its
+  files as the backup. We favoured it twice: its backup is neither encrypted nor read back, and its history costs its restore nothing.
+- **Our own** is the code that the nodes run, with its real backups.
+
+Once each, on a machine that others kept at a load of 80 to 150. Bytes are exact, and times are rough.
+
+| after 13 million trades | RocksDB | our own |
+| --- | --- | --- |
+| written for a trade, backups included | 1,623 B | 1,438 B |
+| left for a trade: store, and backup | 564 B, 563 B | 532 B, 563 B |
+| CPU for a trade, at 0.64 and at 13 million | 19 and 31 µs | 13 and 22 µs |
+| peak memory, at 0.64 and at 13 million | 183 and 253 MiB | 104 and 103 MiB |
+| read by a restore, until it has replayed | 1,496 MiB | 116 MiB |
+| the time of that | 5.5 s | 1.3 s |
+| with random ids, after 5.2 million: CPU, and read by a restore | 34 µs, 691 MiB | 24 µs, 113 MiB |
+
+Both were built in the commit that added this entry, and RocksDB was removed in the next commit. From there:
+
+```sh
+for store in own rocksdb; do cargo run --release --example rivals -- $store /var/tmp/rivals 13000000; done   # or add: random-ids
+```
+
+**On bytes and CPU RocksDB comes close, and we would have kept the library for that.** Two things decided against it. It must have every id and contract on its
+disk before it opens, and ids stay for ever: 115 B a trade is 8 GB after one day. And the simulator cannot run it, so the code that guards the only other copy
+would have gone unsimulated. The price is about 1,500 lines of storage engine of our own.
+
+## What was built, and what was only argued
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| history apart from state | One tree. A long series of keys gets tables of its own, and a merge passes on a table that overlaps nothing. So a busy party's history is written once | Segments by time beside typed state (argued): a second way to read every table, and ids and contracts would still have needed sorted files |
+| a write-ahead file | None. The store is synced with each backup, and when it goes quiet. A crash replays up to ten seconds, not one | Keeping it (argued): one more copy of every row |
+| checking a block | Each table is a Merkle tree, and the catalog has its root. So one block from the object store is as safe as a whole file, even if a thief has the old keys | Checksums, and trust in the encryption (argued) |
+| filters | One of 2 KiB for each 1,024 keys, in the cache | One for each file (argued): with random ids, each miss would load 200 KiB |
+| uploading merges | A catalog goes on naming the runs that a merge replaced, until the result is worth storing and has been stored | Always the store's own files (the rival): a long merge's upload would hold up every backup |
+| backups during a restore | None until every part has been checked, so that the log can still replace a damaged one | At once (argued) |
+| compression | Keys only, as before, since members choose memos and can see sizes | |
+
+## What we got wrong
+
+- **Tiers alone do not bound space.** The old test that backups do not grow with age failed: a store that only overwrites kept seven copies for each tier.
+  All runs are now merged once they outweigh the oldest ninefold, which a store that only grows never does.
+- **A table that had been fetched was not durable at once.** A test that restarted after every step never finished. A real node could have released its hold,
+  lost power, and found the table gone from both places.
+- **A backup now spans several turns**, so the promise to the sequencer must be capped by what was decided at the first of them. We found that by reading.
+- The simulator's search for memos failed on rows that were pruned before any sync. It now searches both the files and all that was given to the store.
+
+A row that somebody alters through the store, with sound hashes, is now in the very next backup. Before, it took a full copy.
