@@ -209,15 +209,20 @@ class Client:
         answer = self.call("/v1/mandates", grantor=self.party, grantee=grantee)
         return parse(list[Mandate], answer["mandates"])
 
-    def follow(self, after: int) -> Generator[UpdateBatch, None, None]:
+    def follow(
+        self, after: int, *, instructions: bool = False
+    ) -> Generator[UpdateBatch, None, None]:
         """Every update after an offset, once and in order, through any outage.
 
         A batch comes about once a second, even if it is empty. Store its `offset` along with what
         you did about it, and give that as `after` when you start again.
+
+        With `instructions`, batches also have each change of state of this party's instructions.
         """
         backoff = Backoff()
         while True:
             request = {"party": self.party, "after": after, "allegements": True}
+            request["instructions"] = instructions
             has_begun, stalled_seconds = False, 0.0
             try:
                 with closing(self._transport.lines("/v1/updates/stream", request)) as lines:

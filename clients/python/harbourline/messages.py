@@ -142,15 +142,6 @@ class Allegement:
 
 
 @dataclass(frozen=True)
-class UpdateBatch:
-    """With it, everything up to `offset` has been delivered."""
-
-    updates: list[Update]
-    allegements: list[Allegement]
-    offset: int
-
-
-@dataclass(frozen=True)
 class Obstacle:
     kind: Literal[
         "not_instructed",
@@ -167,6 +158,41 @@ class Obstacle:
     text: str
 
 
+InstructionState = Literal[
+    "alleged",
+    "unmatched",
+    "mismatched",
+    "pending",
+    "in_flight",
+    "settled",
+    "failed",
+    "cancelled",
+    "expired",
+]
+
+
+@dataclass(frozen=True)
+class InstructionChange:
+    """One of the party's instructions has entered a state, or now waits for something else."""
+
+    offset: int
+    coordinator: str
+    trade_id: str
+    state: InstructionState
+    problem: Problem | None
+    waiting_for: list[Obstacle]
+
+
+@dataclass(frozen=True)
+class UpdateBatch:
+    """With it, everything up to `offset` has been delivered."""
+
+    updates: list[Update]
+    allegements: list[Allegement]
+    offset: int
+    instructions: list[InstructionChange]
+
+
 @dataclass(frozen=True)
 class Attempt:
     trade_id: str
@@ -181,17 +207,7 @@ class InstructionStatus:
     offset: int
     coordinator: str
     trade_id: str
-    state: Literal[
-        "alleged",
-        "unmatched",
-        "mismatched",
-        "pending",
-        "in_flight",
-        "settled",
-        "failed",
-        "cancelled",
-        "expired",
-    ]
+    state: InstructionState
     problem: Problem | None
     legs: list[Leg]
     sides: list[str]

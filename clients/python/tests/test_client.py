@@ -191,6 +191,11 @@ class ClientTest(unittest.TestCase):
         batches.close()
         self.assertEqual(receiver.instruction("pension-fund", "patient").state, "settled")
         self.assert_fails("TOO_LATE", receiver.cancel, "pension-fund", "patient")
+        batches = receiver.follow(after=update.offset - 1, instructions=True)
+        change = next(it for batch in batches for it in batch.instructions)
+        batches.close()
+        self.assertEqual((change.trade_id, change.state), ("patient", "settled"))
+        self.assertEqual((update.trade_id, update.offset), ("patient", change.offset))
 
         receipt, keys = CLUSTER / "receipt.json", CLUSTER / "keys.json"
         receipt.write_text(json.dumps(receiver.receipt("pension-fund", update.trade_id)))

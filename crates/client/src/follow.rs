@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use api::{try_convert_all, v1};
 use futures::stream::{self, BoxStream, StreamExt};
-use ledger::{Allegement, Offset, Party, Problem, Update};
+use ledger::{Allegement, InstructionChange, Offset, Party, Problem, Update};
 use tonic::Streaming;
 
 use crate::client::rpc;
@@ -23,8 +23,10 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 pub struct UpdateBatch {
     /// In offset order. There may be none.
     pub updates: Vec<Update>,
-    /// In offset order. Only [`Client::follow_with_allegements`] has any.
+    /// In offset order. Only [`Client::follow_with_allegements`] and [`Client::follow_instructions`] have any.
     pub allegements: Vec<Allegement>,
+    /// In offset order. Only [`Client::follow_instructions`] has any.
+    pub instructions: Vec<InstructionChange>,
     /// Every update up to and including here has now been delivered. Resume from this.
     pub offset: Offset,
 }
@@ -38,7 +40,7 @@ impl Client {
         party: &Party,
         after: Offset,
     ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
-        self.stream(party, after, false)
+        self.stream(party, after, Default::default())
     }
 
     /// [`follow`](Self::follow), and be told when another party's instruction awaits this one.
@@ -47,19 +49,40 @@ impl Client {
         party: &Party,
         after: Offset,
     ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
-        self.stream(party, after, true)
+        self.stream(
+            party,
+            after,
+            v1::FollowUpdatesRequest { allegements: true, ..Default::default() },
+        )
+    }
+
+    /// The same, and be told of every change of the party's own instructions and coordinations.
+    pub fn follow_instructions(
+        &self,
+        party: &Party,
+        after: Offset,
+    ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
+        self.stream(
+            party,
+            after,
+            v1::FollowUpdatesRequest {
+                allegements: true,
+                instructions: true,
+                ..Default::default()
+            },
+        )
     }
 
     fn stream(
         &self,
         party: &Party,
         after: Offset,
-        allegements: bool,
+        wanted: v1::FollowUpdatesRequest,
     ) -> BoxStream<'static, Result<UpdateBatch, Problem>> {
         let (silence, stalled_for) = (self.allowed_silence(), Duration::ZERO);
-        let (client, party) = (self.clone(), party.clone());
-        let follower =
-            Follower { client, party, after, allegements, open: None, silence, stalled_for };
+        let (client, request) =
+            (self.clone(), v1::FollowUpdatesRequest { party: party.to_string(), ..wanted });
+        let follower = Follower { client, request, after, open: None, silence, stalled_for };
         let batches = stream::try_unfold(follower, |mut follower| async move {
             Ok(Some((follower.next().await?, follower)))
         });
@@ -73,9 +96,8 @@ impl Client {
 
 struct Follower {
     client: Client,
-    party: Party,
+    request: v1::FollowUpdatesRequest,
     after: Offset,
-    allegements: bool,
     /// The current stream, and the client's turn in which it was opened.
     open: Option<(Streaming<v1::UpdateBatch>, usize)>,
     silence: Duration,
@@ -108,9 +130,8 @@ impl Follower {
         let (stream, _) = match &mut self.open {
             Some(open) => open,
             closed => {
-                let (party, after) = (self.party.to_string(), self.after.0);
                 let request =
-                    v1::FollowUpdatesRequest { party, after, allegements: self.allegements };
+                    v1::FollowUpdatesRequest { after: self.after.0, ..self.request.clone() };
                 let stream = self.client.call(request, rpc!(follow_updates)).await?;
                 closed.insert((stream, self.client.turn()))
             }
@@ -139,6 +160,11 @@ impl Follower {
             (self.silence, self.stalled_for) = (self.client.allowed_silence(), Duration::ZERO);
         }
         let allegements = try_convert_all(batch.allegements)?;
-        Ok(UpdateBatch { updates: try_convert_all(batch.updates)?, allegements, offset })
+        Ok(UpdateBatch {
+            updates: try_convert_all(batch.updates)?,
+            allegements,
+            instructions: try_convert_all(batch.instructions)?,
+            offset,
+        })
     }
 }

@@ -31,6 +31,8 @@ pub enum Reason {
     LotLabelTaken,
     BalanceOverflow,
     Contended,
+    /// An attempt that may be made again cannot have what it needs. It does not say what that is.
+    Postponed,
 }
 
 impl From<Malformed> for Reason {

@@ -140,7 +140,8 @@ pub mod parcels {
         let ledger::Trade { key, legs } = trade("mallory/t1", LEGS);
         let instruction = Instruction { party: party("mallory"), key, legs, sides: None };
         let (host, directory) = (stage.keyring(member("mallory")), &stage.registry.directory);
-        let side = Contribution::new(&instruction, Offset::MAX, &host, directory, &mut stage.rng);
+        let side =
+            Contribution::new(&instruction, Offset::MAX, None, &host, directory, &mut stage.rng);
         Contribution { receives: 2, ..side.expect("the legs are valid") }
     }
 

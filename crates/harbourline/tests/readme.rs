@@ -81,7 +81,7 @@ async fn the_readme_leads_to_a_settled_trade_by_command_line_by_curl_and_by_pyth
     let [_, by_command_line, by_curl, by_python, _] =
         Vec::from_iter(printed.split("----\n")).try_into().unwrap();
     assert!(by_command_line.contains("Trade t1 of bank-a committed"), "{by_command_line}");
-    let is_commit = |line: &str| line.contains(r#""trade_id":"t2~1","status":"STATUS_COMMITTED""#);
+    let is_commit = |line: &str| line.contains(r#""trade_id":"t2","status":"STATUS_COMMITTED""#);
     assert!(by_curl.lines().any(is_commit), "{by_curl}");
     assert!(by_python.contains(" committed at offset "), "{by_python}");
     // The price of all three trades.

@@ -7,9 +7,9 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::trade::check_legs;
-use crate::{Code, Instrument, Leg, MAX_LEGS, Offset, Outcome, Party, Problem, TradeId, TradeKey};
+use crate::{Code, Instrument, Leg, MAX_LEGS, Offset, Outcome, Party, Problem, TradeKey};
 
-/// After this many aborted trades, an instruction with a settle-by time has failed.
+/// After this many aborted attempts, an instruction with a settle-by time has failed.
 pub const MAX_ATTEMPTS: u8 = 100;
 /// A sender and a receiver for each leg.
 pub const MAX_SIDES: usize = 2 * MAX_LEGS;
@@ -139,9 +139,9 @@ impl Coordination {
 /// coordinator must choose the same kind, and the earliest of their times counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Term {
-    /// One trade, under the instruction's own id, whose outcome is the instruction's.
+    /// It fails at once: it gets one attempt, whose outcome is the instruction's.
     Once(Offset),
-    /// As many attempts as it takes, each a trade under an id of its own.
+    /// It waits, and gets as many attempts as it takes.
     SettleBy(Offset),
 }
 
@@ -164,20 +164,20 @@ impl From<Offset> for Term {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InstructionState {
     /// Another party has instructed, and awaits this party's instruction or coordination.
     Alleged,
-    /// A counterparty has not instructed, or has cancelled.
+    /// Nothing has been heard from a counterparty, or it has cancelled.
     Unmatched,
     /// A counterparty has instructed something else.
     Mismatched,
     /// Matched, and not yet settled.
     Pending,
-    /// A trade is sequenced and undecided.
+    /// An attempt is sequenced and undecided.
     InFlight,
     Settled,
-    /// Its last trade aborted with this code, and there will be no other.
+    /// Its last attempt aborted with this code and there will be no other, or another trade has its id.
     Failed(Code),
     Cancelled,
     Expired,
@@ -204,7 +204,7 @@ impl InstructionState {
 }
 
 /// One thing that stands between an instruction and its settlement.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Obstacle {
     NotInstructed(Party),
     InstructedOtherwise(Party),
@@ -213,11 +213,11 @@ pub enum Obstacle {
     Funds(Instrument),
     /// The node that hosts this party is not keeping up. `None` stands for the mediator.
     Node(Option<Party>),
-    /// For a coordinator: this side has instructed, and is not ready. It does not say why.
+    /// For a coordinator that is no side: this side has instructed, and is not ready. It does not say why.
     Side(Party),
     /// For a side: it has done its part, and the coordinator, or another side, has not.
     Others,
-    /// The pause after an abort.
+    /// Its turn: the pause after an abort, or room in the log.
     NextAttempt,
 }
 
@@ -253,10 +253,18 @@ pub struct Allegement {
     pub is_withdrawn: bool,
 }
 
-/// One trade that was made of an instruction.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A party's own instruction or coordination has entered a state, or now waits for something else.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InstructionChange {
+    pub offset: Offset,
+    pub key: TradeKey,
+    pub state: InstructionState,
+    pub waiting_for: Vec<Obstacle>,
+}
+
+/// One try at settling an instruction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attempt {
-    pub trade_id: TradeId,
     pub requested_at: Offset,
     /// With its offset. `None` while it is in flight.
     pub outcome: Option<(Outcome, Offset)>,
@@ -274,7 +282,7 @@ pub struct InstructionStatus {
     pub legs: Vec<Leg>,
     /// Those that the party coordinates with a settle-by time, or else those that its instruction names.
     pub sides: BTreeSet<Party>,
-    /// The party's own, while the node remembers it.
+    /// The party's own. One that has only been alleged has none.
     pub term: Option<Term>,
     pub waiting_for: Vec<Obstacle>,
     pub allegements: Vec<Allegement>,

@@ -16,8 +16,8 @@ mod trade;
 pub use amount::Amount;
 pub use contract::{Balance, Comparison, Contract, ContractId, ContractRun, LotName};
 pub use instruction::{
-    Allegement, Attempt, Coordination, Instruction, InstructionState, InstructionStatus,
-    MAX_ATTEMPTS, MAX_SIDES, Obstacle, Sides, SidesSecret, Term,
+    Allegement, Attempt, Coordination, Instruction, InstructionChange, InstructionState,
+    InstructionStatus, MAX_ATTEMPTS, MAX_SIDES, Obstacle, Sides, SidesSecret, Term,
 };
 pub use mandate::{
     MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateTerms, MandateUsage, Revocation, Right,

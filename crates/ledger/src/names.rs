@@ -6,48 +6,31 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smol_str::SmolStr;
 
-use crate::{Code, MAX_ATTEMPTS, Problem};
+use crate::{Code, Problem};
 
 struct Spelling {
     max_length: usize,
     allows: fn(u8) -> bool,
     rule: &'static str,
-    may_be_attempt: bool,
 }
 
 impl Spelling {
     fn fits(&self, text: &str) -> bool {
-        let is_plain = |text: &str| {
-            (1..=self.max_length).contains(&text.len()) && text.bytes().all(self.allows)
-        };
-        is_plain(text)
-            || self.may_be_attempt
-                && text.split_once(ATTEMPT_MARK).is_some_and(|(id, number)| {
-                    let is_spelt =
-                        |it: u8| (1..=MAX_ATTEMPTS).contains(&it) && it.to_string() == number;
-                    is_plain(id) && number.parse().is_ok_and(is_spelt)
-                })
+        (1..=self.max_length).contains(&text.len()) && text.bytes().all(self.allows)
     }
 }
-
-/// No id that a client chooses has it, so an attempt's id is never taken by accident.
-const ATTEMPT_MARK: char = '~';
 
 const LOWER_CASE: Spelling = Spelling {
     max_length: 40,
     allows: |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'),
     rule: "1 to 40 of a-z, 0-9 and '-'",
-    may_be_attempt: false,
 };
 
 const MIXED_CASE: Spelling = Spelling {
     max_length: 64,
     allows: |byte| byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'_' | b'-'),
     rule: "1 to 64 of A-Z, a-z, 0-9, '.', '_' and '-'",
-    may_be_attempt: false,
 };
-
-const TRADE_ID: Spelling = Spelling { may_be_attempt: true, ..MIXED_CASE };
 
 macro_rules! name {
     ($(#[$doc:meta])* $type:ident, $what:literal, $spelling:ident) => {
@@ -109,26 +92,8 @@ name!(
 );
 name!(
     /// Chosen by the submitter, and unique among that submitter's trades for ever.
-    TradeId, "A trade id", TRADE_ID
+    TradeId, "A trade id", MIXED_CASE
 );
-
-impl TradeId {
-    /// `t1~2` is the second trade that the nodes make of the instruction `t1`.
-    pub fn attempt(&self, number: u8) -> Self {
-        assert!((1..=MAX_ATTEMPTS).contains(&number), "attempts are bounded");
-        Self(smol_str::format_smolstr!("{}{ATTEMPT_MARK}{number}", self.instruction()))
-    }
-
-    pub fn is_attempt(&self) -> bool {
-        self.0.contains(ATTEMPT_MARK)
-    }
-
-    /// The id that the client chose.
-    pub fn instruction(&self) -> Self {
-        self.0.split_once(ATTEMPT_MARK).map_or_else(|| self.clone(), |(id, _)| Self(id.into()))
-    }
-}
-
 name!(
     /// Chosen by the issuer, and unique among that instrument's lots for ever.
     LotLabel, "A lot's label", MIXED_CASE

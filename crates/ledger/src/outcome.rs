@@ -67,7 +67,8 @@ pub enum TradeState {
     /// On its way to the log, or sequenced and not yet decided.
     Pending,
     Decided(Update),
-    /// The node has read past the trade's expiry without meeting it.
+    /// The node has read past the trade's expiry without meeting it, or the party's instruction has
+    /// expired or been cancelled.
     Refused,
 }
 
@@ -79,9 +80,7 @@ impl TradeState {
     /// Why the trade will never commit, if it never will.
     pub fn problem(&self) -> Option<Problem> {
         match self {
-            Self::Decided(Update { outcome: Outcome::Aborted(code), trade_id, .. }) => {
-                Some(Problem::of_abort(*code, trade_id))
-            }
+            Self::Decided(Update { outcome: Outcome::Aborted(code), .. }) => Some((*code).into()),
             Self::Refused => Some(Code::Expired.into()),
             _ => None,
         }

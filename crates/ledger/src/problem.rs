@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Offset, TradeId};
+use crate::Offset;
 
 macro_rules! codes {
     ($($variant:ident $name:literal $retryable:literal $advice:literal,)*) => {
@@ -52,7 +52,7 @@ codes! {
     IdConflict "ID_CONFLICT" false "To retry, send the same terms with the same sealing key. The first trade may have settled, or may yet. Ask for its outcome before you take a new id.",
     HistoryPruned "HISTORY_PRUNED" false "Ask from the earliest offset given or a later one. To start afresh, list the contracts, and follow the updates after that listing's offset.",
     OffsetAbandoned "OFFSET_ABANDONED" false "The sequencers lost what followed the offset given, and the ledger has gone on without it. Undo all that you were told of later offsets, and ask from that one.",
-    NotCommitted "NOT_COMMITTED" false "Only a committed trade has a receipt. Check the submitter and the id, which for an instruction with a settle-by time is that of an attempt, such as `t1~1`. Or ask what became of it, and give its offset as the minimum.",
+    NotCommitted "NOT_COMMITTED" false "Only a committed trade has a receipt. Check the submitter and the id. Or ask what became of it, and give its offset as the minimum.",
     InvalidReceipt "INVALID_RECEIPT" false "Do not rely on it. If it is newer than your public keys, fetch those again.",
     UnknownInstruction "UNKNOWN_INSTRUCTION" false "Check the coordinator and the id. An instruction is known once `Instruct` has answered.",
     TooLate "TOO_LATE" false "Read the instruction's status to see how it ends.",
@@ -76,6 +76,7 @@ codes! {
     LotLabelTaken "LOT_LABEL_TAKEN" false "This instrument has had a lot with that label. Choose another, and submit under a new id.",
     BalanceOverflow "BALANCE_OVERFLOW" false "A receiver's balance would reach 2^63. Move less, under a new id.",
     Contended "CONTENDED" false "Earlier trades that were still undecided had reserved the holdings that this one needs, or what was left of a mandate's total limit. Submit it under a new id.",
+    Postponed "POSTPONED" false "This attempt did not settle. Its instruction's status says whether another follows.",
     TimedOut "TIMED_OUT" false "No verdict came within the decision timeout. Submit it under a new id, once all of its nodes are up.",
     Malformed "MALFORMED" false "A node could not verify its view of the trade. Seal it with a current registry, under a new id.",
 }
@@ -127,11 +128,8 @@ impl Problem {
     }
 
     /// The usual advice, to submit afresh, would pay twice if the nodes try again too.
-    pub fn of_abort(code: Code, trade: &TradeId) -> Self {
-        if !trade.is_attempt() {
-            return code.into();
-        }
-        let advice = "This was one attempt. Its instruction's status says whether another follows.";
+    pub fn of_attempt(code: Code) -> Self {
+        let advice = Code::Postponed.advice();
         Self { message: advice.into(), ..code.into() }
     }
 

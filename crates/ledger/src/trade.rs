@@ -148,26 +148,6 @@ pub struct TradeKey {
     pub id: TradeId,
 }
 
-impl TradeKey {
-    /// See [`TradeId::attempt`].
-    pub fn attempt(&self, number: u8) -> Self {
-        Self { submitter: self.submitter.clone(), id: self.id.attempt(number) }
-    }
-
-    /// See [`TradeId::instruction`].
-    pub fn instruction(&self) -> Self {
-        Self { submitter: self.submitter.clone(), id: self.id.instruction() }
-    }
-
-    /// For a key that a client hands in.
-    pub fn check_is_no_attempt(&self) -> Result<(), Problem> {
-        if self.id.is_attempt() {
-            return Err(Problem::new(Code::InvalidName, "Only the nodes give an id with '~'"));
-        }
-        Ok(())
-    }
-}
-
 /// Legs that settle together or not at all, handed in whole under mandates.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Trade {

@@ -13,6 +13,8 @@ pub struct Context {
     pub directory: Arc<Directory>,
     /// As the sequencer last listed them. No vote depends on it.
     pub abandoned: Arc<[Abandoned]>,
+    /// Overload holds back many trades that this node has ready. No vote depends on it either.
+    pub is_backlogged: bool,
 }
 
 impl Context {
@@ -30,6 +32,11 @@ impl Context {
             Some(range) => Err(Problem::offset_abandoned(offset, range.after)),
             None => Ok(()),
         }
+    }
+
+    /// Whether one of these members has been given other keys since that edition of the roster.
+    pub fn has_rekeyed(&self, edition: u64, is_among: impl Fn(MemberId) -> bool) -> bool {
+        self.keyring.roster().retired_since(edition).any(|it| is_among(it.member))
     }
 
     pub fn hosts(&self, party: &Party) -> bool {

@@ -23,8 +23,8 @@ mod allegements;
 mod apply;
 mod authority;
 mod cache;
-mod claims;
 mod confirm;
+mod expiries;
 mod flights;
 mod fronts;
 mod instructions;
@@ -49,12 +49,13 @@ use ledger::{Offset, Outcome, Party, TradeKey};
 use rand::CryptoRng;
 use shell::version::Mismatch;
 use store::{Store, StoreError, Transaction};
-use stream::{Abandoned, Batch, MemberId, Position, Submission, Work};
+use stream::{Abandoned, Batch, MemberId, Position, Shut, Submission, Work};
 
-use self::allegements::Allegements;
-use self::cache::Cache;
+pub(crate) use self::cache::Cache;
+use self::expiries::Expiries;
 pub use self::flights::Flight;
 use self::flights::Flights;
+pub(crate) use self::needs::Resource;
 use self::queues::Queues;
 use self::step::Step;
 pub use self::theft::{OwnVotes, Theft, VotesUnread};
@@ -87,6 +88,8 @@ pub enum Fault {
 pub enum Topic {
     Trade(TradeKey),
     Updates(Party),
+    /// The changes of this party's instructions.
+    Instructions(Party),
     /// Of this grantor.
     Mandates(Party),
     /// A read barrier that is about no trade.
@@ -113,7 +116,7 @@ pub struct Participant {
     flights: Flights,
     queues: Queues,
     cache: Cache,
-    allegements: Allegements,
+    expiries: Expiries,
     diary: Diary,
     last_theft: Option<Offset>,
     /// The head of the log when the link last connected.
@@ -147,7 +150,7 @@ impl Participant {
         }
         let queues = reserve::queue_up(&flights, &*db, &mut cache)?;
         let last_theft = LAST_THEFT.get(&*db, &())?;
-        let (allegements, diary) = (Allegements::load(&*db)?, Diary::load(&*db, position.offset)?);
+        let (expiries, diary) = (expiries::load(&*db)?, Diary::load(&*db)?);
         drop(db);
         Ok(Self {
             state: State::new(store).into(),
@@ -156,12 +159,13 @@ impl Participant {
                 keyring: keyring.into(),
                 directory: directory.into(),
                 abandoned: Arc::default(),
+                is_backlogged: false,
             },
             position,
             flights,
             queues,
             cache,
-            allegements,
+            expiries,
             diary,
             last_theft,
             head: None,
@@ -236,7 +240,7 @@ impl Participant {
             flights: &mut self.flights,
             queues: &mut self.queues,
             cache: &mut self.cache,
-            allegements: &mut self.allegements,
+            expiries: &mut self.expiries,
             diary: &mut self.diary,
             own_votes,
             last_theft: &mut self.last_theft,
@@ -250,7 +254,6 @@ impl Participant {
             pruning.carry_out(&mut step.db)?;
         }
         let (changes, effects) = step.finish(batch);
-        self.diary.wake_the_short(&effects.touched);
         let undecided = self.flights.iter().next().map(|it| Offset(it.requested_at.0 - 1));
         self.state.stage(changes, undecided.unwrap_or(batch.through.offset));
         self.position = batch.through;
@@ -258,16 +261,17 @@ impl Participant {
     }
 
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and
-    /// offers it again later if `send` returns false. It changes no state: that is left to the log.
+    /// offers it again later if it is turned away. It changes no state: that is left to the log.
     pub fn follow_up<R: CryptoRng>(
         &mut self,
         rng: &mut R,
-        send: impl FnMut(Submission, Work) -> bool,
+        send: impl FnMut(Submission, Work) -> Result<(), Shut>,
     ) -> Result<(), Fault> {
         let now = self.position.offset;
         if self.head.is_some_and(|head| head <= now) && self.diary.is_due(now) {
             self.diary.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;
         }
+        self.context.is_backlogged = self.diary.is_backlogged();
         Ok(())
     }
 

@@ -4,13 +4,13 @@
 //! returns the submission, and the caller comes back with a later snapshot.
 
 mod cancel;
-mod dossier;
 mod errand;
 mod follow_up;
 mod history;
 mod holdings;
 mod instructions;
 mod mandates;
+mod news;
 mod notices;
 pub mod outline;
 mod receipts;
@@ -28,10 +28,10 @@ use stream::{MAX_SUBMISSION_BYTES, ONCE_WINDOW, OnceTag, Submission};
 
 pub(crate) use self::cancel::Cancelling;
 pub use self::errand::{Errand, Progress};
-pub(crate) use self::follow_up::Next;
 pub use self::holdings::{Cursor, Holdings, Page};
 pub use self::instructions::InstructionQuery;
 pub use self::mandates::MandateChange;
+pub use self::news::{News, Subscription};
 use crate::Context;
 use crate::schema::{DIRECTORY, POSITION, ROSTER};
 

@@ -1,113 +1,94 @@
-//! When the node next looks at each of its open instructions and coordinations.
+//! A scheduler for what the node sends by itself: when it next looks at an open instruction.
 //!
 //! **Invariant:** the diary decides only *when* something is sent. What is sent is worked out afresh
 //! from the store, and counts only if the core accepts it when it comes back from the log. So a
 //! diary is not stored, twins each keep their own, and a look too many is harmless.
 //!
-//! **Why it cannot flood:** it takes [`LOOKS_PER_PERIOD`] at most, each of which sends one thing at
-//! most. An instruction that waits for funds or for a counterparty sends nothing until they come.
+//! **Why its memory is bounded:** only an instruction that has something to send has an appointment,
+//! and there are at most [`MAX_APPOINTMENTS`]. Any that finds no room, or was lost with the process,
+//! is found again by a slow *rescan* of the store.
+
+mod waitlists;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledger::{Offset, Party, Term};
+use ledger::Offset;
 use rand::CryptoRng;
 use store::{Read, StoreError};
-use stream::{Submission, Work};
+use stream::{Shut, Submission, Work};
 
-use crate::desk::Next;
-use crate::schema::{COORDINATIONS, Case, INSTRUCTIONS};
-use crate::{Context, Desk, DeskError, Topic};
+use self::waitlists::Waitlists;
+use crate::dossier::{Chore, Dossier};
+use crate::schema::{Case, INSTRUCTIONS};
+use crate::{Context, Desk, DeskError};
 
-/// Without a settle-by time, an instruction is alleged only if no trade has come of it for this long.
-/// Most are matched within milliseconds, and those cost no message.
-pub const ALLEGE_AFTER: Duration = Duration::from_secs(2);
-/// Of sequencer time. Looks are taken on the thread that votes.
-const PERIOD: Duration = Duration::from_millis(100);
-const LOOKS_PER_PERIOD: u32 = 64;
-/// After a send that was turned away, for a silent node or an overloaded one.
+const MAX_APPOINTMENTS: usize = 16_384;
+/// Looks are taken on the thread that votes, so one batch is followed by only so many of them, and
+/// by only so many sends. What is sent brings the next batch, so this is no limit on the rate.
+const LOOKS_PER_BATCH: usize = 1024;
+const SENDS_PER_BATCH: usize = 64;
+/// Of sequencer time. In each, a rescan takes [`LOOKS_PER_BATCH`] rows, and repeats stop after so many refusals.
+const PERIOD: Duration = Duration::from_millis(50);
+const REFUSALS_PER_PERIOD: u32 = 16;
+/// After a message could not be made.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// A party that lacks funds for one instruction may be in thousands of other trades a second.
-const RECOUNT_AFTER: Duration = Duration::from_millis(100);
+/// With this many attempts held back by overload, the node takes no new coordination.
+const BACKLOG: usize = 64;
 
-struct Appointment {
-    due: Offset,
-    retries: bool,
+pub struct Diary {
+    pub waitlists: Waitlists,
+    appointments: BTreeMap<Case, (Offset, Kind)>,
+    /// Those that follow from news, which go first, and the repeats.
+    by_due: [BTreeSet<(Offset, Case)>; 2],
+    held_back: usize,
+    /// Where the rescan that is under way goes on, and whether another must begin after it.
+    rescan_from: Option<Case>,
+    wants_rescan: bool,
+    period_ends: Offset,
+    refusals: u32,
 }
 
-/// It has an entry for each live row of [`INSTRUCTIONS`] or [`COORDINATIONS`] at most.
-#[derive(Default)]
-pub struct Diary {
-    entries: BTreeMap<Case, Appointment>,
-    by_due: BTreeSet<(Offset, Case)>,
-    /// Those that lacked funds, each with when it may be looked at again.
-    short: BTreeMap<Party, BTreeMap<Case, Offset>>,
-    period_ends: Offset,
-    looks_left: u32,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    News,
+    Repeat,
+    /// The repeat of an attempt that overload has turned away.
+    HeldBack,
 }
 
 impl Diary {
-    pub fn load(db: &dyn Read, now: Offset) -> Result<Self, StoreError> {
-        let mut diary = Self::default();
-        for row in INSTRUCTIONS.with_prefix(db, &()) {
-            let (case, it) = row?;
-            if now < it.term.end() && !case.1.id.is_attempt() {
-                diary.enter(case, it.term, it.filed_at);
-            }
-        }
-        for row in COORDINATIONS.with_prefix(db, &()) {
-            let (case, it) = row?;
-            if now < it.settle_by {
-                diary.enter(case, Term::SettleBy(it.settle_by), now);
-            }
-        }
-        Ok(diary)
+    pub fn load(db: &dyn Read) -> Result<Self, StoreError> {
+        Ok(Self {
+            waitlists: Waitlists::load(db)?,
+            appointments: BTreeMap::new(),
+            by_due: Default::default(),
+            held_back: 0,
+            rescan_from: None,
+            wants_rescan: true,
+            period_ends: Offset::ZERO,
+            refusals: 0,
+        })
     }
 
-    pub fn enter(&mut self, case: Case, term: Term, filed_at: Offset) {
-        let mut entry = match term {
-            Term::Once(_) => Appointment { due: filed_at.plus(ALLEGE_AFTER), retries: false },
-            Term::SettleBy(_) => Appointment { due: filed_at, retries: true },
-        };
-        if let Some(earlier) = self.strike(&case) {
-            entry = Appointment {
-                due: entry.due.min(earlier.due),
-                retries: entry.retries || earlier.retries,
-            };
-        }
-        self.put(case, entry);
+    /// The case has changed, and next has something to send at that offset, if at all.
+    pub fn set(&mut self, case: &Case, due: Option<Offset>) {
+        self.strike(case);
+        due.into_iter().for_each(|due| self.put(case.clone(), due, Kind::News));
     }
 
-    /// Something has happened that may let the case go on, if it is open.
-    pub fn wake(&mut self, case: &Case, at: Offset) {
-        if let Some(entry) = self.strike(case) {
-            self.put(case.clone(), Appointment { due: entry.due.min(at), ..entry });
-        }
+    pub fn want_rescan(&mut self) {
+        self.wants_rescan = true;
     }
 
-    pub fn wake_the_short(&mut self, touched: &[Topic]) {
-        if self.short.is_empty() {
-            return;
-        }
-        for topic in touched {
-            if let Topic::Updates(party) = topic {
-                for (case, at) in self.short.remove(party).unwrap_or_default() {
-                    self.wake(&case, at);
-                }
-            }
-        }
-    }
-
-    /// The trade under the case's own id has been decided.
-    pub fn strike_unless_it_retries(&mut self, case: &Case) {
-        if self.entries.get(case).is_some_and(|entry| !entry.retries) {
-            self.strike(case);
-        }
+    pub fn is_backlogged(&self) -> bool {
+        self.held_back >= BACKLOG
     }
 
     pub fn is_due(&self, now: Offset) -> bool {
-        self.by_due.first().is_some_and(|(due, _)| *due <= now)
-            && (self.looks_left > 0 || self.period_ends <= now)
+        self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
+            || self.waitlists.is_due(now)
+            || (self.wants_rescan || self.rescan_from.is_some()) && self.period_ends <= now
     }
 
     pub fn follow_up(
@@ -115,51 +96,137 @@ impl Diary {
         db: &dyn Read,
         context: &Context,
         rng: &mut impl CryptoRng,
-        mut send: impl FnMut(Submission, Work) -> bool,
+        mut send: impl FnMut(Submission, Work) -> Result<(), Shut>,
     ) -> Result<(), StoreError> {
         let desk = match Desk::new(db, context) {
             Ok(desk) => desk,
             Err(DeskError::Problem(_)) => return Ok(()),
             Err(DeskError::Store(error)) => return Err(error),
         };
-        let now = desk.offset();
+        let (now, mut sends) = (desk.offset(), 0);
         if self.period_ends <= now {
-            (self.period_ends, self.looks_left) = (now.plus(PERIOD), LOOKS_PER_PERIOD);
+            (self.period_ends, self.refusals) = (now.plus(PERIOD), 0);
+            self.rescan(db, now)?;
         }
-        while self.is_due(now) {
-            self.looks_left -= 1;
-            let (_, case) = self.by_due.first().expect("one is due").clone();
-            let entry = self.strike(&case).expect("it is in both maps");
-            self.short.get_mut(&case.0).map(|cases| cases.remove(&case));
-            let due = match desk.next_step(&case, rng) {
-                Ok(Next::Nothing) => continue,
-                Ok(Next::Wait(until)) => until,
-                Ok(Next::WaitForFunds(until)) => {
-                    let cases = self.short.entry(case.0.clone()).or_default();
-                    cases.insert(case.clone(), now.plus(RECOUNT_AFTER));
-                    until
+        for _ in 0..LOOKS_PER_BATCH {
+            let Some((case, has_turn)) = self.next_look(db, now)? else { break };
+            let (submission, work) = match self.look(db, &desk, &case, has_turn, rng) {
+                Ok(Some(message)) => message,
+                Ok(None) => continue,
+                Err(DeskError::Problem(_)) => {
+                    self.put(case, now.plus(TRY_AGAIN_AFTER), Kind::Repeat);
+                    continue;
                 }
-                // Its coming back wakes the case. Only its expiry shows that it was lost.
-                Ok(Next::Send(submission, work)) => {
-                    let lost_at = submission.expires_at;
-                    if send(submission, work) { lost_at } else { now.plus(TRY_AGAIN_AFTER) }
-                }
-                Err(DeskError::Problem(_)) => now.plus(TRY_AGAIN_AFTER),
                 Err(DeskError::Store(error)) => return Err(error),
             };
-            self.put(case, Appointment { due: due.max(Offset(now.0 + 1)), ..entry });
+            // Its coming back changes the case. Only its expiry shows that it was lost.
+            let lost_at = submission.expires_at;
+            match send(submission, work) {
+                Ok(()) => self.put(case, lost_at, Kind::Repeat),
+                Err(shut) => {
+                    self.refusals += 1;
+                    let is_held_back =
+                        work == Work::Prepared && matches!(shut, Shut::Overloaded(_));
+                    let kind = if is_held_back { Kind::HeldBack } else { Kind::Repeat };
+                    self.put(case, now.plus(shut.retry_after(rng)), kind);
+                }
+            }
+            sends += 1;
+            if sends == SENDS_PER_BATCH {
+                break;
+            }
         }
         Ok(())
     }
 
-    fn put(&mut self, case: Case, entry: Appointment) {
-        self.by_due.insert((entry.due, case.clone()));
-        self.entries.insert(case, entry);
+    /// Returns a case, and whether it is its turn at the funds that it has been waiting for.
+    fn next_look(
+        &mut self,
+        db: &dyn Read,
+        now: Offset,
+    ) -> Result<Option<(Case, bool)>, StoreError> {
+        let [news, repeats] =
+            self.by_due.each_ref().map(|it| it.first().filter(|(due, _)| *due <= now));
+        let (turn, due) = match news {
+            Some(news) => (None, Some(news)),
+            None => (
+                self.waitlists.next_turn(db, now)?,
+                repeats.filter(|_| self.refusals < REFUSALS_PER_PERIOD),
+            ),
+        };
+        let next = turn.map(|case| (case, true)).or_else(|| Some((due?.1.clone(), false)));
+        next.iter().for_each(|(case, _)| self.strike(case));
+        Ok(next)
     }
 
-    fn strike(&mut self, case: &Case) -> Option<Appointment> {
-        let (case, entry) = self.entries.remove_entry(case)?;
-        self.by_due.remove(&(entry.due, case));
-        Some(entry)
+    fn look(
+        &mut self,
+        db: &dyn Read,
+        desk: &Desk,
+        case: &Case,
+        has_turn: bool,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Option<(Submission, Work)>, DeskError> {
+        let now = desk.offset();
+        let dossier = Dossier::read(db, case)?.filter(|it| it.life.fate(now).is_none());
+        let Some(dossier) = dossier else { return Ok(None) };
+        let found = dossier.assess(db, desk.context(), now)?;
+        let mut next = found.next;
+        if let Some((resource, need)) = dossier.life.lack.clone().filter(|_| !has_turn) {
+            // Its last turn may have been lost, and it must not jump the queue.
+            self.waitlists.join(resource.clone(), (need, case.1.clone()));
+            self.waitlists.stir(&resource);
+            next.take_if(|(_, chore)| *chore == Chore::Release);
+        }
+        match next {
+            Some((due, chore)) if due <= now => return desk.do_chore(&dossier, chore, rng),
+            // The core has yet to hear that the funds have come, or that they have gone.
+            _ if has_turn || found.lack.is_some() && dossier.life.lack.is_none() => {
+                return Ok(Some((desk.recount(&dossier)?, Work::Preparing)));
+            }
+            Some((due, _)) => self.put(case.clone(), due, Kind::News),
+            None => {}
+        }
+        Ok(None)
+    }
+
+    /// Gives the next rows an appointment, if the last ones have had theirs.
+    fn rescan(&mut self, db: &dyn Read, now: Offset) -> Result<(), StoreError> {
+        let is_busy = self.by_due[1].first().is_some_and(|(due, _)| *due < now.minus(PERIOD))
+            || self.by_due[1].len() + LOOKS_PER_BATCH > MAX_APPOINTMENTS / 2;
+        if is_busy || self.rescan_from.is_none() && !std::mem::take(&mut self.wants_rescan) {
+            return Ok(());
+        }
+        let mut rows = INSTRUCTIONS.resume(db, &(), self.rescan_from.as_ref());
+        for row in rows.by_ref().take(LOOKS_PER_BATCH) {
+            let (case, _) = row?;
+            if !self.appointments.contains_key(&case) {
+                self.book(case, now, Kind::Repeat);
+            }
+        }
+        self.rescan_from = rows.next().transpose()?.map(|(case, _)| case);
+        Ok(())
+    }
+
+    /// Repeats leave room for a rescan, or those that are turned away for ever would shut out the rest.
+    fn put(&mut self, case: Case, due: Offset, kind: Kind) {
+        let has_room = match kind {
+            Kind::News => self.by_due[0].len() < MAX_APPOINTMENTS / 2,
+            Kind::Repeat | Kind::HeldBack => self.by_due[1].len() < MAX_APPOINTMENTS / 4,
+        };
+        if has_room { self.book(case, due, kind) } else { self.want_rescan() }
+    }
+
+    fn book(&mut self, case: Case, due: Offset, kind: Kind) {
+        self.held_back += usize::from(kind == Kind::HeldBack);
+        self.by_due[usize::from(kind != Kind::News)].insert((due, case.clone()));
+        self.appointments.insert(case, (due, kind));
+    }
+
+    fn strike(&mut self, case: &Case) {
+        if let Some((case, (due, kind))) = self.appointments.remove_entry(case) {
+            self.held_back -= usize::from(kind == Kind::HeldBack);
+            self.by_due[usize::from(kind != Kind::News)].remove(&(due, case));
+        }
     }
 }

@@ -11,12 +11,13 @@
 //!
 //! A client's call never touches the state. It goes out to the log, and counts when it comes back.
 
-mod attempts;
 mod commands;
 mod context;
 mod core;
 mod desk;
 mod diary;
+mod dossier;
+mod head;
 mod inspect;
 mod node;
 mod notice;
@@ -33,7 +34,8 @@ pub use commands::{
 };
 pub use context::Context;
 pub use desk::{
-    Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, Page, Progress,
+    Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, News, Page,
+    Progress, Subscription,
 };
 pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};

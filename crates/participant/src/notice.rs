@@ -7,7 +7,7 @@ use commit::codec::{Malformed, decode_bounded, encode};
 use commit::{Keyring, Message};
 use envelope::Purpose;
 use ledger::{Coordination, Instruction, Leg, Mandate, Offset, Party, Revocation, Term, TradeKey};
-use seal::Contribution;
+use seal::{Contribution, Release};
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Submission};
 
@@ -20,14 +20,15 @@ pub enum Notice {
     /// From the grantor's host, to itself and to the hosts of the issuers concerned. Revocations
     /// apply first. `tag` lets the host recognise its own change when it comes back.
     Mandates { grantor: Party, revoke: Vec<Revocation>, grant: Vec<Mandate>, tag: OnceTag },
-    /// From a party's host to itself.
-    Instruction { instruction: Instruction, expires_at: Offset },
-    /// From a party's host to the coordinator's.
+    /// From a party's host to itself. It has a release if it waits and can be paid for already.
+    Instruction { instruction: Instruction, term: Term, release: Option<Release> },
+    /// From a party's host to itself, when an instruction that waits has had its turn. Without a
+    /// release, it only has the node look at the party's funds again.
+    Turn { party: Party, key: TradeKey, release: Option<Release> },
+    /// From a party's host to the coordinator's, with an instruction or with its release.
     Contribution(Contribution),
-    /// From a party's host to itself. It allows no trade: each attempt takes an `Instruction`.
-    InstructionToSettleBy { instruction: Instruction, settle_by: Offset },
     /// From the coordinator's host to itself.
-    CoordinationToSettleBy { coordination: Coordination, settle_by: Offset },
+    Coordination { coordination: Coordination, settle_by: Offset },
     /// From a party's host to itself, and to the hosts of its counterparties and its coordinator.
     Allegement { from: Party, key: TradeKey, term: Term, to: BTreeMap<Party, SharedLegs> },
     /// The same, and to the hosts of the issuers, which must reserve nothing on its word any more.

@@ -10,16 +10,19 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use commit::Roster;
-use ledger::{Instrument, LotLabel, LotName, MandateTerms, Offset, Party, TradeKey};
+use ledger::{
+    Instruction, InstructionChange, Instrument, LotLabel, LotName, MandateTerms, Offset, Party,
+    TradeKey,
+};
 use seal::{Contribution, Directory, DirectoryKey, Era};
 use stream::{MemberId, OnceTag, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Total, Undo};
-pub use self::instructions::{Alleged, Case, Claim, Coordinated, Instructed, Side};
+pub use self::instructions::{Alleged, Case, Expiry, Lack, Life, Side};
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey};
-use crate::core::Flight;
+use crate::core::{Flight, Resource};
 use crate::table::Table;
 
 /// The store's format version, as raw bytes. Its key never changes, and every store that was written
@@ -42,8 +45,7 @@ pub const SEALED_DIRECTORY: Table<Offset, Bytes> = Table::new(b'y');
 pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
 /// The latest request that somebody else approved with this member's keys, and that committed.
 pub const LAST_THEFT: Table<(), Offset> = Table::new(b'X');
-/// Every trade id that this node has met, and the id of each instruction of which it has met an
-/// attempt or has a row of [`CLAIMS`]. None is ever pruned.
+/// Every trade id that this node has met. None is ever pruned.
 pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
 /// Each party's history, by the offset of the outcome and then of the request.
 pub const UPDATES: Table<UpdateKey, StoredUpdate> = Table::new(b'u');
@@ -83,21 +85,36 @@ pub const LAST_MANDATE_CHANGE: Table<Party, Offset> = Table::new(b'M');
 /// The nonces of the latest read barriers that this node has sent itself, oldest first.
 pub const BARRIERS: Table<(), VecDeque<u64>> = Table::new(b'W');
 
-/// At the instructing party's node, until a commit consumes them. One with a settle-by time is never
-/// consumed itself: each of its attempts gets a row of its own.
-pub const INSTRUCTIONS: Table<Case, Instructed> = Table::new(b'i');
-/// The ids that a party has given a settle-by time, or has cancelled. None is ever pruned.
-pub const CLAIMS: Table<Case, Claim> = Table::new(b'C');
-/// What a party instructed for a trade that is decided, once [`INSTRUCTIONS`] no longer says.
-pub const SIDES: Table<Case, Side> = Table::new(b's');
+/// Where each instruction or coordination of a party here stands. A row is also the party's claim on
+/// the id, so none is ever pruned.
+pub const LIVES: Table<Case, Life> = Table::new(b's');
+/// What the party has instructed, or `None` if it only coordinates. A row goes when it settles, or
+/// else with the change that ended it.
+pub const INSTRUCTIONS: Table<Case, Option<Instruction>> = Table::new(b'i');
+/// Each party's changes of state, numbered from 0.
+pub const CHANGES: Table<(Party, u64), InstructionChange> = Table::new(b'n');
+/// How many of those there have been.
+pub const CHANGE_COUNTS: Table<Party, u64> = Table::new(b'C');
+/// How many of those have been pruned, and the offset of the last one that was.
+pub const CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'g');
+/// The open instructions that lack funds, by what they lack and how much of it they need.
+pub const WAITLISTS: Table<(Resource, (u128, TradeKey)), ()> = Table::new(b'q');
+/// The open instructions and the allegements, by their last offset.
+pub const EXPIRIES: Table<Expiry, ()> = Table::new(b'e');
+/// The leaky bucket that spreads out expiries which fall due together.
+pub const EXPIRY_CLOCK: Table<(), Offset> = Table::new(b'o');
 /// At the coordinator's node, until their trade is sequenced.
 pub const CONTRIBUTIONS: Table<(TradeKey, Party), Contribution> = Table::new(b'k');
 /// The parties that have a row of [`CONTRIBUTIONS`] for a trade.
 pub const CONTRIBUTORS: Table<TradeKey, BTreeSet<Party>> = Table::new(b'K');
-/// Those with a settle-by time, at the coordinator's node.
-pub const COORDINATIONS: Table<Case, Coordinated> = Table::new(b'o');
 /// What a party here has heard of another's instruction, by the one and then the other.
 pub const ALLEGEMENTS: Table<(Case, Party), Alleged> = Table::new(b'a');
+/// The others that have a row of [`ALLEGEMENTS`] for a case.
+pub const ALLEGERS: Table<Case, BTreeSet<Party>> = Table::new(b'j');
+/// How many of those rows say that a party has cancelled an id.
+pub const WITHDRAWALS: Table<Case, u64> = Table::new(b'w');
+/// How many bytes of them are charged to each member.
+pub const CHARGES: Table<MemberId, u64> = Table::new(b'x');
 /// The keys of those that a party is shown, by the offset at which each last changed.
 pub const ALLEGED_AT: Table<((Party, Offset), TradeKey, Party), ()> = Table::new(b'A');
 /// The last such offset, so that a client that keeps up costs no scan.

@@ -2,30 +2,28 @@
 //! core removes it together with a later batch.
 //!
 //! **Invariant:** pruning changes no vote and no commit, so replicas may prune at different moments,
-//! or not at all. It holds because the core reads none of what goes: updates, proofs, undo rows and
-//! contracts behind the front of their queue. It does read instructions and contributions, but takes one that
-//! has lapsed for none at all, and the horizon is never later than what it has read.
+//! or not at all. It holds because the core reads none of what goes: updates, proofs, undo rows, contracts
+//! behind the front of their queue, changes, and the legs of instructions that have ended. It does read
+//! contributions, but takes one that has lapsed for none at all, and the horizon is never later than what it has read.
 //!
-//! **Why a sweep may look at an old snapshot:** history up to the horizon never changes. An
-//! instruction or a contribution can be replaced, so those are looked at again as they are removed.
+//! **Why a sweep may look at an old snapshot:** history up to the horizon never changes. A
+//! contribution can be replaced, so it is looked at again as it is removed.
 //!
 //! **Why no answer is silently incomplete:** each write that removes something also moves the mark
 //! before which the desk refuses to read. A trade's record and outcome are never removed, and nor is
-//! a party's claim on an id.
+//! the state of an instruction.
 
 use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::{Offset, Outcome, Party, TradeKey};
+use ledger::{InstructionChange, InstructionState, Offset, Party, TradeKey};
 use store::{Read, StoreError, Transaction};
-use stream::ONCE_WINDOW;
 
 use crate::pool;
 use crate::schema::{
-    Account, CONTRACTS, CONTRIBUTIONS, CONTRIBUTORS, COORDINATIONS, Case, DIRECTORY, HOLDINGS,
-    HORIZON, INSTRUCTIONS, POSITION, PROOFS, PRUNED_THROUGH, SIDES, Side, TRADES, UNDO, UPDATES,
-    UpdateKey,
+    Account, CHANGES, CHANGES_PRUNED, CONTRACTS, CONTRIBUTIONS, CONTRIBUTORS, DIRECTORY, HOLDINGS,
+    HORIZON, INSTRUCTIONS, POSITION, PROOFS, PRUNED_THROUGH, UNDO, UPDATES, UpdateKey,
 };
 
 /// About what a row other than an update or a proof takes of a disk.
@@ -49,8 +47,10 @@ enum Stage {
     /// With a place up to which that account's contracts have been dealt with.
     Contracts(Option<(Account, u64)>),
     Undo(Option<(Account, Offset)>),
-    Instructions(Option<Case>),
-    Coordinations(Option<Case>),
+    Changes {
+        party: usize,
+        number: u64,
+    },
     Contributions(Option<(TradeKey, Party)>),
     Done,
 }
@@ -65,8 +65,8 @@ pub struct Pruning {
     proofs: Vec<Offset>,
     contracts: Vec<(Account, Range<u64>)>,
     undo: Vec<(Account, Offset)>,
-    instructions: Vec<Case>,
-    coordinations: Vec<Case>,
+    /// Of one party, oldest first.
+    changes: Vec<((Party, u64), InstructionChange)>,
     contributions: Vec<(TradeKey, Party)>,
     bytes: u64,
 }
@@ -115,24 +115,17 @@ impl Sweep {
             Stage::Undo(from) => {
                 let scan = UNDO.resume(db, &(), from.as_ref());
                 match sift(scan, rows, &mut found.undo, |(_, at), _| *at <= horizon)? {
-                    None => Stage::Instructions(None),
+                    None => Stage::Changes { party: 0, number: 0 },
                     next => Stage::Undo(next),
                 }
             }
-            Stage::Instructions(from) => {
-                let scan = INSTRUCTIONS.resume(db, &(), from.as_ref());
-                match sift(scan, rows, &mut found.instructions, |_, it| it.term.end() < horizon)? {
-                    None => Stage::Coordinations(None),
-                    next => Stage::Instructions(next),
-                }
-            }
-            Stage::Coordinations(from) => {
-                let scan = COORDINATIONS.resume(db, &(), from.as_ref());
-                match sift(scan, rows, &mut found.coordinations, |_, it| it.settle_by < horizon)? {
-                    None => Stage::Contributions(None),
-                    next => Stage::Coordinations(next),
-                }
-            }
+            &Stage::Changes { party, number } => match self.parties.get(party) {
+                None => Stage::Contributions(None),
+                Some(name) => match found.find_changes(db, name, number, rows)? {
+                    Some(number) => Stage::Changes { party, number },
+                    None => Stage::Changes { party: party + 1, number: 0 },
+                },
+            },
             Stage::Contributions(from) => {
                 let scan = CONTRIBUTIONS.resume(db, &(), from.as_ref());
                 match sift(scan, rows, &mut found.contributions, |_, it| it.expires_at < horizon)? {
@@ -168,8 +161,7 @@ fn sift<K, V>(
 impl Pruning {
     /// About how much it removes, which is zero only if it removes nothing.
     pub fn bytes(&self) -> u64 {
-        let lapsed = self.instructions.len() + self.coordinations.len() + self.contributions.len();
-        let others = self.undo.len() + lapsed;
+        let others = self.undo.len() + self.changes.len() + self.contributions.len();
         self.bytes + PROOF_BYTES * self.proofs.len() as u64 + SMALL_ROW_BYTES * others as u64
     }
 
@@ -196,6 +188,25 @@ impl Pruning {
             self.updates.push(key);
         }
         Ok(None)
+    }
+
+    /// Returns the number from which there may be more.
+    fn find_changes(
+        &mut self,
+        db: &dyn Read,
+        party: &Party,
+        from: u64,
+        rows: usize,
+    ) -> Result<Option<u64>, StoreError> {
+        let from = from.max(CHANGES_PRUNED.get(db, party)?.map_or(0, |(count, _)| count));
+        for row in CHANGES.between(db, &(party.clone(), from), party).take(rows) {
+            let (key, change) = row?;
+            if self.horizon < change.offset {
+                break;
+            }
+            self.changes.push((key, change));
+        }
+        Ok((self.changes.len() == rows).then(|| from + rows as u64))
     }
 
     /// An account's contracts go oldest first, so those that are left are always one range.
@@ -241,37 +252,19 @@ impl Pruning {
         for (account, places) in self.contracts {
             places.for_each(|place| CONTRACTS.delete(db, &(account.clone(), place)));
         }
-        self.instructions.iter().try_for_each(|key| drop_instruction(db, key, self.horizon))?;
-        for case in &self.coordinations {
-            if COORDINATIONS.get(db, case)?.is_some_and(|it| it.settle_by < self.horizon) {
-                COORDINATIONS.delete(db, case);
+        if let Some(((party, number), last)) = self.changes.last() {
+            let mark =
+                CHANGES_PRUNED.get(db, party)?.unwrap_or_default().max((number + 1, last.offset));
+            CHANGES_PRUNED.put(db, party, &mark);
+        }
+        for (key, change) in self.changes {
+            CHANGES.delete(db, &key);
+            if change.state.is_final() && change.state != InstructionState::Settled {
+                INSTRUCTIONS.delete(db, &(key.0, change.key));
             }
         }
         self.contributions.iter().try_for_each(|key| drop_contribution(db, key, self.horizon))
     }
-}
-
-/// If its trade aborted, a hash stays, so that other legs under that id are still a conflict.
-fn drop_instruction(db: &mut Transaction, key: &Case, horizon: Offset) -> Result<(), StoreError> {
-    let Some(filed) = INSTRUCTIONS.get(db, key)?.filter(|it| it.term.end() < horizon) else {
-        return Ok(());
-    };
-    let record =
-        TRADES.get(db, &key.1)?.filter(|it| it.is_trade() && it.requested_at <= filed.term.end());
-    match record.map(|record| record.decided) {
-        Some(None) => return Ok(()),
-        Some(Some((Outcome::Aborted(_), _))) if !filed.term.retries() => {
-            let digest = seal::SidesDigest::of(&filed.instruction);
-            SIDES.put(db, key, &Side::of(&filed.instruction.legs, digest));
-        }
-        // While the sequencer remembers it, its successor needs this row to be told apart from it.
-        None if !filed.term.retries() && horizon <= filed.filed_at.plus(ONCE_WINDOW) => {
-            return Ok(());
-        }
-        Some(Some(_)) | None => {}
-    }
-    INSTRUCTIONS.delete(db, key);
-    Ok(())
 }
 
 fn drop_contribution(
@@ -293,12 +286,12 @@ fn drop_contribution(
 
 #[cfg(test)]
 mod tests {
-    use ledger::{Amount, ContractId, Instruction};
+    use ledger::{Amount, ContractId};
     use store::{MemoryStore, Store};
     use stream::{MemberId, Position};
 
     use super::*;
-    use crate::schema::{Holding, Instructed};
+    use crate::schema::Holding;
 
     /// All the steps of a sweep to that horizon, none of which has been carried out.
     fn find(db: &mut Transaction, horizon: Offset, rows: usize) -> Vec<Pruning> {
@@ -309,27 +302,24 @@ mod tests {
     }
 
     #[test]
-    fn an_instruction_that_was_renewed_after_the_sweep_saw_it_stays() {
-        let store = MemoryStore::default();
+    fn an_instructions_legs_go_with_the_change_that_ended_it_and_no_sooner() {
+        let (store, party) = (MemoryStore::default(), "a".parse::<Party>().unwrap());
         let mut db = Transaction::new(store.snapshot());
-        let after_the_window = |micros| Offset(micros).plus(ONCE_WINDOW);
-        let file = |db: &mut Transaction, id: &str, expires_at| {
-            let party: Party = "a".parse().unwrap();
+        let (pending, expired) = (InstructionState::Pending, InstructionState::Expired);
+        let changes = [("open", pending, 98), ("old", expired, 100), ("recent", expired, 101)];
+        for (number, (id, state, at)) in (0..).zip(changes) {
             let key = TradeKey { submitter: party.clone(), id: id.parse().unwrap() };
-            let instruction =
-                Instruction { party: party.clone(), key: key.clone(), legs: vec![], sides: None };
-            let instructed =
-                Instructed::new(instruction, after_the_window(expires_at).into(), Offset::ZERO);
-            INSTRUCTIONS.put(db, &(party, key), &instructed);
-        };
-        for (id, expires_at) in [("lapsed", 99), ("live", 100), ("renewed", 99)] {
-            file(&mut db, id, expires_at);
+            INSTRUCTIONS.put(&mut db, &(party.clone(), key.clone()), &None);
+            let change =
+                InstructionChange { offset: Offset(at), key, state, waiting_for: Vec::new() };
+            CHANGES.put(&mut db, &(party.clone(), number), &change);
         }
-        let found = find(&mut db, after_the_window(100), 1);
-        file(&mut db, "renewed", 500);
-        found.into_iter().for_each(|it| it.carry_out(&mut db).unwrap());
+        let parties = [(party.clone(), MemberId::FIRST_PARTICIPANT)].into_iter().collect();
+        DIRECTORY.put(&mut db, &(), &seal::Directory { parties, ..Default::default() });
+        find(&mut db, Offset(100), 1).into_iter().for_each(|it| it.carry_out(&mut db).unwrap());
         let left = INSTRUCTIONS.with_prefix(&db, &()).map(|row| row.unwrap().0.1.id.to_string());
-        assert_eq!(Vec::from_iter(left), ["live", "renewed"]);
+        assert_eq!(Vec::from_iter(left), ["open", "recent"]);
+        assert_eq!(CHANGES_PRUNED.get(&db, &party), Ok(Some((2, Offset(100)))));
     }
 
     #[test]

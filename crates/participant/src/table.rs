@@ -8,7 +8,9 @@ use ledger::{Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use store::{Changes, Read, StoreError, Transaction};
-use stream::OnceTag;
+use stream::{MemberId, OnceTag};
+
+use crate::core::Resource;
 
 pub struct Table<K, V> {
     tag: u8,
@@ -136,7 +138,7 @@ macro_rules! integer_keys {
         }
     )*};
 }
-integer_keys!(u8, u32, u64, u128);
+integer_keys!(u8, u16, u32, u64, u128);
 
 /// A name ends in a zero byte, which it cannot contain, so none is a prefix of another.
 macro_rules! name_keys {
@@ -173,6 +175,7 @@ macro_rules! struct_keys {
 }
 struct_keys! {
     Offset { 0 }
+    MemberId { 0 }
     TradeKey { submitter, id }
     LotName { label, transfers }
 }
@@ -184,6 +187,20 @@ impl Key for OnceTag {
 
     fn read(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self(u128::read(bytes)?.to_be_bytes()))
+    }
+}
+
+/// Resources are in no useful order, but the rows of each are together.
+impl Key for Resource {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        let encoded = encode(self);
+        u16::try_from(encoded.len()).expect("it is a few short names").write(bytes);
+        bytes.extend_from_slice(&encoded);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        let length = u16::read(bytes)?;
+        decode(bytes.split_off(..usize::from(length))?).ok()
     }
 }
 

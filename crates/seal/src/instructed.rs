@@ -30,7 +30,18 @@ struct Parcel {
     sender: Party,
     key: TradeKey,
     expires_at: Offset,
+    released_as_of: Option<Offset>,
     legs: Vec<Salted<Leg>>,
+}
+
+/// A side that waits contributes afresh to each attempt. A confirmer takes its parcels for no attempt
+/// but the first after `as_of`, so a coordinator cannot use them again to lock funds or to probe them.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Release {
+    /// How far the side's node had read.
+    pub as_of: Offset,
+    /// Of the roster under whose keys the parcels are.
+    pub edition: u64,
 }
 
 /// What the coordinator learns of one side's instruction.
@@ -39,6 +50,8 @@ pub struct Contribution {
     pub party: Party,
     pub key: TradeKey,
     pub expires_at: Offset,
+    /// If the instruction waits.
+    pub release: Option<Release>,
     /// How many legs the party expects to receive.
     pub receives: u8,
     /// The legs that it sends.
@@ -91,6 +104,7 @@ impl Contribution {
     pub fn new(
         instruction: &Instruction,
         expires_at: Offset,
+        release: Option<Release>,
         host: &Keyring,
         directory: &Directory,
         rng: &mut impl CryptoRng,
@@ -112,14 +126,16 @@ impl Contribution {
         for member in sent.iter().flat_map(|(_, confirmers)| confirmers).collect::<BTreeSet<_>>() {
             let confirmed = sent.iter().filter(|(_, confirmers)| confirmers.contains(member));
             let legs = confirmed.map(|(leg, _)| leg.clone()).collect();
-            let parcel = Parcel { sender: party.clone(), key: key.clone(), expires_at, legs };
+            let (sender, key, released_as_of) =
+                (party.clone(), key.clone(), release.map(|it| it.as_of));
+            let parcel = Parcel { sender, key, expires_at, released_as_of, legs };
             let ciphertext = host.encrypt_for(*member, PURPOSE, &encode(&parcel));
             parcels.insert(*member, ciphertext.map_err(|_| no_key(*member))?.into());
         }
         let leaves = sent.into_iter().map(|(leg, confirmers)| leg.blind(confirmers)).collect();
         let ties = Ties::of(instruction, known_to, host, directory)?;
         let (party, key) = (party.clone(), key.clone());
-        Ok(Self { party, key, expires_at, receives, leaves, parcels, ties })
+        Ok(Self { party, key, expires_at, release, receives, leaves, parcels, ties })
     }
 
     /// All that a coordinator can check, and enough to bound the work of assembling it.
@@ -232,7 +248,7 @@ pub fn assemble_with(
         }
     }
 
-    let key = coordination.key.clone();
+    let (key, waits) = (coordination.key.clone(), contributions[0].release.is_some());
     let host = directory.host(&key.submitter)?;
     let header = Header { key, expires_at, authority: Authority::Instructions };
     Ok(Draft::new(
@@ -242,33 +258,38 @@ pub fn assemble_with(
         sides,
         coordination_terms(coordination),
         rng,
-        |member, _| Contents::Parcels(parcels.get(&member).cloned().unwrap_or_default()),
+        |member, _| Contents::Parcels {
+            parcels: parcels.get(&member).cloned().unwrap_or_default(),
+            waits,
+        },
     ))
 }
 
 type PlacedLegs = Vec<(u8, Salted<Leg>)>;
 
 /// The legs in a view's parcels, each proven to come from its sender's host and to be meant for
-/// this trade, and the time until which all of that holds.
+/// this trade, the time until which all of that holds, and the oldest of their releases.
 pub(crate) fn open_parcels(
     parcels: &[PlacedParcel],
+    waits: bool,
     header: &Header,
     reader: &Keyring,
     directory: &Directory,
-) -> Result<(PlacedLegs, Offset), Malformed> {
+) -> Result<(PlacedLegs, Offset, Option<Offset>), Malformed> {
     let (mut legs, mut expires_at) = (Vec::new(), header.expires_at);
-    let mut senders = BTreeSet::new();
+    let (mut senders, mut released_as_of) = (BTreeSet::new(), waits.then_some(Offset::MAX));
     for placed in parcels {
         let parcel: Parcel =
             decode_bounded(&reader.decrypt_from(placed.author, PURPOSE, &placed.ciphertext)?)?;
         require(directory.is_hosted_by(&parcel.sender, placed.author))?;
-        require(parcel.key == header.key)?;
+        require(parcel.key == header.key && parcel.released_as_of.is_some() == waits)?;
         require(parcel.legs.iter().all(|leg| leg.value.sender == parcel.sender))?;
         require(parcel.legs.len() == placed.indexes.len())?;
         // Or a coordinator could have one instruction paid twice within one trade.
         require(senders.insert(parcel.sender))?;
         expires_at = expires_at.min(parcel.expires_at);
+        released_as_of = released_as_of.min(parcel.released_as_of);
         legs.extend(placed.indexes.iter().copied().zip(parcel.legs));
     }
-    Ok((legs, expires_at))
+    Ok((legs, expires_at, released_as_of))
 }

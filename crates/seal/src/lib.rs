@@ -24,7 +24,7 @@ pub use eras::{ConsortiumKeys, Era};
 pub use governor::{Change, Governor, Standing, Unreadable};
 pub use indexed::Indexed;
 pub use instructed::{
-    Contribution, Ties, assemble, assemble_with, check_contributions, coordination_terms,
+    Contribution, Release, Ties, assemble, assemble_with, check_contributions, coordination_terms,
 };
 pub use receipt::{Excerpt, Finality, Receipt};
 pub use registry::{Directory, DirectoryKey, Listing, Registry};

@@ -36,7 +36,7 @@ pub struct SidesDigest([u8; 32]);
 impl SidesDigest {
     /// `None` if the instruction does not name the sides.
     pub fn of(instruction: &Instruction) -> Option<Self> {
-        let named = encode(&(instruction.sides.as_ref()?, instruction.key.instruction()));
+        let named = encode(&(instruction.sides.as_ref()?, &instruction.key));
         Some(Self(blake3::derive_key("harbourline sides", &named)))
     }
 }

@@ -67,8 +67,9 @@ pub struct View {
 pub enum Contents {
     /// Each with its index in the tree.
     Legs(Vec<(u8, Salted<Leg>)>),
-    /// Legs that their senders' nodes encrypted, and that the coordinator could not read.
-    Parcels(Vec<PlacedParcel>),
+    /// Legs that their senders' nodes encrypted, and that the coordinator could not read. If the
+    /// instructions wait, an abort is not the end, and every parcel must be a [release](crate::Release).
+    Parcels { parcels: Vec<PlacedParcel>, waits: bool },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -91,6 +92,8 @@ pub struct Opened {
     pub terms: Option<TermsHash>,
     /// The header's expiry, or that of a sender's instruction if it is earlier.
     pub expires_at: Offset,
+    /// If the instructions wait: how far every sender's node had read when it released this attempt.
+    pub released_as_of: Option<Offset>,
     pub tree_proof: TreeProof,
 }
 
@@ -114,12 +117,12 @@ pub struct TreeProof {
 pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Opened, Malformed> {
     let view: View = decode_bounded(&reader.open(|keys| keys.open(PURPOSE, sealed))?)?;
     let header = &view.header.value;
-    let (legs, expires_at) = match (header.authority, view.contents) {
+    let (legs, expires_at, released_as_of) = match (header.authority, view.contents) {
         (Authority::Mandates, Contents::Legs(legs)) if view.sides.is_none() => {
-            (legs, header.expires_at)
+            (legs, header.expires_at, None)
         }
-        (Authority::Instructions, Contents::Parcels(parcels)) => {
-            open_parcels(&parcels, header, reader, directory)?
+        (Authority::Instructions, Contents::Parcels { parcels, waits }) => {
+            open_parcels(&parcels, waits, header, reader, directory)?
         }
         _ => return Err(Malformed),
     };
@@ -153,5 +156,6 @@ pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Op
         sides: view.sides,
         terms: view.terms,
         expires_at,
+        released_as_of,
     })
 }

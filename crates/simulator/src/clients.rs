@@ -7,6 +7,7 @@ mod mandates;
 mod market;
 mod orders;
 mod reads;
+mod timelines;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use self::mandates::Mandates;
 use self::market::{Market, any_instrument, any_party};
 pub use self::orders::CallId;
 use self::orders::{Call, Order};
+use self::timelines::Timelines;
 use crate::dice::millis;
 use crate::environment::{Checked, Environment, require};
 use crate::faults::WARM_UP;
@@ -103,6 +105,7 @@ pub struct Clients {
     market: Market,
     mandates: Mandates,
     back_offices: BackOffices,
+    timelines: Timelines,
     sealing_key: Seed,
     channels: seal::Channels,
     /// Fetched from some node, and kept until one turns a trade away for it.
@@ -164,6 +167,7 @@ impl Clients {
             market: Market::new(env),
             mandates: Mandates::new(env),
             back_offices: BackOffices::default(),
+            timelines: Timelines::default(),
             sealing_key: Seed::random(&mut env.dice.0),
             channels: seal::Channels::default(),
             registry: None,
@@ -218,6 +222,7 @@ impl Clients {
                 self.mandates.advance(env, nodes)?;
                 if !self.is_written_off {
                     self.read_something(env, nodes)?;
+                    self.timelines.follow(env, nodes)?;
                 }
             }
         }
@@ -234,13 +239,12 @@ impl Clients {
         let touched = nodes.participant(process).map(|node| std::mem::take(&mut node.touched));
         for topic in touched.unwrap_or_default() {
             match topic {
-                Topic::Trade(key) if key.id.is_attempt() => self.meet_attempt(&key),
                 Topic::Trade(key) => {
                     let deal = self.by_key.get(&key).copied();
                     self.advance_calls(env, nodes, |call| call.waits_for(process, deal))?;
                 }
                 Topic::Mandates(_) => self.mandates.advance(env, nodes)?,
-                Topic::Updates(_) | Topic::Barrier => {}
+                Topic::Updates(_) | Topic::Instructions(_) | Topic::Barrier => {}
             }
         }
         Ok(())
@@ -285,6 +289,7 @@ impl Clients {
     /// Judges the run. Every node must be ready, and past the last outcome.
     pub fn close(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
         self.judge_plans(env, nodes)?;
+        self.timelines.judge(env, nodes)?;
         self.mandates.judge(env, nodes, self.decided_under_mandates())?;
         let closing = self.read_everything(env, nodes)?;
         for deal in &self.deals {
@@ -297,7 +302,7 @@ impl Clients {
             let is_malformed = |it| it == ledger::Outcome::Aborted(ledger::Code::Malformed);
             require!(!deal.outcome.is_some_and(|it| is_malformed(it.1)), "{id} was misread");
             let outcome = match deal.outcome {
-                // An instruction with a settle-by time, or an attempt that was never made.
+                // An instruction with a settle-by time that never had an outcome.
                 None if deal.expires_at == ledger::Offset::MAX => continue,
                 None => "refused",
                 Some((_, ledger::Outcome::Committed)) => "committed",

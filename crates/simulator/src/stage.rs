@@ -470,7 +470,7 @@ impl Node {
                 let mut answers = effects.votes;
                 core.follow_up(rng, |submission, _| {
                     answers.push(submission);
-                    true
+                    Ok(())
                 })?;
                 Ok(core.state().flush().map(|()| answers)?)
             });

@@ -9,7 +9,9 @@ use std::time::Duration;
 use commit::codec::decode;
 use commit::{Ballot, BlindTree, Decision, Message, Verdict};
 use harbourline_simulator::stage::{Stage, key, keys, legs, member, party, trade};
-use ledger::{Amount, InstructionStatus, Offset, Outcome, Problem, TradeState};
+use ledger::{
+    Amount, InstructionState, InstructionStatus, Obstacle, Offset, Outcome, Problem, TradeState,
+};
 use seal::Change;
 use sequencer::Sequenced;
 use store::MemoryStore;
@@ -55,6 +57,8 @@ transcripts! {
     cancelled_during_an_attempt,
     cancelled_as_it_is_released,
     settles_when_funds_arrive,
+    a_chain_settles_link_by_link,
+    a_deadline_costs_no_message,
     settles_when_a_node_returns,
     settles_across_wipes,
     settles_after_a_rotation,
@@ -212,6 +216,21 @@ impl Play {
                     assert_eq!(describe_life(stage.instruction(party, name)), tail, "at {party}");
                 }
             }
+            [parties, "tried", name] => {
+                for party in parties.split(',') {
+                    let attempts = stage.instruction(party, name).expect("it has one").attempts;
+                    let outcomes = attempts.iter().filter_map(|it| match it.outcome?.0 {
+                        Outcome::Committed => Some("committed"),
+                        Outcome::Aborted(code) => Some(code.as_str()),
+                    });
+                    assert_eq!(Vec::from_iter(outcomes).join(", "), tail, "at {party}");
+                }
+            }
+            [asker, "was", "told", "of", name] => {
+                let changes = stage.changes(asker).into_iter().filter(|it| it.key == key(name));
+                let told = changes.map(|it| describe_state(it.state, &it.waiting_for));
+                assert_eq!(Vec::from_iter(told).join("; "), tail);
+            }
             [name, "is", "told", "by", from] => {
                 let (asker, from) = (party(name), party(from));
                 let told = stage.ask(&asker, |desk| desk.allegements(&asker, Offset::ZERO, since));
@@ -333,11 +352,14 @@ fn span(text: &str) -> Duration {
 }
 
 fn describe_life(answer: Result<InstructionStatus, Problem>) -> String {
-    let Ok(status) = answer else { return "nothing".into() };
-    let obstacles = Vec::from_iter(status.waiting_for.iter().map(ToString::to_string));
+    answer.map_or("nothing".into(), |it| describe_state(it.state, &it.waiting_for))
+}
+
+fn describe_state(state: InstructionState, waiting_for: &[Obstacle]) -> String {
+    let obstacles = Vec::from_iter(waiting_for.iter().map(ToString::to_string));
     match obstacles.is_empty() {
-        true => status.state.as_str().into(),
-        false => format!("{}, waiting for {}", status.state.as_str(), obstacles.join(" and ")),
+        true => state.as_str().into(),
+        false => format!("{}, waiting for {}", state.as_str(), obstacles.join(" and ")),
     }
 }
 

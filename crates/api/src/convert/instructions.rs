@@ -1,8 +1,8 @@
 //! The life of an instruction.
 
 use ledger::{
-    Allegement, Attempt, Code, InstructionState, InstructionStatus, Obstacle, Offset, Outcome,
-    Problem, Term,
+    Allegement, Attempt, Code, InstructionChange, InstructionState, InstructionStatus, Obstacle,
+    Offset, Outcome, Problem, Term, TradeId,
 };
 
 use super::trades::key;
@@ -32,19 +32,65 @@ fn abort_code(problem: Option<&v1::Problem>) -> Code {
     problem.and_then(|problem| problem.code.parse().ok()).unwrap_or(Code::Malformed)
 }
 
+fn state_fields(state: InstructionState) -> (State, Option<v1::Problem>) {
+    match state {
+        InstructionState::Alleged => (State::Alleged, None),
+        InstructionState::Unmatched => (State::Unmatched, None),
+        InstructionState::Mismatched => (State::Mismatched, None),
+        InstructionState::Pending => (State::Pending, None),
+        InstructionState::InFlight => (State::InFlight, None),
+        InstructionState::Settled => (State::Settled, None),
+        InstructionState::Failed(code) => (State::Failed, Some(Problem::from(code).into())),
+        InstructionState::Cancelled => (State::Cancelled, None),
+        InstructionState::Expired => (State::Expired, None),
+    }
+}
+
+fn state(state: State, problem: Option<&v1::Problem>) -> Result<InstructionState, Problem> {
+    Ok(match state {
+        State::Unspecified => return Err(garbled("state")),
+        State::Alleged => InstructionState::Alleged,
+        State::Unmatched => InstructionState::Unmatched,
+        State::Mismatched => InstructionState::Mismatched,
+        State::Pending => InstructionState::Pending,
+        State::InFlight => InstructionState::InFlight,
+        State::Settled => InstructionState::Settled,
+        State::Failed => InstructionState::Failed(abort_code(problem)),
+        State::Cancelled => InstructionState::Cancelled,
+        State::Expired => InstructionState::Expired,
+    })
+}
+
+impl From<InstructionChange> for v1::InstructionChange {
+    fn from(change: InstructionChange) -> Self {
+        let (state, problem) = state_fields(change.state);
+        Self {
+            offset: change.offset.0,
+            coordinator: change.key.submitter.to_string(),
+            trade_id: change.key.id.to_string(),
+            state: state.into(),
+            problem,
+            waiting_for: convert_all(change.waiting_for),
+        }
+    }
+}
+
+impl TryFrom<v1::InstructionChange> for InstructionChange {
+    type Error = Problem;
+
+    fn try_from(change: v1::InstructionChange) -> Result<Self, Problem> {
+        Ok(Self {
+            offset: Offset(change.offset),
+            key: key(&change.coordinator, &change.trade_id)?,
+            state: state(change.state(), change.problem.as_ref())?,
+            waiting_for: try_convert_all(change.waiting_for)?,
+        })
+    }
+}
+
 impl From<InstructionStatus> for v1::InstructionStatus {
     fn from(status: InstructionStatus) -> Self {
-        let (state, problem) = match status.state {
-            InstructionState::Alleged => (State::Alleged, None),
-            InstructionState::Unmatched => (State::Unmatched, None),
-            InstructionState::Mismatched => (State::Mismatched, None),
-            InstructionState::Pending => (State::Pending, None),
-            InstructionState::InFlight => (State::InFlight, None),
-            InstructionState::Settled => (State::Settled, None),
-            InstructionState::Failed(code) => (State::Failed, Some(Problem::from(code).into())),
-            InstructionState::Cancelled => (State::Cancelled, None),
-            InstructionState::Expired => (State::Expired, None),
-        };
+        let (state, problem) = state_fields(status.state);
         let (expires_at, settle_by) = status.term.map(term_fields).unwrap_or_default();
         Self {
             offset: status.offset.0,
@@ -59,7 +105,7 @@ impl From<InstructionStatus> for v1::InstructionStatus {
             settle_by,
             waiting_for: convert_all(status.waiting_for),
             allegements: convert_all(status.allegements),
-            attempts: convert_all(status.attempts),
+            attempts: status.attempts.iter().map(|it| attempt(it, &status.key.id)).collect(),
         }
     }
 }
@@ -68,18 +114,7 @@ impl TryFrom<v1::InstructionStatus> for InstructionStatus {
     type Error = Problem;
 
     fn try_from(status: v1::InstructionStatus) -> Result<Self, Problem> {
-        let state = match status.state() {
-            State::Unspecified => return Err(garbled("state")),
-            State::Alleged => InstructionState::Alleged,
-            State::Unmatched => InstructionState::Unmatched,
-            State::Mismatched => InstructionState::Mismatched,
-            State::Pending => InstructionState::Pending,
-            State::InFlight => InstructionState::InFlight,
-            State::Settled => InstructionState::Settled,
-            State::Failed => InstructionState::Failed(abort_code(status.problem.as_ref())),
-            State::Cancelled => InstructionState::Cancelled,
-            State::Expired => InstructionState::Expired,
-        };
+        let state = state(status.state(), status.problem.as_ref())?;
         Ok(Self {
             offset: Offset(status.offset),
             party: status.party.parse()?,
@@ -163,18 +198,16 @@ impl TryFrom<v1::Allegement> for Allegement {
     }
 }
 
-impl From<Attempt> for v1::Attempt {
-    fn from(Attempt { trade_id, requested_at, outcome }: Attempt) -> Self {
-        let (status, offset, problem) = match outcome {
-            None => (v1::Status::Pending, 0, None),
-            Some((Outcome::Committed, at)) => (v1::Status::Committed, at.0, None),
-            Some((Outcome::Aborted(code), at)) => {
-                (v1::Status::Aborted, at.0, Some(Problem::of_abort(code, &trade_id).into()))
-            }
-        };
-        let (trade_id, requested_at) = (trade_id.to_string(), requested_at.0);
-        Self { trade_id, requested_at, status: status.into(), offset, problem }
-    }
+fn attempt(&Attempt { requested_at, outcome }: &Attempt, trade_id: &TradeId) -> v1::Attempt {
+    let (status, offset, problem) = match outcome {
+        None => (v1::Status::Pending, 0, None),
+        Some((Outcome::Committed, at)) => (v1::Status::Committed, at.0, None),
+        Some((Outcome::Aborted(code), at)) => {
+            (v1::Status::Aborted, at.0, Some(Problem::of_attempt(code).into()))
+        }
+    };
+    let (trade_id, requested_at) = (trade_id.to_string(), requested_at.0);
+    v1::Attempt { trade_id, requested_at, status: status.into(), offset, problem }
 }
 
 impl TryFrom<v1::Attempt> for Attempt {
@@ -188,7 +221,6 @@ impl TryFrom<v1::Attempt> for Attempt {
             v1::Status::Unknown | v1::Status::Refused => return Err(garbled("outcome")),
         };
         Ok(Self {
-            trade_id: attempt.trade_id.parse()?,
             requested_at: Offset(attempt.requested_at),
             outcome: outcome.map(|outcome| (outcome, Offset(attempt.offset))),
         })

@@ -102,9 +102,7 @@ impl From<Update> for v1::Update {
     fn from(update: Update) -> Self {
         let (status, problem) = match update.outcome {
             Outcome::Committed => (v1::Status::Committed, None),
-            Outcome::Aborted(code) => {
-                (v1::Status::Aborted, Some(Problem::of_abort(code, &update.trade_id).into()))
-            }
+            Outcome::Aborted(code) => (v1::Status::Aborted, Some(Problem::from(code).into())),
         };
         Self {
             offset: update.offset.0,

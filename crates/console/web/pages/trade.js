@@ -27,26 +27,24 @@ export function waitingFor({ queued_behind, confirmers }) {
 
 const NO_TRADE = { status: "STATUS_UNKNOWN" };
 
-/**
- * An instruction is shown with its last attempt. That has an id of its own, such as `t1~2`, if the
- * instruction has a settle-by time, and then a trade that is called `t1` has nothing to do with it.
- */
+/** Until a trade has its outcome, the party's instruction says more about it, if there is one. */
 async function load({ api, party, submitter, id, isInstruction }, signal, known) {
   const isOver =
     known?.trade.update &&
     (!known.instruction || /_(SETTLED|FAILED)$/.test(known.instruction.state));
   if (isOver) return known;
-  const getTrade = (trade_id) => api.call("trade", { party, submitter, trade_id }, signal);
-  const trade = isInstruction ? NO_TRADE : await getTrade(id);
-  if (trade.status !== NO_TRADE.status) return { trade };
+  const getTrade = (min_offset) =>
+    api.call("trade", { party, submitter, trade_id: id, min_offset }, signal);
+  const trade = isInstruction ? NO_TRADE : await getTrade("0");
+  if (trade.update && !known?.instruction) return { trade };
   try {
     const instruction = await api.call(
       "instruction",
       { party, coordinator: submitter, trade_id: id },
       signal,
     );
-    const last = instruction.attempts.at(-1);
-    return { instruction, trade: last ? await getTrade(last.trade_id) : NO_TRADE };
+    const hasTrade = instruction.attempts.length > 0;
+    return { instruction, trade: hasTrade ? await getTrade(instruction.offset) : NO_TRADE };
   } catch (problem) {
     if (problem.code === "UNKNOWN_INSTRUCTION") return { trade };
     throw problem;
@@ -59,11 +57,12 @@ function events({ instruction, trade: { update, in_flight, problem } }) {
     at: offset,
     title: `${from} ${withdrawn ? "withdrew its instruction" : "instructed its side"}`,
   }));
-  for (const { offset, trade_id, problem } of instruction?.attempts.slice(0, -1) ?? []) {
+  for (const [index, { offset, problem }] of instruction?.attempts.entries() ?? []) {
+    if (!problem || offset === update?.offset) continue;
     past.push({
       at: offset,
       tone: "bad",
-      title: `Attempt ${trade_id} aborted`,
+      title: `Attempt ${index + 1} did not settle`,
       text: format.words(problem.code),
     });
   }

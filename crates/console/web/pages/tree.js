@@ -49,7 +49,7 @@ function save(receipt) {
   const file = new Blob([JSON.stringify(receipt, null, 2)], { type: "application/json" });
   const [href, download] = [
     URL.createObjectURL(file),
-    `receipt-${receipt.submitter}-${receipt.trade_id.replace("~", "-")}.json`,
+    `receipt-${receipt.submitter}-${receipt.trade_id}.json`,
   ];
   Object.assign(document.createElement("a"), { href, download }).click();
   URL.revokeObjectURL(href);

@@ -1,6 +1,9 @@
 //! Instructions and allegements, as text for people and as JSON for scripts.
 
-use ledger::{Allegement, Attempt, InstructionState, InstructionStatus, Obstacle, Outcome, Term};
+use ledger::{
+    Allegement, Attempt, Code, InstructionChange, InstructionState, InstructionStatus, Obstacle,
+    Outcome, Term, TradeId,
+};
 use serde_json::{Value, json};
 
 use super::render::{date, leg_json, legs_text, outcome_name};
@@ -40,14 +43,29 @@ pub fn status_text(status: &InstructionStatus) -> String {
         lines.push(format!("Its sides are {}.", sides.join(", ")));
     }
     lines.extend(status.allegements.iter().map(allegement_text));
-    lines.extend(status.attempts.iter().map(|Attempt { trade_id, outcome, .. }| match outcome {
-        None => format!("Trade {trade_id} is in flight."),
-        Some((Outcome::Committed, at)) => format!("Trade {trade_id} committed at offset {at}."),
+    lines.extend((1..).zip(&status.attempts).map(|(number, attempt)| match attempt.outcome {
+        None => format!("Attempt {number} is in flight."),
+        Some((Outcome::Committed, at)) => format!("Attempt {number} committed at offset {at}."),
         Some((Outcome::Aborted(code), at)) => {
-            format!("Trade {trade_id} aborted ({code}) at offset {at}.")
+            format!("Attempt {number} aborted ({code}) at offset {at}.")
         }
     }));
     lines.join("\n")
+}
+
+pub fn change_text(
+    InstructionChange { offset, key, state, waiting_for }: &InstructionChange,
+) -> String {
+    let what = format!(
+        "Instruction {} of {} is {} at offset {offset}",
+        key.id,
+        key.submitter,
+        state_text(*state)
+    );
+    match waiting_for.is_empty() {
+        true => format!("{what}."),
+        false => format!("{what}, waiting for {}.", obstacles_text(waiting_for)),
+    }
 }
 
 pub fn allegement_text(
@@ -75,7 +93,11 @@ fn waiting_text(status: &InstructionStatus) -> String {
     if status.state == InstructionState::Alleged {
         return format!("{} itself", status.party);
     }
-    Vec::from_iter(status.waiting_for.iter().map(Obstacle::to_string)).join("; ")
+    obstacles_text(&status.waiting_for)
+}
+
+fn obstacles_text(obstacles: &[Obstacle]) -> String {
+    Vec::from_iter(obstacles.iter().map(Obstacle::to_string)).join("; ")
 }
 
 fn term_text(term: Term) -> String {
@@ -86,13 +108,13 @@ fn term_text(term: Term) -> String {
 }
 
 pub fn status_json(status: &InstructionStatus) -> Value {
-    let code = if let InstructionState::Failed(code) = status.state { Some(code) } else { None };
+    let (state, code) = state_json(status.state);
     let (expires_at, settle_by) = term_json(status.term);
     json!({
         "offset": status.offset,
         "coordinator": status.key.submitter,
         "trade_id": status.key.id,
-        "state": status.state.as_str().replace(' ', "_"),
+        "state": state,
         "code": code,
         "legs": Value::from_iter(status.legs.iter().map(leg_json)),
         "sides": status.sides,
@@ -100,8 +122,25 @@ pub fn status_json(status: &InstructionStatus) -> Value {
         "settle_by": settle_by,
         "waiting_for": Value::from_iter(status.waiting_for.iter().map(obstacle_json)),
         "allegements": Value::from_iter(status.allegements.iter().map(allegement_json)),
-        "attempts": Value::from_iter(status.attempts.iter().map(attempt_json)),
+        "attempts": Value::from_iter(status.attempts.iter().map(|it| attempt_json(it, &status.key.id))),
     })
+}
+
+pub fn change_json(change: &InstructionChange) -> Value {
+    let (state, code) = state_json(change.state);
+    json!({
+        "offset": change.offset,
+        "coordinator": change.key.submitter,
+        "trade_id": change.key.id,
+        "state": state,
+        "code": code,
+        "waiting_for": Value::from_iter(change.waiting_for.iter().map(obstacle_json)),
+    })
+}
+
+fn state_json(state: InstructionState) -> (String, Option<Code>) {
+    let code = if let InstructionState::Failed(code) = state { Some(code) } else { None };
+    (state.as_str().replace(' ', "_"), code)
 }
 
 pub fn allegement_json(allegement: &Allegement) -> Value {
@@ -133,7 +172,7 @@ fn obstacle_json(obstacle: &Obstacle) -> Value {
     json!({ "kind": kind, "party": party, "instrument": instrument, "text": obstacle.to_string() })
 }
 
-fn attempt_json(Attempt { trade_id, requested_at, outcome }: &Attempt) -> Value {
+fn attempt_json(Attempt { requested_at, outcome }: &Attempt, trade_id: &TradeId) -> Value {
     let code = if let Some((Outcome::Aborted(code), _)) = outcome { Some(code) } else { None };
     json!({
         "trade_id": trade_id,

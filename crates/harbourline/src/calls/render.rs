@@ -130,7 +130,7 @@ pub fn legs_text(legs: &[Leg]) -> String {
 pub fn update_json(update: &Update) -> Value {
     let problem = match update.outcome {
         Outcome::Committed => None,
-        Outcome::Aborted(code) => Some(problem_json(Problem::of_abort(code, &update.trade_id))),
+        Outcome::Aborted(code) => Some(problem_json(code.into())),
     };
     json!({
         "offset": update.offset,

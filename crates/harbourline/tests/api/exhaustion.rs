@@ -122,7 +122,7 @@ async fn a_call_that_waits_for_the_future_ends_with_its_token() {
         trade_id: trade_id(),
         min_offset: later,
     };
-    let follow = v1::FollowUpdatesRequest { party: party(), after: later, allegements: false };
+    let follow = v1::FollowUpdatesRequest { party: party(), after: later, ..Default::default() };
     let (balances, cancel, follow) = in_time(async {
         tokio::join!(
             async { raw.stub().get_balances(raw.request(balances)).await },

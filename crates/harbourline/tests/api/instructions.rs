@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use client::{Client, Show, Wait};
-use futures::TryStreamExt;
 use futures::future::join_all;
-use ledger::{Coordination, Instruction, InstructionState, InstructionStatus, Obstacle, Term};
+use futures::{StreamExt, TryStreamExt};
+use ledger::{
+    Coordination, Instruction, InstructionChange, InstructionState, InstructionStatus, Obstacle,
+    Term,
+};
 
 use crate::helpers::*;
 
@@ -75,7 +78,7 @@ async fn a_counterparty_is_told_and_both_see_a_mismatch() {
 }
 
 #[tokio::test]
-async fn it_waits_for_funds_and_a_waiting_call_gets_the_last_attempts_outcome() {
+async fn it_waits_for_funds_and_a_waiting_call_gets_the_outcome() {
     let test = market().await;
     let (buyer, seller) = (test.client("bank-a").await, test.client("bank-b").await);
     let (coordinator, term) =
@@ -95,7 +98,7 @@ async fn it_waits_for_funds_and_a_waiting_call_gets_the_last_attempts_outcome() 
     let more = trade("central-bank", "more", vec![issue("central-bank", "bank-a", "EUR", 1, 1)]);
     let waiting = in_time(buyer.instruct(&own, term, Wait::ForOutcome));
     let update = committed(tokio::join!(waiting, commit(test.cluster(), more)).0);
-    assert_eq!(update.trade_id.as_str(), "t1~1");
+    assert_eq!(update.trade_id.as_str(), "t1");
     assert_eq!(balance(test.cluster(), "bank-b", "EUR", update.offset).await, 10_001);
     assert_eq!(failed(buyer.cancel_instruction(&own.party, &own.key).await), Code::TooLate);
     assert_eq!(
@@ -163,8 +166,47 @@ async fn only_its_own_party_reads_or_cancels_an_instruction_and_no_client_names_
     let status = seller.instruction(&own.party, &own.key).await.unwrap();
     assert_eq!(status.state, InstructionState::Unmatched);
 
-    let attempt = side("bank-b", "t1~1", 1);
-    assert_eq!(failed(seller.instruct(&attempt, term.end(), Wait::No).await), Code::InvalidName);
-    let whole = trade("bank-b", "t1~1", attempt.legs);
-    assert_eq!(failed(settle(&seller, whole).await), Code::InvalidName);
+    let [neighbours_stream] =
+        &neighbour.follow_instructions(&own.party, Offset::ZERO).take(1).collect::<Vec<_>>().await
+            [..]
+    else {
+        panic!("the stream ended without a word");
+    };
+    assert_eq!(failed(neighbours_stream.clone()), Code::PermissionDenied);
+    assert_eq!(failed("t1~1".parse::<ledger::TradeId>()), Code::InvalidName);
+}
+
+/// The changes after an offset, until one has that state.
+async fn changes(
+    client: &Client,
+    after: Offset,
+    until: InstructionState,
+) -> Vec<InstructionChange> {
+    let (mut batches, mut told) = (client.follow_instructions(&party("bank-a"), after), Vec::new());
+    while !told.iter().any(|it: &InstructionChange| it.state == until) {
+        told.extend(in_time(batches.next()).await.unwrap().unwrap().instructions);
+    }
+    told
+}
+
+#[tokio::test]
+async fn an_expiry_and_a_cancellation_are_pushed_and_the_stream_resumes() {
+    let test = market().await;
+    let buyer = test.client("bank-a").await;
+    let (lapsing, end) =
+        (side("bank-a", "t1", 10_001), buyer.now().await.unwrap().plus(Duration::from_secs(3)));
+    buyer.instruct(&lapsing, Term::SettleBy(end), Wait::No).await.unwrap();
+    let told = changes(&buyer, Offset::ZERO, InstructionState::Expired).await;
+    let [filed, expired] = &told[..] else { panic!("{told:?}") };
+    let waiting_for =
+        vec![Obstacle::NotInstructed(party("bank-b")), Obstacle::Funds("EUR".parse().unwrap())];
+    assert_eq!((filed.state, &filed.waiting_for), (InstructionState::Unmatched, &waiting_for));
+    assert_eq!((expired.offset, &expired.key), (end, &lapsing.key));
+
+    let own = side("bank-a", "t2", 1);
+    buyer.instruct(&own, Term::SettleBy(in_an_hour(&buyer).await), Wait::No).await.unwrap();
+    buyer.cancel_instruction(&own.party, &own.key).await.unwrap();
+    let told = changes(&buyer, end, InstructionState::Cancelled).await;
+    let states = Vec::from_iter(told.iter().map(|it| (it.key.id.as_str(), it.state)));
+    assert_eq!(states, [("t2", InstructionState::Unmatched), ("t2", InstructionState::Cancelled)]);
 }

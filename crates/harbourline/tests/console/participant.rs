@@ -144,7 +144,7 @@ async fn a_trade_is_instructed_at_one_console_and_matched_at_another() {
 
     // Neither that amount nor that memo makes a telephone scroll sideways.
     buyer.client.set_window_size(360, 800).await.unwrap();
-    for (page, shows) in [("instructions/bank-a/t1", MARKUP), ("trades", "t1~1"), ("", "t1~1")] {
+    for (page, shows) in [("instructions/bank-a/t1", MARKUP), ("trades", "t1"), ("", "t1")] {
         buyer.go(&format!("#/{page}")).await;
         buyer.sees("main", &[shows]).await;
         let fits = "return innerWidth < 600 && document.body.scrollWidth <= innerWidth";
@@ -153,11 +153,11 @@ async fn a_trade_is_instructed_at_one_console_and_matched_at_another() {
     drop((buyer, seller));
 
     let registrar = signed_in(&test, "registrar").await;
-    registrar.press("t1~1").await;
+    registrar.press("t1").await;
     let tree = registrar.sees("Tree", &["100 XS0001", "Does not concern registrar"]).await;
     assert!(!tree.contains("EUR") && !tree.contains("bold"), "{tree}");
     registrar.press("Save receipt").await;
-    let receipt = registrar.downloaded("receipt-bank-a-t1-1.json").await;
+    let receipt = registrar.downloaded("receipt-bank-a-t1.json").await;
     let keys = test.dir().join("keys.json");
     let published =
         success(harbourline().args(["public-keys", "--as", "bank-c", "--dir"]).arg(test.dir()));

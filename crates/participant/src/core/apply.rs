@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use commit::{Decision, Reason, SealedVerdict, TradeSecret};
-use ledger::{Code, ContractId, Leg, LegKind, LotName, Offset, Outcome, Party};
+use ledger::{Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party};
 use seal::Authority;
 use store::StoreError;
 use stream::Delivery;
@@ -14,8 +14,8 @@ use super::needs::{Movement, Resource, labels, movements};
 use super::{Fault, Step, Topic};
 use crate::pool::Taken;
 use crate::schema::{
-    Account, FLIGHTS, HOLDERS, Holding, INSTRUCTIONS, LOT_LABELS, LOTS, Lot, Move, PROOFS, Proof,
-    SIDES, Side, StoredUpdate, TRADES, TradeRecord, UNDO, UPDATES, Undo,
+    Account, FLIGHTS, HOLDERS, Holding, LOT_LABELS, LOTS, Lot, Move, PROOFS, Proof, StoredUpdate,
+    TRADES, TradeRecord, UNDO, UPDATES, Undo,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
@@ -66,7 +66,7 @@ impl Step<'_> {
             (Decision::Commit, flight) => self.commit_out_of_turn(flight, verdict, at)?,
             (Decision::Abort(reason), flight) => {
                 if let Some(trade) = flight.trade.filter(|_| !is_unseen_commit) {
-                    self.abort(&trade, code(reason), requested_at, at)?;
+                    self.abort(&trade, code(reason, &trade), requested_at, at)?;
                 }
             }
         }
@@ -129,6 +129,7 @@ impl Step<'_> {
                 let undo = Undo { front: before.front, lots: before.lots, consumed_lots };
                 UNDO.put(&mut self.db, &(account.clone(), at), &undo);
             }
+            self.diary.waitlists.on_credit(&account, movement.receives.iter().map(|(_, leg)| *leg));
             change.add(&account.1, &before, &holding);
             let resources = [Resource::Funds(account.clone()), Resource::Room(account)];
             let reserved =
@@ -140,23 +141,13 @@ impl Step<'_> {
         for label in labels(trade, self.context) {
             LOT_LABELS.put(&mut self.db, &label, &());
         }
-        if trade.authority == Authority::Instructions {
-            for party in self.hosted_parties(trade) {
-                let own_legs = Vec::from_iter(trade.legs().filter(|leg| leg.has_side(&party)));
-                // A mere issuer's instruction under this id has not been carried out.
-                if !own_legs.is_empty() {
-                    let key = (party, trade.key.clone());
-                    INSTRUCTIONS.delete(&mut self.db, &key);
-                    SIDES.put(&mut self.db, &key, &Side::of(own_legs, trade.sides));
-                }
-            }
-        }
         self.publish(trade, Outcome::Committed, &moves, verdict.requested_at, at)?;
         let (LocalTrade { authority, tree_proof, .. }, signature) = (owned, verdict.signature);
         PROOFS.put(&mut self.db, &at, &Proof { authority, tree_proof, secret, signature });
         if may_take_grants { self.requeue() } else { Ok(()) }
     }
 
+    /// An attempt that may be made again gives its id back, and nobody gets an update.
     fn abort(
         &mut self,
         trade: &LocalTrade,
@@ -164,7 +155,15 @@ impl Step<'_> {
         requested_at: Offset,
         at: Offset,
     ) -> Result<(), StoreError> {
-        self.publish(trade, Outcome::Aborted(code), &Moves::new(), requested_at, at)
+        let outcome = Outcome::Aborted(code);
+        if !trade.waits() || trade.attempt >= MAX_ATTEMPTS || code == Code::LotLabelTaken {
+            return self.publish(trade, outcome, &Moves::new(), requested_at, at);
+        }
+        let (parties, attempts) = (BTreeSet::new(), trade.attempt);
+        let record = TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
+        TRADES.put(&mut self.db, &trade.key, &record);
+        self.effects.outcomes.push((outcome, at.since(requested_at)));
+        self.end_attempt(trade, &self.hosted_parties(trade), outcome, false, at)
     }
 
     fn move_pooled(
@@ -274,11 +273,18 @@ impl Step<'_> {
             UPDATES.put(&mut self.db, &(party.clone(), at, requested_at), &entry);
             self.effects.touched.push(Topic::Updates(party.clone()));
         }
-        if trade.authority == Authority::Instructions {
-            self.on_instructed_outcome(&trade.key, &parties, outcome, at)?;
+        // A trade under mandates meets an attempt in flight only if it commits out of turn.
+        if trade.authority == Authority::Instructions || self.last_theft.is_some() {
+            self.end_attempt(trade, &parties, outcome, true, at)?;
         }
         let decided = Some((outcome, at.0 - requested_at.0));
-        let record = TradeRecord { requested_at, decided, parties, terms: trade.terms };
+        let record = TradeRecord {
+            requested_at,
+            decided,
+            parties,
+            terms: trade.terms,
+            attempts: trade.attempt,
+        };
         TRADES.put(&mut self.db, &trade.key, &record);
         self.effects.touched.push(Topic::Trade(trade.key.clone()));
         self.effects.outcomes.push((outcome, at.since(requested_at)));
@@ -293,7 +299,7 @@ impl Step<'_> {
     }
 }
 
-fn code(reason: Reason) -> Code {
+fn code(reason: Reason, trade: &LocalTrade) -> Code {
     match reason {
         Reason::Malformed | Reason::Duplicate => Code::Malformed,
         Reason::Expired => Code::Expired,
@@ -303,6 +309,7 @@ fn code(reason: Reason) -> Code {
         Reason::UnknownLot => Code::UnknownLot,
         Reason::LotLabelTaken => Code::LotLabelTaken,
         Reason::BalanceOverflow => Code::BalanceOverflow,
-        Reason::Contended => Code::Contended,
+        Reason::Postponed if trade.waits() => Code::Postponed,
+        Reason::Contended | Reason::Postponed => Code::Contended,
     }
 }

@@ -7,30 +7,34 @@
 use std::collections::BTreeSet;
 
 use commit::Reason;
-use ledger::{Offset, Sides, Term};
-use seal::{Authority, SideTags, SidesDigest};
+use ledger::{Offset, Sides};
+use seal::{Authority, SideTags};
 use store::Read;
 
 use super::Step;
-use super::allegements::Allegements;
 use super::confirm::Objection;
 use super::flights::LocalTrade;
+use super::instructions::Claims;
 use super::mandates::Draw;
 use crate::Context;
-use crate::schema::{INSTRUCTIONS, Instructed};
+use crate::schema::{INSTRUCTIONS, WITHDRAWALS};
 
 impl Step<'_> {
     /// Returns what the trade must draw on mandates, if it is approved.
     pub(super) fn check_authority(
         &mut self,
         trade: &LocalTrade,
+        claims: &Claims,
         tags: Option<&SideTags>,
         at: Offset,
     ) -> Result<Vec<Draw>, Objection> {
+        if claims.is_barred {
+            return Err(Reason::InstructionMismatch.into());
+        }
         match trade.authority {
             Authority::Mandates => self.check_mandates(trade, at),
             Authority::Instructions => {
-                check_instructions(trade, tags, at, self.context, &self.db, self.allegements)?;
+                check_instructions(trade, claims, tags, self.context, &self.db)?;
                 Ok(Vec::new())
             }
         }
@@ -41,28 +45,26 @@ impl Step<'_> {
 /// coordinator keeps the parcels of a side that has since cancelled.
 fn check_instructions(
     trade: &LocalTrade,
+    claims: &Claims,
     tags: Option<&SideTags>,
-    at: Offset,
     context: &Context,
     db: &dyn Read,
-    allegements: &Allegements,
 ) -> Result<(), Objection> {
-    let sides = || trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]);
-    if allegements.has_any_withdrawn(&trade.key, sides().chain([&trade.key.submitter])) {
+    let sides = BTreeSet::from_iter(trade.legs().flat_map(|leg| [&leg.sender, &leg.receiver]));
+    for party in sides.iter().copied().chain([&trade.key.submitter]) {
+        if WITHDRAWALS.get(db, &(party.clone(), trade.key.clone()))?.is_some() {
+            return Err(Reason::InstructionMismatch.into());
+        }
+    }
+    let mut hosted = sides.iter().copied().filter(|party| context.hosts(party));
+    if !hosted.clone().all(|party| claims.agreed.contains(party)) {
         return Err(Reason::InstructionMismatch.into());
     }
-    let mut named = None;
-    for party in sides().filter(|party| context.hosts(party)).collect::<BTreeSet<_>>() {
-        let own_legs = trade.legs().filter(|leg| leg.has_side(party));
-        let allows = |it: &Instructed| {
-            matches!(it.term, Term::Once(expires_at) if at <= expires_at)
-                && it.cancelled_at.is_none()
-                && it.instruction.matches(own_legs)
-                && SidesDigest::of(&it.instruction) == trade.sides
-        };
-        let filed = INSTRUCTIONS.get(db, &(party.clone(), trade.key.clone()))?.filter(allows);
-        named = filed.ok_or(Reason::InstructionMismatch)?.instruction.sides;
-    }
+    let named = match hosted.next().filter(|_| trade.sides.is_some()) {
+        Some(party) => INSTRUCTIONS.get(db, &(party.clone(), trade.key.clone()))?.flatten(),
+        None => None,
+    };
+    let named = named.and_then(|instruction| instruction.sides);
     if tags.is_some_and(|tags| !has_the_named_sides(trade, tags, named.as_ref(), context)) {
         return Err(Reason::InstructionMismatch.into());
     }

@@ -13,7 +13,9 @@ use serde::de::DeserializeOwned;
 use store::{Read, StoreError, Transaction};
 
 use super::fronts::Fronts;
-use crate::schema::{Account, HOLDINGS, Holding, LATEST_UPDATES, MANDATES, MandateKey};
+use crate::schema::{
+    Account, CHANGE_COUNTS, HOLDINGS, Holding, LATEST_UPDATES, MANDATES, MandateKey,
+};
 use crate::table::{Key, Table};
 
 /// A table remembers at least this many of the rows in recent use, and at most twice as many.
@@ -23,6 +25,7 @@ pub struct Cache {
     pub holdings: Cached<Account, Holding>,
     pub mandates: Cached<MandateKey, MandateTerms>,
     pub latest_updates: Cached<Party, (Offset, Offset)>,
+    pub change_counts: Cached<Party, u64>,
     pub fronts: Fronts,
 }
 
@@ -33,6 +36,7 @@ impl Default for Cache {
             // A cash issuer has one for each pair of parties that trade.
             mandates: Cached::new(MANDATES, 4 * REMEMBERED),
             latest_updates: Cached::new(LATEST_UPDATES, REMEMBERED),
+            change_counts: Cached::new(CHANGE_COUNTS, REMEMBERED),
             fronts: Fronts::default(),
         }
     }

@@ -9,6 +9,7 @@ use store::StoreError;
 use stream::Delivery;
 
 use super::flights::{LocalTrade, Stance};
+use super::instructions::Claims;
 use super::needs::{Needs, needs};
 use super::{Flight, Step};
 use crate::schema::{FLIGHTS, TRADES, TradeRecord};
@@ -61,7 +62,9 @@ impl Step<'_> {
         let opened = seal::open(part.sealed, &self.context.keyring, &self.context.directory);
         let view = opened.map_err(Reason::from)?;
         flight.tree = Some((view.root, view.secret));
-        let is_new = self.check_is_new_trade(&view, &part, request);
+        let earlier = TRADES.get(&self.db, &view.header.key)?;
+        let is_new = self.check_is_new_trade(&view, earlier.as_ref(), &part, request);
+        let attempt = view.released_as_of.map_or(0, |_| earlier.map_or(0, |it| it.attempts) + 1);
 
         let Opened { header, terms, legs, sides: tags, tree_proof, .. } = view;
         let sides = tags.as_ref().and_then(SideTags::digest);
@@ -72,15 +75,14 @@ impl Step<'_> {
             legs,
             sides,
             tree_proof,
+            attempt,
         };
         let place = if is_new.is_ok() { &mut flight.trade } else { &mut flight.stray };
-        let (trade, is_claimed) = (place.insert(trade), is_new?);
-        self.take_id(trade, request)?;
+        let trade = place.insert(trade);
+        is_new?;
+        let claims = self.take_id(trade, request)?;
 
-        let draws = self.check_authority(trade, tags.as_ref(), request.timestamp)?;
-        if is_claimed {
-            self.check_claims(trade)?;
-        }
+        let draws = self.check_authority(trade, &claims, tags.as_ref(), request.timestamp)?;
         let needs = needs(trade, self.context);
         let stance = self.reserve(request.timestamp, &needs)?;
         self.draw(&draws)?;
@@ -88,13 +90,13 @@ impl Step<'_> {
         Ok(stance)
     }
 
-    /// Returns whether some party here has a claim on the id.
     fn check_is_new_trade(
         &self,
         view: &Opened,
+        earlier: Option<&TradeRecord>,
         part: &Vouched,
         request: &Delivery,
-    ) -> Result<bool, Objection> {
+    ) -> Result<(), Objection> {
         if !self.context.directory.is_hosted_by(&view.header.key.submitter, request.sender)
             || part.check(view.root, request.sender, &self.context.keyring).is_err()
         {
@@ -103,34 +105,26 @@ impl Step<'_> {
         if request.timestamp > view.expires_at {
             return Err(Reason::Expired.into());
         }
-        // An id goes to one trade, or else to the attempts at one instruction, but never to both.
-        let key = &view.header.key;
-        let record = TRADES.get(&self.db, key)?;
-        if record.as_ref().is_some_and(TradeRecord::is_taken)
-            || key.id.is_attempt()
-                && TRADES.get(&self.db, &key.instruction())?.is_some_and(|it| it.is_trade())
-        {
-            return Err(Reason::Duplicate.into());
-        }
-        Ok(record.is_some())
+        // Only an attempt that has aborted leaves its id free, and only for one that was released since.
+        let makes_way = |it: &TradeRecord| {
+            !it.is_taken() && view.released_as_of.is_some_and(|as_of| it.requested_at <= as_of)
+        };
+        if earlier.is_none_or(makes_way) { Ok(()) } else { Err(Reason::Duplicate.into()) }
     }
 
     /// From here on the id belongs to this request. That also locks any instruction that names it.
-    fn take_id(&mut self, trade: &LocalTrade, request: &Delivery) -> Result<(), StoreError> {
+    fn take_id(&mut self, trade: &LocalTrade, request: &Delivery) -> Result<Claims, StoreError> {
         let record = TradeRecord {
             requested_at: request.timestamp,
             decided: None,
             parties: self.hosted_parties(trade),
             terms: trade.terms,
+            attempts: trade.attempt,
         };
         TRADES.put(&mut self.db, &trade.key, &record);
-        if trade.key.id.is_attempt() {
-            let taken = TradeRecord::left_to_attempts(request.timestamp);
-            TRADES.put(&mut self.db, &trade.key.instruction(), &taken);
-        }
         if trade.authority == seal::Authority::Instructions && request.sender == self.context.me() {
             self.forget_contributions(&trade.key)?;
         }
-        Ok(())
+        self.begin_attempt(trade, record.parties, request.timestamp)
     }
 }

@@ -55,9 +55,15 @@ pub struct LocalTrade {
     /// If this node hosts a side, and the instructions name the sides.
     pub sides: Option<SidesDigest>,
     pub tree_proof: TreeProof,
+    /// Which attempt it is, if the instructions wait, and otherwise 0.
+    pub attempt: u8,
 }
 
 impl LocalTrade {
+    pub fn waits(&self) -> bool {
+        self.attempt > 0
+    }
+
     pub fn legs(&self) -> impl Iterator<Item = &Leg> {
         self.legs.iter().map(|(_, leg)| leg)
     }
@@ -67,6 +73,15 @@ impl Flight {
     pub(super) fn ballot(&self) -> Option<Ballot> {
         match self.stance {
             Stance::Waiting => None,
+            // The verdict goes to every node of the trade, and must not tell them that a party is short.
+            Stance::Rejected(
+                Reason::InsufficientFunds
+                | Reason::UnknownLot
+                | Reason::BalanceOverflow
+                | Reason::Contended,
+            ) if self.trade.as_ref().is_some_and(LocalTrade::waits) => {
+                Some(Ballot::Reject(Reason::Postponed))
+            }
             Stance::Rejected(reason) => Some(Ballot::Reject(reason)),
             Stance::Approved | Stance::Overtaken => {
                 Some(Ballot::Approve { root: self.tree?.0, leaves: self.leaves() })

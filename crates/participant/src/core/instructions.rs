@@ -1,69 +1,62 @@
-//! Files the instructions and coordinations of this node's own parties, and their cancellations.
+//! The state machine of an instruction: each of its party's notices, attempts and timers is one step.
 //!
-//! Whatever has lapsed counts as absent, so that it makes no difference whether it has been pruned.
+//! **Invariant: it settles at most once, and a final state stays.** A node approves a request that has
+//! one of its parties as a side or as the submitter only if it is an attempt at that party's instruction,
+//! or the party has none under the id. An attempt begins only while no other is in flight and the
+//! instruction is open. That holds for ever and on every replica, since a [`Life`] is written as the log
+//! is read and is never pruned. None of it trusts the coordinator.
+//!
 //! A cancellation stops every request that is sequenced after it, and none that came before.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{Coordination, Instruction, Offset, Outcome, Party, Term, TradeKey};
+use ledger::{
+    Attempt, Code, Coordination, Instruction, InstructionChange, InstructionState, Offset, Outcome,
+    Party, Term, TradeKey,
+};
+use seal::{Authority, Release, SidesDigest};
 use store::StoreError;
 use stream::Delivery;
 
+use super::flights::LocalTrade;
 use super::{Step, Topic};
-use crate::attempts::Attempts;
+use crate::dossier::{Assessment, Dossier};
 use crate::notice::SharedLegs;
-use crate::schema::{COORDINATIONS, Case, Coordinated, INSTRUCTIONS, Instructed};
-use crate::table::Table;
+use crate::schema::{CHANGES, Case, INSTRUCTIONS, LIVES, Life, Side, TRADES, WAITLISTS};
+
+const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
+
+/// What the instructions of this node's parties say to a request.
+#[derive(Default)]
+pub struct Claims {
+    /// The sides whose legs in it are exactly those that they instructed.
+    pub agreed: BTreeSet<Party>,
+    /// A side or the submitter has claimed the id for something else, or for what is over.
+    pub is_barred: bool,
+}
 
 impl Step<'_> {
-    /// The first instruction stands until it expires, here and at the coordinator's node alike.
     pub(super) fn file_instruction(
         &mut self,
         instruction: &Instruction,
         term: Term,
+        release: Option<Release>,
         now: Offset,
     ) -> Result<(), StoreError> {
         let case = (instruction.party.clone(), instruction.key.clone());
-        let is_release = case.1.id.is_attempt();
-        if is_release && (term.retries() || !self.may_release(instruction, term, now)?) {
+        let Some(mut life) = self.claim(&case, term, now, |it| it.side.is_some())? else {
             return Ok(());
-        }
-        let earlier = INSTRUCTIONS.get(&self.db, &case)?;
-        // One without a settle-by time that came after the party's claim stands in nobody's way.
-        let stands =
-            |it: &Instructed| now <= it.term.end() && (it.term.retries() || !term.retries());
-        if earlier.as_ref().is_some_and(stands)
-            || term.retries() && !self.claim_until(&case, term.end(), now)?
-        {
-            return Ok(());
-        }
-        let write = if earlier.is_none() { Table::insert } else { Table::put };
-        write(&INSTRUCTIONS, &mut self.db, &case, &Instructed::new(instruction.clone(), term, now));
-        self.effects.touched.push(Topic::Trade(case.1.clone()));
-        match is_release {
-            true => self.diary.wake(&(case.0, case.1.instruction()), now),
-            false => self.diary.enter(case, term, now),
-        }
-        Ok(())
-    }
-
-    /// The desk has looked already, but at a state that a cancellation may since have overtaken.
-    fn may_release(
-        &self,
-        release: &Instruction,
-        term: Term,
-        now: Offset,
-    ) -> Result<bool, StoreError> {
-        let (party, key) = (&release.party, release.key.instruction());
-        let allows = |it: Instructed| {
-            it.term.retries()
-                && it.cancelled_at.is_none()
-                && term.end() <= it.term.end()
-                && it.instruction.has_terms_of(release)
         };
-        Ok(self.live_instruction(&(party.clone(), key.clone()), now)?.is_some_and(allows)
-            && (Attempts::read(&self.db, party, &key)?.next)
-                .is_some_and(|next| key.attempt(next) == release.key))
+        life.side = Some(Side::of(&instruction.legs, SidesDigest::of(instruction)));
+        life.filed_at = now;
+        note_release(&mut life, release);
+        let (side, is_first) = (Some(instruction.clone()), life.coordinates.is_none());
+        match is_first {
+            true => INSTRUCTIONS.insert(&mut self.db, &case, &side),
+            false => INSTRUCTIONS.put(&mut self.db, &case, &side),
+        }
+        self.effects.touched.push(Topic::Trade(case.1.clone()));
+        self.assess(Dossier::of(&self.db, case, life, side)?, now)
     }
 
     pub(super) fn file_coordination(
@@ -72,17 +65,46 @@ impl Step<'_> {
         settle_by: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let case = (key.submitter.clone(), key.clone());
-        if !key.id.is_attempt()
-            && self.live_coordination(&case, now)?.is_none()
-            && self.claim_until(&case, settle_by, now)?
-        {
-            let coordinated = Coordinated { sides: sides.clone(), settle_by };
-            COORDINATIONS.put(&mut self.db, &case, &coordinated);
-            self.effects.touched.push(Topic::Trade(key.clone()));
-            self.diary.enter(case, Term::SettleBy(settle_by), now);
+        let (case, term) = ((key.submitter.clone(), key.clone()), Term::SettleBy(settle_by));
+        let Some(mut life) = self.claim(&case, term, now, |it| it.coordinates.is_some())? else {
+            return Ok(());
+        };
+        life.coordinates = Some(sides.clone());
+        if life.side.is_none() {
+            INSTRUCTIONS.insert(&mut self.db, &case, &None);
         }
-        Ok(())
+        self.effects.touched.push(Topic::Trade(key.clone()));
+        self.carry_on(&case, life, now)
+    }
+
+    /// Returns the life to which the party may add a role. The first filing in each role stands.
+    fn claim(
+        &self,
+        case @ (party, key): &Case,
+        term: Term,
+        now: Offset,
+        has_role: impl Fn(&Life) -> bool,
+    ) -> Result<Option<Life>, StoreError> {
+        Ok(match LIVES.get(&self.db, case)? {
+            _ if term.end() < now => None,
+            Some(life) if has_role(&life) || !life.is_waiting(now) => None,
+            Some(life) if life.term.retries() != term.retries() => None,
+            Some(life) if life.term.end() <= term.end() => Some(life),
+            Some(life) => Some(Life { term, ..life }),
+            None => match TRADES.get(&self.db, key)? {
+                Some(it) if it.is_conclusive() && it.parties.contains(party) => None,
+                _ => Some(Life::new(term)),
+            },
+        })
+    }
+
+    pub(super) fn on_turn(
+        &mut self,
+        case: &Case,
+        release: Option<Release>,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        self.amend(case, now, |life| note_release(life, release))
     }
 
     pub(super) fn on_allegement(
@@ -93,11 +115,8 @@ impl Step<'_> {
         to: &BTreeMap<Party, SharedLegs>,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
-        let (case, now) = ((from.clone(), key.clone()), delivery.timestamp);
-        if let Some(own) = self.live_instruction(&case, now)?.filter(|it| it.term == term) {
-            INSTRUCTIONS.put(&mut self.db, &case, &Instructed { alleged_at: Some(now), ..own });
-            self.diary.wake(&case, now);
-        }
+        let now = delivery.timestamp;
+        self.amend(&(from.clone(), key.clone()), now, |life| life.alleged_at = Some(now))?;
         for (party, shared) in to {
             self.file_allegement(&(party.clone(), key.clone()), from, term, shared, delivery)?;
         }
@@ -112,68 +131,209 @@ impl Step<'_> {
         to: &BTreeSet<Party>,
         delivery: &Delivery,
     ) -> Result<(), StoreError> {
-        let (case, now) = ((from.clone(), key.clone()), delivery.timestamp);
-        if self.context.hosts(from) && !key.id.is_attempt() {
-            self.claim_as_cancelled(&case, term, now)?;
-            self.cancel_instruction(&case, now)?;
-            if let Some(next) = Attempts::read(&self.db, from, key)?.next {
-                self.cancel_instruction(&(from.clone(), key.attempt(next)), now)?;
-            }
-            self.diary.wake(&case, now);
-            self.effects.touched.push(Topic::Trade(key.clone()));
-        }
+        let now = delivery.timestamp;
+        self.amend(&(from.clone(), key.clone()), now, |life| {
+            life.is_cancelling |= now <= life.term.end()
+        })?;
         for party in to {
             self.file_withdrawal(&(party.clone(), key.clone()), from, term, delivery)?;
         }
         Ok(())
     }
 
-    fn cancel_instruction(&mut self, case: &Case, now: Offset) -> Result<(), StoreError> {
-        if let Some(mut instructed) = self.live_instruction(case, now)? {
-            instructed.cancelled_at.get_or_insert(now);
-            INSTRUCTIONS.put(&mut self.db, case, &instructed);
+    /// One that is in flight has no alarm, and expires when its attempt aborts.
+    pub(super) fn on_alarm(&mut self, case: &Case, now: Offset) -> Result<(), StoreError> {
+        let life = LIVES.get(&self.db, case)?;
+        let life = life.ok_or_else(|| StoreError::Damaged("an instruction is gone".into()))?;
+        match life.fate(now) {
+            Some(state) => self.enter(case, life, state, now),
+            None => self.carry_on(case, life, now),
         }
-        Ok(())
     }
 
-    /// For most instructed trades this is a look-up or two in small maps, and no more.
-    pub(super) fn on_instructed_outcome(
+    /// A request has taken the id, and these are its parties here.
+    pub(super) fn begin_attempt(
         &mut self,
-        trade: &TradeKey,
+        trade: &LocalTrade,
+        parties: BTreeSet<Party>,
+        now: Offset,
+    ) -> Result<Claims, StoreError> {
+        let mut claims = Claims::default();
+        for party in parties {
+            let case = (party, trade.key.clone());
+            let Some(mut life) = LIVES.get(&self.db, &case)? else { continue };
+            let side = side_in(trade, &case.0);
+            // The claim of a party that is only an issuer stops nothing.
+            let has_a_say = side.is_some() || case.0 == trade.key.submitter;
+            if !life.is_waiting(now) {
+                claims.is_barred |= has_a_say;
+            } else if has_a_say
+                && trade.authority == Authority::Instructions
+                && trade.waits() == life.term.retries()
+            {
+                claims.is_barred |= side != life.side;
+                claims.agreed.insert(case.0.clone());
+                life.attempts.push(Attempt { requested_at: now, outcome: None });
+                life.released = None;
+                self.enter(&case, life, InstructionState::InFlight, now)?;
+            } else {
+                claims.is_barred |= has_a_say;
+                if !trade.waits() {
+                    self.enter(&case, life, USURPED, now)?;
+                }
+            }
+        }
+        Ok(claims)
+    }
+
+    /// Unless the outcome `is_final`, the id is free for another attempt.
+    pub(super) fn end_attempt(
+        &mut self,
+        trade: &LocalTrade,
         parties: &BTreeSet<Party>,
         outcome: Outcome,
+        is_final: bool,
         now: Offset,
     ) -> Result<(), StoreError> {
-        let is_attempt = trade.id.is_attempt();
         for party in parties {
-            let case = (party.clone(), trade.instruction());
-            if !is_attempt || outcome == Outcome::Committed {
-                self.forget_allegements(&case, is_attempt)?;
+            let case = (party.clone(), trade.key.clone());
+            if is_final {
+                self.forget_allegements(&case)?;
             }
-            match is_attempt {
-                true => self.diary.wake(&case, now),
-                false => self.diary.strike_unless_it_retries(&case),
-            }
-        }
-        if is_attempt {
-            self.effects.touched.push(Topic::Trade(trade.instruction()));
+            let life = LIVES.get(&self.db, &case)?.filter(|it| !it.state.is_final());
+            let Some(mut life) = life else { continue };
+            let Some(attempt) = life.attempts.last_mut().filter(|it| it.outcome.is_none()) else {
+                if is_final && life.is_waiting(now) {
+                    self.enter(&case, life, USURPED, now)?;
+                }
+                continue;
+            };
+            attempt.outcome = Some((outcome, now));
+            self.diary.waitlists.on_outcome(&case, now);
+            let state = match outcome {
+                // Only stolen keys commit other legs than the party's own.
+                Outcome::Committed
+                    if self.last_theft.is_some() && side_in(trade, party) != life.side =>
+                {
+                    USURPED
+                }
+                Outcome::Committed => InstructionState::Settled,
+                Outcome::Aborted(_) if life.is_cancelling => InstructionState::Cancelled,
+                Outcome::Aborted(code) if is_final => InstructionState::Failed(code),
+                Outcome::Aborted(_) if life.term.end() < now => InstructionState::Expired,
+                Outcome::Aborted(_) => {
+                    self.carry_on(&case, life, now)?;
+                    continue;
+                }
+            };
+            self.enter(&case, life, state, now)?;
         }
         Ok(())
     }
 
-    pub(super) fn live_instruction(
-        &self,
-        case: &Case,
-        now: Offset,
-    ) -> Result<Option<Instructed>, StoreError> {
-        Ok(INSTRUCTIONS.get(&self.db, case)?.filter(|it| now <= it.term.end()))
+    /// Something has happened that may change what an instruction is waiting for.
+    pub(super) fn reconsider(&mut self, case: &Case, now: Offset) -> Result<(), StoreError> {
+        self.amend(case, now, |_| {})
     }
 
-    pub(super) fn live_coordination(
-        &self,
+    /// Does nothing to one that is over.
+    fn amend(
+        &mut self,
         case: &Case,
         now: Offset,
-    ) -> Result<Option<Coordinated>, StoreError> {
-        Ok(COORDINATIONS.get(&self.db, case)?.filter(|it| now <= it.settle_by))
+        change: impl FnOnce(&mut Life),
+    ) -> Result<(), StoreError> {
+        let Some(mut life) = LIVES.get(&self.db, case)? else { return Ok(()) };
+        change(&mut life);
+        match life.is_waiting(now) {
+            true if life.is_cancelling => self.enter(case, life, InstructionState::Cancelled, now),
+            true => self.carry_on(case, life, now),
+            false if life.state == InstructionState::InFlight => {
+                self.enter(case, life, InstructionState::InFlight, now)
+            }
+            false => Ok(()),
+        }
     }
+
+    /// For one that is open and has no attempt in flight.
+    fn carry_on(&mut self, case: &Case, life: Life, now: Offset) -> Result<(), StoreError> {
+        let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
+        self.assess(Dossier::of(&self.db, case.clone(), life, side)?, now)
+    }
+
+    fn assess(&mut self, dossier: Dossier, now: Offset) -> Result<(), StoreError> {
+        let found = dossier.assess(&self.db, self.context, now)?;
+        self.save(&dossier.case, dossier.life, found, now)
+    }
+
+    /// For a state in which it waits for nothing.
+    fn enter(
+        &mut self,
+        case: &Case,
+        life: Life,
+        state: InstructionState,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if state.is_final() {
+            self.effects.touched.push(Topic::Trade(case.1.clone()));
+        }
+        if state == InstructionState::Settled {
+            INSTRUCTIONS.delete(&mut self.db, case);
+        }
+        self.save(case, life, Assessment::of(state), now)
+    }
+
+    /// Every write of a life is made here, so that no change of state can go untold.
+    fn save(
+        &mut self,
+        case @ (party, key): &Case,
+        mut life: Life,
+        Assessment { state, waiting_for, lack, next, alarm }: Assessment,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if (state, &waiting_for) != (life.state, &life.waiting_for) {
+            let number = self.cache.change_counts.get(&self.db, party)?.unwrap_or_default();
+            self.cache.change_counts.set(&mut self.db, party, Some(number + 1));
+            let change = InstructionChange { offset: now, key: key.clone(), state, waiting_for };
+            CHANGES.put(&mut self.db, &(party.clone(), number), &change);
+            self.effects.touched.push(Topic::Instructions(party.clone()));
+            (life.state, life.waiting_for) = (state, change.waiting_for);
+        }
+        self.diary.set(case, next.map(|(due, _)| due.max(now)));
+        if life.alarm != alarm {
+            let expiry = |at| (at, case.clone(), party.clone());
+            life.alarm.into_iter().for_each(|at| self.clear_expiry(&expiry(at)));
+            alarm.into_iter().for_each(|at| self.set_expiry(expiry(at)));
+        }
+        if let Some((resource, need)) = life.lack.take() {
+            let row = (resource, (need, key.clone()));
+            WAITLISTS.delete(&mut self.db, &row);
+            self.diary.waitlists.leave(&row.0, &row.1);
+        }
+        if let Some((resource, need)) = lack.clone() {
+            let row = (resource, (need, key.clone()));
+            WAITLISTS.insert(&mut self.db, &row, &());
+            self.diary.waitlists.join(row.0, row.1);
+        }
+        LIVES.put(
+            &mut self.db,
+            case,
+            &Life { lack, alarm, revision: life.revision.wrapping_add(1), ..life },
+        );
+        Ok(())
+    }
+}
+
+/// A release counts only if it was made after the last attempt, here as at every confirmer.
+fn note_release(life: &mut Life, release: Option<Release>) {
+    let last = life.attempts.last().map(|it| it.requested_at);
+    if let Some(release) = release.filter(|it| last <= Some(it.as_of)) {
+        life.released = Some(release.edition);
+    }
+}
+
+/// `None` if the party neither sends nor receives in the trade.
+fn side_in(trade: &LocalTrade, party: &Party) -> Option<Side> {
+    let legs = Vec::from_iter(trade.legs().filter(|leg| leg.has_side(party)));
+    (!legs.is_empty()).then(|| Side::of(legs, trade.sides))
 }

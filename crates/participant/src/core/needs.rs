@@ -89,6 +89,16 @@ impl Resource {
         }
     }
 
+    /// Whose it is. A label is nobody's.
+    pub fn account(&self) -> Option<&Account> {
+        match self {
+            Self::Funds(it) | Self::Lot(it, ..) | Self::FreeName(it, _) | Self::Room(it) => {
+                Some(it)
+            }
+            Self::FreshLabel(_) => None,
+        }
+    }
+
     /// Why a trade is rejected that needs more than there is.
     pub fn shortage(&self) -> Reason {
         match self {

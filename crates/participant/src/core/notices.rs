@@ -1,7 +1,7 @@
 //! Files the mandates and instructions that come through the log. A member speaks only for the
 //! parties that it hosts.
 
-use ledger::{Offset, Term, TradeKey};
+use ledger::{Offset, TradeKey};
 use seal::Contribution;
 use store::StoreError;
 use stream::Delivery;
@@ -10,6 +10,7 @@ use super::{Step, Topic};
 use crate::Notice;
 use crate::schema::{
     BARRIERS, CONTRIBUTIONS, CONTRIBUTORS, LAST_MANDATE_CHANGE, MANDATE_CHANGES, TRADES,
+    TradeRecord,
 };
 use crate::table::Table;
 
@@ -23,6 +24,7 @@ impl Step<'_> {
         let notices = Notice::open(delivery, &self.context.keyring).unwrap_or_default();
         for notice in notices.into_iter().take(MAX_NOTICES) {
             let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
+            let is_own = |party| speaks_for(party) && self.context.hosts(party);
             match &notice {
                 Notice::Mandates { grantor, revoke, grant, tag } if speaks_for(grantor) => {
                     self.file_mandates(grantor, revoke, grant, delivery.timestamp)?;
@@ -32,24 +34,16 @@ impl Step<'_> {
                         self.effects.touched.push(Topic::Mandates(grantor.clone()));
                     }
                 }
-                Notice::Instruction { instruction, expires_at }
-                    if speaks_for(&instruction.party) && self.context.hosts(&instruction.party) =>
+                Notice::Instruction { instruction, term, release }
+                    if is_own(&instruction.party) =>
                 {
-                    self.file_instruction(
-                        instruction,
-                        Term::Once(*expires_at),
-                        delivery.timestamp,
-                    )?;
+                    self.file_instruction(instruction, *term, *release, delivery.timestamp)?;
                 }
-                Notice::InstructionToSettleBy { instruction, settle_by }
-                    if speaks_for(&instruction.party) && self.context.hosts(&instruction.party) =>
-                {
-                    let term = Term::SettleBy(*settle_by);
-                    self.file_instruction(instruction, term, delivery.timestamp)?;
+                Notice::Turn { party, key, release } if is_own(party) => {
+                    self.on_turn(&(party.clone(), key.clone()), *release, delivery.timestamp)?;
                 }
-                Notice::CoordinationToSettleBy { coordination, settle_by }
-                    if speaks_for(&coordination.key.submitter)
-                        && self.context.hosts(&coordination.key.submitter) =>
+                Notice::Coordination { coordination, settle_by }
+                    if is_own(&coordination.key.submitter) =>
                 {
                     self.file_coordination(coordination, *settle_by, delivery.timestamp)?;
                 }
@@ -81,9 +75,11 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// The first stands, unless it has lapsed or the side has made a later release.
     fn file_contribution(&mut self, side: &Contribution, now: Offset) -> Result<(), StoreError> {
-        if !side.is_plausible() || TRADES.get(&self.db, &side.key)?.is_some_and(|it| it.is_taken())
-        {
+        let as_of = |side: &Contribution| side.release.map(|it| it.as_of);
+        let is_late = |it: TradeRecord| it.is_taken() || as_of(side) < Some(it.requested_at);
+        if !side.is_plausible() || TRADES.get(&self.db, &side.key)?.is_some_and(is_late) {
             return Ok(());
         }
         let key = (side.key.clone(), side.party.clone());
@@ -94,11 +90,14 @@ impl Step<'_> {
             CONTRIBUTIONS.insert(&mut self.db, &key, side);
             let write = if is_first { Table::insert } else { Table::put };
             write(&CONTRIBUTORS, &mut self.db, &side.key, &contributors);
-        } else if CONTRIBUTIONS.get(&self.db, &key)?.is_none_or(|it| it.expires_at < now) {
+        } else if CONTRIBUTIONS
+            .get(&self.db, &key)?
+            .is_none_or(|it| it.expires_at < now || as_of(&it) < as_of(side))
+        {
             CONTRIBUTIONS.put(&mut self.db, &key, side);
         }
-        if side.key.id.is_attempt() {
-            self.diary.wake(&(side.key.submitter.clone(), side.key.instruction()), now);
+        if side.release.is_some() {
+            self.reconsider(&(side.key.submitter.clone(), side.key.clone()), now)?;
         }
         self.effects.touched.push(Topic::Trade(key.0));
         Ok(())

@@ -34,6 +34,8 @@ impl Step<'_> {
         ROSTER.put(&mut self.db, &(), &roster);
         if roster.members.contains_key(&self.context.me()) {
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
+            // A release must be made again if its parcels are under keys that are now retired.
+            self.diary.want_rescan();
         }
         if let Ok(key) = DirectoryKey::open(&delivery.part, &self.context.keyring) {
             DIRECTORY_KEY.put(&mut self.db, &(), &key);

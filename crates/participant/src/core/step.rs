@@ -5,6 +5,7 @@
 //! | a request | `confirm.rs`, and from there `authority.rs`, `mandates.rs`, `needs.rs` and `reserve.rs` |
 //! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
 //! | a notice | `notices.rs`, and from there `mandates.rs`, `instructions.rs` and `allegements.rs` |
+//! | the end of an instruction's time | `expiries.rs` |
 //! | a roster or a directory | `registry.rs` |
 
 use std::collections::BTreeSet;
@@ -16,8 +17,8 @@ use ledger::Offset;
 use store::{Overlay, Read, StoreError, Transaction};
 use stream::{Batch, Delivery};
 
-use super::allegements::Allegements;
 use super::cache::Cache;
+use super::expiries::Expiries;
 use super::flights::{Flights, Stance};
 use super::needs::Resource;
 use super::queues::Queues;
@@ -34,7 +35,7 @@ pub struct Step<'a> {
     pub flights: &'a mut Flights,
     pub queues: &'a mut Queues,
     pub cache: &'a mut Cache,
-    pub allegements: &'a mut Allegements,
+    pub expiries: &'a mut Expiries,
     pub diary: &'a mut Diary,
     pub own_votes: OwnVotes<'a>,
     /// As [`LAST_THEFT`](crate::schema::LAST_THEFT) has it.
@@ -85,18 +86,21 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// Flights' alarms and expiries are taken in the order of their times, wherever a batch ends.
     fn pass_time(&mut self, has_passed: impl Fn(Offset) -> bool) -> Result<(), StoreError> {
         while let Some((alarm, flight)) = self.flights.next_alarm()
             && has_passed(alarm)
         {
-            let requested_at = flight.requested_at;
-            if flight.stance == Stance::Waiting {
+            let (requested_at, is_waiting) =
+                (flight.requested_at, flight.stance == Stance::Waiting);
+            self.expire(|at| at < alarm)?;
+            if is_waiting {
                 self.change_stance(requested_at, Stance::Rejected(Reason::Contended));
             } else {
                 self.time_out(requested_at, alarm)?;
             }
             self.review()?;
         }
-        self.expire_allegements(has_passed)
+        self.expire(has_passed)
     }
 }

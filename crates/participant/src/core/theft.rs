@@ -92,10 +92,6 @@ impl Step<'_> {
         let first = TRADES.get(&self.db, &key)?.filter(is_commit);
         self.commit(trade, secret, verdict, at, Cover::Unreserved)?;
         first.inspect(|first| TRADES.put(&mut self.db, &key, first));
-        if !TRADES.get(&self.db, &key.instruction())?.is_some_and(|it| it.is_taken()) {
-            let taken = TradeRecord::left_to_attempts(requested_at);
-            TRADES.put(&mut self.db, &key.instruction(), &taken);
-        }
         self.take_id_from_rivals(&key);
         Ok(())
     }

@@ -4,6 +4,8 @@
 //! not met the id (`standing.rs`), and under a tag that lets the sequencer drop a rival which is
 //! still on its way. What it sends is made in `request.rs` or `notices.rs`.
 
+use std::time::Duration;
+
 use envelope::Seed;
 use ledger::{
     Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeState,
@@ -18,6 +20,9 @@ use super::standing::Standing;
 use super::{Answer, Desk, outline};
 use crate::Notice;
 use crate::schema::CONTRIBUTORS;
+
+/// The longest time to retry for a coordination that a backlog turns away.
+const AFTER_A_BACKLOG: Duration = Duration::from_millis(1500);
 
 /// A client's call that is not over until something has come back from the log.
 pub struct Errand {
@@ -34,11 +39,10 @@ enum Task {
         terms: TermsHash,
         edition: u64,
     },
-    Instruct(Instruction),
-    Coordinate(Coordination),
-    /// These two only file it. The rest is the node's own business, in `follow_up.rs`.
-    InstructToSettleBy(Instruction),
-    CoordinateToSettleBy(Coordination),
+    Instruct(Instruction, Term),
+    /// One that waits is filed, and the node makes its attempts, in `follow_up.rs`. One that is to fail
+    /// at once saves that message, and the errand makes its one attempt.
+    Coordinate(Coordination, Term),
 }
 
 pub struct Progress {
@@ -63,11 +67,11 @@ impl Errand {
 
     /// Whether what it sends is a notice, and not a request.
     pub(crate) fn sends_notice(&self) -> bool {
-        !matches!(self.task, Task::Submit { .. } | Task::Coordinate(_))
+        !matches!(self.task, Task::Submit { .. } | Task::Coordinate(_, Term::Once(_)))
     }
 
     pub(crate) fn is_coordination(&self) -> bool {
-        matches!(self.task, Task::Coordinate(_) | Task::CoordinateToSettleBy(_))
+        matches!(self.task, Task::Coordinate(..))
     }
 
     /// Whether what it last sent has gone out, for all that the node knows.
@@ -87,10 +91,8 @@ impl Errand {
     ) -> Result<(), Problem> {
         let work = match self.task {
             Task::Submit { .. } => Work::New,
-            Task::Instruct(_) | Task::InstructToSettleBy(_) | Task::CoordinateToSettleBy(_) => {
-                Work::Preparing
-            }
-            Task::Coordinate(_) => Work::Prepared,
+            Task::Instruct(..) | Task::Coordinate(_, Term::SettleBy(_)) => Work::Preparing,
+            Task::Coordinate(_, Term::Once(_)) => Work::Prepared,
         };
         let Err(shut) = door(work) else { return Ok(()) };
         self.was_not_sent();
@@ -136,14 +138,12 @@ impl Desk<'_> {
             let what = "The sealed trade names another submitter";
             return Err(Problem::new(Code::PermissionDenied, what).into());
         }
-        header.key.check_is_no_attempt()?;
         let terms =
             terms.filter(|_| header.authority == Authority::Mandates).ok_or_else(unsound)?;
         Ok(Errand::new(&header.key, header.expires_at, Task::Submit { request, terms, edition }))
     }
 
     pub fn instruct(&self, instruction: Instruction, term: impl Into<Term>) -> Answer<Errand> {
-        instruction.key.check_is_no_attempt()?;
         self.check_hosts(&instruction.party)?;
         instruction.check()?;
         self.context.directory.host(&instruction.key.submitter)?;
@@ -154,35 +154,33 @@ impl Desk<'_> {
             self.context.directory.host(side)?;
         }
         let term = term.into();
-        let task = if term.retries() { Task::InstructToSettleBy } else { Task::Instruct };
-        Ok(Errand::new(&instruction.key.clone(), term.end(), task(instruction)))
+        Ok(Errand::new(&instruction.key.clone(), term.end(), Task::Instruct(instruction, term)))
     }
 
     pub fn coordinate(&self, coordination: Coordination, term: impl Into<Term>) -> Answer<Errand> {
-        coordination.key.check_is_no_attempt()?;
         self.check_hosts(&coordination.key.submitter)?;
         coordination.check()?;
         for side in &coordination.sides {
             self.context.directory.host(side)?;
         }
         let term = term.into();
-        let task = if term.retries() { Task::CoordinateToSettleBy } else { Task::Coordinate };
-        Ok(Errand::new(&coordination.key.clone(), term.end(), task(coordination)))
+        Ok(Errand::new(&coordination.key.clone(), term.end(), Task::Coordinate(coordination, term)))
     }
 
     /// Call this at first, whenever the errand's trade has been touched, and now and then as time
     /// passes, until the status is final.
     pub fn advance(&self, errand: &mut Errand, rng: &mut impl CryptoRng) -> Answer<Progress> {
         let standing = match &errand.task {
-            Task::Submit { terms, .. } => self.standing_of_request(&errand.key, *terms)?,
-            Task::Coordinate(it) => {
-                self.standing_of_request(&it.key, seal::coordination_terms(it))?
+            Task::Submit { terms, .. } => {
+                self.standing_of_request(&errand.key, *terms, Authority::Mandates)?
             }
-            Task::Instruct(instruction) => {
-                self.standing_of_instruction(instruction, errand.expires_at)?
-            }
-            Task::InstructToSettleBy(it) => self.standing_of_side_to_settle_by(it)?,
-            Task::CoordinateToSettleBy(it) => self.standing_of_coordination_to_settle_by(it)?,
+            Task::Coordinate(it, Term::Once(_)) => self.standing_of_request(
+                &it.key,
+                seal::coordination_terms(it),
+                Authority::Instructions,
+            )?,
+            Task::Coordinate(it, Term::SettleBy(_)) => self.standing_of_coordination(it)?,
+            Task::Instruct(it, term) => self.standing_of_instruction(it, *term)?,
         };
         let progress = |state, send, is_sequenced| {
             let status = TradeStatus { offset: self.offset, state, in_flight: None };
@@ -206,24 +204,21 @@ impl Desk<'_> {
                 self.check_keys_are_current(request, *edition)?;
                 Some(request.clone())
             }
-            Task::Instruct(it) => Some(self.instruction_notice(it, errand.expires_at, rng)?),
-            Task::InstructToSettleBy(it) => {
-                let (instruction, settle_by) = (it.clone(), errand.expires_at);
-                let notice = Notice::InstructionToSettleBy { instruction, settle_by };
-                Some(self.note_to_self(notice, &self.subject_of(it)?, settle_by)?)
+            Task::Instruct(it, term) => Some(self.instruction_notice(it, *term, rng)?),
+            Task::Coordinate(_, Term::SettleBy(_)) if self.context.is_backlogged => {
+                return Err(outline::refusal(Shut::Overloaded(AFTER_A_BACKLOG), rng).into());
             }
-            Task::CoordinateToSettleBy(it) => {
-                let (coordination, settle_by) = (it.clone(), errand.expires_at);
-                let notice = Notice::CoordinationToSettleBy { coordination, settle_by };
+            &Task::Coordinate(ref it, Term::SettleBy(settle_by)) => {
+                let notice = Notice::Coordination { coordination: it.clone(), settle_by };
                 Some(self.note_to_self(notice, &("coordination", &it.key), settle_by)?)
             }
-            Task::Coordinate(it) => {
+            Task::Coordinate(it, term) => {
                 let awaited = self.awaited_hosts(it)?;
                 if !awaited.is_empty() {
                     return progress(TradeState::Pending, None, false)
                         .map(|progress| Progress { awaited, ..progress });
                 }
-                self.assemble(it, errand.expires_at, rng)?
+                self.assemble(it, *term, rng)?
             }
         };
         if let Some(submission) = &mut send {

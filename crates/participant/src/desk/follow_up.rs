@@ -1,117 +1,86 @@
-//! What a node does for an instruction with no client there: it *alleges* it to the counterparties,
-//! *releases* an attempt once they agree and its own funds suffice, and, as coordinator, *assembles*
-//! the attempt that all sides have released.
+//! The messages that a node sends for an instruction with no client there, one for each [`Chore`].
+//!
+//! Twins make the same ones under the same tags, so the sequencer takes only one of each.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use ledger::{Coordination, Instruction, InstructionState, Offset, Party};
+use ledger::{Coordination, Instruction, Party};
 use rand::CryptoRng;
 use stream::{MemberId, Submission, Work};
 
-use super::dossier::Dossier;
 use super::{Answer, Desk};
-use crate::diary::ALLEGE_AFTER;
+use crate::dossier::{Chore, Dossier};
 use crate::notice::{Notice, SharedLegs};
-use crate::schema::{Case, Instructed};
-
-/// A release is then renewed. Keys that are rotated go on counting for at least this long, so every
-/// node can open the parcels of an attempt, and none falls behind in counting the attempts.
-const RELEASE_LIFETIME: Duration = *seal::Change::OVERLAPS.start();
-/// An outcome wakes its case. This is for a request that a hostile coordinator has dressed up.
-const IN_FLIGHT_PATIENCE: Duration = Duration::from_secs(1);
-
-pub(crate) enum Next {
-    /// Ever again.
-    Nothing,
-    /// For news of the case, or else until then.
-    Wait(Offset),
-    /// The same, or until the party's holdings change.
-    WaitForFunds(Offset),
-    Send(Submission, Work),
-}
 
 impl Desk<'_> {
-    pub(crate) fn next_step(&self, case: &Case, rng: &mut impl CryptoRng) -> Answer<Next> {
-        let dossier = self.dossier(case)?;
-        let Some(term) = dossier.term() else { return Ok(Next::Nothing) };
-        match dossier.fate(self.offset) {
-            Some(InstructionState::InFlight) => {
-                return Ok(Next::Wait(self.offset.plus(IN_FLIGHT_PATIENCE)));
+    /// `None` if the chore cannot be done after all.
+    pub(crate) fn do_chore(
+        &self,
+        dossier: &Dossier,
+        chore: Chore,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Option<(Submission, Work)>> {
+        Ok(match (chore, &dossier.side) {
+            (Chore::Assemble, _) => self.attempt(dossier, rng)?.map(|it| (it, Work::Prepared)),
+            (Chore::Release, Some(side)) => Some((self.turn(side, dossier, rng)?, Work::Preparing)),
+            (Chore::Allege, Some(side)) => {
+                let work = if dossier.life.term.retries() { Work::Preparing } else { Work::New };
+                Some((self.allege(side, dossier)?, work))
             }
-            Some(_) => return Ok(Next::Nothing),
-            None => {}
-        }
-        if let Some(side) = dossier.side.as_ref().filter(|side| is_owed(side, &dossier)) {
-            let (due, work) = match side.term.retries() {
-                true => (side.filed_at, Work::Preparing),
-                false => (side.filed_at.plus(ALLEGE_AFTER), Work::New),
-            };
-            return Ok(match self.offset < due {
-                true => Next::Wait(due),
-                false => Next::Send(self.allege(side, &dossier)?, work),
-            });
-        }
-        let Some(trade) = dossier.next_trade().filter(|_| dossier.disagreements().is_empty())
-        else {
-            return Ok(Next::Wait(term.end()));
-        };
-        let mut until = term.end();
-        if let Some(side) = &dossier.side {
-            match self.released_until(&dossier)? {
-                Some(end) => until = end,
-                None if self.offset < dossier.rested_at() => {
-                    return Ok(Next::Wait(dossier.rested_at()));
-                }
-                None if !self.shortfalls(&side.instruction)?.is_empty() => {
-                    return Ok(Next::WaitForFunds(until));
-                }
-                None => {
-                    let release = Instruction { key: trade, ..side.instruction.clone() };
-                    let end = until.min(self.offset.plus(RELEASE_LIFETIME));
-                    let notice = self.instruction_notice(&release, end, rng)?;
-                    return Ok(Next::Send(notice, Work::Preparing));
-                }
-            }
-        }
-        if let Some(coordination) = &dossier.coordination {
-            let attempt = Coordination { key: trade, sides: coordination.sides.clone() };
-            if !attempt.sides.iter().any(|side| dossier.has_cancelled(side))
-                && self.unready_sides(&attempt)?.is_empty()
-                && let Some(request) = self.assemble(&attempt, term.end(), rng)?
-            {
-                let expires_at = self.send_by(request.expires_at);
-                return Ok(Next::Send(Submission { expires_at, ..request }, Work::Prepared));
-            }
-        }
-        Ok(Next::Wait(until))
+            (_, None) => None,
+        })
+    }
+
+    /// Has the core look at the party's funds, which have changed since it last did.
+    pub(crate) fn recount(&self, Dossier { case, life, .. }: &Dossier) -> Answer<Submission> {
+        let notice = Notice::Turn { party: case.0.clone(), key: case.1.clone(), release: None };
+        Ok(self.note_to_self(notice, &("recount", case, life.revision), life.term.end())?)
+    }
+
+    fn attempt(&self, dossier: &Dossier, rng: &mut impl CryptoRng) -> Answer<Option<Submission>> {
+        let (key, life) = (dossier.case.1.clone(), &dossier.life);
+        let coordination =
+            Coordination { key, sides: life.coordinates.clone().unwrap_or_default() };
+        Ok(self.assemble(&coordination, life.term, rng)?.map(|request| {
+            // The first has the id's own tag, so that it cannot cross a trade under mandates.
+            let later =
+                life.attempts.last().map(|last| ("attempt", &coordination.key, last.requested_at));
+            let once = later.map(|subject| self.once_tag(&subject)).or(request.once);
+            Submission { expires_at: self.send_by(request.expires_at), once, ..request }
+        }))
+    }
+
+    fn turn(
+        &self,
+        side: &Instruction,
+        dossier: &Dossier,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<Submission> {
+        let (Dossier { case, life, .. }, release) = (dossier, Some(self.release()));
+        let notice = Notice::Turn { party: case.0.clone(), key: case.1.clone(), release };
+        let notices =
+            [(self.context.me(), notice), self.contribute(side, life.term, release, rng)?];
+        let subject = ("release", case, life.attempts.len(), life.released);
+        Ok(self.notices(notices, &subject, life.term.end())?)
     }
 
     /// Each counterparty is shown the legs between it and this party. A coordinator is shown none.
-    fn allege(&self, side: &Instructed, dossier: &Dossier) -> Answer<Submission> {
-        let Instruction { party, key, sides, .. } = &side.instruction;
-        let mut others = side.instruction.counterparties();
+    fn allege(&self, side: &Instruction, dossier: &Dossier) -> Answer<Submission> {
+        let (Instruction { party, key, sides, .. }, term) = (side, dossier.life.term);
+        let mut others = side.counterparties();
         others.extend(Some(&key.submitter).filter(|coordinator| *coordinator != party));
         let mut by_host = BTreeMap::<MemberId, BTreeMap<Party, SharedLegs>>::new();
         by_host.entry(self.context.me()).or_default();
         for other in others {
-            let legs = side.instruction.legs_with(other);
+            let legs = side.legs_with(other);
             let asks = !legs.is_empty() && !dossier.heard.contains_key(other);
             let share = by_host.entry(self.context.directory.host(other)?).or_default();
             share.insert(other.clone(), SharedLegs { legs, names_sides: sides.is_some(), asks });
         }
         let notices = by_host.into_iter().map(|(host, to)| {
-            (
-                host,
-                Notice::Allegement { from: party.clone(), key: key.clone(), term: side.term, to },
-            )
+            (host, Notice::Allegement { from: party.clone(), key: key.clone(), term, to })
         });
-        let subject = ("allegement", key, party, side.filed_at, side.alleged_at);
-        Ok(self.notices(notices, &subject, side.term.end())?)
+        let subject = ("allegement", key, party, dossier.life.alleged_at);
+        Ok(self.notices(notices, &subject, term.end())?)
     }
-}
-
-/// Once, and once more for each counterparty that has since said that it has not heard.
-fn is_owed(side: &Instructed, dossier: &Dossier) -> bool {
-    side.alleged_at.is_none_or(|at| dossier.heard.values().any(|it| it.asks && at < it.at))
 }

@@ -1,10 +1,15 @@
 //! What became of a party's trades.
 
-use ledger::{InFlight, Leg, Offset, Party, Problem, TradeKey, TradeState, TradeStatus, Update};
+use ledger::{
+    InFlight, InstructionState, Leg, Offset, Party, Problem, Term, TradeKey, TradeState,
+    TradeStatus, Update,
+};
 use store::StoreError;
 
 use super::{Answer, Desk};
-use crate::schema::{FLIGHTS, LATEST_UPDATES, PRUNED_THROUGH, TRADES, TradeRecord, UPDATES};
+use crate::schema::{
+    FLIGHTS, LATEST_UPDATES, LIVES, Life, PRUNED_THROUGH, TRADES, TradeRecord, UPDATES,
+};
 
 /// A batch of updates ends once it has about this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
@@ -15,9 +20,8 @@ const MAX_LISTED_FLIGHTS: usize = 50;
 type UpdatePlace = (Offset, Offset);
 
 impl Desk<'_> {
-    /// Only the submitter's node can call a trade refused: it alone has met every request that
-    /// could be that trade. It never does so for an id that has settled by an attempt, or under which
-    /// the party's instruction or coordination still stands.
+    /// Only the submitter's node can call a trade refused, as it alone has met every request that could
+    /// be that trade. A party whose own instruction waits knows it too, since no attempt can do without it.
     pub fn status(
         &self,
         party: &Party,
@@ -27,19 +31,30 @@ impl Desk<'_> {
         self.check_hosts(party)?;
         self.context.directory.host(&key.submitter)?;
         let has_expired = expires_at.is_some_and(|expires_at| self.offset >= expires_at);
-        let record = TRADES.get(self.db, key)?.filter(TradeRecord::is_trade);
+        let record = TRADES.get(self.db, key)?.filter(TradeRecord::is_taken);
         let state = match &record {
-            Some(record) if record.parties.contains(party) => self.state(party, key, record)?,
-            None if has_expired
-                && *party == key.submitter
-                && !self.dossier(&(party.clone(), key.instruction()))?.may_settle(self.offset) =>
-            {
-                TradeState::Refused
+            Some(it) if it.is_conclusive() && it.parties.contains(party) => {
+                self.state(party, key, it)?
             }
-            _ => TradeState::Unknown,
+            _ => {
+                let life = LIVES.get(self.db, &(party.clone(), key.clone()))?;
+                let is_over =
+                    |it: &Life| it.fate(self.offset).is_some_and(InstructionState::is_final);
+                match life.map(|it| (it.term, is_over(&it))) {
+                    Some((Term::SettleBy(_), false)) => TradeState::Pending,
+                    Some((Term::SettleBy(_), true)) => TradeState::Refused,
+                    None | Some((_, true))
+                        if has_expired && *party == key.submitter && record.is_none() =>
+                    {
+                        TradeState::Refused
+                    }
+                    _ => TradeState::Unknown,
+                }
+            }
         };
         let mut in_flight = None;
-        if let Some(record) = record.filter(|_| state == TradeState::Pending)
+        if let Some(record) =
+            record.filter(|it| state == TradeState::Pending && it.parties.contains(party))
             && let Some(flight) = FLIGHTS.get(self.db, &record.requested_at)?
         {
             in_flight = Some(flight.as_seen_by(party, self.db, self.context)?.into());

@@ -1,37 +1,47 @@
 //! From [`Notice`]s to the submission that carries them.
 
-use ledger::{Code, Instruction, Offset, Problem};
+use ledger::{Code, Instruction, Offset, Problem, Term};
 use rand::CryptoRng;
-use seal::Contribution;
+use seal::{Contribution, Release};
 use stream::{MemberId, Submission};
 
 use super::{Answer, Desk, check_size};
 use crate::Notice;
-use crate::schema::INSTRUCTIONS;
+use crate::dossier::lacks;
 
 impl Desk<'_> {
-    /// The instruction for the party's own node, and its legs, sealed, for the coordinator's.
+    /// One that waits holds its legs back while they cannot be paid for, so that no abort gives that away.
     pub(super) fn instruction_notice(
         &self,
-        instruction: &Instruction,
-        expires_at: Offset,
+        side: &Instruction,
+        term: Term,
         rng: &mut impl CryptoRng,
     ) -> Answer<Submission> {
-        let (keyring, directory) = (&self.context.keyring, &self.context.directory);
-        let contribution = Contribution::new(instruction, expires_at, keyring, directory, rng)?;
-        let notices = [
-            (keyring.me(), Notice::Instruction { instruction: instruction.clone(), expires_at }),
-            (directory.host(&instruction.key.submitter)?, Notice::Contribution(contribution)),
-        ];
-        Ok(self.notices(notices, &self.subject_of(instruction)?, expires_at)?)
+        let release = (term.retries() && lacks(self.db, side)?.is_empty()).then(|| self.release());
+        let notice = Notice::Instruction { instruction: side.clone(), term, release };
+        let mut notices = vec![(self.context.me(), notice)];
+        if release.is_some() || !term.retries() {
+            notices.push(self.contribute(side, term, release, rng)?);
+        }
+        // Rival instructions of one party and id have one subject, so that only one is sequenced.
+        Ok(self.notices(notices, &("instruction", &side.party, &side.key), term.end())?)
     }
 
-    /// Rival instructions of one party and id have one subject, so that only one is sequenced. Those
-    /// that follow a lapsed one have another, or they would have to wait out the sequencer's window.
-    pub(super) fn subject_of(&self, instruction: &Instruction) -> Answer<impl serde::Serialize> {
-        let case = (instruction.party.clone(), instruction.key.clone());
-        let lapsed_at = INSTRUCTIONS.get(self.db, &case)?.map(|earlier| earlier.term.end());
-        Ok((case, lapsed_at))
+    pub(super) fn release(&self) -> Release {
+        Release { as_of: self.offset, edition: self.context.keyring.roster().edition }
+    }
+
+    /// The party's legs, sealed, for the coordinator's node.
+    pub(super) fn contribute(
+        &self,
+        side: &Instruction,
+        term: Term,
+        release: Option<Release>,
+        rng: &mut impl CryptoRng,
+    ) -> Answer<(MemberId, Notice)> {
+        let (keyring, directory) = (&self.context.keyring, &self.context.directory);
+        let contribution = Contribution::new(side, term.end(), release, keyring, directory, rng)?;
+        Ok((directory.host(&side.key.submitter)?, Notice::Contribution(contribution)))
     }
 
     pub(super) fn note_to_self(

@@ -2,28 +2,26 @@
 
 use commit::Message;
 use commit::codec::encode;
-use ledger::{Code, Coordination, Offset, Party, Problem};
+use ledger::{Code, Coordination, Party, Problem, Term};
 use rand::CryptoRng;
 use seal::{Draft, Opened, Sealed};
 use stream::{Class, MemberId, Submission};
 
 use super::{Answer, Desk, check_size};
-use crate::schema::CONTRIBUTIONS;
+use crate::dossier::contribution;
 
 impl Desk<'_> {
-    /// `None` while a side has no live instruction.
+    /// `None` while a side has no contribution that could serve.
     pub(super) fn assemble(
         &self,
         coordination: &Coordination,
-        mut expires_at: Offset,
+        term: Term,
         rng: &mut impl CryptoRng,
     ) -> Answer<Option<Submission>> {
-        let mut sides = Vec::new();
+        let (mut sides, mut expires_at) = (Vec::new(), term.end());
         for party in &coordination.sides {
-            let side = CONTRIBUTIONS.get(self.db, &(coordination.key.clone(), party.clone()))?;
-            let Some(side) = side.filter(|side| side.expires_at > self.offset) else {
-                return Ok(None);
-            };
+            let side = contribution(self.db, &coordination.key, party, term, self.offset)?;
+            let Some(side) = side else { return Ok(None) };
             expires_at = expires_at.min(side.expires_at);
             sides.push(side);
         }
@@ -70,9 +68,7 @@ impl Desk<'_> {
     ) -> Result<(), Problem> {
         let roster = self.context.keyring.roster();
         let is_recipient = |member| request.parts.iter().any(|(it, _)| *it == member);
-        if edition > roster.edition
-            || roster.retired_since(edition).any(|it| is_recipient(it.member))
-        {
+        if edition > roster.edition || self.context.has_rekeyed(edition, is_recipient) {
             return Err(stale());
         }
         Ok(())

@@ -6,12 +6,15 @@ use std::time::Duration;
 use access::Account;
 use api::token::Claims;
 use api::{ReadAt, convert_all, v1};
+use futures::future::OptionFuture;
 use ledger::{Code, Offset, Party, Problem};
 use stream::{MemberId, Shut, Submission, Work};
 use tokio::sync::mpsc;
 
 use super::shared::{Shared, not_ready};
-use crate::{Command, Desk, DeskError, Node, PendingCommand, Poll, ReadBarrier, Topic};
+use crate::{
+    Command, Desk, DeskError, Node, PendingCommand, Poll, ReadBarrier, Subscription, Topic,
+};
 
 /// How often a party without updates is told how far its node has read.
 const QUIET_STREAM_PERIOD: Duration = Duration::from_millis(500);
@@ -133,36 +136,43 @@ impl Shared {
         claims: &Claims,
         party: &Party,
         mut after: Offset,
-        with_allegements: bool,
+        subscription: Subscription,
         batches: &mpsc::Sender<Result<v1::UpdateBatch, tonic::Status>>,
     ) -> Result<(), Problem> {
         let mut listener = self.signals.listen(Topic::Updates(party.clone()));
+        let mut changes = subscription
+            .instructions
+            .then(|| self.signals.listen(Topic::Instructions(party.clone())));
         self.reach(after).await?;
         let mut abandoned = None;
         loop {
             claims.may_read(party)?;
-            let (updates, (allegements, through), offset) = self.ask(|desk| {
+            let (news, offset) = self.ask(|desk| {
                 // The stream of a slow client may outlast the history that it was showing.
                 let known = &desk.context().abandoned;
                 if abandoned.replace(known.clone()).as_ref() != Some(known) {
                     desk.context().check_not_abandoned(after)?;
                 }
-                let (mut updates, through) = desk.updates(party, after)?;
-                let alleged = match with_allegements {
-                    true => desk.allegements(party, after, through)?,
-                    false => (Vec::new(), through),
-                };
-                updates.retain(|update| update.offset <= alleged.1);
-                Ok((updates, alleged, desk.offset()))
+                Ok((desk.news(party, after, subscription)?, desk.offset()))
             })?;
-            let (updates, allegements) = (convert_all(updates), convert_all(allegements));
-            let batch = v1::UpdateBatch { updates, offset: through.0, allegements };
+            let through = news.through;
+            let batch = v1::UpdateBatch {
+                updates: convert_all(news.updates),
+                offset: through.0,
+                allegements: convert_all(news.allegements),
+                instructions: convert_all(news.instructions),
+            };
             if batches.send(Ok(batch)).await.is_err() {
                 return Ok(());
             }
             after = through;
             if through == offset {
-                listener.wait(QUIET_STREAM_PERIOD).await;
+                let changed =
+                    OptionFuture::from(changes.as_mut().map(|it| it.wait(QUIET_STREAM_PERIOD)));
+                tokio::select! {
+                    () = listener.wait(QUIET_STREAM_PERIOD) => {}
+                    Some(()) = changed => {}
+                }
             }
         }
     }

@@ -7,7 +7,7 @@ use backup::Need;
 use ledger::Offset;
 use shell::Alarm;
 use store::Store;
-use stream::{Batch, Delivery, Event, StreamError};
+use stream::{Batch, Delivery, Event, Shut, StreamError};
 use tokio::runtime::Handle;
 
 use super::Config;
@@ -141,7 +141,8 @@ fn apply(
         let _ = serving.link.send(vote);
     }
     core.follow_up(&mut rand::rng(), |submission, work| {
-        serving.link.admit(&submission, work).is_ok() && serving.send(submission).is_ok()
+        serving.link.admit(&submission, work)?;
+        serving.send(submission).map_err(|busy| Shut::Overloaded(busy.retry_after))
     })?;
     for (sender, statement) in effects.statements {
         serving.reconciliation.deliver(sender, statement);

@@ -1,50 +1,81 @@
-//! The rows of an instructed trade. `desk/dossier.rs` reads its state off them.
+//! The rows of an instructed trade.
 
 use std::collections::BTreeSet;
 
 use commit::codec::encode;
-use ledger::{Instruction, Leg, Offset, Party, Term, TradeKey};
+use ledger::{Attempt, InstructionState, Leg, Obstacle, Offset, Party, Term, TradeKey};
 use seal::SidesDigest;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
-/// A party on this node, and the id of a trade or of an instruction.
+use crate::core::Resource;
+
+/// A party on this node, and the id of a trade.
 pub type Case = (Party, TradeKey);
+/// When it ends, at whose case, and whose instruction it is: the party's own, or an alleged one.
+pub type Expiry = (Offset, Case, Party);
+/// What an instruction needs more of than its party has, and how much it needs in all.
+pub type Lack = (Resource, u128);
 
+/// One party's part in one instructed trade: as a side, as the coordinator, or both.
 #[derive(Serialize, Deserialize)]
-pub struct Instructed {
-    pub instruction: Instruction,
+pub struct Life {
+    /// The earlier, if the party is both.
     pub term: Term,
+    pub side: Option<Side>,
+    /// The sides, if the party coordinates with a settle-by time.
+    pub coordinates: Option<BTreeSet<Party>>,
+    /// As the party was last told. `InFlight` and the final states are facts, and the others follow
+    /// from the rest of the [dossier](crate::dossier).
+    pub state: InstructionState,
+    pub waiting_for: Vec<Obstacle>,
+    pub attempts: Vec<Attempt>,
+    /// When the side was filed, and when its counterparties were last told of it.
     pub filed_at: Offset,
-    /// When the counterparties were last told.
     pub alleged_at: Option<Offset>,
-    pub cancelled_at: Option<Offset>,
+    /// If the next attempt has been released: the edition of the roster with which that was done.
+    pub released: Option<u64>,
+    /// Its place in [`WAITLISTS`](super::WAITLISTS).
+    pub lack: Option<Lack>,
+    /// Its place in [`EXPIRIES`](super::EXPIRIES): when time alone will next change it.
+    pub alarm: Option<Offset>,
+    /// A cancellation came during the attempt that is in flight.
+    pub is_cancelling: bool,
+    /// Counts the writes of this row.
+    pub revision: u32,
 }
 
-impl Instructed {
-    pub fn new(instruction: Instruction, term: Term, filed_at: Offset) -> Self {
-        Self { instruction, term, filed_at, alleged_at: None, cancelled_at: None }
+impl Life {
+    pub fn new(term: Term) -> Self {
+        Self {
+            term,
+            side: None,
+            coordinates: None,
+            state: InstructionState::Alleged,
+            waiting_for: Vec::new(),
+            attempts: Vec::new(),
+            filed_at: Offset::ZERO,
+            alleged_at: None,
+            released: None,
+            lack: None,
+            alarm: None,
+            is_cancelling: false,
+            revision: 0,
+        }
     }
-}
 
-#[derive(Serialize, Deserialize)]
-pub struct Coordinated {
-    pub sides: BTreeSet<Party>,
-    pub settle_by: Offset,
-}
+    /// The state, if an attempt, a cancellation or the time decides it, for whoever has read through
+    /// that offset. The row itself may hear of its expiry a little later.
+    pub fn fate(&self, read_through: Offset) -> Option<InstructionState> {
+        if self.state.is_final() || self.state == InstructionState::InFlight {
+            return Some(self.state);
+        }
+        (self.term.end() <= read_through).then_some(InstructionState::Expired)
+    }
 
-/// No later trade under the id itself may have the party as a side or as its submitter.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Claim {
-    /// The earlier, if the party is both a side and the coordinator.
-    pub term: Term,
-    pub cancelled_at: Option<Offset>,
-}
-
-impl Claim {
-    /// Whether, at that time, it had neither expired nor been cancelled.
-    pub fn is_open(&self, at: Offset) -> bool {
-        at <= self.term.end() && self.cancelled_at.is_none_or(|cancelled| at < cancelled)
+    /// Whether an attempt may begin at that offset.
+    pub fn is_waiting(&self, at: Offset) -> bool {
+        self.fate(Offset::ZERO).is_none() && at <= self.term.end()
     }
 }
 

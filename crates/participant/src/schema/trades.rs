@@ -13,36 +13,25 @@ pub struct TradeRecord {
     pub requested_at: Offset,
     /// The outcome, and how many microseconds after the request it took effect.
     pub decided: Option<(Outcome, u64)>,
-    /// The parties on this node that may know of the trade.
+    /// The parties on this node that may know of the trade. There are none between two attempts.
     pub parties: BTreeSet<Party>,
     /// At the submitter's node.
     pub terms: Option<TermsHash>,
+    /// How many attempts the node has met, if the trade's instructions wait, and otherwise 0.
+    pub attempts: u8,
 }
 
 impl TradeRecord {
-    /// Goes under an instruction's own id with each attempt, so that no trade can take that.
-    pub fn left_to_attempts(requested_at: Offset) -> Self {
-        Self { requested_at, decided: None, parties: BTreeSet::new(), terms: None }
-    }
-
-    /// Goes under an id that is free, to say that some party here has a claim on it. So a trade
-    /// finds that out from the one row that it reads anyway.
-    pub fn claimed() -> Self {
-        Self::left_to_attempts(Offset::ZERO)
-    }
-
-    /// By a trade, or by attempts.
+    /// Every request that a node is sent has a party there.
     pub fn is_taken(&self) -> bool {
-        self.requested_at != Offset::ZERO
-    }
-
-    /// Every trade that a node is sent has a party there.
-    pub fn is_trade(&self) -> bool {
         !self.parties.is_empty()
     }
-}
 
-impl TradeRecord {
+    /// Whether the request's outcome, whatever it is, is that of the id.
+    pub fn is_conclusive(&self) -> bool {
+        self.attempts == 0 || self.decided.is_some()
+    }
+
     /// With the offset at which it took effect.
     pub fn outcome(&self) -> Option<(Outcome, Offset)> {
         self.decided.map(|(outcome, after_us)| (outcome, Offset(self.requested_at.0 + after_us)))

@@ -46,7 +46,6 @@ struct Plan {
     is_over: bool,
     /// If it is also handed in by other ways: until when. Then it need not settle at all.
     mixed_until: Option<Offset>,
-    attempts: Vec<TradeIndex>,
     /// The parties that have been told that their instruction is in the log, and since when.
     instructed: BTreeMap<PartyId, Duration>,
 }
@@ -167,7 +166,6 @@ impl Clients {
         narrate!(env, "{} is planned, to settle by {settle_by}: {trade:?}", trade.id);
         let (deal, plan) =
             (self.add_deal(&key, trade, is_forbidden), self.back_offices.plans.len());
-        let attempts = Vec::new();
         let plans = &mut self.back_offices.plans;
         plans.push(Plan {
             deal,
@@ -177,7 +175,6 @@ impl Clients {
             is_cancelled: false,
             is_over: false,
             mixed_until,
-            attempts,
             instructed: BTreeMap::new(),
         });
         for (after, party, task) in mixed {
@@ -212,19 +209,6 @@ impl Clients {
         index
     }
 
-    /// To the checker, each attempt is a trade like any other.
-    pub(super) fn meet_attempt(&mut self, key: &TradeKey) {
-        let is_planned = |plan: &Plan| plan.key == key.instruction();
-        if !self.by_key.contains_key(key)
-            && let Some(plan) = self.back_offices.plans.iter().position(is_planned)
-        {
-            let planned = &self.deals[self.back_offices.plans[plan].deal.index()];
-            let trade = Trade { id: key.id.as_str().into(), ..planned.terms[0].clone() };
-            let attempt = self.add_deal(key, trade, planned.is_forbidden);
-            self.back_offices.plans[plan].attempts.push(attempt);
-        }
-    }
-
     /// A back office waits for its call, or gives up and makes another, to either twin, which may
     /// cross the one before.
     pub(super) fn do_chore(
@@ -254,7 +238,8 @@ impl Clients {
                         desk.submit_sealed(&party, sealed)?
                     }
                     Task::Look => {
-                        plan.is_over |= is_over(&desk.instruction(&party, &plan.key, &|_| false)?);
+                        let state = desk.instruction(&party, &plan.key, &|_| false)?.state;
+                        plan.is_over |= state.is_final() && state != InstructionState::Settled;
                         return Ok(None);
                     }
                     Task::Cancel => {
@@ -300,7 +285,7 @@ impl Clients {
                 Ok(None) => chore.call = call.ok().flatten(),
                 Err(Problem { code: Code::UnknownParty | Code::UnknownInstrument, .. })
                     if env.scenario.grows => {}
-                // The instruction has yet to be given, unless it has expired and been pruned.
+                // The instruction has yet to be given.
                 Err(problem) if problem.code == Code::UnknownInstruction => {
                     let last_chance = plan.mixed_until.unwrap_or(plan.settle_by);
                     chore.is_done = matches!(chore.task, Task::Look)
@@ -381,48 +366,33 @@ impl Clients {
             || shown.iter().any(|(_, it)| matches!(it.state, InstructionState::Failed(_))))
     }
 
-    /// The outcomes are asked for trade by trade, and not of the code that keeps the promise.
+    /// The outcome is asked for as a trade's, and not of the code that keeps an instruction's state.
+    /// The checker then holds it against every party's updates, where a second commit would show, and
+    /// so would an abort of an id that has committed.
     pub(super) fn judge_plans(&mut self, env: &mut Environment, nodes: &Nodes) -> Checked {
         for plan in &self.back_offices.plans {
-            let (id, mut commits) = (&plan.key.id, Vec::new());
-            for attempt in plan.attempts.iter().chain(plan.mixed_until.map(|_| &plan.deal)) {
-                let deal = &mut self.deals[attempt.index()];
-                let (key, host) = (
-                    env.consortium.names.key(&deal.terms[0]),
-                    env.consortium.host(deal.terms[0].submitter),
-                );
-                let node = nodes.participants.iter().find(|it| it.node.participant == host);
-                let status = |desk: &Desk| desk.status(&key.submitter, &key, None);
-                if let TradeState::Decided(update) =
-                    answer(node.expect("it has one"), status)?.state
-                {
-                    deal.outcome = Some((0, update.outcome));
-                    deal.offsets = (update.requested_at, update.offset);
-                    // No client handed it in, but the checker wants to see that somebody did.
-                    let call = check::Call { node: None, began_us: 0, ended_us: 0, offset: None };
-                    let (party, request, said) =
-                        (deal.terms[0].submitter, Request::Submit, Said::Lost);
-                    self.answers
-                        .push((None, Answer { trade: *attempt, party, request, call, said }));
-                    match update.outcome {
-                        Outcome::Committed if *attempt == plan.deal => {
-                            env.tally.count(Group::Instructions, "settled under the id itself");
-                            commits.push(update.requested_at);
-                        }
-                        Outcome::Committed => commits.push(update.requested_at),
-                        Outcome::Aborted(_) => {
-                            env.tally.count(Group::Instructions, "attempts that aborted")
-                        }
-                    }
-                }
+            let (key, id, deal) = (&plan.key, &plan.key.id, &mut self.deals[plan.deal.index()]);
+            let (party, mut commit) = (deal.terms[0].submitter, None);
+            let node = nodes
+                .participants
+                .iter()
+                .find(|it| it.node.participant == env.consortium.host(party));
+            let status = |desk: &Desk| desk.status(&key.submitter, key, None);
+            if let TradeState::Decided(update) = answer(node.expect("it has one"), status)?.state {
+                deal.outcome = Some((0, update.outcome));
+                deal.offsets = (update.requested_at, update.offset);
+                commit = (update.outcome == Outcome::Committed).then_some(update.requested_at);
+                // No client handed it in, but the checker wants to see that somebody did.
+                let call = check::Call { node: None, began_us: 0, ended_us: 0, offset: None };
+                let (trade, request, said) = (plan.deal, Request::Submit, Said::Lost);
+                self.answers.push((None, Answer { trade, party, request, call, said }));
             }
-            require!(commits.len() <= 1, "{id} has settled {} times", commits.len());
             // A mixed plan's parties may have given other times, or none.
             let is_in_time = |at: &Offset| plan.mixed_until.is_some() || *at <= plan.settle_by;
-            require!(commits.iter().all(is_in_time), "{id} settled too late");
-            require!(commits.is_empty() || !plan.is_over, "{id} settled, though shown to be over");
+            require!(commit.iter().all(is_in_time), "{id} settled too late");
+            require!(commit.is_none() || !plan.is_over, "{id} settled, though shown to be over");
             env.tally.add(Group::Instructions, "seen to be over", plan.is_over.into());
-            require!(commits.is_empty() || !plan.is_cancelled, "{id} settled, though cancelled");
+            require!(commit.is_none() || !plan.is_cancelled, "{id} settled, though cancelled");
             let shown = statuses(env, nodes, plan)?;
             for (_, status) in &shown {
                 let is_settled = status.state == InstructionState::Settled;
@@ -430,10 +400,13 @@ impl Clients {
                 let is_left_out =
                     plan.mixed_until.is_some() && status.state == InstructionState::Alleged;
                 require!(
-                    is_left_out || is_settled != commits.is_empty(),
+                    is_left_out || is_settled != commit.is_none(),
                     "{id} is shown as {status:?}"
                 );
                 env.tally.count(Group::Instructions, status.state.as_str());
+                if is_settled && status.term.is_some_and(|it| !it.retries()) {
+                    env.tally.count(Group::Instructions, "settled by the way that fails at once");
+                }
                 if is_settled && status.attempts.len() > 1 {
                     env.tally.count(Group::Instructions, "settled by a later attempt");
                 }
@@ -473,14 +446,6 @@ fn other_ways(
         }
     }
     mixed
-}
-
-/// One without a settle-by time that has merely lapsed may be given again.
-fn is_over(status: &InstructionStatus) -> bool {
-    match status.state {
-        InstructionState::Expired => status.term.is_none_or(|term| term.retries()),
-        state => state.is_final() && state != InstructionState::Settled,
-    }
 }
 
 fn answer<T>(

@@ -80,7 +80,14 @@ impl Hostile {
         let (party, key) = (leg.sender.clone(), sides[0].key.clone());
         let own = Instruction { party, key, legs: vec![leg], sides: None };
         let (keyring, directory) = (&self.keyring, &self.registry.directory);
-        let own = Contribution::new(&own, Timestamp::MAX, keyring, directory, &mut self.rng);
+        let own = Contribution::new(
+            &own,
+            Timestamp::MAX,
+            sides[0].release,
+            keyring,
+            directory,
+            &mut self.rng,
+        );
         let leaves = self.side_leaves(sides);
         let draft = self.assemble(leaves, [sides, &[own.expect("the leg is valid")]].concat());
         self.request(&draft)

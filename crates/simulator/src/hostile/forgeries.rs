@@ -77,8 +77,8 @@ impl Hostile {
 
     pub(super) fn forged_instructions(&mut self, aim: &Aim) -> Vec<Submission> {
         let notices = self.forged_sides(aim).into_iter().flat_map(|(instruction, side)| {
-            let expires_at = aim.expires_at;
-            [Notice::Instruction { instruction, expires_at }, Notice::Contribution(side)]
+            let term = aim.expires_at.into();
+            [Notice::Instruction { instruction, term, release: None }, Notice::Contribution(side)]
         });
         self.tell_everybody(notices.collect(), aim)
     }

@@ -151,7 +151,7 @@ impl Hostile {
         let mut draft = draft.expect("the sides of one trade match");
         if self.rng.random() {
             for view in draft.views.values_mut() {
-                if let Contents::Parcels(parcels) = &mut view.contents {
+                if let Contents::Parcels { parcels, .. } = &mut view.contents {
                     parcels.iter_mut().for_each(|parcel| parcel.author = self.keyring.me());
                 }
             }
@@ -165,8 +165,14 @@ impl Hostile {
             let legs = aim.trade.legs.iter().filter(|leg| leg.has_side(&party)).cloned().collect();
             let instruction = Instruction { party, key: aim.trade.key.clone(), legs, sides: None };
             let (keyring, directory) = (&self.keyring, &self.registry.directory);
-            let side =
-                Contribution::new(&instruction, aim.expires_at, keyring, directory, &mut self.rng);
+            let side = Contribution::new(
+                &instruction,
+                aim.expires_at,
+                None,
+                keyring,
+                directory,
+                &mut self.rng,
+            );
             (instruction, side.expect("an aim is a valid trade"))
         };
         sides(aim).into_iter().map(forge).collect()

@@ -527,7 +527,8 @@ impl ParticipantNode {
         let now = env.schedule.uptime(self.process);
         let followed = core.follow_up(&mut self.salts, |submission, work| {
             env.tally.count(Group::Instructions, "sends by the nodes themselves");
-            link.admit(now, &submission, work).is_ok() && link.send(env, submission).is_ok()
+            link.admit(now, &submission, work)?;
+            link.send(env, submission).map_err(|busy| stream::Shut::Overloaded(busy.retry_after))
         });
         followed.or_else(|fault| self.recover_from(env, fault, &store))
     }

@@ -5,12 +5,13 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use ledger::{
-    Amount, Coordination, Instruction, InstructionStatus, Leg, LegKind, Mandate, MandateTerms,
-    Offset, Outcome, Party, Problem, Revocation, Rights, Term, Trade, TradeKey, TradeState, Update,
+    Amount, Coordination, Instruction, InstructionChange, InstructionStatus, Leg, LegKind, Mandate,
+    MandateTerms, Offset, Outcome, Party, Problem, Revocation, Rights, Term, Trade, TradeKey,
+    TradeState, Update,
 };
 use participant::{
     Cancellation, ChangeMandates, Desk, DeskError, Errand, HandIn, Holdings, MandateChange,
-    PendingCommand, Poll,
+    PendingCommand, Poll, Subscription,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -217,6 +218,21 @@ impl Stage {
     pub fn updates(&self, asker: &str, after: Offset) -> Vec<Update> {
         let asker = party(asker);
         self.ask(&asker, |desk| desk.updates(&asker, after)).expect("the node answers").0
+    }
+
+    /// Every change of the party's instructions that the node has left.
+    pub fn changes(&self, asker: &str) -> Vec<InstructionChange> {
+        let (asker, wanted) =
+            (party(asker), Subscription { allegements: false, instructions: true });
+        let (mut changes, mut after) = (Vec::new(), Offset::ZERO);
+        while after < self.now() {
+            let news = self
+                .ask(&asker, |desk| desk.news(&asker, after, wanted))
+                .expect("the node answers");
+            changes.extend(news.instructions);
+            after = news.through;
+        }
+        changes
     }
 
     /// Lots included, as `witness` has it: the owner or the issuer.

@@ -93,7 +93,9 @@ fn decrypt(delivery: &Delivery, reader: &Keyring, readable: &mut Vec<u8>) {
         let opened =
             purposes.into_iter().find_map(|it| reader.open(|keys| keys.open(it, sealed)).ok());
         let opened = opened.unwrap_or_default();
-        if let Ok(View { contents: Contents::Parcels(placed), .. }) = decode(&opened) {
+        if let Ok(View { contents: Contents::Parcels { parcels: placed, .. }, .. }) =
+            decode(&opened)
+        {
             parcels.extend(placed.into_iter().map(|it| (it.author, it.ciphertext)));
         }
         readable.extend(opened);

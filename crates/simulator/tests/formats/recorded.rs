@@ -44,7 +44,7 @@ fn record() -> Log {
     stage.pass_to(stage.now().plus(Duration::from_secs(1)));
     stage.cancel("a", "c/t5").unwrap();
     stage.govern(&seal::Change::DecisionTimeout(Duration::from_secs(3))).unwrap();
-    for name in ["a/t1", "c/t3", "c/t4~1"] {
+    for name in ["a/t1", "c/t3", "c/t4"] {
         assert_eq!(stage.outcome("a", name), Some(Outcome::Committed), "{name}");
     }
     stage.log.into_iter().map(|it| (it.timestamp, it.sender, it.submission)).collect()

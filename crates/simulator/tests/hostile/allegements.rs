@@ -10,6 +10,7 @@ use stream::OnceTag;
 
 use crate::Scene;
 
+const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
 const PAYMENT: &str = "a pays mallory 10 EUR";
 
@@ -70,6 +71,7 @@ fn a_flood_of_allegements_takes_bounded_space_and_gives_it_back() {
     assert!(stored_bytes(&scene) < before + (4 << 20));
 
     scene.stage.instruct_within(Some(HOUR / 2), "b", trade("c/t1", "a pays b 1 EUR")).unwrap();
+    scene.stage.pass_to(scene.stage.now().plus(SECOND));
     assert_eq!(scene.stage.instruction("a", "c/t1").unwrap().state, InstructionState::Alleged);
 
     scene.stage.pass_to(until);
@@ -84,9 +86,12 @@ fn an_allegement_that_found_no_room_comes_again_when_it_is_wanted() {
     // On the fork, the flooder's node is honest again.
     let mut stage = scene.stage.fork();
     stage.instruct_within(Some(HOUR), "mallory", trade("c/t1", PAYMENT)).unwrap();
-    stage.coordinate_within(Some(HOUR), "c/t1", &["a", "mallory"]).unwrap();
+    stage.pass_to(stage.now().plus(SECOND));
     assert!(stage.instruction("a", "c/t1").is_err());
     stage.instruct_within(Some(HOUR), "a", trade("c/t1", PAYMENT)).unwrap();
+    stage.pass_to(stage.now().plus(SECOND));
+    assert_eq!(stage.instruction("a", "c/t1").unwrap().state, InstructionState::Pending);
+    stage.coordinate_within(Some(HOUR), "c/t1", &["a", "mallory"]).unwrap();
     assert_eq!(stage.instruction("a", "c/t1").unwrap().state, InstructionState::Settled);
 }
 

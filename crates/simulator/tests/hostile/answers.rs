@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use commit::Message;
+use commit::codec::decode;
 use harbourline_simulator::stage::{Stage, key, keys, member, party, trade};
 use ledger::{
     Code, Instruction, InstructionState, InstructionStatus, Offset, Outcome, Term, TradeState,
@@ -36,9 +38,7 @@ fn an_id_that_has_settled_or_still_can_is_never_shown_refused() {
     assert!(is_refused(&stage, "a/t1"));
     let mut assert_after = |what: &str, step: fn(&mut Stage)| {
         step(&mut stage);
-        for name in ["a/t1", "a/t1~1", "a/t1~2", "a/t1~3"] {
-            assert!(!is_refused(&stage, name), "{name}, once {what}");
-        }
+        assert!(!is_refused(&stage, "a/t1"), "once {what}");
     };
     assert_after("it waits", |it| _ = it.coordinate_within(Some(HOUR), "a/t1", &["a", "b"]));
     assert_after("it is in flight", |it| {
@@ -47,12 +47,13 @@ fn an_id_that_has_settled_or_still_can_is_never_shown_refused() {
     });
     assert_after("an attempt has aborted", |it| {
         it.pass_to(it.registry.roster.deadline(it.now()));
-        assert_eq!(it.outcome("a", "a/t1~1"), Some(Outcome::Aborted(Code::TimedOut)));
+        let first = it.instruction("a", "a/t1").unwrap().attempts[0].outcome;
+        assert_eq!(first.map(|it| it.0), Some(Outcome::Aborted(Code::TimedOut)));
     });
     assert_after("it has settled", |it| {
         it.wake("mediator");
         it.pass_to(it.now().plus(SECOND));
-        assert_eq!(it.outcome("a", "a/t1~2"), Some(Outcome::Committed));
+        assert_eq!(it.outcome("a", "a/t1"), Some(Outcome::Committed));
     });
     assert_after("its time has passed too", |it| it.pass_to(it.now().plus(2 * HOUR)));
 }
@@ -69,7 +70,7 @@ fn an_instructions_id_is_shown_refused_only_once_it_has_lapsed() {
     }
 }
 
-/// An issuer is shown each attempt, but has no instruction whose time could pass.
+/// An issuer confirms each attempt, but has no instruction whose time could pass.
 #[test]
 fn an_issuer_is_not_shown_an_instruction_as_expired_between_its_attempts() {
     let mut stage = Scene::new().stage;
@@ -79,6 +80,8 @@ fn an_issuer_is_not_shown_an_instruction_as_expired_between_its_attempts() {
     stage.pass_to(stage.registry.roster.deadline(stage.now()));
     let shown = stage.instruction("mint", "a/t1").map(|it| it.state).map_err(|it| it.code);
     assert_eq!(shown, Err(Code::UnknownInstruction));
+    assert_eq!(stage.state("mint", "a/t1"), Ok(TradeState::Unknown));
+    assert!(stage.updates("mint", Offset::ZERO).iter().all(|it| it.outcome == Outcome::Committed));
 }
 
 #[test]
@@ -98,25 +101,28 @@ fn no_error_advises_a_new_id_outright_while_the_old_one_can_settle() {
     }
 }
 
+/// The answer comes at once, and not after the sequencer's window for the first one's tag.
 #[test]
-fn an_instruction_that_has_lapsed_can_be_given_again_at_once() {
+fn an_instruction_that_has_lapsed_stays_expired_and_says_so_at_once() {
     let mut stage = Scene::new().stage;
-    for round in 0..3 {
-        let end = stage.now().plus(SECOND);
+    let end = stage.now().plus(SECOND);
+    ["a", "b"].into_iter().for_each(|of| _ = stage.instruct_until(side(of), Term::Once(end)));
+    stage.pass_to(end);
+    for is_pruned in [false, true] {
         for of in ["a", "b"] {
-            stage.instruct_until(side(of), Term::Once(end)).unwrap();
-            assert_eq!(stage.instruction(of, "a/t1").unwrap().term, Some(Term::Once(end)));
+            if is_pruned {
+                crate::ids::prune(&mut stage, of);
+            }
+            assert_eq!(stage.hand_in(side(of), None), Ok(TradeState::Refused));
+            let status = stage.instruction(of, "a/t1").unwrap();
+            assert_eq!(
+                (status.state, status.term),
+                (InstructionState::Expired, Some(Term::Once(end)))
+            );
         }
-        stage.pass_to(end);
-        assert_eq!(stage.instruction("a", "a/t1").unwrap().state, InstructionState::Expired);
-        if round == 0 {
-            stage.pass_to(end.plus(SECOND));
-            crate::ids::prune(&mut stage, "b");
-        }
+        stage.coordinate("a/t1", &["a", "b"]).unwrap();
+        assert_eq!(stage.balance("a", "EUR", "mint"), 100);
     }
-    ["a", "b"].into_iter().for_each(|of| _ = stage.hand_in(side(of), None));
-    stage.coordinate("a/t1", &["a", "b"]).unwrap();
-    assert_eq!(stage.balance("a", "EUR", "mint"), 90);
 }
 
 /// What `b` is shown by a node that has read its stream up to `at`, and no further.
@@ -142,27 +148,35 @@ fn an_instructions_state_and_attempts_are_as_of_its_offset() {
     stage.pause("mediator");
     ["a", "b"].into_iter().for_each(|of| _ = stage.hand_in(side(of), Some(HOUR)));
     stage.coordinate_within(Some(HOUR), "a/t1", &["a", "b"]).unwrap();
-    stage.pass_to(stage.registry.roster.deadline(stage.now()));
+    let first =
+        stage.log.iter().rfind(|it| matches!(decode(&it.submission.common), Ok(Message::Request)));
+    let first = first.unwrap().timestamp;
+    let deadline = stage.registry.roster.deadline(first);
+    stage.pass_to(deadline);
     stage.wake("mediator");
     stage.pass_to(stage.now().plus(SECOND));
-    let history = stage.updates("b", began);
-    assert_eq!(history.len(), 2, "one attempt times out, and the next commits");
+    let [commit] = &stage.updates("b", began)[..] else { panic!("only the commit is an update") };
+    let history = [
+        (first, Outcome::Aborted(Code::TimedOut), deadline),
+        (commit.requested_at, Outcome::Committed, commit.offset),
+    ];
+    let told = stage.changes("b");
 
     let logged = stage.log.iter().map(|it| it.timestamp).filter(|at| began < *at);
-    let events = logged.chain(history.iter().map(|it| it.offset));
+    let events = logged.chain([deadline]);
     let moments = BTreeSet::from_iter(events.flat_map(|at| [Offset(at.0 - 1), at]));
     let mut states = Vec::new();
     for at in moments.into_iter().filter(|at| began < *at) {
         let Some(status) = shown_as_of(&stage, at) else { continue };
-        let begun = history.iter().filter(|update| update.requested_at <= at);
-        let expected = Vec::from_iter(begun.map(|update| {
-            let outcome = (update.offset <= at).then_some((update.outcome, update.offset));
-            (update.trade_id.clone(), update.requested_at, outcome)
+        let begun = history.into_iter().filter(|(requested_at, ..)| *requested_at <= at);
+        let expected = Vec::from_iter(begun.map(|(requested_at, outcome, decided_at)| {
+            (requested_at, (decided_at <= at).then_some((outcome, decided_at)))
         }));
-        let shown =
-            status.attempts.into_iter().map(|it| (it.trade_id, it.requested_at, it.outcome));
+        let shown = status.attempts.into_iter().map(|it| (it.requested_at, it.outcome));
+        let change = told.iter().rfind(|it| it.offset <= at).unwrap();
+        assert_eq!((status.state, &status.waiting_for), (change.state, &change.waiting_for));
         assert_eq!((status.offset, Vec::from_iter(shown)), (at, expected.clone()));
-        let last = expected.last().map(|it| it.2.map(|(outcome, _)| outcome));
+        let last = expected.last().map(|it| it.1.map(|(outcome, _)| outcome));
         assert_eq!(status.state == InstructionState::InFlight, last == Some(None));
         assert_eq!(
             status.state == InstructionState::Settled,
@@ -171,5 +185,5 @@ fn an_instructions_state_and_attempts_are_as_of_its_offset() {
         states.push(status.state.as_str());
     }
     states.dedup();
-    assert_eq!(states, ["alleged", "pending", "in flight", "pending", "in flight", "settled"]);
+    assert_eq!(states, ["unmatched", "in flight", "unmatched", "pending", "in flight", "settled"]);
 }

@@ -65,7 +65,7 @@ fn what_has_settled_by_a_time_is_not_settled_again_as_a_trade() {
     let answer = stage.submit(&trade("a/t1", PAYMENT));
     assert_eq!(stage.balance("a", "EUR", "mint"), 90);
     assert_eq!(code(answer), Some(Code::IdConflict));
-    assert_eq!(stage.state("a", "a/t1"), Ok(TradeState::Unknown));
+    assert_eq!(stage.outcome("a", "a/t1"), Some(Outcome::Committed));
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn nor_is_it_instructed_again_once_its_history_has_gone() {
     instruct_all(&mut stage, Some(HOUR));
     stage.pass_to(stage.now().plus(2 * HOUR));
     ["a", "b"].into_iter().for_each(|node| prune(&mut stage, node));
-    assert_eq!(stage.instruction("a", "a/t1").unwrap().term, None);
+    assert_eq!(stage.instruction("a", "a/t1").unwrap().legs, []);
     let answers = instruct_all(&mut stage, None);
     assert_eq!(stage.balance("a", "EUR", "mint"), 90);
     assert_eq!(answers, [Some(Code::IdConflict); 3]);
@@ -111,9 +111,9 @@ fn a_hostile_coordinator_with_mandates_cannot_follow_an_attempt_with_a_trade() {
     let mut scene = Scene::where_a_trusts_mallory();
     let payment = "a pays mallory 10 EUR";
     scene.stage.instruct_within(Some(HOUR), "a", trade("mallory/t1", "a pays a 1 EUR")).unwrap();
-    let released = contributions(&scene, "mallory/t1~1");
-    assemble(&mut scene, "mallory/t1~1", &released);
-    assert_eq!(scene.stage.outcome("a", "mallory/t1~1"), Some(Outcome::Committed));
+    let released = contributions(&scene, "mallory/t1");
+    assemble(&mut scene, "mallory/t1", &released);
+    assert_eq!(scene.stage.outcome("a", "mallory/t1"), Some(Outcome::Committed));
     scene.attack(Attack::AsItIs, "mallory/t1", payment);
     assert_eq!(scene.stage.balance("a", "EUR", "mint"), 100);
     scene.attack(Attack::AsItIs, "mallory/t2", payment);
@@ -129,13 +129,13 @@ fn of_a_trade_and_an_attempt_in_flight_together_only_an_attempt_that_is_first_se
         for side in ["a", "b"] {
             scene.stage.instruct_within(Some(HOUR), side, trade("mallory/t1", PAYMENT)).unwrap();
         }
-        let released = contributions(&scene, "mallory/t1~1");
+        let released = contributions(&scene, "mallory/t1");
         assert_eq!(released.len(), 2);
         scene.stage.pause("mediator");
         if is_trade_first {
             scene.attack(Attack::AsItIs, "mallory/t1", PAYMENT);
         }
-        assemble(&mut scene, "mallory/t1~1", &released);
+        assemble(&mut scene, "mallory/t1", &released);
         if !is_trade_first {
             scene.attack(Attack::AsItIs, "mallory/t1", PAYMENT);
         }
@@ -168,7 +168,9 @@ fn a_cancelled_or_expired_id_never_settles_by_any_way_in_with_or_without_its_his
         |stage| _ = instruct_all(stage, Some(HOUR)),
     ];
     let (cancelled, expired) = (InstructionState::Cancelled, InstructionState::Expired);
-    for (within, state) in [(None, cancelled), (Some(HOUR), cancelled), (Some(HOUR), expired)] {
+    for (within, state) in
+        [(None, cancelled), (Some(HOUR), cancelled), (None, expired), (Some(HOUR), expired)]
+    {
         for (way, is_pruned) in ways.into_iter().flat_map(|way| [(way, false), (way, true)]) {
             let mut stage = Scene::new().stage;
             stage.instruct_within(within, "b", trade("a/t1", PAYMENT)).unwrap();
@@ -228,13 +230,13 @@ fn a_coordinator_cannot_make_an_instruction_vanish_and_then_settle_it() {
     }
     scene.stage.fund("c", "1 EUR");
     scene.stage.instruct("c", trade("mallory/t1", "c pays c 1 EUR")).unwrap();
-    let other = contributions(&scene, "mallory/t1");
+    let (released, other): (Vec<_>, Vec<_>) =
+        contributions(&scene, "mallory/t1").into_iter().partition(|it| it.release.is_some());
     assemble(&mut scene, "mallory/t1", &other);
     let state = scene.stage.instruction("mint", "mallory/t1").map(|it| it.state);
     assert_eq!(state, Ok(InstructionState::Failed(Code::IdConflict)));
 
-    let released = contributions(&scene, "mallory/t1~1");
-    let at = assemble(&mut scene, "mallory/t1~1", &released);
+    let at = assemble(&mut scene, "mallory/t1", &released);
     assert_eq!(ballots(&scene, at)[1], Ballot::Reject(Reason::Duplicate));
     assert_eq!(scene.stage.balance("a", "EUR", "mint"), 100);
 }

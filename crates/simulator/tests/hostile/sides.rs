@@ -82,8 +82,7 @@ impl Dvp {
 
     /// Those of the cash group, and those of the bond's.
     fn contributions(&self) -> (Vec<Contribution>, Vec<Contribution>) {
-        let attempt = if self.within.is_some() { "~1" } else { "" };
-        let all = contributions(&self.scene, &format!("{}{attempt}", self.name));
+        let all = contributions(&self.scene, &self.name);
         all.into_iter().partition(|it| ["a", "c"].contains(&it.party.as_str()))
     }
 
@@ -105,7 +104,7 @@ fn groups_that_name_the_sides_settle_together_and_have_receipts() {
         assert_eq!(dvp.moved(), (true, true), "{bond}");
 
         let (mint, stage) = (party("mint"), &dvp.scene.stage);
-        let key = key(if within.is_some() { "c/t1~1" } else { "c/t1" });
+        let key = key("c/t1");
         let asked = stage.ask(&mint, |desk| Ok((desk.receipt(&mint, &key)?, desk.public_keys()?)));
         let (receipt, keys) = asked.unwrap();
         receipt.verify(&keys).unwrap();
@@ -145,6 +144,7 @@ fn a_side_is_shown_that_its_counterparty_has_not_named_the_sides() {
     for (side, named) in [("a", dvp.named("")), ("c", None)] {
         dvp.scene.stage.hand_in(dvp.instruction(side, named), Some(HOUR)).unwrap();
     }
+    dvp.scene.let_deadlines_pass();
     let shown = dvp.scene.stage.instruction("c", "c/t1").unwrap();
     assert_eq!(shown.waiting_for, [Obstacle::InstructedOtherwise(party("a"))]);
     assert!(shown.allegements[0].names_sides);

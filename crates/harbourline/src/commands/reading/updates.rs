@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use ledger::{Code, Offset, Problem};
 use serde_json::{Value, json};
 
-use crate::calls::instructions::{allegement_json, allegement_text};
+use crate::calls::instructions::{allegement_json, allegement_text, change_json, change_text};
 use crate::calls::{Caller, render};
 use crate::failure::Failure;
 use crate::output::Output;
@@ -19,6 +19,7 @@ With --json, each line holds some updates and the offset to resume from.
 
 Examples:
   harbourline updates --as bank-a
+  harbourline updates --as bank-a --instructions --follow
   harbourline updates --as bank-a --after 1798880000000000 --follow --json")]
 pub struct Arguments {
     /// Start after this offset
@@ -27,19 +28,27 @@ pub struct Arguments {
     /// Keep going, through restarts of the node, rather than stop at the present
     #[arg(long)]
     follow: bool,
+    /// Also show each change of state of the party's own instructions
+    #[arg(long)]
+    instructions: bool,
     #[command(flatten)]
     caller: Caller,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { after, follow, caller } = arguments;
+    let Arguments { after, follow, instructions, caller } = arguments;
     caller.call(async |connection| {
         let present = connection.client.offset().await?;
-        let mut batches =
-            connection.client.follow_with_allegements(connection.party()?, Offset(after));
+        let mut batches = match instructions {
+            true => connection.client.follow_instructions(connection.party()?, Offset(after)),
+            false => connection.client.follow_with_allegements(connection.party()?, Offset(after)),
+        };
         if follow {
             while let Some(batch) = batches.try_next().await? {
-                if !batch.updates.is_empty() || !batch.allegements.is_empty() {
+                if !batch.updates.is_empty()
+                    || !batch.allegements.is_empty()
+                    || !batch.instructions.is_empty()
+                {
                     print(&batch, "", output)?;
                 }
             }
@@ -48,6 +57,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         let mut all = UpdateBatch {
             updates: Vec::new(),
             allegements: Vec::new(),
+            instructions: Vec::new(),
             offset: present.min(Offset(after)),
         };
         // An `after` in the future is put to the node too, which waits for it or refuses it.
@@ -59,6 +69,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let Some(batch) = batch? else { break };
             all.updates.extend(batch.updates);
             all.allegements.extend(batch.allegements);
+            all.instructions.extend(batch.instructions);
             all.offset = batch.offset;
         }
         let count = all.updates.len();
@@ -69,13 +80,15 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
 fn print(batch: &UpdateBatch, footer: &str, output: Output) -> Result<(), Failure> {
     let outcomes = batch.updates.iter().map(|it| (it.offset, render::update_text(it)));
     let alleged = batch.allegements.iter().map(|it| (it.offset, allegement_text(it)));
-    let mut news = Vec::from_iter(outcomes.chain(alleged));
+    let changes = batch.instructions.iter().map(|it| (it.offset, change_text(it)));
+    let mut news = Vec::from_iter(outcomes.chain(alleged).chain(changes));
     news.sort_by_key(|(offset, _)| *offset);
     let text: String = news.into_iter().map(|(_, text)| text + "\n").collect();
     let allegements = Value::from_iter(batch.allegements.iter().map(allegement_json));
     let updates = Value::from_iter(batch.updates.iter().map(render::update_json));
+    let instructions = Value::from_iter(batch.instructions.iter().map(change_json));
     output.print(
         text + footer,
-        json!({ "offset": batch.offset, "updates": updates, "allegements": allegements }),
+        json!({ "offset": batch.offset, "updates": updates, "allegements": allegements, "instructions": instructions }),
     )
 }

@@ -11,8 +11,8 @@ use tonic::Status;
 
 use super::paging::{PageSizes, page_start, page_token};
 use super::{Caller, reach};
-use crate::Desk;
 use crate::node::shared::Shared;
+use crate::{Desk, Subscription};
 
 const PAGE_SIZES: PageSizes = PageSizes { default: 100, most: 1000 };
 
@@ -90,10 +90,12 @@ pub async fn follow_updates(
     let party = caller.reading(&body.party)?;
     let after = shared.timeline()?.lower_bound("`after`", Offset(body.after))?;
     shared.ask(|desk| Ok(desk.check_hosts(&party)?))?;
+    let subscription =
+        Subscription { allegements: body.allegements, instructions: body.instructions };
     let (batches, receiver) = mpsc::channel(1);
     let shared = shared.clone();
     tokio::spawn(async move {
-        let following = shared.follow(&caller.claims, &party, after, body.allegements, &batches);
+        let following = shared.follow(&caller.claims, &party, after, subscription, &batches);
         tokio::select! {
             Err(problem) = caller.while_live(following) => {
                 let _ = batches.send(Err(to_status(problem))).await;

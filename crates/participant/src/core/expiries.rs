@@ -1,0 +1,55 @@
+//! Timers in sequencer time for instructions and allegements, kept on the disk.
+//!
+//! A whole day's may end at one moment. A leaky bucket spreads those out, so that no batch takes long.
+//! It runs on the log's time and is stored, so every replica still ends each at the same offset.
+
+use std::time::Duration;
+
+use ledger::Offset;
+use store::{Read, StoreError};
+
+use super::Step;
+use crate::head::Head;
+use crate::schema::{EXPIRIES, EXPIRY_CLOCK, Expiry};
+
+/// 50,000 a second, after the first thousand.
+const SPACING: Duration = Duration::from_micros(20);
+const BURST: Duration = Duration::from_millis(20);
+
+pub type Expiries = Head<Expiry, 4096>;
+
+pub fn load(db: &dyn Read) -> Result<Expiries, StoreError> {
+    Ok(Head::new(EXPIRIES.with_prefix(db, &()).next().transpose()?.map(|(least, ())| least)))
+}
+
+impl Step<'_> {
+    pub(super) fn set_expiry(&mut self, expiry: Expiry) {
+        EXPIRIES.insert(&mut self.db, &expiry, &());
+        self.expiries.insert(expiry);
+    }
+
+    pub(super) fn clear_expiry(&mut self, expiry: &Expiry) {
+        EXPIRIES.delete(&mut self.db, expiry);
+        self.expiries.remove(expiry);
+    }
+
+    pub(super) fn expire(&mut self, has_passed: impl Fn(Offset) -> bool) -> Result<(), StoreError> {
+        loop {
+            let scan = |from| EXPIRIES.resume(&self.db, &(), Some(&from)).map(|row| Ok(row?.0));
+            let first = self.expiries.first(scan)?.filter(|(end, ..)| has_passed(*end));
+            let Some((end, case, from)) = first.cloned() else { return Ok(()) };
+            let clock = EXPIRY_CLOCK.get(&self.db, &())?.unwrap_or_default();
+            let clock = clock.max(end.minus(BURST)).plus(SPACING);
+            let at = clock.max(end);
+            if !has_passed(at) {
+                return Ok(());
+            }
+            EXPIRY_CLOCK.put(&mut self.db, &(), &clock);
+            if from == case.0 {
+                self.on_alarm(&case, at)?;
+            } else {
+                self.expire_allegement(&(case, from), at)?;
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! A priority queue on the disk, whose least keys are cached in memory.
+//!
+//! **Invariant:** every key of the table that is less than `rest_from` is in memory, unless it was
+//! [taken](Head::take). So the least key is the same however many are cached, and most calls read nothing.
+
+use std::collections::BTreeSet;
+
+use store::StoreError;
+
+pub struct Head<K, const CACHED: usize> {
+    keys: BTreeSet<K>,
+    /// `None` if the table has no more.
+    rest_from: Option<K>,
+}
+
+impl<K: Ord, const CACHED: usize> Head<K, CACHED> {
+    /// `least` is the table's least key, if it has any.
+    pub fn new(least: Option<K>) -> Self {
+        Self { keys: BTreeSet::new(), rest_from: least }
+    }
+
+    /// The table has this key.
+    pub fn insert(&mut self, key: K) {
+        if self.rest_from.as_ref().is_none_or(|rest| key < *rest) {
+            self.keys.insert(key);
+            if self.keys.len() > CACHED {
+                self.rest_from = self.keys.pop_last();
+            }
+        }
+    }
+
+    pub fn remove(&mut self, key: &K) {
+        self.keys.remove(key);
+    }
+
+    /// `scan` gives the table's keys from one on.
+    pub fn first<I: Iterator<Item = Result<K, StoreError>>>(
+        &mut self,
+        scan: impl FnOnce(K) -> I,
+    ) -> Result<Option<&K>, StoreError> {
+        if let Some(from) = self.rest_from.take_if(|_| self.keys.is_empty()) {
+            for key in scan(from).take(CACHED + 1) {
+                self.insert(key?);
+            }
+        }
+        Ok(self.keys.first())
+    }
+
+    /// Passes over the key that [`Self::first`] has just given, although the table keeps it.
+    pub fn take(&mut self) -> Option<K> {
+        self.keys.pop_first()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_first_key_is_the_tables_least_however_few_are_cached(
+            steps in prop::collection::vec((0..16u8, any::<bool>()), 0..100),
+        ) {
+            let (mut table, mut head) = (BTreeSet::new(), Head::<u8, 2>::new(None));
+            for (key, is_added) in steps {
+                if is_added {
+                    table.insert(key);
+                    head.insert(key);
+                } else {
+                    table.remove(&key);
+                    head.remove(&key);
+                }
+                let first = head.first(|from| table.range(from..).copied().map(Ok));
+                prop_assert_eq!(first, Ok(table.first()));
+                prop_assert!(head.keys.len() <= 2);
+            }
+        }
+    }
+}

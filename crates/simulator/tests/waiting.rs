@@ -1,0 +1,136 @@
+//! Many instructions that wait at one node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use harbourline_simulator::stage::{Stage, key, keys, member, party, trade};
+use ledger::{Code, Coordination, InstructionState, Offset, Term};
+use participant::{Desk, DeskError, Participant};
+use stream::{Batch, MemberId, Position, Shut};
+
+const HOUR: Duration = Duration::from_secs(3600);
+const PERIOD: Duration = Duration::from_millis(100);
+
+/// `a` owes `b` 10 EUR so many times, and has nothing. `c` coordinates those from `first_coordinated` on.
+fn waiting(count: usize, first_coordinated: usize) -> Stage {
+    let mut stage = Stage::default();
+    for number in 0..count {
+        let name = format!("c/t{number:04}");
+        for side in ["a", "b"] {
+            stage.instruct_within(Some(HOUR), side, trade(&name, "a pays b 10 EUR")).unwrap();
+        }
+        if number >= first_coordinated {
+            stage.coordinate_within(Some(HOUR), &name, &["a", "b"]).unwrap();
+        }
+    }
+    pass(&mut stage, 10);
+    stage
+}
+
+fn pass(stage: &mut Stage, periods: u32) {
+    (0..periods).for_each(|_| stage.pass_to(stage.now().plus(PERIOD)));
+}
+
+fn count(stage: &Stage, party: &str, state: InstructionState) -> usize {
+    stage.changes(party).iter().filter(|it| it.state == state).count()
+}
+
+/// There are more than a waitlist keeps in memory.
+#[test]
+fn they_send_nothing_until_funds_come_and_then_only_those_are_tried_that_the_funds_cover() {
+    let mut stage = waiting(300, 0);
+    let before = stage.log.len();
+    ["a", "b", "c"].into_iter().for_each(|node| stage.restart(node, stage.disk(node)));
+    stage.pass_to(stage.now().plus(HOUR / 2));
+    assert_eq!(stage.log.len(), before);
+
+    for (funds, settled) in [("9 EUR", 0), ("26 EUR", 3), ("2965 EUR", 300)] {
+        stage.fund("a", funds);
+        assert_eq!(count(&stage, "b", InstructionState::Settled), settled);
+        assert_eq!(count(&stage, "b", InstructionState::InFlight), settled);
+    }
+    assert_eq!(stage.balance("b", "EUR", "mint"), 3000);
+}
+
+#[test]
+fn funds_that_free_many_at_once_bring_no_flood_while_none_of_them_is_decided() {
+    let mut stage = waiting(300, 300);
+    let sent = |stage: &Stage| stage.log.iter().filter(|it| it.sender == member("a")).count();
+    let (mut counts, mut before) = (Vec::new(), sent(&stage));
+    stage.fund("a", "3000 EUR");
+    for _ in 0..50 {
+        pass(&mut stage, 1);
+        counts.push(sent(&stage) - std::mem::replace(&mut before, sent(&stage)));
+    }
+    assert!(counts.iter().all(|count| *count <= 64), "{counts:?}");
+    assert!(counts.iter().sum::<usize>() >= 300, "{counts:?}");
+}
+
+#[test]
+fn those_that_nobody_coordinates_do_not_keep_the_funds_from_one_that_can_settle() {
+    let mut stage = waiting(50, 49);
+    stage.fund("a", "10 EUR");
+    pass(&mut stage, 20);
+    assert_eq!(stage.instruction("a", "c/t0049").unwrap().state, InstructionState::Settled);
+}
+
+#[test]
+fn one_that_is_short_of_two_things_settles_in_whichever_order_they_come() {
+    for funds in [["10 EUR", "1 BOND as L1"], ["1 BOND as L1", "10 EUR"]] {
+        let mut stage = Stage::default();
+        for side in ["a", "b"] {
+            let legs = "a pays b 10 EUR, a pays b 1 BOND as L1";
+            stage.instruct_within(Some(HOUR), side, trade("c/t1", legs)).unwrap();
+        }
+        stage.coordinate_within(Some(HOUR), "c/t1", &["a", "b"]).unwrap();
+        funds.into_iter().for_each(|it| stage.fund("a", it));
+        assert_eq!(stage.instruction("b", "c/t1").unwrap().state, InstructionState::Settled);
+    }
+}
+
+#[test]
+fn every_expiry_is_pushed_and_a_replica_that_reads_them_in_one_batch_dates_them_alike() {
+    let mut stage = waiting(40, 0);
+    stage.pass_to(stage.now().plus(HOUR));
+    assert_eq!(count(&stage, "a", InstructionState::Expired), 40);
+    let told = stage.changes("a");
+    stage.restart("a", Default::default());
+    assert_eq!(stage.changes("a"), told);
+}
+
+/// The stage has no overload, so a copy of the coordinator's node meets it by itself.
+#[test]
+fn a_node_that_overload_holds_back_says_so_to_new_coordinations_until_it_has_caught_up() {
+    let mut stage = Stage::default();
+    stage.fund("a", "1000 EUR");
+    let names = Vec::from_iter((0..70).map(|number| format!("c/t{number}")));
+    names.iter().for_each(|it| _ = stage.coordinate_within(Some(HOUR), it, &["a", "b"]));
+    stage.delay("c");
+    for (name, side) in names.iter().flat_map(|name| [(name, "a"), (name, "b")]) {
+        stage.instruct_within(Some(HOUR), side, trade(name, "a pays b 10 EUR")).unwrap();
+    }
+
+    let (me, governance) = (member("c"), keys(MemberId::GOVERNANCE).public());
+    let mut core = Participant::open(me, keys(me), governance, Arc::new(stage.disk("c"))).unwrap();
+    core.on_head(stage.now());
+    let mut coordinate_after = |door: Result<(), Shut>| {
+        for _ in 0..20 {
+            let through =
+                Position { offset: core.position().offset.plus(PERIOD), ..Position::default() };
+            core.on_batch(&Batch { deliveries: Vec::new(), through }, &|_, _| Ok(Vec::new()))
+                .unwrap();
+            core.follow_up(&mut stage.rng, |_, _| door).unwrap();
+        }
+        let snapshot = core.state().snapshot();
+        let desk = Desk::new(&*snapshot, core.context()).unwrap();
+        let sides = Coordination { key: key("c/new"), sides: ["a", "b"].map(party).into() };
+        let mut errand = desk.coordinate(sides, Term::SettleBy(Offset::MAX)).unwrap();
+        match desk.advance(&mut errand, &mut stage.rng) {
+            Err(DeskError::Problem(problem)) => Err(problem.code),
+            progress => Ok(progress.unwrap().send.is_some()),
+        }
+    };
+    assert_eq!(coordinate_after(Err(Shut::Silent(10 * PERIOD))), Ok(true));
+    assert_eq!(coordinate_after(Err(Shut::Overloaded(10 * PERIOD))), Err(Code::Overloaded));
+    assert_eq!(coordinate_after(Ok(())), Ok(true));
+}
