@@ -233,6 +233,24 @@ fn a_blind_trade_settles_even_if_its_sides_share_no_leg() {
 }
 
 #[test]
+fn a_trade_with_a_deadline_waits_for_its_funds_or_expires() {
+    let dir = scratch();
+    let waiting = |id, legs: &[Value], deadline_ms| {
+        with(with(trade(0, id, "broker", legs), "blind", true), "settle_by_ms", deadline_ms)
+    };
+    let events = [
+        holding("a", "EUR", 100, 1),
+        waiting("second-link", &[pay("b", "broker", "EUR", 30)], 15_000),
+        waiting("never", &[pay("b", "a", "EUR", 101)], 2_000),
+        trade(1_000, "first-link", "a", &[pay("a", "b", "EUR", 30)]),
+    ];
+    let trace = write_trace(dir.path(), &[world(&["EUR"]), events.into()].concat());
+    let results = Results::of(&mut replay(&trace, dir.path()), dir.path());
+    assert_eq!(results.fate("second-link"), "committed");
+    assert_eq!(results.fate("never"), "refused EXPIRED");
+}
+
+#[test]
 fn a_broken_trace_names_its_line_and_starts_nothing() {
     let dir = scratch();
     let lines = [world(&["EUR"]), vec![trade(0, "t1", "a", &[pay("a", "nobody", "EUR", 1)])]];

@@ -163,6 +163,8 @@ pub struct Trade {
     pub submitter: PartyId,
     /// Whether each side instructs its own node, while the submitter only coordinates.
     pub blind: bool,
+    /// Until when a blind trade waits for funds, on the trace's clock. Without it, it fails at once.
+    pub settle_by_ms: Option<f64>,
     pub legs: Box<[Leg]>,
 }
 

@@ -4,6 +4,9 @@ use super::cases::{Case, Histories};
 use super::{Answer, Findings, Outcome, Request, Said, findings::report};
 use crate::trace::{PartyId, Trade, World};
 
+/// An instruction that waits cannot use up its attempts in less, and nothing else in a trace makes it fail.
+const ALL_ATTEMPTS_MS: f64 = 45.0 * 60_000.0;
+
 /// What was said about one trade, each with the first party that it was said to.
 #[derive(Clone, Copy, Default)]
 struct Fate {
@@ -72,6 +75,17 @@ fn check_trade(
     if let (Some(aborted), Some(refused)) = (fate.aborted, fate.refused) {
         let (aborted, refused) = (name(aborted), name(refused));
         report!(findings, TwoOutcomes, "{id} aborted at {aborted}, and was refused to {refused}");
+    }
+
+    if let (Some(party), Some(deadline_ms)) = (fate.aborted, trade.settle_by_ms)
+        && deadline_ms - trade.at_ms < ALL_ATTEMPTS_MS
+    {
+        let name = name(party);
+        report!(
+            findings,
+            TwoOutcomes,
+            "{id} waits until its deadline, but {name} was shown an attempt's abort"
+        );
     }
 
     let Some((witness, offset)) = fate.committed else { return };

@@ -95,6 +95,7 @@ impl Earlier {
             at_ms: 0.0,
             submitter,
             blind: false,
+            settle_by_ms: None,
             legs: legs.into(),
         };
         Ok(Self { until, commits: whole.into_iter().map(trade).collect(), was_used })

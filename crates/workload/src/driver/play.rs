@@ -21,7 +21,7 @@ use crate::spill::Table;
 use crate::trace::{Due, PartyId, TradeIndex};
 
 /// How long after it was due a trade is still resent, and may still be sequenced.
-const TRADE_LIFETIME: Duration = Duration::from_secs(15);
+pub(super) const TRADE_LIFETIME: Duration = Duration::from_secs(15);
 /// How soon the pacing thread notices that the replay has been given up.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
@@ -256,7 +256,9 @@ async fn send(shared: Arc<Shared>, start: Start, due: Arc<Due>, _open: TaskTrack
         shared.progress.receiver_count() > 0
     });
     // A retry keeps the expiry of the first send, even if it is a line of its own.
-    let expires_at = start.offset.plus(since_start(trade.at_ms) + TRADE_LIFETIME);
+    let lasts_until =
+        trade.settle_by_ms.map_or(since_start(trade.at_ms) + TRADE_LIFETIME, since_start);
+    let expires_at = start.offset.plus(lasts_until);
     let sending = Sending { context, trade: *index, expires_at, until: moment + TRADE_LIFETIME };
     let count = match sending.traded(trade).await {
         None => return,

@@ -2,13 +2,14 @@
 
 use std::time::Instant;
 
-use client::{Order, Wait};
+use client::Wait;
 use futures::future::{OptionFuture, join, join_all};
-use ledger::{Code, Coordination, Instruction, Offset, Problem, TradeState, TradeStatus};
+use ledger::{Code, Coordination, Instruction, Offset, Problem, Term, TradeState, TradeStatus};
 use tokio::time::{sleep, timeout_at};
 
 use super::context::{Context, Delays};
 use super::names;
+use super::play::TRADE_LIFETIME;
 use super::scribe::Note;
 use crate::check::{Answer, Request, Said};
 use crate::trace::{Leg, PartyId, Trade, TradeIndex};
@@ -47,22 +48,30 @@ impl Sending<'_> {
             return Some(self.sealed(trade.submitter, whole).await);
         }
 
-        let sides = trade.sides();
+        let (sides, client) = (trade.sides(), |party| &self.context.host(party).any.client);
+        let term = trade
+            .settle_by_ms
+            .map_or(Term::Once(self.expires_at), |_| Term::SettleBy(self.expires_at));
         // Legs that do not all pass through the submitter may fall into groups, which only `sides` ties.
         let is_star = trade.legs.iter().all(|leg| [leg.from, leg.to].contains(&trade.submitter));
-        let instruct = |&side: &PartyId| {
+        let instruct = async |&side: &PartyId| {
             let legs = legs(&|leg| leg.from == side || leg.to == side);
             let sides = (!is_star).then(|| sides.iter().map(|&side| names.party(side)).collect());
             let instruction =
                 Instruction { party: names.party(side), key: names.key(trade), legs, sides };
-            self.order(side, Request::Instruct, instruction.into(), Wait::No)
+            let send = || client(side).instruct(&instruction, term, Wait::No);
+            self.until_answered(side, Request::Instruct, Wait::No, send).await
         };
         let instructions =
             join_all(sides.iter().filter(|&&it| self.context.acts_for(it)).map(instruct));
         let sides = sides.iter().map(|&side| names.party(side)).collect();
-        let coordination = Coordination { key: names.key(trade), sides }.into();
-        let coordination =
-            || self.order(trade.submitter, Request::Submit, coordination, Wait::ForOutcome);
+        let coordination = Coordination { key: names.key(trade), sides };
+        // No call stays open for a distant deadline. The streams show a commit, and the close asks after the rest.
+        let is_distant = |it: f64| it - trade.at_ms > TRADE_LIFETIME.as_secs_f64() * 1e3;
+        let wait =
+            if trade.settle_by_ms.is_some_and(is_distant) { Wait::No } else { Wait::ForOutcome };
+        let send = || client(trade.submitter).coordinate(&coordination, term, wait);
+        let coordination = || self.until_answered(trade.submitter, Request::Submit, wait, send);
         let coordination = self.context.acts_for(trade.submitter).then(coordination);
         join(instructions, OptionFuture::from(coordination)).await.1
     }
@@ -81,15 +90,16 @@ impl Sending<'_> {
                 answer => answer,
             }
         };
-        self.until_answered(submitter, Request::Submit, send).await
+        self.until_answered(submitter, Request::Submit, Wait::ForOutcome, send).await
     }
 
-    async fn order(self, party: PartyId, request: Request, order: Order, wait: Wait) -> Sent {
-        let client = &self.context.host(party).any.client;
-        self.until_answered(party, request, || client.send(&order, self.expires_at, wait)).await
-    }
-
-    async fn until_answered<F>(self, party: PartyId, request: Request, send: impl Fn() -> F) -> Sent
+    async fn until_answered<F>(
+        self,
+        party: PartyId,
+        request: Request,
+        wait: Wait,
+        send: impl Fn() -> F,
+    ) -> Sent
     where
         F: Future<Output = Result<TradeStatus, Problem>>,
     {
@@ -109,8 +119,8 @@ impl Sending<'_> {
                 Ok(status) if status.state.is_final() => {
                     return status.state.problem().map_or(Sent::Committed, Sent::Failed);
                 }
-                // An instruction is answered once it is in the log, and then its side is done.
-                Ok(_) if request == Request::Instruct => return Sent::Unknown,
+                // It has been answered once it was in the log, and the nodes see to the rest.
+                Ok(_) if matches!(wait, Wait::No) => return Sent::Unknown,
                 Ok(_) => Code::Unavailable.into(),
                 Err(problem) => problem,
             };

@@ -99,6 +99,7 @@ async fn issue(
                 at_ms: 0.0,
                 submitter: issue.issuer,
                 blind: false,
+                settle_by_ms: None,
                 legs: issue.legs.iter().map(|(leg, _)| leg.clone()).collect(),
             };
             let key = context.names.key(&trade);

@@ -108,7 +108,14 @@ mod tests {
 
     fn fate(answers: &[(Request, Said)], shown_us: &[u64]) -> Fate<'static> {
         let (index, submitter, legs) = (TradeIndex(0), PartyId(0), Box::default());
-        let trade = Trade { id: "t1".into(), at_ms: 0.0, submitter, blind: false, legs };
+        let trade = Trade {
+            id: "t1".into(),
+            at_ms: 0.0,
+            submitter,
+            blind: false,
+            settle_by_ms: None,
+            legs,
+        };
         let answers = (0..).zip(answers).map(|(ended_us, &(request, said))| {
             let call = Call { node: None, began_us: 0, ended_us, offset: None };
             Answer { trade: index, party: submitter, request, call, said }

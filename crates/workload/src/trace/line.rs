@@ -49,6 +49,7 @@ pub(super) struct Line<'a> {
     pub id: Option<Text<'a>>,
     pub submitter: Option<Text<'a>>,
     pub blind: Option<bool>,
+    pub settle_by_ms: Option<f64>,
     pub legs: Option<Vec<LegLine<'a>>>,
     pub r#do: Option<Text<'a>>,
     pub node: Option<Text<'a>>,

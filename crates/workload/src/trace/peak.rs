@@ -28,7 +28,6 @@ use super::{BLOCK_TRADES, Trace, TraceCode, TraceError};
 const PARTICIPANTS: f64 = 150.0;
 const CONTRACTS: f64 = 50_000_000.0;
 const TRADES_PER_SECOND: f64 = 4_000.0;
-const BLIND_SHARE: f64 = 0.25;
 const UNPAYABLE_SHARE: f64 = 0.02;
 const RETRIED_SHARE: f64 = 0.01;
 /// Some retries meet their trade in flight, and some long after its outcome.
@@ -55,6 +54,12 @@ pub struct Peak {
     /// The share of trades that debit the main cash issuer's one holding
     #[arg(long, default_value_t = Self::default().hot, value_name = "SHARE")]
     pub hot: f64,
+    /// The share of trades that each side instructs at its own node
+    #[arg(long, default_value_t = Self::default().blind, value_name = "SHARE")]
+    pub blind: f64,
+    /// Gives those a deadline, so long after they are due [default: they fail at once]
+    #[arg(long, value_name = "MS")]
+    pub settle_within_ms: Option<f64>,
     /// How long trades keep falling due
     #[arg(long, default_value_t = Self::default().seconds)]
     pub seconds: f64,
@@ -83,6 +88,8 @@ impl Default for Peak {
             contracts: None,
             rate: None,
             hot: 0.3,
+            blind: 0.25,
+            settle_within_ms: None,
             seconds: 60.0,
             seed: None,
             replicas: 1,
@@ -129,7 +136,7 @@ impl Peak {
         let mut positions = Positions::new(&market, contracts)?;
         let arrivals = Arrivals::new(rate, length_ms, &self.bursts, rng(Part::Arrivals))?;
         progress.set_length(arrivals.expected() as u64);
-        let dealer = Dealer::new(market.clone(), self.hot, rng(Part::Trades));
+        let dealer = Dealer::new(market.clone(), self, rng(Part::Trades));
         let retries = Retries::new(length_ms, rng(Part::Retries));
         let mut generated = Generated::new(retries.clone());
         let (mut state, mut retries, mut last_ms) = (Checkpoint { arrivals, dealer }, retries, 0.0);
@@ -170,6 +177,11 @@ impl Peak {
             ((1..=9_999).contains(&participants), "give from 1 to 9,999 --participants."),
             (rate > 0.0, "give a --rate above 0."),
             ((0.0..=1.0).contains(&self.hot), "give --hot as a share, from 0 to 1."),
+            ((0.0..=1.0).contains(&self.blind), "give --blind as a share, from 0 to 1."),
+            (
+                self.settle_within_ms.is_none_or(|it| it > 0.0 && it <= 86_400_000.0),
+                "give --settle-within-ms above 0, up to a day.",
+            ),
             (
                 self.seconds > 0.0 && self.seconds <= 86_400.0,
                 "give --seconds above 0, up to a day.",

@@ -232,11 +232,18 @@ impl Reader {
         if !(1..=MAX_LEGS).contains(&legs.len()) {
             return Err(bad_leg(format!("the trade has {} legs. Give 1 to 64.", legs.len())));
         }
+        let (at_ms, blind) = (required(line.at_ms, "at_ms")?, line.blind.unwrap_or(false));
+        if line.settle_by_ms.is_some_and(|it| !(blind && (0.0..=super::line::MAX_MS).contains(&it)))
+        {
+            let message = "only a blind trade can have `settle_by_ms`, from 0 to a year. Add `\"blind\":true`, or correct it.";
+            return Err(TraceError::new(TraceCode::Malformed, message));
+        }
         Ok(Trade {
             id: label(required_text(&line.id, "id")?)?.into(),
-            at_ms: required(line.at_ms, "at_ms")?,
+            at_ms,
             submitter: party(&self.world, required_text(&line.submitter, "submitter")?)?,
-            blind: line.blind.unwrap_or(false),
+            blind,
+            settle_by_ms: line.settle_by_ms,
             legs: legs.iter().map(|leg| self.leg(leg)).collect::<Result<_, _>>()?,
         })
     }

@@ -38,7 +38,8 @@ impl Spooler {
 
     pub fn push(&mut self, line: u64, trade: Trade) {
         let index = TradeIndex(self.blocks.len() as u32 * BLOCK_TRADES + self.lines.len() as u32);
-        let terms = postcard::to_stdvec(&(trade.submitter, trade.blind, &trade.legs));
+        let terms =
+            postcard::to_stdvec(&(trade.submitter, trade.blind, trade.settle_by_ms, &trade.legs));
         let (terms, at_ms) = (terms.expect("a trade is plain data"), trade.at_ms);
         self.mentions.push((
             digest(trade.id.as_bytes()),

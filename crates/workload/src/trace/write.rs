@@ -49,6 +49,8 @@ enum Line<'a> {
         submitter: &'a str,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         blind: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        settle_by_ms: Option<f64>,
         legs: Vec<LegLine<'a>>,
     },
     Fault {
@@ -134,6 +136,7 @@ impl Trace {
             id: &trade.id,
             submitter: &self.world[trade.submitter].name,
             blind: trade.blind,
+            settle_by_ms: trade.settle_by_ms,
             legs: trade.legs.iter().map(|leg| self.leg_line(leg)).collect(),
         }
     }

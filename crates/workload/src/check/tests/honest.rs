@@ -241,7 +241,14 @@ pub fn opening_trades(world: &World) -> Vec<Trade> {
         let leg =
             Leg { kind: LegKind::Issue, from, to, instrument, amount, lot: None, memo: "".into() };
         let id = format!("open-{number}").into();
-        Trade { id, at_ms: 0.0, submitter: from, blind: false, legs: [leg].into() }
+        Trade {
+            id,
+            at_ms: 0.0,
+            submitter: from,
+            blind: false,
+            settle_by_ms: None,
+            legs: [leg].into(),
+        }
     };
     world.holdings.iter().enumerate().map(issue).collect()
 }

@@ -77,6 +77,7 @@ pub static TRADES: LazyLock<Vec<Trade>> = LazyLock::new(|| {
         at_ms: 0.0,
         submitter,
         blind: false,
+        settle_by_ms: None,
         legs: legs.into(),
     };
     trades.into_iter().enumerate().map(trade).collect()

@@ -10,7 +10,8 @@ use rand_chacha::ChaCha8Rng;
 use smol_str::SmolStr;
 
 use super::{
-    BLIND_SHARE, Share, UNPAYABLE_SHARE,
+    Peak, Share, UNPAYABLE_SHARE,
+    arrivals::to_microsecond,
     holdings::Stock,
     market::{CENTRAL_BANK, MAIN_CURRENCY, Market, log_normal},
 };
@@ -36,6 +37,7 @@ pub(super) struct Dealer {
     rng: ChaCha8Rng,
     hot: Share,
     blind: Share,
+    settle_within_ms: Option<f64>,
     unpayable: Share,
     leg_counts: Vec<u8>,
     /// The rows of `LEGS_FOR_PARTIES` whose number of parties no trade has had yet.
@@ -44,12 +46,13 @@ pub(super) struct Dealer {
 }
 
 impl Dealer {
-    pub fn new(market: Arc<Market>, hot: f64, rng: ChaCha8Rng) -> Self {
+    pub fn new(market: Arc<Market>, peak: &Peak, rng: ChaCha8Rng) -> Self {
         Self {
             market,
             rng,
-            hot: Share::new(hot),
-            blind: Share::new(BLIND_SHARE),
+            hot: Share::new(peak.hot),
+            blind: Share::new(peak.blind),
+            settle_within_ms: peak.settle_within_ms,
             unpayable: Share::new(UNPAYABLE_SHARE),
             leg_counts: Vec::new(),
             missing_sizes: LEGS_FOR_PARTIES.to_vec(),
@@ -64,6 +67,8 @@ impl Dealer {
         (trade.id, trade.at_ms) = (id_of(self.dealt), at_ms);
         self.dealt += 1;
         trade.blind = self.blind.next(&mut self.rng);
+        trade.settle_by_ms =
+            self.settle_within_ms.filter(|_| trade.blind).map(|it| to_microsecond(at_ms + it));
         trade.legs.iter_mut().for_each(|leg| leg.memo = self.canary());
         let doomed = self.unpayable.next(&mut self.rng).then(|| {
             let candidates: Vec<_> =
@@ -130,7 +135,14 @@ impl Dealer {
             let agent = self.trader_other_than(submitter);
             legs.push(transfer(submitter, agent, currency, turnover * FEE_SHARE));
         }
-        Trade { id: "".into(), at_ms: 0.0, submitter, blind: false, legs: legs.into() }
+        Trade {
+            id: "".into(),
+            at_ms: 0.0,
+            submitter,
+            blind: false,
+            settle_by_ms: None,
+            legs: legs.into(),
+        }
     }
 
     fn trader_other_than(&mut self, party: PartyId) -> PartyId {
