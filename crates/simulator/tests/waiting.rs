@@ -17,10 +17,12 @@ fn waiting(count: usize, first_coordinated: usize) -> Stage {
     for number in 0..count {
         let name = format!("c/t{number:04}");
         for side in ["a", "b"] {
-            stage.instruct_within(Some(HOUR), side, trade(&name, "a pays b 10 EUR")).unwrap();
+            stage
+                .instruct_within(Some(HOUR), side, trade(&name, "a pays b 10 EUR"))
+                .expect("it is taken");
         }
         if number >= first_coordinated {
-            stage.coordinate_within(Some(HOUR), &name, &["a", "b"]).unwrap();
+            stage.coordinate_within(Some(HOUR), &name, &["a", "b"]).expect("it is taken");
         }
     }
     pass(&mut stage, 10);

@@ -6,7 +6,6 @@ use std::time::Duration;
 use access::Account;
 use api::token::Claims;
 use api::{ReadAt, convert_all, v1};
-use futures::future::OptionFuture;
 use ledger::{Code, Offset, Party, Problem};
 use stream::{MemberId, Shut, Submission, Work};
 use tokio::sync::mpsc;
@@ -167,8 +166,10 @@ impl Shared {
             }
             after = through;
             if through == offset {
-                let changed =
-                    OptionFuture::from(changes.as_mut().map(|it| it.wait(QUIET_STREAM_PERIOD)));
+                let changed = async {
+                    changes.as_mut()?.wait(QUIET_STREAM_PERIOD).await;
+                    Some(())
+                };
                 tokio::select! {
                     () = listener.wait(QUIET_STREAM_PERIOD) => {}
                     Some(()) = changed => {}
