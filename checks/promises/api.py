@@ -64,7 +64,9 @@ class Api:
         self.stubs = {n: stub(grpc.secure_channel(cluster.address[n], trust, OPTIONS)) for n in PARTICIPANTS}
         self.methods = self.pb.DESCRIPTOR.services_by_name["Ledger"].methods_by_name
         self.https = http_api.trusting(cluster.dir / "clients/authority.pem")
-        self.wide = False  # whether a share of the calls goes as JSON over HTTP, and streams have allegements
+        self.wide = (
+            False  # whether a share of the calls goes as JSON over HTTP, and streams have allegements and changes
+        )
         self.highest = 0
         self.earliest = {}  # (node, party, method): the offset that came with the last HISTORY_PRUNED
         self.exchange = None  # in an extended run
@@ -145,6 +147,29 @@ class Api:
     def note_allegement(self, party, allegement):
         fields = {"key": f"{allegement.coordinator}/{allegement.trade_id}", "by": getattr(allegement, "from")}
         self.record.add("allegement", party=party, legs=self.legs(allegement.legs), **fields)
+
+    def standing(self, status):
+        """What a pushed change and an instruction's status have in common."""
+        kind = self.pb.Obstacle.Kind.Name
+        return {
+            "key": f"{status.coordinator}/{status.trade_id}",
+            "offset": status.offset,
+            "state": self.pb.InstructionStatus.State.Name(status.state).removeprefix("STATE_"),
+            "code": status.problem.code,
+            "waiting_for": [
+                (kind(o.kind).removeprefix("KIND_"), o.party, o.instrument, o.text) for o in status.waiting_for
+            ],
+        }
+
+    def attempt(self, attempt):
+        return {
+            "id": attempt.trade_id,
+            "status": self.status_name(attempt.status),
+            "code": attempt.problem.code,
+            "message": attempt.problem.message,
+            "offset": attempt.offset,
+            "requested_at": attempt.requested_at,
+        }
 
     def note_in_flight(self, key, party, flight, legs=None):
         names = [confirmer.name for confirmer in flight.confirmers if confirmer.member != 1]

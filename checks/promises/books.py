@@ -58,11 +58,6 @@ def updates_in(entry):
     return entry.get("updates") or filter(None, [entry.get("update")])
 
 
-def deal_of(key):
-    """The key of an attempt, without its number."""
-    return key.split("~")[0]
-
-
 def is_bare(answer):
     """Whether the answer's update must be without legs and contracts."""
     return bool(answer["update"]) and (answer["brief"] or answer["update"]["pruned"])
@@ -103,27 +98,68 @@ class Books:
         self.extended, self.wide, self.attached = (bool(events[mode]) for mode in ("extended", "wide", "attached"))
         self.short, self.lost = bool(events["short"]), bool(events["lost"])
         self.deals = {key: trade for key, trade in self.trades.items() if trade["way"] == "deal"}
-        for key in self.shown if self.deals else ():
-            if key not in self.trades and deal_of(key) in self.deals:
-                self.trades[key] = self.deals[deal_of(key)] | {"key": key, "way": "attempt"}
 
     def timeout_at(self, offset):
         """The decision timeout of a request. Rule G1 holds these eras to what governance did."""
         eras = self.events["eras"][0]["eras"] if self.events["eras"] else []
         return next((ms * 1000 for begins, ms in reversed(eras) if begins <= offset), DECISION_TIMEOUT_US)
 
-    @cached_property
-    def trades_of(self):
-        """For each deal, one update of each of its trades, in the log's order."""
-        found = defaultdict(list)
-        for key, shown in self.shown.items():
-            found[deal_of(key)].append(next(iter(shown.values())))
-        for updates in found.values():
-            updates.sort(key=lambda update: update["requested_at"])
-        return found
+    def outcome(self, key):
+        return next(iter(self.shown.get(key, {}).values()), None)
 
     def settled(self, key):
-        return next((update for update in self.trades_of.get(key, ()) if update["status"] == "COMMITTED"), None)
+        return self.commits[key][0] if key in self.commits else None
+
+    @cached_property
+    def attempts(self):
+        """For each id, and each time at which an attempt was requested, the last that each party was told of it."""
+        found = defaultdict(lambda: defaultdict(dict))
+        for seen in sorted(self.events["instruction"], key=lambda seen: seen["offset"]):
+            for attempt in seen["attempts"]:
+                found[seen["key"]][attempt["requested_at"]][seen["party"]] = attempt | {"key": seen["key"]}
+        return dict(found)
+
+    @cached_property
+    def ends(self):
+        """For each request, how each party saw it end. An attempt that aborted without an update is one too."""
+        ends = [(key, shown) for key, shown in self.shown.items() if shown]
+        for key, attempts in self.attempts.items():
+            for requested_at, told in attempts.items():
+                aborted = {party: attempt for party, attempt in told.items() if attempt["status"] == "ABORTED"}
+                if aborted and requested_at != (self.outcome(key) or {}).get("requested_at"):
+                    ends.append((key, aborted))
+        return ends
+
+    def furthest(self, party):
+        """The batches of the party's furthest stream that has all from the start. All others must agree with it."""
+        own = [batches for (owner, _), batches in self.streams.items() if owner == party]
+        return max([self.streams[party, "live"]] if self.extended else own, key=lambda batches: batches[-1]["offset"])
+
+    @cached_property
+    def changes(self):
+        """Each party's changes of instructions, in the order in which they were pushed."""
+        return {party: [change for batch in self.furthest(party) for change in batch["changes"]] for party in PARTIES}
+
+    @cached_property
+    def lives(self):
+        """The same for each (id, party)."""
+        lives = defaultdict(list)
+        for party, changes in self.changes.items():
+            for change in changes:
+                lives[change["key"], party].append(change)
+        return dict(lives)
+
+    def state_at(self, key, party, offset):
+        pushed = [change["state"] for change in self.lives.get((key, party), ()) if change["offset"] <= offset]
+        return pushed[-1] if pushed else None
+
+    @cached_property
+    def calls(self):
+        """For each (deal, party), the calls that it made, whatever came of them."""
+        calls = defaultdict(list)
+        for call in self.events["deal_call"]:
+            calls[call["key"], call["party"]].append(call)
+        return calls
 
     @cached_property
     def streams(self):
@@ -135,14 +171,7 @@ class Books:
 
     @cached_property
     def history(self):
-        """Each party's updates, from the furthest stream that has them all. All others must agree with it."""
-        history = {}
-        for party in PARTIES:
-            own = [batches for (owner, _), batches in self.streams.items() if owner == party]
-            own = [self.streams[party, "live"]] if self.extended else own
-            furthest = max(own, key=lambda batches: batches[-1]["offset"])
-            history[party] = [update for batch in furthest for update in batch["updates"]]
-        return history
+        return {party: [update for batch in self.furthest(party) for update in batch["updates"]] for party in PARTIES}
 
     def history_between(self, party, after, last):
         updates = self.history[party]
@@ -207,7 +236,7 @@ class Books:
         for answer in self.events["answer"]:
             asked[answer["key"].split("/")[1]].add(HOST[answer["party"]])
         for call in self.events["asked"]:
-            asked[deal_of(call["key"]).split("/")[1]].add(HOST[call["party"]])
+            asked[call["key"].split("/")[1]].add(HOST[call["party"]])
         return asked
 
     def sent_during(self, halt):

@@ -1,13 +1,13 @@
 """Clients that give instructions a life: settle-by times, cancellations, and every way to try to settle twice.
 
-A *deal* is one id of one coordinator. Its trades are the one with that id, and its attempts `ID~1`, `ID~2` and so on.
+A *deal* is one id of one coordinator. It has one outcome, however many attempts that takes.
 """
 
 import time
 
 from sides import MUDDLES, coordinated, intent, muddled, naming, sides_of
 from trading import canary, together
-from world import FINAL_STATES, ISSUER, MUCH_LATER_S, NEVER, PARTIES, TRADERS, nodes_of
+from world import FINAL_STATES, ISSUER, MUCH_LATER_S, NEVER, PARTIES, TRADERS, nodes_of, parties_of
 
 LONG_S, CLOSING_S = 3600, 90  # The second is this check's own: three times the longest pause between attempts.
 FORTUNE = 1_000_000  # More than anybody has, until it is issued for the purpose.
@@ -44,6 +44,7 @@ class Deals:
             reply, error = self.api.call(node, party, method, 2, **fields)
             update = self.api.update(reply.update) if reply and reply.HasField("update") else None
             answer = {"status": reply and self.api.status_name(reply.status), "update": update, "error": error}
+            answer["offset"] = reply and reply.offset
             context = {"key": deal["key"], "party": party, "node": node, "method": method, "began": began}
             self.record.add("deal_call", when=when, again=again, legs=own, wait=fields["wait"], **context, **answer)
             if method == "Coordinate" and not error and not again:
@@ -86,20 +87,32 @@ class Deals:
         return self.note(reply, node, party, closing, method == "CancelInstruction")["state"] if reply else error
 
     def note(self, status, node, asked_for, closing=False, cancelled=False):
-        pb, api = self.api.pb, self.api
-        attempts = [(a.trade_id, api.status_name(a.status), a.requested_at, a.offset) for a in status.attempts]
-        obstacles = [(pb.Obstacle.Kind.Name(o.kind)[5:], o.party, o.instrument) for o in status.waiting_for]
-        key = f"{status.coordinator}/{status.trade_id}"
-        if any(kind == "FUNDS" for kind, *_ in obstacles):
-            self.short.add(key)
+        api, standing = self.api, self.api.standing(status)
+        if any(kind == "FUNDS" for kind, *_ in standing["waiting_for"]):
+            self.short.add(standing["key"])
         for allegement in status.allegements:
             api.note_allegement(asked_for, allegement)
         return self.record.add(
-            "instruction", key=key, party=asked_for, of=status.party, node=node,
-            offset=status.offset, state=pb.InstructionStatus.State.Name(status.state)[6:], legs=api.legs(status.legs),
-            attempts=attempts, waiting_for=obstacles, code=status.problem.code, closing=closing,
-            expires_at=status.expires_at, settle_by=status.settle_by, cancelled=cancelled,
+            "instruction", party=asked_for, of=status.party, node=node, legs=api.legs(status.legs),
+            attempts=[api.attempt(attempt) for attempt in status.attempts], closing=closing,
+            expires_at=status.expires_at, settle_by=status.settle_by, cancelled=cancelled, **standing,
         )  # fmt: skip
+
+    def ask_how(self, rng, deal):
+        """Only a receipt says whether an id settled by instructions or under mandates."""
+        party, trade_id = deal["key"].split("/")
+        fields = {"party": party, "submitter": party, "trade_id": trade_id, "min_offset": self.api.highest}
+        if receipt := self.api.call(rng.choice(nodes_of(party)), party, "GetReceipt", **fields)[0]:
+            self.record.add("deal_receipt", key=deal["key"], instructed=receipt.instructed)
+
+    def get_trade(self, rng, deal, party):
+        """Asks as for a trade whose expiry has just passed, as a client does that has lost track."""
+        coordinator, trade_id = deal["key"].split("/")
+        fields = {"party": party, "submitter": coordinator, "trade_id": trade_id, "expires_at": in_seconds(-1)}
+        self.record.add("asked", key=deal["key"], party=party)
+        if reply := self.api.call(rng.choice(nodes_of(party)), party, "GetTrade", **fields)[0]:
+            status = self.api.status_name(reply.status)
+            self.record.add("deal_status", key=deal["key"], party=party, status=status, offset=reply.offset)
 
     # ---- Plots
 
@@ -138,7 +151,7 @@ class Deals:
         together(*jobs, cancel)
 
     def two_for_one_fortune(self, rng):
-        """Two deals wait for funds that then cover one. The other's attempt aborts, and it waits for the next issue."""
+        """Two deals wait for funds that then cover one. The other waits for the next issue."""
         owner, issuer, when = rng.choice(TRADERS), ISSUER["FUND"], {"settle_by": in_seconds(LONG_S)}
         for _ in range(2):
             deal = self.declare(rng, "left alone", [self.trading.leg(rng, owner, issuer, "FUND", FORTUNE, "redeem")])
@@ -149,8 +162,8 @@ class Deals:
             legs = [self.trading.leg(rng, issuer, owner, "FUND", FORTUNE, "issue")]
             self.trading.settle(rng, self.trading.declare(rng, issuer, "plain", [legs]))
 
-    def cancelled_between_attempts(self, rng):
-        """Two deals want most of one balance. The loser's cancellation meets its attempt, or the pause after it."""
+    def cancelled_as_funds_arrive(self, rng):
+        """Two deals want most of one balance. The cancellations meet the release and the attempt."""
         owner, issuer = rng.choice(TRADERS), ISSUER["BOND"]
         legs = [self.trading.leg(rng, issuer, owner, "BOND", FORTUNE, "issue")]
         deals = [[self.trading.leg(rng, owner, issuer, "BOND", FORTUNE, "redeem")] for _ in range(2)]
@@ -214,6 +227,7 @@ class Deals:
             self.ask(rng, deal, payer, "CancelInstruction")
         time.sleep(0.2)
         submit()
+        self.ask_how(rng, deal)
 
     def lapsed(self, rng):
         """One side is too late. `once_more` may later have everybody agree under the same id."""
@@ -232,7 +246,7 @@ class Deals:
     def deal_on(self, rng):
         mix = {
             self.left_alone: 5, self.in_a_hurry: 3, self.cancelled: 8, self.two_for_one_fortune: 1, self.flawed: 2,
-            self.both_forms: 3, self.lapsed: 1, self.once_more: 5, self.cancelled_between_attempts: 2,
+            self.both_forms: 3, self.lapsed: 1, self.once_more: 5, self.cancelled_as_funds_arrive: 2,
             self.coordinated_both_ways: 1, self.mandates_too: 1, self.muddled: 2,
         }  # fmt: skip
         while not self.trading.stopping.wait(rng.uniform(0, 0.3)):
@@ -259,6 +273,41 @@ class Deals:
                 time.sleep(0.2)
                 self.ask(rng, deal, party)
 
+    def postpone_on(self, rng):
+        """The funds leave after the release, so that an attempt aborts. Then they come back, or a cancellation meets it.
+
+        Nothing else touches the payer's holding, and its issuer is no side.
+        """
+        payer, issuer = ISSUER["BOND"], ISSUER["FUND"]
+
+        def move(kind, sender, receiver, amount):
+            legs = [self.trading.leg(rng, sender, receiver, "FUND", amount, kind)]
+            self.trading.settle(rng, self.trading.declare(rng, sender, "plain", [legs]))
+
+        while not self.trading.stopping.wait(rng.uniform(0, 0.3)):
+            payee, cancels = rng.choice(TRADERS), rng.random() < 0.3
+            legs = [self.trading.leg(rng, payer, payee, "FUND", 5)]
+            coordinator = rng.choice([payee, ISSUER["CASH"]])
+            deal = self.declare(rng, "cancelled" if cancels else "left alone", legs, coordinator=coordinator)
+            when = {"settle_by": in_seconds(5 if cancels else LONG_S)}
+            move("issue", issuer, payer, 5)
+            for side in (payer, payee):
+                self.instruct(rng, deal, side, when)
+            at = self.api.pb.ReadAt(at_least=self.api.highest)
+            reply = self.api.call(nodes_of(payer)[0], payer, "GetBalances", party=payer, instrument="FUND", at=at)[0]
+            for balance in reply.balances if reply else ():
+                move("redeem", payer, issuer, balance.amount)
+            self.coordinate(rng, deal, when)
+            if cancels:
+                time.sleep(rng.uniform(0, 0.1))
+                self.ask(rng, deal, rng.choice([payer, payee, coordinator]), "CancelInstruction")
+            for party in [issuer, payee, coordinator, payer, issuer]:
+                time.sleep(rng.uniform(0, 0.2))
+                self.get_trade(rng, deal, party)
+                self.ask(rng, deal, party)
+            move("issue", issuer, payer, 5)
+            time.sleep(0.5)
+
     def watch_on(self, rng):
         while not self.trading.stopping.wait(0.05):
             party = rng.choice(PARTIES)
@@ -272,16 +321,11 @@ class Deals:
                 self.ask(rng, deal, rng.choice([party, deal["key"].split("/")[0], *sides_of(deal["terms"][0]) * 2]))
 
     def get_trade_on(self, rng):
-        """Asks for a deal as if it were a trade whose expiry has just passed, as a client does that has lost track."""
         while not self.trading.stopping.wait(0.1):
             if deal := rng.choice(self.made[-rng.choice([5, 100, 10**9]) :] or [None]):
-                coordinator, trade_id = deal["key"].split("/")
-                party = rng.choice([coordinator, rng.choice(sides_of(deal["terms"][0]))])
-                fields = {"party": party, "submitter": coordinator, "trade_id": trade_id, "expires_at": in_seconds(-1)}
-                self.record.add("asked", key=deal["key"], party=party)
-                if reply := self.api.call(rng.choice(nodes_of(party)), party, "GetTrade", **fields)[0]:
-                    status = self.api.status_name(reply.status)
-                    self.record.add("deal_status", key=deal["key"], party=party, status=status, offset=reply.offset)
+                legs = deal["terms"][0]
+                parties = [deal["key"].split("/")[0], rng.choice(sides_of(legs)), rng.choice(sorted(parties_of(legs)))]
+                self.get_trade(rng, deal, rng.choice(parties))
 
     def _open(self, rng, deal):
         """Whether it is unfinished, though no side says that it lacks funds or a match."""
@@ -302,3 +346,16 @@ class Deals:
             quiet = 0 if still else quiet + 1
             time.sleep(2)
         self.record.add("deals_closed", offset=self.api.highest)
+
+    def read_timelines(self, rng):
+        """An attempt that aborts makes no update, so at the end every side and coordinator is asked for them."""
+
+        def read(deals):
+            for deal in deals:
+                for party in {deal["key"].split("/")[0], *sides_of(deal["terms"][0])}:
+                    if self.ask(rng, deal, party).startswith("grpc:"):
+                        return  # The run has not recovered, which F4 reports.
+                if deal["plot"] == "mandates too":
+                    self.ask_how(rng, deal)
+
+        together(*[lambda n=n: read(self.made[n::6]) for n in range(6)])

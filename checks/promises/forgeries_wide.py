@@ -1,19 +1,84 @@
 """One forgery of the record for each rule of a wide run. See forgeries.py."""
 
-from world import Leg
+from world import ISSUER, Leg
 
 FOREIGN_LEG = Leg("transfer", "party-gina", "party-broker", "CASH", 1, "", "")
 
 
-def _settled_attempt(f, test=lambda key: True):
-    return next(key for key in f.books.commits if "~" in key and test(key))
+def _retried(f):
+    """The deals that settled at a later attempt. Without one, the run has not tested what needs them."""
+    return (key for key, attempts in f.books.attempts.items() if len(attempts) > 1 and f.books.settled(key))
+
+
+def _first_attempts(f, key):
+    """What each party was told, at any time, of a deal's first attempt."""
+    return [seen["attempts"][0] for seen in f.books.events["instruction"] if seen["key"] == key and seen["attempts"]]
 
 
 def settles_twice(f):
-    """Needs a deal that settled at a later attempt, or the run has not tested this."""
-    key = _settled_attempt(f, lambda key: not key.endswith("~1"))
-    for update in f.books.shown[f.books.trades_of[key.split("~")[0]][0]["key"]].values():
-        f.set(update, status="COMMITTED")
+    for attempt in _first_attempts(f, next(_retried(f))):
+        f.set(attempt, status="COMMITTED")
+
+
+def attempts_overlap(f):
+    key = next(_retried(f))
+    for attempt in _first_attempts(f, key):
+        f.set(attempt, offset=f.books.settled(key)["requested_at"] + 1)
+
+
+def issuer_sees_the_attempt(f):
+    issuer = ISSUER["FUND"]
+    key = next(key for key in _retried(f) if issuer in f.books.shown[key] and (key, issuer) not in f.books.lives)
+    batch = f.first("batch", lambda batch: batch["party"] == issuer)
+    f.set(batch, updates=[*batch["updates"], f.books.shown[key][issuer] | {"status": "ABORTED", "code": "POSTPONED"}])
+
+
+def _postponed(seen):
+    """As a side that pays nothing sees it."""
+    pays = any(leg.sender == seen["party"] for leg in seen["legs"])
+    return seen["legs"] and not pays and seen["attempts"] and seen["attempts"][0]["code"] == "POSTPONED"
+
+
+def needlessly_postponed(f):
+    """An attempt that could pay, and did, now came after one that was postponed a moment before."""
+    seen = f.first("instruction", lambda seen: _settled(seen) and len(seen["attempts"]) == 1 and seen["settle_by"])
+    last = seen["attempts"][0]
+    moment = {"requested_at": last["offset"] - 1, "offset": last["offset"] - 1}
+    f.set(seen, attempts=[last | moment | {"status": "ABORTED", "code": "POSTPONED"}, last])
+
+
+def _pushed(f, test):
+    return f.first("batch", lambda batch: batch["stream"] == "live" and test(batch["changes"]))
+
+
+def change_skipped(f):
+    batch = f.first("batch", lambda b: b["changes"] and b["stream"] != f.books.furthest(b["party"])[0]["stream"])
+    f.set(batch, changes=batch["changes"][1:])
+
+
+def changes_swapped(f):
+    batch = _pushed(f, lambda changes: len({change["offset"] for change in changes}) > 1)
+    f.set(batch, changes=batch["changes"][::-1])
+
+
+def end_never_pushed(f):
+    f.set(next(life[-1] for life in f.books.lives.values() if life[-1]["state"] == "SETTLED"), state="IN_FLIGHT")
+
+
+def pushed_anothers_funds(f):
+    seen = f.first("instruction", _postponed)
+    f.set(f.books.lives[seen["key"], seen["party"]][0], waiting_for=[("SIDE", seen["legs"][0].sender, "", "")])
+
+
+def submitted_in_spite_of_a_claim(f):
+    seen = f.first("instruction", lambda seen: _settled(seen) and seen["settle_by"])
+    f.set(f.first("deal_receipt"), key=seen["key"], instructed=False)
+
+
+def taken_after_a_claim(f):
+    for call in f.books.events["deal_call"]:
+        if call["error"] == "ID_CONFLICT":
+            f.set(call, error=None, status="PENDING", offset=0)
 
 
 def cancelled_though_settled(f):
@@ -21,9 +86,9 @@ def cancelled_though_settled(f):
 
 
 def settles_late(f):
-    key = _settled_attempt(f)
+    key = next(_retried(f))
     for call in f.books.events["deal_call"]:
-        if call["key"] == key.split("~")[0] and call["method"] == "Instruct":
+        if call["key"] == key and call["method"] == "Instruct":
             f.set(call, when={"settle_by": f.books.commits[key][0]["requested_at"] - 1})
 
 
@@ -43,24 +108,37 @@ def _settled(seen):
     return seen["state"] == "SETTLED" and seen["legs"]
 
 
-def _lapsed_and_settled(f):
-    return lambda seen: seen["state"] == "EXPIRED" and seen["expires_at"] and f.books.settled(seen["key"])
+def _all(f, event, was, **changes):
+    for entry in f.books.events[event]:
+        if entry["status"] == was:
+            f.set(entry, **changes)
 
 
 WIDE_FORGERIES = {
     "I1": settles_twice,
+    "I1 overlap": attempts_overlap,
     "I2": cancelled_though_settled,
     "I3": lambda f: f.set(f.first("instruction", _settled), state="EXPIRED"),
     "I4": settles_late,
     "I5": forgotten,
     "I6": lambda f: f.set(f.first("instruction", _settled), state="PENDING"),
     "I7": lambda f: f.set(a := f.first("allegement", lambda a: a["legs"]), legs=[*a["legs"], FOREIGN_LEG]),
-    "I3 timed": lambda f: f.set(f.first("instruction", _lapsed_and_settled(f)), settle_by=1),
-    "I8": lambda f: f.set(f.first("instruction", lambda s: s["key"] in f.books.commits), settle_by=1),
-    "I9": lambda f: [f.set(call, status="REFUSED") for call in f.books.events["deal_call"] if call["again"]],
+    "I6 attempt": lambda f: f.set(f.first("instruction", _postponed), offset=1),
+    "I8": submitted_in_spite_of_a_claim,
+    "I8 taken": taken_after_a_claim,
     "I8 forgotten": claim_forgotten,
-    "I10": lambda f: [f.set(asked, status="REFUSED") for asked in f.books.events["deal_status"]],
+    "I9": lambda f: _all(f, "deal_call", "REFUSED", status="PENDING"),
+    "I10": lambda f: _all(f, "deal_status", "COMMITTED", status="REFUSED"),
+    "I10 open": lambda f: _all(f, "deal_status", "PENDING", status="REFUSED"),
+    "I10 issuer": lambda f: _all(f, "deal_status", "UNKNOWN", status="PENDING"),
     "I11": lambda f: [f.set(cancel, error="UNKNOWN_INSTRUCTION") for cancel in f.books.events["cancel"]],
+    "I12": issuer_sees_the_attempt,
+    "I13": change_skipped,
+    "I13 order": changes_swapped,
+    "I14": end_never_pushed,
+    "I15": lambda f: f.set(f.first("instruction", _postponed)["attempts"][0], code="INSUFFICIENT_FUNDS"),
+    "I15 pushed": pushed_anothers_funds,
+    "I16": needlessly_postponed,
     "V1": lambda f: f.set(r := f.first("receipt"), legs=[*r["legs"], FOREIGN_LEG]),
     "V2": lambda f: f.set(f.first("verified", lambda v: v["change"] and v["exit"]), exit=0),
     "V3": lambda f: f.set(c := f.first("compared", lambda c: c["rows"]), rows=[[*c["rows"][0][:3], False]]),

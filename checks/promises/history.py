@@ -36,7 +36,9 @@ class History:
         while not self.trading.stopping.wait(0.7):
             party, node, after = self._somewhere(rng)
             for _ in range(2):
-                call = self.api.open(node, party, "FollowUpdates", 2, party=party, after=after)
+                call = self.api.open(
+                    node, party, "FollowUpdates", 2, party=party, after=after, instructions=self.api.wide
+                )
                 try:
                     for batch in itertools.islice(call, 2):
                         self.reading.note(batch, after, stream="late", party=party, node=node)

@@ -6,6 +6,7 @@ import sys
 from collections import Counter
 
 import rules_causes  # noqa: F401 (registers its promises)
+import rules_changes  # noqa: F401
 import rules_consent  # noqa: F401
 import rules_contention  # noqa: F401
 import rules_extended  # noqa: F401
@@ -14,7 +15,7 @@ import rules_ledger  # noqa: F401
 import rules_operation  # noqa: F401
 import rules_services  # noqa: F401
 import rules_storage  # noqa: F401
-from books import Books, deal_of, load
+from books import Books, load
 from forgeries import FORGERIES, Forger
 from forgeries_wide import WIDE_FORGERIES
 from promises import EXTENDED_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_LOST, NOT_IN_SHORT, PROMISES, WIDE_ONLY
@@ -59,8 +60,10 @@ def summarise(books):
     if books.wide:
         print(
             "Deals settled:",
-            tally(Counter(books.deals[deal_of(k)]["plot"] for k in books.commits if deal_of(k) in books.deals)),
+            tally(Counter(books.deals[key]["plot"] for key in books.commits if key in books.deals)),
         )
+        aborts = (next(iter(told.values()))["code"] for key, told in books.ends if told is not books.shown.get(key))
+        print("Attempts that made no update:", tally(Counter(aborts)))
         print("Cancellations:", tally(Counter(cancel["error"] or "succeeded" for cancel in events["cancel"])))
         print("Governed:", tally(Counter(entry["words"][0] for entry in events["governed"] if entry["offset"])))
     print("Committed:", tally(Counter(books.trades[key]["way"] for key in books.commits)))

@@ -10,7 +10,7 @@ LOST_ONLY = {"L1", "L2", "L3"}
 NOT_IN_LOST = {"C10", "H1", "H2", "A1", "A7", "A8", "A9", "F3", "F5", "F6", "S1", "S2", "S3", "S4", "S5"}
 # The short form leaves these out, as well as those of an extended run.
 NOT_IN_SHORT = {
-    "they hold a node to a time": {"F3", "F5", "M2", "I9", "C10"},
+    "they hold a node to a time": {"F3", "F5", "M2", "C10"},
     "their episodes are too long, or need trades to meet within milliseconds": {"H1", "H2", "F6", "S1", "S5"},
 }
 

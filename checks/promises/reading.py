@@ -24,7 +24,7 @@ class Reading:
         after, deadline = 0, time.time() + 60 * self.api.patience
         while (after < until and time.time() < deadline) if until else not self.hanging_up.is_set():
             source = node or rng.choice(nodes_of(party))
-            fields = {"party": party, "after": after, "allegements": self.api.wide}
+            fields = {"party": party, "after": after, "allegements": self.api.wide, "instructions": self.api.wide}
             call = self.api.open(source, party, "FollowUpdates", rng.uniform(1, 8), **fields)
             try:
                 for batch in call:
@@ -47,7 +47,8 @@ class Reading:
 
     def note(self, batch, after, **context):
         updates = [self.api.update(update) for update in batch.updates]
-        self.record.add("batch", after=after, offset=batch.offset, updates=updates, **context)
+        changes = [self.api.standing(change) for change in batch.instructions]
+        self.record.add("batch", after=after, offset=batch.offset, updates=updates, changes=changes, **context)
         for allegement in batch.allegements:
             self.api.note_allegement(context["party"], allegement)
         return updates

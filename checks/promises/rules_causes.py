@@ -3,7 +3,6 @@
 import bisect
 from collections import defaultdict
 
-from books import deal_of
 from promises import promise
 from world import HOST, MEMBER, NEVER
 
@@ -35,7 +34,7 @@ def timed_out(books):
         start, stop = (bisect.bisect_left(witnesses[member], (offset,)) for offset in (after, deadline))
         return any(requested_at > after for _, requested_at in witnesses[member][start:stop])
 
-    for key, shown in books.shown.items():
+    for key, shown in books.ends:
         update = next((update for update in shown.values() if update["code"] == "TIMED_OUT"), None)
         if not update or key not in books.trades:
             yield True, ()
@@ -59,10 +58,10 @@ def mismatched(books):
         mandated = any(call["method"] == "Submit" for call in own)
         return not trade["may_commit"] or key in cancelled or len(forms) > 1 or lapsed or mandated
 
-    for key, shown in books.shown.items():
+    for key, shown in books.ends:
         update = next((update for update in shown.values() if update["code"] == "INSTRUCTION_MISMATCH"), None)
         if key in books.trades:
-            yield not update or has_cause(deal_of(key), update["requested_at"]), ("all had agreed, but", update)
+            yield not update or has_cause(key, update["requested_at"]), ("all had agreed, but", update)
     for call in books.events["answer"] + books.events["deal_call"]:
         if call["error"] == "INSTRUCTION_MISMATCH":
             yield has_cause(call["key"]) or "muddle" in books.trades[call["key"]], ("all had agreed, but", call)

@@ -143,18 +143,3 @@ def whole_trade(books):
             showing = {party for party, update in books.shown[key].items() if update["status"] == "COMMITTED"}
             for party, (sides, _) in trade["named"].items():
                 yield showing >= set(sides), (key, "committed at", showing, "but", party, "had named", sides)
-
-
-@promise("I10", "`GetTrade` never calls an id refused that has settled by a time, or still can", wide=True)
-def settled_by_a_time(books):
-    claimed = defaultdict(list)
-    for seen in books.events["instruction"]:
-        if seen["settle_by"] and (seen["legs"] or seen["key"].startswith(f"{seen['party']}/")):
-            claimed[seen["key"], seen["party"]].append(seen["offset"])
-    for asked in books.events["deal_status"]:
-        key, offset, settled = asked["key"], asked["offset"], books.settled(asked["key"])
-        if not settled:
-            yield asked["status"] != "COMMITTED", (asked, "but it never settled")
-        elif settled["key"] != key and any(at <= offset for at in [settled["offset"], *claimed[key, asked["party"]]]):
-            held = asked["status"] == "UNKNOWN" or (key in books.shown and asked["status"] in ("PENDING", "ABORTED"))
-            yield held, (asked, "but it settles as", settled["key"], "at", settled["offset"])

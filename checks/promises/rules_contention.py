@@ -49,28 +49,53 @@ def one_winner(books):
         yield held, ("won by", winners, "of", poor, good)
 
 
-@promise("H3", "CONTENDED comes only after the full wait, to a trade that was short of what earlier ones reserved")
-def contended(books):
-    claims, updates = defaultdict(list), {key: _update(books, key) for key in books.trades}
-    for key, update in updates.items():
-        for legs in books.trades[key]["terms"] if update else ():
+def _claims(books):
+    """For each (owner, instrument, lot), when each request could have reserved how much of it."""
+    claims = defaultdict(list)
+    for key, told in books.ends:
+        update = next(iter(told.values()))
+        for legs in books.trades[key]["terms"]:
             for what, due in _debits(legs).items():
                 claims[what].append((update["requested_at"], update["offset"], due))
-    at_once = contended_for_a_total(books)
-    for key, update in updates.items():
-        if update and (update["code"] != "CONTENDED" or key in at_once):
+    return claims
+
+
+def _crowded_out(books, claims, key, asked, ended):
+    """Whether earlier requests, while undecided, left too little for this one."""
+    short = False
+    for legs in books.trades[key]["terms"]:
+        for (owner, instrument, lot), due in _debits(legs).items():
+            ahead = sum(n for first, last, n in claims[owner, instrument, lot] if first < asked <= last)
+            has = due if lot else min(books.balances_between((owner, instrument, False), asked - 1, ended))
+            short |= ahead > 0 and ahead + due > has
+    return short
+
+
+@promise("H3", "CONTENDED comes only after the full wait, to a trade that was short of what earlier ones reserved")
+def contended(books):
+    claims, at_once = _claims(books), contended_for_a_total(books)
+    for key, told in books.ends:
+        update = next(iter(told.values()))
+        if update["code"] != "CONTENDED" or key in at_once:
             yield True, ()
-        elif update:
-            asked, ended, short = update["requested_at"], update["offset"], False
-            for legs in books.trades[key]["terms"]:
-                for (owner, instrument, lot), due in _debits(legs).items():
-                    ahead = sum(n for first, last, n in claims[owner, instrument, lot] if first < asked <= last)
-                    has = due if lot else min(books.balances_between((owner, instrument, False), asked - 1, ended))
-                    short |= ahead > 0 and ahead + due > has
+        else:
+            asked, ended = update["requested_at"], update["offset"]
+            short = _crowded_out(books, claims, key, asked, ended)
             yield (
                 short and ended - asked >= books.timeout_at(asked) // 2,
                 (key, "waited", ended - asked, "us. Short:", short),
             )
+
+
+@promise("I16", "An attempt is POSTPONED only if its funds had left, or earlier trades had reserved them", wide=True)
+def postponed(books):
+    claims = _claims(books)
+    for key, told in books.ends:
+        if attempt := next((attempt for attempt in told.values() if attempt["code"] == "POSTPONED"), None):
+            asked, ended = attempt["requested_at"], attempt["offset"]
+            debits = _debits(books.trades[key]["terms"][0]).items()
+            short = any(min(books.balances_between((*what[:2], False), asked - 1, ended)) < due for what, due in debits)
+            yield short or _crowded_out(books, claims, key, asked, ended), ("its funds were there, but", attempt)
 
 
 @promise("H4", "A payment consumes the oldest contracts, whole, and no more of them than cover it")

@@ -4,10 +4,9 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 
 from promises import promise
-from world import FINAL_STATES, HISTORY_S, MUCH_LATER_S
+from world import FINAL_STATES
 
 MOST_ATTEMPTS = 100
-LAST_WORDS = ("", "INSTRUCTION_MISMATCH", "LOT_LABEL_TAKEN")  # No attempt follows a commit, or one of these.
 
 
 def _sides(deal):
@@ -23,38 +22,18 @@ def _taken(books):
     return taken
 
 
-def _given(books):
-    """For each (deal, party), the calls that it made, whatever came of them."""
-    given = defaultdict(list)
-    for call in books.events["deal_call"]:
-        given[call["key"], call["party"]].append(call)
-    return given
-
-
-def _time(call):
-    return max(call["when"].values())
-
-
 def _claims(books):
-    """For each (deal, party), the statuses which showed that it had given a settle-by time, or cancelled."""
+    """For each (id, party), the statuses which showed an instruction or a stored coordination of its own."""
     claims = defaultdict(list)
     for seen in books.events["instruction"]:
-        if seen["settle_by"] or seen["cancelled"] or seen["state"] == "CANCELLED":
+        if seen["state"] != "ALLEGED":
             claims[seen["key"], seen["party"]].append(seen)
     return claims
 
 
-def _given_again(books):
-    """The one exception to finality: it had no settle-by time, lapsed, was not cancelled, and came again with a later time."""
-    claims, latest = _claims(books), Counter()
-    for call in books.events["deal_call"]:
-        latest[call["key"]] = max(latest[call["key"]], _time(call))
-
-    def excepted(seen):
-        claimed = any(claim["offset"] <= seen["offset"] for claim in claims[seen["key"], seen["party"]])
-        return seen["state"] == "EXPIRED" and 0 < seen["expires_at"] < latest[seen["key"]] and not claimed
-
-    return excepted
+def under_mandates(books):
+    """For the ids that were both submitted and instructed, and whose receipt was read: whether the `Submit` committed."""
+    return {receipt["key"]: not receipt["instructed"] for receipt in books.events["deal_receipt"]}
 
 
 def _changed_nothing(call, cancels):
@@ -70,79 +49,73 @@ def _changed_nothing(call, cancels):
 )
 def at_most_once(books):
     for key in books.deals:
-        trades = books.trades_of.get(key, [])
-        commits = [update["key"] for update in trades if update["status"] == "COMMITTED"]
-        yield len(commits) <= 1, (key, "settled as", commits)
-        attempts = [update for update in trades if "~" in update["key"]]
-        for before, after in pairwise(attempts):
-            held = before["status"] == "ABORTED" and before["offset"] <= after["requested_at"]
-            yield (
-                held and len(attempts) <= MOST_ATTEMPTS,
-                (after["key"], "began at", after["requested_at"], "after", before),
-            )
+        settled, attempts = books.settled(key), sorted(books.attempts.get(key, {}).items())
+        commits = {update["offset"] for update in books.shown.get(key, {}).values() if update["status"] == "COMMITTED"}
+        commits |= {a["offset"] for _, told in attempts for a in told.values() if a["status"] == "COMMITTED"}
+        yield len(commits) <= bool(settled), (key, "settled at", commits, "and its update is", settled)
+        times = sorted({at for at, _ in attempts} | ({settled["requested_at"]} if settled else set()))
+        for before, after in pairwise(times):
+            told = books.attempts[key].get(before, {})
+            held = told and all(a["status"] == "ABORTED" and a["offset"] <= after for a in told.values())
+            yield held and len(times) <= MOST_ATTEMPTS, (key, "began an attempt at", after, "after", before, told)
 
 
 @promise("I2", "A cancellation that succeeds is never followed by a settlement, and TOO_LATE is true", wide=True)
 def cancelling(books):
     for cancel in books.events["cancel"]:
-        trades = books.trades_of.get(cancel["key"], [])
         if not cancel["error"]:
             yield (
                 not books.settled(cancel["key"]),
                 ("settled, and yet cancelled:", cancel, books.settled(cancel["key"])),
             )
         elif cancel["error"] == "TOO_LATE":
-            ended = any("~" not in update["key"] or update["code"] in LAST_WORDS for update in trades)
-            yield ended or len(trades) == MOST_ATTEMPTS, ("no trade got there first:", cancel, trades)
+            yield books.outcome(cancel["key"]), ("no trade got there first:", cancel)
 
 
 @promise(
     "I3", "Settled, failed, cancelled and expired are final, and so is the outcome that a caller was given", wide=True
 )
 def final_states(books):
-    first, given_again = {}, _given_again(books)
+    first = {}
     for seen in sorted(books.events["instruction"], key=lambda seen: seen["offset"]):
         own = seen["key"], seen["party"]
         if own in first and seen["offset"] > first[own]["offset"]:
             yield seen["state"] == first[own]["state"], (seen, "after", first[own])
-        if given_again(seen):
-            settled = books.settled(seen["key"])
-            yield not settled or settled["requested_at"] > seen["offset"], (seen, "but", settled)
-        elif seen["state"] in FINAL_STATES:
+        if seen["state"] in FINAL_STATES:
             first.setdefault(own, seen)
             held = bool(books.settled(seen["key"])) == (seen["state"] == "SETTLED")
-            yield held, (seen, "but the trades are", books.trades_of.get(seen["key"]))
+            yield held, (seen, "but its outcome is", books.outcome(seen["key"]))
     for call in books.events["deal_call"]:
+        settled = books.settled(call["key"])
         if call["status"] in ("COMMITTED", "ABORTED"):
-            held = bool(books.settled(call["key"])) == (call["status"] == "COMMITTED")
-            yield held, (call, "but the trades are", books.trades_of.get(call["key"]))
+            yield bool(settled) == (call["status"] == "COMMITTED"), (call, "but", books.outcome(call["key"]))
+        elif call["status"] == "REFUSED" and settled:  # Only a send with a later time can have done that.
+            yield settled["requested_at"] > max(call["when"].values()), (call, "but", settled)
 
 
 @promise(
     "I4", "Nothing settles after the earliest settle-by time, or without every side and the coordinator", wide=True
 )
 def in_time(books):
-    given, cancels = _given(books), defaultdict(list)
+    cancels, submitted = defaultdict(list), under_mandates(books)
     for cancel in books.events["cancel"]:
         cancels[cancel["key"], cancel["party"]].append(cancel)
-    for key, deal in books.deals.items():
-        for update in books.trades_of.get(key, ()):
-            if deal["plot"] == "mandates too" and "~" not in update["key"]:
-                continue  # It needs no instruction.
-            form = "settle_by" if "~" in update["key"] else "expires_at"
-            needed = [(key.split("/")[0], "Coordinate")]
-            needed += [(side, "Instruct") for side in _sides(deal) if update["status"] == "COMMITTED"]
-            for party, method in needed:
-                calls = [
-                    c
-                    for c in given[key, party]
-                    if c["method"] == method and not _changed_nothing(c, cancels[key, party])
-                ]
-                latest = max((call["when"].get(form, 0) for call in calls), default=0)
-                yield (
-                    update["requested_at"] <= latest,
-                    (update["key"], update["requested_at"], party, "allowed", latest),
-                )
+
+    def latest(key, party, method, form):
+        calls = (c for c in books.calls[key, party] if not _changed_nothing(c, cancels[key, party]))
+        return max((call["when"].get(form, 0) for call in calls if call["method"] == method), default=0)
+
+    for key, told in books.ends:
+        if key not in books.deals:
+            continue
+        update, coordinator = next(iter(told.values())), key.split("/")[0]
+        needed = [(coordinator, "Coordinate")]
+        needed += [(side, "Instruct") for side in _sides(books.deals[key]) if update["status"] == "COMMITTED"]
+        forms = ["settle_by", "expires_at"] if told is books.shown.get(key) else ["settle_by"]
+        allowed = [min(latest(key, party, method, form) for party, method in needed) for form in forms]
+        if told is books.shown.get(key) and submitted.get(key, True):  # It needs no instruction.
+            allowed.append(latest(key, coordinator, "Submit", "expires_at"))
+        yield update["requested_at"] <= max(allowed), (key, update["requested_at"], "was allowed until", allowed)
 
 
 @promise("I5", "With a settle-by time, the nodes see a matched and funded instruction through by themselves", wide=True)
@@ -155,9 +128,9 @@ def seen_through(books):
             for leg in deal["terms"][0]:
                 debits[leg.sender, leg.instrument, False] += leg.amount * (leg.kind != "issue")
             short = any(books.balance(holding, end) < due for holding, due in debits.items())
-            trades = books.trades_of.get(key, [])
-            held = books.settled(key) or short or len(trades) == MOST_ATTEMPTS
-            yield held, (key, deal["terms"][0], "is funded and unsettled after", [update["code"] for update in trades])
+            attempts = books.attempts.get(key, {})
+            held = books.settled(key) or short or len(attempts) == MOST_ATTEMPTS
+            yield held, (key, deal["terms"][0], "is funded and unsettled after", attempts)
 
 
 @promise("I6", "An instruction's state and attempts reflect the offset that comes with them", wide=True)
@@ -165,17 +138,24 @@ def state_reflects_offset(books):
     for seen in books.events["instruction"]:
         key, offset = seen["key"], seen["offset"]
         settled = books.settled(key)
-        if seen["state"] == "SETTLED" or (seen["legs"] and settled):
+        if seen["state"] == "SETTLED" or (seen["state"] != "ALLEGED" and settled):
             yield (seen["state"] == "SETTLED") == bool(settled and settled["offset"] <= offset), (seen, "but", settled)
-        for trade_id, status, requested_at, decided_at in seen["attempts"]:
-            update = next(iter(books.shown.get(f"{key.split('/')[0]}/{trade_id}", {}).values()), None)
-            if not update or status == "PENDING":
-                held = update and requested_at == update["requested_at"] <= offset
-                held = held and (update["offset"] > offset or update["status"] == "ABORTED")
+        if seen["state"] == "ALLEGED":
+            continue
+        update, known = books.shown.get(key, {}).get(seen["party"]), books.attempts.get(key, {})
+        for attempt in seen["attempts"]:
+            asked, status = attempt["requested_at"], attempt["status"]
+            last = update if update and update["requested_at"] == asked else known[asked][seen["party"]]
+            held = asked <= offset and attempt["id"] == key.split("/")[1]
+            if status == "PENDING":
+                held &= last["status"] in ("PENDING", "ABORTED") or last["offset"] > offset
             else:
-                held = status == update["status"] and decided_at <= offset
-                held &= status != "COMMITTED" or decided_at == update["offset"]
-            yield held, (seen, "but the history has", update)
+                held &= status == last["status"] and attempt["offset"] == last["offset"] <= offset
+                held &= status != "COMMITTED" or last is update
+            yield held, (seen, "but that attempt ended as", last)
+        due = {asked for asked, told in known.items() if asked <= offset and seen["party"] in told}
+        due |= {settled["requested_at"]} if seen["state"] == "SETTLED" and seen["settle_by"] and settled else set()
+        yield [attempt["requested_at"] for attempt in seen["attempts"]] == sorted(due), (seen, "but there were", due)
 
 
 @promise("I7", "An allegement has only the legs between the two, and nobody is told that another is short", wide=True)
@@ -191,60 +171,98 @@ def alleged_in_private(books):
         held = seen["of"] == party and all(party in (leg.sender, leg.receiver) for leg in seen["legs"])
         held &= party in books.involved(seen["key"], legs)
         sends = {leg.instrument for leg in legs if leg.sender == party}
-        for kind, who, instrument in seen["waiting_for"]:
+        for kind, who, instrument, _ in seen["waiting_for"]:
             held &= (who in ("", party) and instrument in sends) if kind == "FUNDS" else not instrument
         yield held, (seen, "of", legs)
 
 
-@promise("I8", "A party that gives a settle-by time, or cancels, has claimed the id for ever", wide=True)
+@promise("I8", "A party that instructs, or coordinates with a settle-by time, has claimed the id for ever", wide=True)
 def claimed(books):
-    claims = _claims(books)
-    for (key, _), (claim, *_) in claims.items():
-        yield key not in books.commits, (key, "committed under the id itself, in spite of", claim)
+    claims, submitted = _claims(books), under_mandates(books)
+    for (key, _), seen in claims.items():
+        for claim in seen if key in submitted else ():
+            # One that is to fail at once gets the outcome of a trade that came first.
+            came_later = not claim["settle_by"] and claim["offset"] >= books.settled(key)["requested_at"]
+            yield came_later or not submitted[key], (key, "committed under mandates, in spite of", claim)
     for call in books.events["deal_call"]:
-        key = call["key"]
-        if "settle_by" in call["when"]:
-            if call["method"] == "Instruct" and call["status"] == "PENDING":
-                yield key not in books.commits, (key, "committed under the id itself, in spite of", call)
-        elif call["method"] != "Submit":
-            if any(c["node"] == call["node"] and c["at"] < call["began"] for c in claims.get((key, call["party"]), ())):
-                retried = call["status"] == "ABORTED" and key in books.shown
-                yield call["error"] or retried or call["status"] == "REFUSED", ("taken after the claim:", call)
+        key, (form,) = call["key"], call["when"]
+        if key in submitted and (call["method"], call["status"]) == ("Instruct", "PENDING"):
+            came_later = form == "expires_at" and call["offset"] >= books.settled(key)["requested_at"]
+            yield came_later or not submitted[key], (key, "committed under mandates, in spite of", call)
+        for claim in claims.get((key, call["party"]), ()):
+            other = call["method"] == "Submit" or not claim[form] or claim["state"] == "CANCELLED"
+            if other and claim["node"] == call["node"] and claim["at"] < call["began"]:
+                retried = call["status"] == "ABORTED" and form == "expires_at" and books.outcome(key)
+                yield call["error"] or retried, ("taken after the claim:", call, claim)
+                break
     for asked in books.events["unknown_instruction"]:
         known = any(claim["offset"] <= asked["at_least"] for claim in claims.get((asked["key"], asked["party"]), ()))
         yield not known, ("a claim was forgotten:", asked)
 
 
-@promise("I9", "An instruction without a settle-by time that has lapsed unused can be given again", wide=True)
-def given_again(books):
-    """A fault can fail any one call, so this asks only that more are taken than refused, both at once and much later."""
-    lapsed, claims, given, answers = {}, _claims(books), _given(books), defaultdict(Counter)
-    for seen in books.events["instruction"]:
-        if seen["state"] == "EXPIRED" and seen["expires_at"] and (seen["key"], seen["party"]) not in claims:
-            lapsed.setdefault((seen["key"], seen["party"]), seen["at"])
-    for own, since in lapsed.items():
-        for call in given[own]:
-            if call["method"] == "Instruct" and "expires_at" in call["when"] and call["began"] > since:
-                waited = call["began"] - since
-                when = "at once" if waited < 1 else "much later" if waited > MUCH_LATER_S / 2 else None
-                answers[when][call["status"] or call["error"]] += 1
-    for when in ("at once", "much later"):
-        if sum(answers[when].values()) >= 3:
-            yield answers[when]["PENDING"] or answers[when]["COMMITTED"], ("given again", when, dict(answers[when]))
-            taken = answers[when]["PENDING"] + answers[when]["COMMITTED"]
-            yield taken > answers[when]["REFUSED"], ("mostly refused", when, dict(answers[when]))
+@promise("I9", "An instruction that has expired cannot be given again, and a caller is told so", wide=True)
+def not_given_again(books):
+    for (key, party), seen in _claims(books).items():
+        since = min((claim["offset"] for claim in seen if claim["state"] == "EXPIRED"), default=None)
+        for call in books.calls[key, party] if since else ():
+            # A coordination that is to fail at once is no instruction. I3 holds that nothing comes of it.
+            unstored = (call["method"], call["status"]) == ("Coordinate", "PENDING") and "expires_at" in call["when"]
+            if call["status"] and call["offset"] >= since and not unstored:
+                aborted = call["status"] == "ABORTED" and books.outcome(key)
+                yield call["status"] == "REFUSED" or aborted, (call, "though it had expired by", since)
+
+
+GET_TRADE = {"SETTLED": "COMMITTED", "FAILED": "ABORTED", "EXPIRED": "REFUSED", "CANCELLED": "REFUSED"}
+
+
+@promise("I10", "`GetTrade` follows the instruction, and never refuses an id that has settled or still can", wide=True)
+def as_a_trade(books):
+    waiting = {own: seen for own, seen in _claims(books).items() if seen[0]["settle_by"]}
+    for asked in books.events["deal_status"]:
+        key, party, offset, status = (asked[name] for name in ("key", "party", "offset", "status"))
+        update, state = books.shown.get(key, {}).get(party), books.state_at(key, party, offset)
+        coordinator = key.split("/")[0]
+        if update and update["offset"] <= offset:
+            held = status == update["status"]
+        elif state and (key, party) in waiting:
+            held = status == GET_TRADE.get(state, "PENDING")
+        elif state and state not in FINAL_STATES:
+            held = status in ("UNKNOWN", "PENDING")
+        elif party not in (coordinator, *_sides(books.deals[key])) and only_waits(books, key):
+            held = status == "UNKNOWN"
+        else:
+            held = status not in ("COMMITTED", "ABORTED")
+        yield held, (asked, "while it was", state, "and its update is", update)
+
+
+def only_waits(books, key):
+    """Whether the coordinator gave nothing but settle-by times, so that every request under the id is an attempt."""
+    calls = books.calls[key, key.split("/")[0]]
+    return key in books.deals and not any(
+        c["method"] != "Instruct" and "expires_at" in c["when"] and c["error"] != "ID_CONFLICT" for c in calls
+    )
 
 
 @promise("I11", "A cancellation finds an instruction that has been confirmed, at either replica", wide=True)
 def found(books):
-    """Only those that are too young for any node to have pruned."""
-    given = _given(books)
     for cancel in books.events["cancel"]:
-        confirmed = (
-            c for c in given[cancel["key"], cancel["party"]] if (c["method"], c["status"]) == ("Instruct", "PENDING")
-        )
-        if any(
-            call["at"] < cancel["began"] and cancel["at"] < call["began"] + min(HISTORY_S.values())
-            for call in confirmed
-        ):
+        calls = (c for c in books.calls[cancel["key"], cancel["party"]] if c["at"] < cancel["began"])
+        if any((call["method"], call["status"]) == ("Instruct", "PENDING") for call in calls):
             yield cancel["error"] != "UNKNOWN_INSTRUCTION", (cancel,)
+
+
+@promise(
+    "I12", "No party, and no issuer, sees an id aborted that later commits, nor an attempt as an update", wide=True
+)
+def never_aborted_first(books):
+    told = [(party, update["key"], update["status"], update["code"]) for party, update in books.sightings()]
+    told += [(p["party"], u["key"], u["status"], u["code"]) for p in books.events["newest"] for u in p["updates"]]
+    for entry in books.events["deal_call"] + books.events["deal_status"]:
+        told.append((entry["party"], entry["key"], entry["status"], None))
+    for party, key, status, code in told:
+        if key in books.deals and status == "ABORTED":
+            last_word = code == "LOT_LABEL_TAKEN" or len(books.attempts.get(key, ())) == MOST_ATTEMPTS
+            yield not books.settled(key), (party, "saw", key, "aborted, but", books.settled(key))
+            yield last_word or not only_waits(books, key), (party, "saw an attempt of", key, "as its outcome:", code)
+        elif key in books.deals:
+            yield True, ()

@@ -99,8 +99,8 @@ def books_balance(books):
 
 @promise("C6", "No verdict counts after the decision timeout, and a silent confirmer means abort")
 def timeouts(books):
-    for party, updates in books.history.items():
-        for update in updates:
+    for _, told in books.ends:
+        for party, update in told.items():
             yield (
                 0 <= update["offset"] - update["requested_at"] <= books.timeout_at(update["requested_at"]),
                 (party, update),
@@ -124,13 +124,13 @@ def expiry(books):
 @promise("C8", "Every trade ends as committed, aborted or refused")
 def every_trade_ends(books):
     last = {a["key"]: a["status"] for a in books.events["answer"] if a["at_least"] == books.end}
-    for key in (key for key, trade in books.trades.items() if trade["way"] not in ("deal", "attempt")):
+    for key in (key for key, trade in books.trades.items() if trade["way"] != "deal"):
         yield last.get(key) in FINAL, (key, "is", last.get(key), "after its expiry")
 
 
 @promise("C9", "An abort for want of funds is true, and no honest trade is called malformed")
 def true_reasons(books):
-    for key, shown in books.shown.items():
+    for key, shown in books.ends:
         update, trade = shown.get(key.split("/")[0]), books.trades.get(key)
         if not (update and trade and trade["may_commit"]) or update["status"] != "ABORTED":
             continue

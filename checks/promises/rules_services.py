@@ -2,7 +2,6 @@
 
 from itertools import pairwise
 
-from books import deal_of
 from promises import promise
 from rules_operation import NODE_AWAY, documented_errors
 from world import HOST, ISSUER, PARTICIPANTS, parties_of, view_of
@@ -83,12 +82,12 @@ def one_registry(books):
 )
 def in_flight(books):
     names = books.events["wide"][0]["names"]
-    for party, updates in books.history.items():
-        for update in (update for update in updates if update["code"] == "TIMED_OUT"):
+    for _, told in books.ends:
+        for party, update in ((party, update) for party, update in told.items() if update["code"] == "TIMED_OUT"):
             yield update["offset"] - update["requested_at"] == books.timeout_at(update["requested_at"]), (party, update)
     for seen in books.events["in_flight"]:
         key, party = seen["key"], seen["party"]
-        own = [leg for legs in books.trades[deal_of(key)]["terms"] for leg in view_of(party, legs)]
+        own = [leg for legs in books.trades[key]["terms"] for leg in view_of(party, legs)]
         known = {names[HOST[p]] for p in parties_of(own) | {key.split("/")[0], party}}
         held = set(seen["confirmers"]) <= known and {leg.memo for leg in seen["legs"]} <= {leg.memo for leg in own}
         yield held and seen["deadline"] - seen["requested_at"] == books.timeout_at(seen["requested_at"]), (seen, known)

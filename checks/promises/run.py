@@ -171,6 +171,8 @@ class Check:
 
         together(*[lambda p=party, n=node: audit(p, n) for party in PARTIES for node in nodes_of(party)])
         together(*[lambda n=n: outcomes(self.trading.sent[n::4]) for n in range(4)])
+        if self.wide:
+            self.wide.deals.read_timelines(rng)
         deadline = time.time() + 60
         while self.extended and min(self.reading.reached.values()) < end and time.time() < deadline:
             time.sleep(0.1)

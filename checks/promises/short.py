@@ -41,18 +41,21 @@ class Cases:
 
     WANTED = {
         "other terms committed", "an instructed trade committed", "a mandate was listed",
-        "a later attempt committed", "a cancellation was too late",
-        "an instruction settled under its own id", "one that had lapsed settled", "an allegement had legs",
+        "a later attempt committed", "a counterparty saw an attempt postponed", "an issuer asked between attempts",
+        "a cancellation was too late",
+        "an instruction was shown settled", "one that had expired was given again", "an allegement had legs",
         "one that was left alone settled", "a changed receipt was verified", "the registry had grown",
         "an instruction was unknown", "a trade was in flight", "an error came over HTTP", "a page of updates was full",
         "a token ended a stream", "a token ended a wait", "a token was denied", "a provider's token was refused",
         "a narrow mandate denied a trade", "a total limit was used", "the sides were muddled", "named sides committed",
-        "an id that had settled by a time was asked for", "a cancellation followed its instruction",
+        "an id that had settled was asked for", "a cancellation followed its instruction",
+        "an id that was also submitted had a receipt", "an id was given again with the other kind of time",
         *(f"{node} compared its books" for node in PARTICIPANTS),
     }  # fmt: skip
 
     def __init__(self, record):
-        self.met, self.trades, self.lapsed, self.settled, self.confirmed = Counter(), {}, set(), {}, {}
+        self.met, self.trades, self.lapsed, self.settled, self.confirmed = Counter(), {}, set(), set(), {}
+        self.postponed = set()
         self.granted = False  # whether the narrow trades of this round have all the mandates that they need
         record.listeners.append(lambda entry: self.met.update(self._in(entry)))
 
@@ -69,37 +72,48 @@ class Cases:
                 self.granted = entry["terms"] and entry["grantee"] != BROKER
             case {"event": "consents"} if any(any(row[3:]) for row in entry["rows"].values()):
                 yield "a total limit was used"
-            case {"event": "deal_status"} if self.settled.get(entry["key"]) and entry["status"] != "PENDING":
-                yield "an id that had settled by a time was asked for"
+            case {"event": "deal_status", "status": "COMMITTED"}:
+                yield "an id that had settled was asked for"
+            case {"event": "deal_status", "status": "UNKNOWN"} if entry["key"] in self.postponed:
+                yield "an issuer asked between attempts"
             case {"event": "answer", "status": "COMMITTED", "terms": 0 | 1}:
                 if len(self.trades[entry["key"]]["terms"]) > 1:
                     yield "other terms committed"
             case {"event": "listed", "grant": [*_]}:
                 yield "a mandate was listed"
             case {"event": "batch"}:
-                for key, _, attempt in (update["key"].partition("~") for update in _commits(entry)):
-                    self.settled[key] = attempt
-                    if attempt not in ("", "1"):
+                for key in (update["key"] for update in _commits(entry)):
+                    self.settled.add(key)
+                    if key in self.postponed:
                         yield "a later attempt committed"
                     if self.trades[key]["way"] == "instructed":
                         yield "an instructed trade committed"
                     if self.trades[key].get("named"):
                         yield "named sides committed"
-                    if key in self.lapsed:
-                        yield "one that had lapsed settled"
                     if self.trades[key].get("plot") == "left alone":
                         yield "one that was left alone settled"
-            case {"event": "instruction", "state": "EXPIRED"} if entry["expires_at"]:
-                self.lapsed.add(entry["key"])
-            case {"event": "instruction", "state": "SETTLED", "legs": [_, *_]} if self.settled.get(entry["key"]) == "":
-                yield "an instruction settled under its own id"
+            case {"event": "instruction", "state": "EXPIRED"}:
+                self.lapsed.add((entry["key"], entry["party"]))
+            case {"event": "deal_call", "method": "Instruct", "status": "REFUSED"}:
+                if (entry["key"], entry["party"]) in self.lapsed:
+                    yield "one that had expired was given again"
+            case {"event": "instruction", "state": "SETTLED", "legs": [_, *_]}:
+                yield "an instruction was shown settled"
+            case {"event": "instruction", "attempts": [{"code": "POSTPONED"}, *_], "legs": [_, *_]}:
+                if all(sender != entry["party"] for _, sender, *_ in entry["legs"]):
+                    self.postponed.add(entry["key"])
+                    yield "a counterparty saw an attempt postponed"
             case {"event": "cancel", "error": "TOO_LATE"} if entry["key"] in self.settled:
                 yield "a cancellation was too late"
             case {"event": "deal_call", "method": "Instruct", "status": "PENDING"}:
                 self.confirmed[entry["key"], entry["party"]] = entry
             case {"event": "cancel"} if call := self.confirmed.get((entry["key"], entry["party"])):
-                if call["at"] < entry["began"] and entry["at"] < call["began"] + 10:
+                if call["at"] < entry["began"]:
                     yield "a cancellation followed its instruction"
+            case {"event": "deal_receipt"}:
+                yield "an id that was also submitted had a receipt"
+            case {"event": "deal_call", "error": "ID_CONFLICT", "again": True}:
+                yield "an id was given again with the other kind of time"
             case {"event": "allegement", "legs": [_, *_]}:
                 yield "an allegement had legs"
             case {"event": "verified", "change": str()}:

@@ -33,7 +33,7 @@ class Wide:
         jobs += [self.governing.govern_on, self.governing.read_on, self.watching.scrape_on, self.watching.list_on]
         jobs += [self.provider.intrude_on] if self.provider else []
         jobs += [self.deals.lapse_on, *([self.provider.outstay_on] if self.provider else [])]
-        jobs += [self.deals.get_trade_on, lambda rng: self.deals.lapse_on(rng, ["expires_at"])]
+        jobs += [self.deals.get_trade_on, lambda rng: self.deals.lapse_on(rng, ["expires_at"]), self.deals.postpone_on]
         return [self.check.client(f"wide {number}", job) for number, job in enumerate(jobs)]
 
     def close(self):
