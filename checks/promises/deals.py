@@ -11,7 +11,7 @@ from world import FINAL_STATES, ISSUER, MUCH_LATER_S, NEVER, PARTIES, TRADERS, n
 
 LONG_S, CLOSING_S = 3600, 90  # The second is this check's own: three times the longest pause between attempts.
 FORTUNE = 1_000_000  # More than anybody has, until it is issued for the purpose.
-AGAIN = ("NOT_READY", "OVERLOADED", "NODE_SILENT", "STALE_REGISTRY", "UNAVAILABLE")
+AGAIN = ("NOT_READY", "OVERLOADED", "QUOTA_EXCEEDED", "NODE_SILENT", "STALE_REGISTRY", "UNAVAILABLE")
 
 
 def in_seconds(seconds):

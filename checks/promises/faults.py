@@ -21,7 +21,7 @@ class Faults:
 
     # ---- What can be done to a cluster
 
-    def _did(self, what, nodes, undo):
+    def did(self, what, nodes, undo):
         self.record.add("fault", episode=self.name, began=self.began, what=what, nodes=list(nodes))
         self.undo.append(undo)
 
@@ -36,7 +36,7 @@ class Faults:
                 self.cluster.put_back_disk(node)
             else:
                 self.cluster.damage(node, self.probe_rng)
-        self._did(f"kill, {disk or 'own'} disk", nodes, lambda: self.start(*nodes))
+        self.did(f"kill, {disk or 'own'} disk", nodes, lambda: self.start(*nodes))
 
     def start(self, *nodes):
         for node in nodes:
@@ -46,27 +46,27 @@ class Faults:
     def pause(self, *nodes):
         for node in nodes:
             self.cluster.signal(node, signal.SIGSTOP)
-        self._did("pause", nodes, lambda: [self.cluster.signal(node, signal.SIGCONT) for node in nodes])
+        self.did("pause", nodes, lambda: [self.cluster.signal(node, signal.SIGCONT) for node in nodes])
 
     def cut(self, side, others=NODES, way="both"):
         pairs = [(a, b) for a in side for b in others if a != b]
         links = (pairs if way != "in" else []) + ([(b, a) for a, b in pairs] if way != "out" else [])
         for link in links:
             self.cluster.relays.cut(*link)
-        self._did(f"cut {way}", side, lambda: [self.cluster.relays.cut(*link, -1) for link in links])
+        self.did(f"cut {way}", side, lambda: [self.cluster.relays.cut(*link, -1) for link in links])
 
     def store_away(self):
         self.cluster.swap_object_store()
-        self._did("object store away", [], self.cluster.swap_object_store)
+        self.did("object store away", [], self.cluster.swap_object_store)
 
     def mount(self, folder):
         self.cluster.swap_object_store(folder)
-        self._did("wrong object store", [], lambda: self.cluster.swap_object_store(folder))
+        self.did("wrong object store", [], lambda: self.cluster.swap_object_store(folder))
 
     def disk_full(self, *nodes):
         for node in nodes:
             self.cluster.refuse_writes(node, True)
-        self._did("disk full", nodes, lambda: [self.cluster.refuse_writes(node, False) for node in nodes])
+        self.did("disk full", nodes, lambda: [self.cluster.refuse_writes(node, False) for node in nodes])
 
     def damage_backups(self, node):
         """Flips a bit in every object of a node that is down. Undoing it puts the objects back."""
@@ -74,7 +74,7 @@ class Faults:
         for file, data in originals.items():
             middle = len(data) // 2
             file.write_bytes(data[:middle] + bytes([data[middle] ^ 1]) + data[middle + 1 :])
-        self._did(
+        self.did(
             "backups damaged", [node], lambda: [f.write_bytes(data) for f, data in originals.items() if f.exists()]
         )
 

@@ -196,6 +196,7 @@ FORGERIES = {
     "S4": lambda f: f.unmet("S4"),
     "S5": lambda f: f.unmet("S5"),
     "S5 unprovoked": lambda f: f.set(f.first("vouched"), began=2**40),
+    "Q1": lambda f: f.unmet("Q1"),
     "L1": lambda f: f.unmet("L1"),
     # Needs commits that were lost, or the run has not tested the way on.
     "L2": lambda f: f.set(loss := f.first("given_up", lambda loss: loss["commits"]), kept=loss["after"] + 1),

@@ -88,7 +88,7 @@ def main(path):
     books = Books(load(path))
     summarise(books)
     broken = unsure = 0
-    numbers = sorted(PROMISES, key=lambda number: ("CHRIVGOXJAPEFSLM".index(number[0]), int(number[1:])))
+    numbers = sorted(PROMISES, key=lambda number: ("CHRIVGOXJAPEFSQLM".index(number[0]), int(number[1:])))
     for reason, some in left_out(books).items():
         if names := [number for number in numbers if number in some]:
             print(f"left out {' '.join(names)}, as {reason}")

@@ -4,6 +4,7 @@ from promises import promise
 from rules_operation import NODE_AWAY
 from world import MEMBER
 
+LONGEST_RETRY_MS = 10_000  # docs/quotas.md
 FIRST_BACKUP_S = 10  # This check's own. docs/governance.md: a node stores a backup as soon as it reads its rotation.
 
 
@@ -43,6 +44,15 @@ def unvouched(books):
         rotations = (c for c in books.events["governed"] if c["words"][:2] == ["rotate-keys", MEMBER[wait["node"]]])
         held = any(c["after"] < wait["at"] * 1e6 and c["at"] > wait["began"] - FIRST_BACKUP_S for c in rotations)
         yield held, (wait, "though its keys had not just been rotated")
+
+
+@promise("Q1", "A member over its quota is turned away, with a time to retry, and still confirms what others submit")
+def quota(books):
+    """E2 holds that nothing was sent, and F1 that trades which need the member go on."""
+    yield from _expected(books, "Q1")
+    for error in books.events["error"] + books.events["problem"]:
+        if error["code"] == "QUOTA_EXCEEDED":
+            yield 0 < error["retry_after_ms"] <= LONGEST_RETRY_MS, (error,)
 
 
 @promise("L1", "With most of their disks lost the sequencers stay unready, and say why, across restarts too")

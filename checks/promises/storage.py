@@ -1,4 +1,4 @@
-"""Episodes in which storage is slow, absent, different from what was written, or another build's."""
+"""Episodes in which storage is slow, absent, different from what was written, another build's, or rationed."""
 
 import contextlib
 import hashlib
@@ -193,6 +193,25 @@ def keys_are_rotated_while_a_participant_has_no_disk(f):
     f.expects("S5", "registry waits with BACKUP_UNVOUCHED", waits)
 
 
+def a_member_uses_up_its_quota(f):
+    """docs/quotas.md: what it submits is turned away, and it still confirms what others submit."""
+    trading, rng = f.trading, f.probe_rng
+
+    def refused():
+        legs = [trading.leg(rng, "party-gina", "party-anna", "CASH", 1)]
+        trade = trading.declare(rng, "party-gina", "plain", [legs])
+        return trading.send(rng, trade, wait=False)["error"] == "QUOTA_EXCEEDED"
+
+    _govern(f, "set-quota", "gamma", "--bytes-per-s", "1000", "--burst-bytes", "10000")
+    f.did("quota lowered", ["gamma"], lambda: _govern(f, "set-quota", "gamma"))
+    f.expects("Q1", "gamma's new trades get QUOTA_EXCEEDED", refused)
+    f.expects("Q1", "the leader raises QUOTA_LOW", _alarmed(f, None, "QUOTA_LOW"))
+    for _ in range(3):
+        f.goes_on()
+    f.undo.pop()()
+    f.expects("Q1", "gamma's trades are taken again under the default quota", lambda: not refused())
+
+
 def _refuses_by_name(f, node, folder, what):
     before = _contents(folder)
     f.start(node)
@@ -227,6 +246,7 @@ def disks_are_of_another_build(f):
 
 
 EPISODES = [share_is_not_mounted, share_of_another_ledger_is_mounted, backups_are_of_another_version]
+EPISODES += [a_member_uses_up_its_quota]
 EPISODES += [disks_are_of_another_build] if os.environ.get("PROMISES_OTHER_BUILD") else []
 # These need a log that has been pruned or a long chain of backups, or leave none.
 LATE_EPISODES = [

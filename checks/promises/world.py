@@ -38,7 +38,7 @@ HISTORY_S = dict.fromkeys(PARTICIPANTS, 40) | {"central-1": 12}
 KINDS = ["transfer", "issue", "redeem"]
 FINAL = ("COMMITTED", "ABORTED", "REFUSED")
 FINAL_STATES = ("SETTLED", "FAILED", "CANCELLED", "EXPIRED")
-NEVER_SENT = ("NOT_READY", "OVERLOADED", "NODE_SILENT", "STALE_REGISTRY")
+NEVER_SENT = ("NOT_READY", "OVERLOADED", "QUOTA_EXCEEDED", "NODE_SILENT", "STALE_REGISTRY")
 NEVER = 2**63
 
 Leg = namedtuple("Leg", "kind sender receiver instrument amount lot memo")
