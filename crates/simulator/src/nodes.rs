@@ -52,7 +52,7 @@ pub struct Nodes {
     pub sequencers: Vec<SequencerNode>,
     pub mediators: Vec<MediatorNode>,
     pub participants: Vec<ParticipantNode>,
-    governance: GovernanceNode,
+    pub governance: GovernanceNode,
     pub hostile: Option<HostileNode>,
     thieves: Vec<ThiefNode>,
     pub archive: Bucket,

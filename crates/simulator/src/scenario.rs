@@ -54,6 +54,9 @@ pub const FIRST_THIEVING_SEED: u64 = 13_000_000_000;
 
 /// These seeds end with the loss of a majority of the sequencers' disks, and an operator's recovery.
 pub const DISASTER_SEEDS: Range<u64> = 10_000_000_000..11_000_000_000;
+/// From this one of those on, the storm before it is that of a storage seed, and keys are rotated in
+/// the history that is lost.
+pub const FIRST_GOVERNED_DISASTER_SEED: u64 = 10_500_000_000;
 
 /// In these seeds quotas are small, and the hostile member floods the log and never reports a backup.
 pub const QUOTA_SEEDS: Range<u64> = 17_000_000_000..18_000_000_000;
@@ -154,6 +157,10 @@ impl Scenario {
     }
 
     pub fn draw(seed: u64, dice: &mut Dice) -> Self {
+        if (FIRST_GOVERNED_DISASTER_SEED..DISASTER_SEEDS.end).contains(&seed) {
+            let storm = Self::draw(seed - FIRST_GOVERNED_DISASTER_SEED + FIRST_STORAGE_SEED, dice);
+            return Self { grows: false, holds_the_archive: false, ..storm.lose_a_majority(dice) };
+        }
         if DISASTER_SEEDS.contains(&seed) {
             return Self::draw(seed - DISASTER_SEEDS.start, dice).lose_a_majority(dice);
         }
@@ -292,8 +299,8 @@ impl Scenario {
         }
     }
 
-    /// The clocks are right, which is what keeps abandoned offsets from being used again. The registry
-    /// stays as it was founded, since a change that is lost would have to be made again.
+    /// The clocks are right, which is what keeps abandoned offsets from being used again. Nothing is added
+    /// to the registry, since a change that is lost would have to be made again.
     fn lose_a_majority(mut self, dice: &mut Dice) -> Self {
         self.faults.retain(|fault| *fault != Fault::ClockJump);
         self.faults.push(Fault::Kill);

@@ -157,6 +157,11 @@ impl Simulation<'_> {
         if let Some(alarm) = sequencers.find_map(|node| node.archive_alarm(&self.env)) {
             return Some(format!("an alarm to clear: {alarm}"));
         }
+        self.lost_backup()
+    }
+
+    /// Describes a backup that the object store has lost, and that no later one has replaced.
+    fn lost_backup(&self) -> Option<String> {
         let mut participants = self.nodes.participants.iter().filter(|_| self.env.objects.has_lost);
         let lost = participants.find_map(|node| node.check_backups(&self.env).err());
         lost.map(|breach| format!("a new backup: {}", breach.0))

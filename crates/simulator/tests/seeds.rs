@@ -3,9 +3,10 @@
 use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
-    DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_SEED, FIRST_MIXING_SEED,
-    FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED,
-    FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, QUOTA_SEEDS, Sweep, sweep,
+    DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED,
+    FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED,
+    FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, QUOTA_SEEDS,
+    Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -200,4 +201,11 @@ fn after_most_disks_are_lost_the_ledger_stops_loudly_and_an_operator_brings_all_
     }
     let recovered = tally.get(Group::Recovery, "disasters after which trades commit");
     assert!(recovered > 120, "too few recovered: {tally:?}");
+}
+
+#[test]
+fn all_agree_after_a_disaster_that_follows_faults_of_the_object_store_and_undoes_a_rotation() {
+    let tally = passing((FIRST_GOVERNED_DISASTER_SEED..).take(50), 4).tally;
+    let recovered = tally.get(Group::Recovery, "disasters after which trades commit");
+    assert!(recovered > 40, "too few recovered: {tally:?}");
 }

@@ -111,6 +111,9 @@ impl Session {
             Task::FindEnd => {
                 let end = archive.end().await?;
                 guard.check_unchanged(store, found).await?;
+                // Or a log that went on from there would take the store for an older copy.
+                let reached = end.base.as_ref().map_or(0, |base| base.checkpoint.offset().0);
+                guard.adopt(store, found, reached).await?;
                 Ok(Outcome::End(Ok(end.into())))
             }
             Task::Read { connection, member, from } => {

@@ -249,3 +249,16 @@ fn a_replica_that_was_retired_while_the_log_was_resumed_brings_nothing_lost_back
         assert_eq!(world.machines[4].ended_with.as_deref(), Some("LOG_ABANDONED"));
     }
 }
+
+#[test]
+fn a_log_that_goes_on_from_a_relabelled_archive_does_not_take_it_for_an_older_copy() {
+    let (mut world, member) = running(3, SMALL);
+    fill_segments(&mut world, member);
+    world.members[member].is_frozen = true;
+    (0..3).for_each(|replica| world.lose_power(replica));
+    world.label_store(1);
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.resume_log();
+    goes_on(&mut world, 0, 0..3);
+    assert_eq!(world.health(0).alarms.get("ARCHIVE_FAILING"), None);
+}

@@ -191,6 +191,15 @@ impl Guard {
         Ok(())
     }
 
+    /// For a writer that has found the store to reach `offset`, and may take that on as its own. Under
+    /// a new label no mark need say so yet.
+    pub async fn adopt(&self, store: &dyn ObjectStore, serial: u64, offset: u64) -> Result<()> {
+        if self.look(store, serial, &[]).await?.highest() < Some(offset) {
+            self.confirm(store, serial, offset, &[]).await?;
+        }
+        Ok(())
+    }
+
     /// The caller has just read `serial` from the label.
     async fn look(&self, store: &dyn ObjectStore, serial: u64, objects: &[Path]) -> Result<Marks> {
         let seen_before = self.seen.lock().clone();

@@ -270,6 +270,8 @@ impl Clients {
                         !answer.as_ref().is_err_and(|it| it.code == Code::UnknownInstruction)
                             || plan.instructed.get(&chore.party).is_none_or(|at| at >= began)
                             || plan.mixed_until.is_some()
+                            // The instruction may have gone with the history that was lost.
+                            || env.witness.log.has_had_a_disaster()
                             || plan.settle_by < env.witness.log.head().offset,
                         "{} cannot be cancelled, as a replica does not know of it",
                         plan.key.id

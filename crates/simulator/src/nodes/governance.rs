@@ -61,14 +61,19 @@ impl GovernanceNode {
             let made_at = earliest + env.dice.up_to(scenario.calm_at - earliest);
             let announced_at =
                 (made_at + env.dice.pick(&[millis(0), millis(300)])).min(scenario.calm_at);
-            let keys = SecretKeys::derive(&Seed::random(&mut env.dice.0));
-            let (name, to) = (member.to_string(), Announcement::from(&keys));
-            let change = Change::RotateKeys { name, to, overlap: *Change::OVERLAPS.start() };
-            agenda.push((made_at, Item::NewKeys(member, keys.into())));
-            agenda.push((announced_at, Item::Change(change.into())));
+            agenda.extend(rotation(env, member, made_at, announced_at));
         }
         agenda.sort_by_key(|(time, _)| *time);
         Self { process, agenda: agenda.into(), running: None }
+    }
+
+    /// Rotates some member's keys at once. Call it while nothing else is on the agenda.
+    pub fn rotate_now(&mut self, env: &mut Environment) -> Checked {
+        let members = env.consortium.world.participant_ids().map(member_of);
+        let member = env.dice.pick(&Vec::from_iter(members.chain([MemberId::MEDIATOR])));
+        self.agenda.extend(rotation(env, member, env.now(), env.now()));
+        env.begin_again(self.process);
+        self.start(env).map(drop)
     }
 
     fn work(&mut self, env: &mut Environment) -> Checked {
@@ -78,6 +83,12 @@ impl GovernanceNode {
             Some(Event::Head(head)) => core.on_head(head),
             Some(Event::Batch(batch)) => core.on_batch(&batch).map_err(|it| halt(&it))?,
             Some(Event::Broken(StreamError::Pruned { .. })) => {
+                env.begin_again(self.process);
+                return self.start(env).map(drop);
+            }
+            Some(Event::Broken(StreamError::Fork { .. } | StreamError::Abandoned(_)))
+                if env.witness.log.has_had_a_disaster() =>
+            {
                 env.begin_again(self.process);
                 return self.start(env).map(drop);
             }
@@ -108,6 +119,18 @@ impl GovernanceNode {
         }
         Ok(())
     }
+}
+
+fn rotation(
+    env: &mut Environment,
+    member: MemberId,
+    made_at: Duration,
+    announced_at: Duration,
+) -> [(Duration, Item); 2] {
+    let keys = SecretKeys::derive(&Seed::random(&mut env.dice.0));
+    let (name, to) = (member.to_string(), Announcement::from(&keys));
+    let change = Change::RotateKeys { name, to, overlap: *Change::OVERLAPS.start() };
+    [(made_at, Item::NewKeys(member, keys.into())), (announced_at, Item::Change(change.into()))]
 }
 
 fn describe(change: &Change) -> &'static str {

@@ -25,6 +25,8 @@ impl Simulation<'_> {
     pub(super) fn run_through_a_disaster(&mut self) -> Checked {
         self.run_until(self.env.scenario.calm_at)?;
         self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
+        // A participant's disk must not be lost together with its backups.
+        self.wait_for(|it| it.lost_backup())?;
         let (read_furthest, straggler) = self.strike()?;
         if !self.recover(straggler)? {
             return Ok(());
@@ -33,6 +35,10 @@ impl Simulation<'_> {
             // Long enough, in most runs, for the archive to be pruned past the loss.
             self.trade_for(millis(3_000))?;
             self.nodes.start(&mut self.env, straggler)?;
+            self.recover(None)?;
+        }
+        if self.env.scenario.rotations > 0 {
+            self.nodes.governance.rotate_now(&mut self.env)?;
             self.recover(None)?;
         }
         self.require_agreement(read_furthest)
@@ -64,6 +70,9 @@ impl Simulation<'_> {
             losses[0] = Loss::Unsynced;
         } else if self.env.dice.chance(80) {
             survivors.iter().for_each(|it| self.nodes.crash(&mut self.env, *it, Loss::Nothing));
+        }
+        if self.env.scenario.rotations > 0 {
+            self.nodes.governance.rotate_now(&mut self.env)?;
         }
         let span = self.env.dice.span(millis(20), millis(2_000));
         self.trade_for(span)?;

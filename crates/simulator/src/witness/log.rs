@@ -59,6 +59,8 @@ pub struct TrueLog {
     passes: BTreeMap<Timestamp, PassHashes>,
     governance: PublicKeys,
     pub roster: Roster,
+    /// Each with when it was replaced.
+    earlier_rosters: Vec<(Timestamp, Roster)>,
 }
 
 impl TrueLog {
@@ -77,6 +79,7 @@ impl TrueLog {
             passes: BTreeMap::new(),
             governance,
             roster: Roster::default(),
+            earlier_rosters: Vec::new(),
         }
     }
 
@@ -120,6 +123,11 @@ impl TrueLog {
             self.submissions.retain(|sequenced| sequenced.timestamp <= fork.offset);
             self.tags.retain(|_, at| *at <= fork.offset);
             self.verdicts.retain(|_, at| *at <= fork.offset);
+            self.decision_timeouts.retain(|at, _| *at <= fork.offset);
+            self.passes.retain(|at, _| *at <= fork.offset);
+            while let Some((_, roster)) = self.earlier_rosters.pop_if(|(at, _)| *at > fork.offset) {
+                self.roster = roster;
+            }
         }
         is_allowed
     }
@@ -247,7 +255,8 @@ impl TrueLog {
                         self.roster.members.is_empty() || roster.edition == self.roster.edition + 1,
                         "{sequenced:?} was not made from the roster before it"
                     );
-                    self.roster = roster;
+                    self.earlier_rosters
+                        .push((timestamp, std::mem::replace(&mut self.roster, roster)));
                 }
                 _ => {}
             }
