@@ -46,7 +46,7 @@ const READ_AHEAD_BYTES: u64 = 4 << 20;
 const MAX_CACHED_DIRECTORIES: usize = 512;
 
 /// The directories of the newest segments that one replica has opened, which its jobs share. A
-/// directory never changes, but its segment may have been deleted since.
+/// directory never changes, but its segment may have been deleted since, or replaced if it was abandoned.
 #[derive(Default)]
 struct Directories(Mutex<BTreeMap<Timestamp, Arc<Opened>>>);
 
@@ -222,6 +222,10 @@ impl Archive<'_> {
             Some(share) => self.section(opened, &share.batches).await?,
             None => vec![Batch { deliveries: Vec::new(), through: *through }],
         };
+        // The directory may be that of an abandoned segment, and then point at another member's share.
+        if batches.last().map(|batch| batch.through) != Some(*through) {
+            return Err(Error::Damaged(opened.path.clone()));
+        }
         batches.retain(|batch| batch.through.offset > from);
         for batch in &mut batches {
             batch.deliveries.retain(|delivery| delivery.timestamp > from);

@@ -1,15 +1,21 @@
 //! An object store that is swapped for another, or lost.
 
+use std::sync::Arc;
+
 use futures::TryStreamExt;
 use futures::executor::block_on;
-use object_store::ObjectStore;
 use object_store::memory::InMemory;
-use stream::{Class, Start, Timestamp};
+use object_store::{ObjectStore, ObjectStoreExt};
+use shell::objects::Label;
+use stream::{Class, MemberId, Start, Timestamp};
 
 use super::disk::FakeDisk;
-use super::world::World;
+use super::world::{LEDGER, World};
 use super::{SMALL, submission};
-use crate::Retention;
+use crate::archive::{Job, Outcome, Session, Stretch, Task};
+use crate::entry::{Checkpoint, Draft, Entry, Origin};
+use crate::segment::Segment;
+use crate::{ConnectionId, Retention};
 
 /// Member 2 fills a segment for itself, and backs it up, each tenth of a second.
 pub fn trade(world: &mut World, member: usize, seconds: u64) {
@@ -157,4 +163,42 @@ fn a_sender_that_has_filled_the_spare_room_is_refused_until_the_reader_is_back_a
     assert!(world.machines.iter().all(|machine| machine.disk.bytes() < 1 << 20));
     world.send(flooder, submission(Class::Starts, "again", &[3]));
     world.until("it is read", |world| world.members[stopped].has_read("again"));
+}
+
+/// It has one entry, in which `recipient` is sent its own name.
+fn segment(after: Checkpoint, epoch: u64, recipient: u16) -> (Arc<Segment>, Checkpoint) {
+    let mut draft = Draft::new(after.stamp.in_new_epoch(epoch), Timestamp::ZERO);
+    let origin = Origin { sender: MemberId(9), outbox: 0, number: 0 };
+    draft.push(origin, &submission(Class::Starts, recipient.to_string(), &[recipient]));
+    let (stamp, data) = draft.finish(true);
+    let entry = Entry { id: Default::default(), data: data.into() };
+    let mut segment = Segment::new(after, Default::default());
+    segment.push(stamp.position, &entry.data, &entry.records().unwrap(), &mut Vec::new());
+    (segment.into(), Checkpoint { id: entry.id, stamp })
+}
+
+#[test]
+fn the_directory_of_an_abandoned_segment_is_not_used_to_read_the_one_that_took_its_place() {
+    let store = InMemory::new();
+    block_on(Label::first(LEDGER).write(&store, "")).unwrap();
+    let sessions = [0, 1].map(|replica| Session::new(LEDGER, replica));
+    let perform = |replica: usize, task| {
+        block_on(sessions[replica].perform(&store, &Job { local: Default::default(), task }))
+    };
+    let storing = |segments| Task::Store { serial: 0, segments, end: Box::default() };
+    let read = || {
+        let (connection, member, from) = (ConnectionId(0), MemberId(2), Timestamp::ZERO);
+        let Outcome::Read(_, Ok(Stretch::Batches(batches))) =
+            perform(0, Task::Read { connection, member, from })
+        else {
+            panic!("the first segment is there")
+        };
+        Vec::from_iter(batches.into_iter().flat_map(|it| it.deliveries).map(|it| it.common))
+    };
+    let (kept, fork) = segment(Checkpoint::default(), 1, 2);
+    perform(1, storing(vec![kept, segment(fork, 2, 2).0]));
+    assert_eq!(read(), ["2", "2"]);
+    block_on(store.delete(&format!("segments/{:020}", fork.offset().0).into())).unwrap();
+    perform(1, storing(vec![segment(fork, 3, 3).0]));
+    assert_eq!(read(), ["2"]);
 }
