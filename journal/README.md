@@ -27,4 +27,5 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Closing blind spots** | [waiting calls as a core](calls-as-a-core.md), [starved machines](starved-machines.md) |
 | **Machines that limp** | [who judges, and what moves](machines-that-limp.md) |
 | **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
+| **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md) |
 | **Long runs** | [a driver that streams](a-driver-that-streams.md) |
