@@ -67,8 +67,8 @@ pub enum TradeState {
     /// On its way to the log, or sequenced and not yet decided.
     Pending,
     Decided(Update),
-    /// The node has read past the trade's expiry without meeting it, or the party's instruction has
-    /// expired or been cancelled.
+    /// The node has read past the trade's expiry without meeting it, or the instruction that the
+    /// call gave has expired.
     Refused,
 }
 

@@ -21,7 +21,7 @@ type UpdatePlace = (Offset, Offset);
 
 impl Desk<'_> {
     /// Only the submitter's node can call a trade refused, as it alone has met every request that could
-    /// be that trade. A party whose own instruction waits knows it too, since no attempt can do without it.
+    /// be that trade. A side whose own instruction has ended may yet be shown another trade's abort under the id.
     pub fn status(
         &self,
         party: &Party,
@@ -42,7 +42,6 @@ impl Desk<'_> {
                     |it: &Life| it.fate(self.offset).is_some_and(InstructionState::is_final);
                 match life.map(|it| (it.term, is_over(&it))) {
                     Some((Term::SettleBy(_), false)) => TradeState::Pending,
-                    Some((Term::SettleBy(_), true)) => TradeState::Refused,
                     None | Some((_, true))
                         if has_expired && *party == key.submitter && record.is_none() =>
                     {

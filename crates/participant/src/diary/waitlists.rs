@@ -17,8 +17,9 @@ use crate::core::{Cache, Resource};
 use crate::head::Head;
 use crate::schema::{Account, Case, Lack, WAITLISTS};
 
-/// A turn that ends within this long widens the window, and a slower one narrows it.
-const PROMPT: Duration = Duration::from_millis(80);
+/// A turn that ends within this long widens the window, and a slower one narrows it. Where even the
+/// fastest takes more than half of this, as between distant sites, twice the fastest counts as prompt.
+const PROMPT: Duration = Duration::from_millis(120);
 /// After this long a turn holds up no other, since its counterparty may never be ready.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// An outcome that is later still says nothing about the ledger's load.
@@ -55,6 +56,7 @@ pub struct Waitlists {
     /// How many of those still have a promise.
     turns_out: u32,
     window: f64,
+    fastest: Duration,
     review_at: Offset,
 }
 
@@ -73,6 +75,7 @@ impl Waitlists {
             turns: BTreeMap::new(),
             turns_out: 0,
             window: WINDOW.1,
+            fastest: FORGET_AFTER,
             review_at: Offset::ZERO,
         };
         let mut next = None;
@@ -119,7 +122,9 @@ impl Waitlists {
 
     pub fn on_outcome(&mut self, case: &Case, now: Offset) {
         let Some(turn) = self.turns.remove(case) else { return };
-        let step = if now.since(turn.began_at) <= PROMPT { STEP.0 } else { -STEP.1 };
+        let took = now.since(turn.began_at);
+        self.fastest = self.fastest.min(took);
+        let step = if took <= PROMPT.max(2 * self.fastest) { STEP.0 } else { -STEP.1 };
         self.window = (self.window + step).clamp(WINDOW.0, WINDOW.3);
         self.take_back(turn.promise, |_| 1);
     }

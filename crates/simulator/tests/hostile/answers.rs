@@ -70,6 +70,17 @@ fn an_instructions_id_is_shown_refused_only_once_it_has_lapsed() {
     }
 }
 
+/// The submitter can still send a trade under the id, whose abort the side is then shown.
+#[test]
+fn a_side_is_not_shown_refused_for_an_id_that_can_still_abort() {
+    let mut stage = Scene::new().stage;
+    stage.hand_in(side("b"), Some(SECOND)).unwrap();
+    stage.pass_to(stage.now().plus(2 * SECOND));
+    assert_eq!(stage.state("b", "a/t1"), Ok(TradeState::Unknown));
+    stage.submit(&trade("a/t1", PAYMENT)).unwrap();
+    assert_eq!(stage.outcome("b", "a/t1"), Some(Outcome::Aborted(Code::InstructionMismatch)));
+}
+
 /// An issuer confirms each attempt, but has no instruction whose time could pass.
 #[test]
 fn an_issuer_is_not_shown_an_instruction_as_expired_between_its_attempts() {
