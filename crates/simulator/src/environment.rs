@@ -15,7 +15,7 @@ use crate::objects::Objects;
 use crate::scenario::Scenario;
 use crate::schedule::{ProcessId, Schedule};
 use crate::tally::Tally;
-use crate::witness::{Ballots, Witness};
+use crate::witness::{Ballots, TrueLog, Witness};
 
 pub struct Environment<'a> {
     pub scenario: &'a Scenario,
@@ -46,11 +46,11 @@ impl Environment<'_> {
     }
 
     /// Lets the witness read what is written under the latest keys.
-    pub fn ballots(&mut self) -> (&mut Ballots, &mut Tally) {
+    pub fn ballots(&mut self) -> (&mut Ballots, &TrueLog, &mut Tally) {
         if self.witness.ballots.mediator.roster() != &self.witness.log.roster {
             self.witness.ballots.mediator = self.keyring(MemberId::MEDIATOR);
         }
-        (&mut self.witness.ballots, &mut self.tally)
+        (&mut self.witness.ballots, &self.witness.log, &mut self.tally)
     }
 
     /// Whether a call has named what governance may yet add.

@@ -18,8 +18,9 @@ fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
 
 #[test]
 fn every_guarantee_holds_under_every_kind_of_fault() {
-    // Two in five prune their history, which hides some of it from the checks. That leaves 400.
-    let tally = passing(0..667, 4).tally;
+    // Two in five prune their history, which hides some of it from the checks. That leaves 540.
+    // A run has no more faults for there being more kinds, so each new kind needs more seeds.
+    let tally = passing(0..900, 4).tally;
     let faults = Fault::ALL.iter().map(|fault| (Group::Faults, fault.name()));
     for (group, name) in faults.chain([
         (Group::Runs, "with five sequencers"),
@@ -54,7 +55,8 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
     ]) {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
-    assert!(tally.get(Group::Outcomes, "committed") > 5 * 667, "too little committed: {tally:?}");
+    assert!(tally.get(Group::Outcomes, "committed") > 5 * 900, "too little committed: {tally:?}");
+    assert!(tally.get(Group::Recovery, "sequencer disks repaired") > 900, "too few: {tally:?}");
 }
 
 #[test]
@@ -139,13 +141,14 @@ fn a_trade_commits_only_as_the_whole_that_every_side_meant() {
 
 #[test]
 fn every_guarantee_holds_when_members_send_through_a_relay() {
-    let tally = passing((FIRST_RELAYING_SEED..).take(667), 4).tally;
+    let tally = passing((FIRST_RELAYING_SEED..).take(900), 4).tally;
     let faults = Fault::ALL.iter().map(|fault| (Group::Faults, fault.name()));
     let relaying = ["outboxes relayed", "outboxes recalled"].map(|name| (Group::Recovery, name));
     for (group, name) in faults.chain(relaying) {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
-    assert!(tally.get(Group::Outcomes, "committed") > 5 * 667, "too little committed: {tally:?}");
+    assert!(tally.get(Group::Outcomes, "committed") > 5 * 900, "too little committed: {tally:?}");
+    assert!(tally.get(Group::Recovery, "sequencer disks repaired") > 900, "too few: {tally:?}");
 }
 
 #[test]

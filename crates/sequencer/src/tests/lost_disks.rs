@@ -21,12 +21,18 @@ fn wipe(disk: &mut FakeDisk) {
     *disk = FakeDisk::default();
 }
 
+/// Its name and its length.
+fn last_segment(disk: &mut FakeDisk) -> (String, u64) {
+    let names = disk.list().unwrap().into_iter();
+    let name = names.filter(|name| name.ends_with(".log")).max().unwrap();
+    let length = disk.read(&name).unwrap().len();
+    (name, length as u64)
+}
+
 /// It leaves whole records up to a torn one, as a loss of power would.
 fn cut_in_half(disk: &mut FakeDisk) {
-    let names = disk.list().unwrap();
-    let name = names.iter().filter(|name| name.ends_with(".log")).max().unwrap();
-    let length = disk.read(name).unwrap().len();
-    disk.truncate(name, length as u64 / 2).unwrap();
+    let (name, length) = last_segment(disk);
+    disk.truncate(&name, length / 2).unwrap();
 }
 
 fn stays_halted(world: &mut World) {
@@ -53,6 +59,25 @@ fn a_majority_of_empty_or_damaged_disks_halts_the_log_until_one_is_put_back() {
         world.restart(0, |disk, _| *disk = whole);
         world.all_ready();
         world.say(member, "end");
+    }
+}
+
+/// Marks are synced in a cycle, so it tries every phase of that.
+#[test]
+fn damage_to_more_than_the_last_second_before_a_loss_of_power_halts_the_log() {
+    for phase_ms in (0..1000).step_by(100) {
+        let (mut world, member) = running(3, Retention::default());
+        world.run_ms(phase_ms);
+        let ends = Vec::from_iter(world.machines.iter_mut().map(|it| last_segment(&mut it.disk)));
+        world.say(member, "lost");
+        world.run_ms(1000);
+        (0..3).for_each(|replica| world.lose_power(replica));
+        for (replica, (name, length)) in ends.iter().enumerate() {
+            world.machines[replica].disk.truncate(name, *length).unwrap();
+            world.start(replica);
+        }
+        world.members[member].is_frozen = true;
+        stays_halted(&mut world);
     }
 }
 

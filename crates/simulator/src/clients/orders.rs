@@ -225,7 +225,7 @@ impl Clients {
                 call.pending = Some(calls::Call::new(env, call.life.process, command));
                 self.advance(env, nodes, id)
             }
-            Err(problem) => self.answer(env, id, Err(problem)),
+            Err(problem) => self.answer(env, nodes, id, Err(problem)),
         }
     }
 
@@ -271,12 +271,13 @@ impl Clients {
         if let (Ok(answer), Some(call)) = (&answer, pending.take()) {
             self.remainders.extend(call.remainder(env, answer));
         }
-        self.answer(env, id, answer.map(|it| it.status))
+        self.answer(env, nodes, id, answer.map(|it| it.status))
     }
 
     fn answer(
         &mut self,
         env: &mut Environment,
+        nodes: &Nodes,
         id: CallId,
         result: Result<TradeStatus, Problem>,
     ) -> Checked {
@@ -316,9 +317,7 @@ impl Clients {
             Ok(TradeState::Refused) => {}
             Ok(TradeState::Pending | TradeState::Unknown) => return Ok(()),
             Err(problem) if problem.code == Code::NodeSilent => {
-                // A disaster comes after the calm.
-                let is_excused = env.now() < env.scenario.restored_at() + TIME_TO_BE_HEARD
-                    || self.is_written_off;
+                let is_excused = may_be_silent(env, nodes, trade);
                 require!(is_excused, "long after the last fault, {} was told: {problem}", trade.id);
                 env.tally.count(Group::Calls, "turned away for a silent node");
                 return Ok(());
@@ -338,7 +337,11 @@ impl Clients {
                 env.tally.count(Group::Calls, "turned away for now");
                 return Ok(());
             }
-            Err(problem) if problem.code == Code::InstructionMismatch && deal.is_forbidden => {
+            Err(Problem { code: Code::InstructionMismatch, .. })
+                if env.scenario.binds_sides
+                    && deal.is_forbidden
+                    && matches!(order.kind, Kind::Coordination(_)) =>
+            {
                 env.tally.count(Group::Calls, "coordinations that make no whole trade");
                 // It is no outcome, so the client tries on until the coordination is refused.
                 return Ok(());
@@ -356,6 +359,21 @@ impl Clients {
         order.is_answered = true;
         Ok(())
     }
+}
+
+/// Whether a fault has only just ended, or every replica of a node that the trade needs has only just
+/// ended a slow restore.
+fn may_be_silent(env: &Environment, nodes: &Nodes, trade: &Trade) -> bool {
+    let is_recent = |time: Duration| env.now().saturating_sub(time) < TIME_TO_BE_HEARD;
+    let was_restoring = |party| {
+        let host = env.consortium.host(party);
+        let mut replicas = nodes.participants.iter().filter(|it| it.node.participant == host);
+        replicas.all(|it| is_recent(it.restored_at))
+    };
+    is_recent(env.scenario.calm_at)
+        || is_recent(env.witness.log.disaster_ended_at)
+        || is_recent(env.scenario.restored_at())
+            && trade.parties(&env.consortium.world).into_iter().any(was_restoring)
 }
 
 /// Whether the node may see every leg, and so may be left to do the sealing.

@@ -87,7 +87,7 @@ impl GovernanceNode {
                 return self.start(env).map(drop);
             }
             Some(Event::Broken(StreamError::Fork { .. } | StreamError::Abandoned(_)))
-                if env.witness.log.has_had_a_disaster() =>
+                if env.witness.log.is_in_a_disaster() =>
             {
                 env.begin_again(self.process);
                 return self.start(env).map(drop);

@@ -36,7 +36,8 @@ impl MediatorNode {
                         batch.through.offset >= link.head_at_start,
                         "a mediator decided before it had caught up"
                     );
-                    env.ballots().0.verdict(&verdict)?;
+                    let (ballots, log, _) = env.ballots();
+                    ballots.verdict(&verdict, batch.through, log)?;
                     let _ = link.send(env, verdict);
                 }
             }
@@ -46,7 +47,7 @@ impl MediatorNode {
                 self.start(env)?;
             }
             Some(Event::Broken(StreamError::Fork { .. } | StreamError::Abandoned(_)))
-                if env.witness.log.has_had_a_disaster() =>
+                if env.witness.log.is_in_a_disaster() =>
             {
                 env.begin_again(self.process);
                 self.start(env)?;

@@ -139,6 +139,8 @@ pub struct ParticipantNode {
     abandoned: AbandonedHistories,
     /// Whether its last restore found no backup that reaches far enough.
     lacks_a_backup: bool,
+    /// When its last restore ended, or the end of time while one is under way.
+    pub restored_at: Duration,
     errands: Errands<Done>,
     /// For what the node seals by itself.
     salts: ChaCha8Rng,
@@ -159,6 +161,7 @@ impl ParticipantNode {
             phase: Phase::Down,
             abandoned: Default::default(),
             lacks_a_backup: false,
+            restored_at: Duration::ZERO,
             errands: Errands::new(process),
             salts: ChaCha8Rng::seed_from_u64(u64::from(member.0) << 8 | node.replica as u64),
             touched: Vec::new(),
@@ -283,6 +286,7 @@ impl ParticipantNode {
         let link = Link::open(env, self.process, member, Start::After(core.position()));
         let keeper = Some(Keeper::new(env.scenario.backup_limits, HOLD_LAPSES_AFTER));
         let flush_at = env.schedule.now;
+        self.restored_at = self.restored_at.min(env.now());
         self.phase = Phase::Reading(
             Reading {
                 core,
@@ -328,7 +332,7 @@ impl ParticipantNode {
     }
 
     fn restore(&mut self, env: &mut Environment, at_least: Timestamp) {
-        self.phase = Phase::Restoring(at_least);
+        (self.phase, self.restored_at) = (Phase::Restoring(at_least), Duration::MAX);
         self.wake_after(env, Duration::ZERO);
     }
 
@@ -421,6 +425,11 @@ impl ParticipantNode {
                 self.open(env)?;
             }
             (Done::Restore(Ok(restored)), _) if restored.damage.contains(&Damage::Unvouched) => {
+                require!(
+                    env.keyring(member_of(self.node.participant)).key_epoch() > 0,
+                    "{} waits for its operator, though its keys have never been rotated",
+                    self.name()
+                );
                 env.tally.count(Group::Recovery, "backups that an operator had to vouch for");
                 self.operator_vouches = true;
                 self.wake_after(env, RETRY_RESTORE);
@@ -479,9 +488,7 @@ impl ParticipantNode {
                 self.restore(env, Timestamp::ZERO);
             }
             // It ends, and is started again.
-            Some(Event::Broken(StreamError::Fork { .. }))
-                if env.witness.log.has_had_a_disaster() =>
-            {
+            Some(Event::Broken(StreamError::Fork { .. })) if env.witness.log.is_in_a_disaster() => {
                 env.tally.count(Group::Recovery, "members that found the log forked");
                 env.begin_again(self.process);
                 self.errands = Errands::new(self.process);
@@ -515,8 +522,8 @@ impl ParticipantNode {
             self.name()
         );
         for vote in effects.votes {
-            let (ballots, tally) = env.ballots();
-            ballots.vote(member_of(self.node.participant), &vote, tally)?;
+            let (ballots, log, tally) = env.ballots();
+            ballots.vote(member_of(self.node.participant), &vote, batch.through, log, tally)?;
             let _ = link.send(env, vote);
         }
         effects.statements.into_iter().for_each(|(from, it)| reconciler.on_statement(from, it));

@@ -47,7 +47,7 @@ impl Simulation<'_> {
     /// Returns the head of the log at that moment, and a participant that stays down for a long time.
     fn strike(&mut self) -> Checked<(Position, Option<ProcessId>)> {
         // Replicas fail from here on, so the calm in which nobody may be silent is over.
-        self.clients.write_off();
+        self.env.witness.log.disaster_ended_at = Duration::MAX;
         let count = self.nodes.sequencers.len();
         let mut survivors = Vec::from_iter(0..count);
         let lost = if self.env.dice.chance(25) { count } else { count / 2 + 1 };
@@ -88,8 +88,7 @@ impl Simulation<'_> {
         let head = self.env.witness.log.head();
         let wiped = losses.iter().filter(|loss| **loss == Loss::Everything).count();
         let may_pass_unseen = losses.iter().any(|it| matches!(it, Loss::Recent | Loss::OneBit));
-        self.env.witness.log.expect_loss(may_pass_unseen && 2 * wiped < count);
-        self.env.witness.ballots.write_off();
+        self.env.witness.log.expect_loss(victims.clone(), may_pass_unseen && 2 * wiped < count);
         self.clients.write_off();
         for (victim, loss) in victims.iter().zip(losses) {
             self.nodes.crash(&mut self.env, *victim, loss);
@@ -213,6 +212,7 @@ impl Simulation<'_> {
         if self.nodes.participants.iter().any(|node| node.is_beyond_recovery()) {
             self.env.tally.count(Group::Recovery, "disasters that left a member without a backup");
         } else {
+            self.env.witness.log.disaster_ended_at = self.env.now();
             let deadline = self.env.now() + TIME_TO_RECOVER;
             let mut trades = Vec::new();
             while !trades.iter().any(|trade| self.clients.is_committed(*trade)) {

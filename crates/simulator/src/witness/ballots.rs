@@ -5,30 +5,34 @@ use std::collections::BTreeMap;
 use commit::codec::decode;
 use commit::{Ballot, Keyring, Message, Vote};
 use envelope::SecretKeys;
-use stream::{Delivery, MemberId, Submission, Timestamp};
+use stream::{Delivery, MemberId, Position, Submission, Timestamp};
 
+use super::TrueLog;
 use crate::environment::{Breach, Checked, require};
 use crate::tally::{Group, Tally};
 
 pub struct Ballots {
     pub mediator: Keyring,
-    votes: BTreeMap<(MemberId, Timestamp), Ballot>,
-    verdicts: BTreeMap<Timestamp, Submission>,
-    is_written_off: bool,
+    /// Each with how far its node had read. After a disaster one request may be followed by two histories,
+    /// so an answer binds only for as long as the log has that position.
+    votes: BTreeMap<(MemberId, Timestamp), Vec<(Position, Ballot)>>,
+    verdicts: BTreeMap<Timestamp, Vec<(Position, Submission)>>,
 }
 
 impl Ballots {
     pub fn new(mediator: SecretKeys) -> Self {
         let mediator = Keyring::new(MemberId::MEDIATOR, mediator);
-        Self { mediator, votes: BTreeMap::new(), verdicts: BTreeMap::new(), is_written_off: false }
+        Self { mediator, votes: BTreeMap::new(), verdicts: BTreeMap::new() }
     }
 
-    /// A request may now be followed by two histories, and be answered differently in each.
-    pub fn write_off(&mut self) {
-        self.is_written_off = true;
-    }
-
-    pub fn vote(&mut self, voter: MemberId, submission: &Submission, tally: &mut Tally) -> Checked {
+    pub fn vote(
+        &mut self,
+        voter: MemberId,
+        submission: &Submission,
+        read: Position,
+        log: &TrueLog,
+        tally: &mut Tally,
+    ) -> Checked {
         let delivery = submission.delivery_to(MemberId::MEDIATOR, voter, Timestamp::ZERO);
         let Some(Ok(votes)) = delivery.map(|it| Vote::open_all(&it, &self.mediator)) else {
             return Err(Breach(format!("the mediator cannot read a vote of {voter}")));
@@ -37,22 +41,24 @@ impl Ballots {
             tally.count(Group::Checked, "envelopes of several votes");
         }
         for Vote { requested_at, ballot } in votes {
-            if let Some(earlier) = self.votes.insert((voter, requested_at), ballot) {
+            let cast = self.votes.entry((voter, requested_at)).or_default();
+            if let Some(&earlier) = binding(cast, read, log) {
                 tally.count(Group::Checked, "votes cast again");
                 require!(
-                    earlier == ballot || self.is_written_off,
+                    earlier == ballot,
                     "{voter} voted {earlier:?}, then {ballot:?} on {requested_at}"
                 );
             }
+            cast.push((read, ballot));
         }
         Ok(())
     }
 
     pub fn cast_by(&self, voter: MemberId, requested_at: Timestamp) -> Option<Ballot> {
-        self.votes.get(&(voter, requested_at)).copied()
+        Some(self.votes.get(&(voter, requested_at))?.last()?.1)
     }
 
-    pub fn verdict(&mut self, submission: &Submission) -> Checked {
+    pub fn verdict(&mut self, submission: &Submission, read: Position, log: &TrueLog) -> Checked {
         let Ok(Message::Verdict(verdict)) = decode(&submission.common) else {
             return Err(Breach("the mediator sent something other than a verdict".into()));
         };
@@ -69,12 +75,20 @@ impl Ballots {
             "the verdict on {} is not signed",
             verdict.requested_at
         );
-        let first = self.verdicts.entry(verdict.requested_at).or_insert_with(|| submission.clone());
+        let given = self.verdicts.entry(verdict.requested_at).or_default();
         require!(
-            first == submission || self.is_written_off,
+            binding(given, read, log).is_none_or(|first| first == submission),
             "two verdicts on {} differ",
             verdict.requested_at
         );
+        given.push((read, submission.clone()));
         Ok(())
     }
+}
+
+/// The first answer that was given on the same history as one at `read`.
+fn binding<'a, T>(answers: &'a [(Position, T)], read: Position, log: &TrueLog) -> Option<&'a T> {
+    let shares_history = |earlier| log.contains(earlier) && log.contains(read);
+    let mut answers = answers.iter();
+    answers.find(|(at, _)| !log.has_had_a_disaster() || shares_history(*at)).map(|it| &it.1)
 }

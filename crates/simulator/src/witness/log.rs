@@ -28,12 +28,14 @@ fn key(position: Position) -> Key {
 struct Proposed {
     stamp: Stamp,
     follows: Position,
+    predates_the_disaster: bool,
     submissions: Vec<Sequenced>,
 }
 
 /// What may be lost of the log, once a majority of the disks has been.
 #[derive(Default)]
 struct Disaster {
+    victims: Vec<ProcessId>,
     /// Whether old or slightly damaged disks may go on without anybody knowing.
     may_pass_unseen: bool,
     /// The earliest offset after which an operator has agreed to lose commits.
@@ -45,6 +47,8 @@ pub struct TrueLog {
     /// The replica whose disk has lost what it had synced, until it reports itself ready again.
     pub damaged: Option<ProcessId>,
     disaster: Option<Disaster>,
+    /// The end of time from a disaster's first failure until every node has recovered from it.
+    pub disaster_ended_at: Duration,
     proposed: BTreeMap<Key, Proposed>,
     /// By term and index.
     named: BTreeMap<(u64, u64), Position>,
@@ -69,6 +73,7 @@ impl TrueLog {
             disks: (0..replica_count).map(|_| SimulatedDisk::default()).collect(),
             damaged: None,
             disaster: None,
+            disaster_ended_at: Duration::ZERO,
             proposed: BTreeMap::new(),
             named: BTreeMap::new(),
             positions: vec![Position::default()],
@@ -89,11 +94,11 @@ impl TrueLog {
 
     /// What every later head must reach.
     pub fn lasting_head(&self) -> Timestamp {
-        if self.disaster.is_some() { Timestamp::ZERO } else { self.head().offset }
+        if self.is_in_a_disaster() { Timestamp::ZERO } else { self.head().offset }
     }
 
-    pub fn expect_loss(&mut self, may_pass_unseen: bool) {
-        self.disaster = Some(Disaster { may_pass_unseen, given_up_after: None });
+    pub fn expect_loss(&mut self, victims: Vec<ProcessId>, may_pass_unseen: bool) {
+        self.disaster = Some(Disaster { victims, may_pass_unseen, given_up_after: None });
         // Old disks go through old terms again.
         self.named.clear();
     }
@@ -113,11 +118,18 @@ impl TrueLog {
         self.disaster.is_some()
     }
 
+    /// Whether disks have been lost, and some node has yet to recover from that.
+    pub fn is_in_a_disaster(&self) -> bool {
+        self.has_had_a_disaster() && self.disaster_ended_at == Duration::MAX
+    }
+
     /// Cuts the log back to `fork`, if the disaster allows that.
     fn lose_after(&mut self, fork: Position) -> bool {
-        let is_allowed = self.disaster.as_ref().is_some_and(|disaster| {
-            disaster.may_pass_unseen || disaster.given_up_after.is_some_and(|it| it <= fork.offset)
-        });
+        let is_allowed = self.is_in_a_disaster()
+            && self.disaster.as_ref().is_some_and(|disaster| {
+                disaster.may_pass_unseen
+                    || disaster.given_up_after.is_some_and(|it| it <= fork.offset)
+            });
         if is_allowed {
             self.positions.retain(|position| position.offset <= fork.offset);
             self.submissions.retain(|sequenced| sequenced.timestamp <= fork.offset);
@@ -181,7 +193,9 @@ impl TrueLog {
                 submission: record.submission(),
             });
             let submissions = submissions.collect();
-            self.proposed.insert(key(position), Proposed { stamp, follows, submissions });
+            let predates_the_disaster = self.disaster.is_none();
+            let proposed = Proposed { stamp, follows, predates_the_disaster, submissions };
+            self.proposed.insert(key(position), proposed);
         }
         Ok(())
     }
@@ -208,9 +222,11 @@ impl TrueLog {
 
         // An entry holds its own MAC, so this needs no knowledge of the files' format. A disk
         // that was damaged may have had the entry when it said so.
+        let lost = self.disaster.as_ref();
+        let lost = lost.filter(|_| self.proposed[&key(position)].predates_the_disaster);
         let holders = self.disks.iter().enumerate().filter(|(replica, disk)| {
             self.damaged == Some(*replica)
-                || self.disaster.is_some()
+                || lost.is_some_and(|disaster| disaster.victims.contains(replica))
                 || disk.0.borrow().has_synced(&position.mac)
         });
         let holders = holders.count();
