@@ -197,6 +197,7 @@ FORGERIES = {
     "S5": lambda f: f.unmet("S5"),
     "S5 unprovoked": lambda f: f.set(f.first("vouched"), began=2**40),
     "Q1": lambda f: f.unmet("Q1"),
+    "Q1 unprovoked": lambda f: f.set(f.first("fault", lambda fault: fault["what"] == "quota lowered"), nodes=[]),
     "L1": lambda f: f.unmet("L1"),
     # Needs commits that were lost, or the run has not tested the way on.
     "L2": lambda f: f.set(loss := f.first("given_up", lambda loss: loss["commits"]), kept=loss["after"] + 1),

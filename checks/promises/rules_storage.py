@@ -50,9 +50,12 @@ def unvouched(books):
 def quota(books):
     """E2 holds that nothing was sent, and F1 that trades which need the member go on."""
     yield from _expected(books, "Q1")
+    lowered = [fault for fault in books.events["fault"] if fault["what"] == "quota lowered"]
     for error in books.events["error"] + books.events["problem"]:
         if error["code"] == "QUOTA_EXCEEDED":
             yield 0 < error["retry_after_ms"] <= LONGEST_RETRY_MS, (error,)
+            held = any(MEMBER[error["node"]] in fault["nodes"] and fault["began"] < error["at"] for fault in lowered)
+            yield held, (error, "though its member's quota had not been lowered")
 
 
 @promise("L1", "With most of their disks lost the sequencers stay unready, and say why, across restarts too")
