@@ -40,11 +40,12 @@ def _postponed(seen):
 
 
 def needlessly_postponed(f):
-    """An attempt that could pay, and did, now came after one that was postponed a moment before."""
-    seen = f.first("instruction", lambda seen: _settled(seen) and len(seen["attempts"]) == 1 and seen["settle_by"])
-    last = seen["attempts"][0]
-    moment = {"requested_at": last["offset"] - 1, "offset": last["offset"] - 1}
-    f.set(seen, attempts=[last | moment | {"status": "ABORTED", "code": "POSTPONED"}, last])
+    """Attempts that could pay, and did, now each came after one that was postponed a moment before."""
+    for seen in f.books.events["instruction"]:
+        if _settled(seen) and len(seen["attempts"]) == 1 and seen["settle_by"]:
+            last = seen["attempts"][0]
+            moment = dict.fromkeys(("requested_at", "offset"), last["requested_at"] - 1)
+            f.set(seen, attempts=[last | moment | {"status": "ABORTED", "code": "POSTPONED"}, last])
 
 
 def _pushed(f, test):

@@ -2,7 +2,7 @@
 
 import bisect
 import re
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 
 from promises import promise
 from rules_instructions import only_waits
@@ -21,9 +21,8 @@ def in_order(books):
         yield held, (batch["party"], batch["node"], "pushed", offsets, "between", batch["after"], batch["offset"])
         changes = books.changes[batch["party"]]
         start, stop = (bisect.bisect_right(changes, batch[e], key=lambda c: c["offset"]) for e in ("after", "offset"))
-        expected = changes[start:stop]
-        odd = [change for change in batch["changes"] + expected if (change in expected) != (change in batch["changes"])]
-        yield batch["changes"] == expected, (batch["party"], batch["stream"], batch["node"], "differs by", odd)
+        odd = [(one, other) for one, other in zip_longest(batch["changes"], changes[start:stop]) if one != other]
+        yield not odd, (batch["party"], batch["stream"], batch["node"], "differs from another stream:", odd[:1])
 
 
 def _times(books, key):

@@ -9,7 +9,7 @@ from collections import Counter
 import faults
 import storage
 from sides import MUDDLES
-from world import BROKER, PARTICIPANTS
+from world import BROKER, ISSUER, PARTICIPANTS
 
 PATIENCE = 15  # Every limit of the check's own is this many times as long, so that only a hang can reach it.
 CASES_S = 900
@@ -42,7 +42,7 @@ class Cases:
     WANTED = {
         "other terms committed", "an instructed trade committed", "a mandate was listed",
         "a later attempt committed", "a counterparty saw an attempt postponed", "an issuer asked between attempts",
-        "a cancellation was too late",
+        "a cancellation was too late", "an open instruction was asked for",
         "an instruction was shown settled", "one that had expired was given again", "an allegement had legs",
         "one that was left alone settled", "a changed receipt was verified", "the registry had grown",
         "an instruction was unknown", "a trade was in flight", "an error came over HTTP", "a page of updates was full",
@@ -54,8 +54,8 @@ class Cases:
     }  # fmt: skip
 
     def __init__(self, record):
-        self.met, self.trades, self.lapsed, self.settled, self.confirmed = Counter(), {}, set(), set(), {}
-        self.postponed = set()
+        self.met, self.trades, self.settled, self.postponed, self.confirmed = Counter(), {}, set(), set(), {}
+        self.claims = {}  # the last status of each (id, party) that showed an instruction of its own
         self.granted = False  # whether the narrow trades of this round have all the mandates that they need
         record.listeners.append(lambda entry: self.met.update(self._in(entry)))
 
@@ -74,6 +74,8 @@ class Cases:
                 yield "a total limit was used"
             case {"event": "deal_status", "status": "COMMITTED"}:
                 yield "an id that had settled was asked for"
+            case {"event": "deal_status", "status": "PENDING"} if entry["key"] in self.postponed:
+                yield "an open instruction was asked for"
             case {"event": "deal_status", "status": "UNKNOWN"} if entry["key"] in self.postponed:
                 yield "an issuer asked between attempts"
             case {"event": "answer", "status": "COMMITTED", "terms": 0 | 1}:
@@ -92,17 +94,22 @@ class Cases:
                         yield "named sides committed"
                     if self.trades[key].get("plot") == "left alone":
                         yield "one that was left alone settled"
-            case {"event": "instruction", "state": "EXPIRED"}:
-                self.lapsed.add((entry["key"], entry["party"]))
-            case {"event": "deal_call", "method": "Instruct", "status": "REFUSED"}:
-                if (entry["key"], entry["party"]) in self.lapsed:
-                    yield "one that had expired was given again"
-            case {"event": "instruction", "state": "SETTLED", "legs": [_, *_]}:
-                yield "an instruction was shown settled"
-            case {"event": "instruction", "attempts": [{"code": "POSTPONED"}, *_], "legs": [_, *_]}:
-                if all(sender != entry["party"] for _, sender, *_ in entry["legs"]):
+            case {"event": "instruction"} if entry["state"] != "ALLEGED":
+                self.claims[entry["key"], entry["party"]] = entry
+                if entry["state"] == "SETTLED" and entry["legs"]:
+                    yield "an instruction was shown settled"
+                paid = any(sender == ISSUER["BOND"] != entry["party"] for _, sender, *_ in entry["legs"])
+                if paid and any(attempt["code"] == "POSTPONED" for attempt in entry["attempts"][:1]):
                     self.postponed.add(entry["key"])
                     yield "a counterparty saw an attempt postponed"
+            case {"event": "deal_call", "method": "Instruct", "status": "REFUSED"}:
+                claim = self.claims.get((entry["key"], entry["party"]))
+                if claim and claim["state"] == "EXPIRED" and claim["offset"] <= entry["offset"]:
+                    yield "one that had expired was given again"
+            case {"event": "deal_call", "error": "ID_CONFLICT"}:
+                claim, (form,) = self.claims.get((entry["key"], entry["party"])), entry["when"]
+                if claim and not claim[form] and claim["node"] == entry["node"] and claim["at"] < entry["began"]:
+                    yield "an id was given again with the other kind of time"
             case {"event": "cancel", "error": "TOO_LATE"} if entry["key"] in self.settled:
                 yield "a cancellation was too late"
             case {"event": "deal_call", "method": "Instruct", "status": "PENDING"}:
@@ -112,8 +119,6 @@ class Cases:
                     yield "a cancellation followed its instruction"
             case {"event": "deal_receipt"}:
                 yield "an id that was also submitted had a receipt"
-            case {"event": "deal_call", "error": "ID_CONFLICT", "again": True}:
-                yield "an id was given again with the other kind of time"
             case {"event": "allegement", "legs": [_, *_]}:
                 yield "an allegement had legs"
             case {"event": "verified", "change": str()}:
