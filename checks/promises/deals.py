@@ -111,8 +111,8 @@ class Deals:
         fields = {"party": party, "submitter": coordinator, "trade_id": trade_id, "expires_at": in_seconds(-1)}
         self.record.add("asked", key=deal["key"], party=party)
         if reply := self.api.call(rng.choice(nodes_of(party)), party, "GetTrade", **fields)[0]:
-            status = self.api.status_name(reply.status)
-            self.record.add("deal_status", key=deal["key"], party=party, status=status, offset=reply.offset)
+            answer = {"status": self.api.status_name(reply.status), "offset": reply.offset}
+            self.record.add("deal_status", key=deal["key"], party=party, expires_at=fields["expires_at"], **answer)
 
     # ---- Plots
 

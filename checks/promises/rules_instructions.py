@@ -212,9 +212,6 @@ def not_given_again(books):
                 yield call["status"] == "REFUSED" or aborted, (call, "though it had expired by", since)
 
 
-GET_TRADE = {"SETTLED": "COMMITTED", "FAILED": "ABORTED", "EXPIRED": "REFUSED", "CANCELLED": "REFUSED"}
-
-
 @promise("I10", "`GetTrade` follows the instruction, and never refuses an id that has settled or still can", wide=True)
 def as_a_trade(books):
     waiting = {own: seen for own, seen in _claims(books).items() if seen[0]["settle_by"]}
@@ -224,8 +221,12 @@ def as_a_trade(books):
         coordinator = key.split("/")[0]
         if update and update["offset"] <= offset:
             held = status == update["status"]
+        elif state in ("EXPIRED", "CANCELLED") and (key, party) in waiting:
+            in_flight = update and update["requested_at"] <= offset  # Another trade, which can only abort.
+            passed = party == coordinator and offset >= asked["expires_at"]
+            held = status == ("PENDING" if in_flight else "REFUSED" if passed else "UNKNOWN")
         elif state and (key, party) in waiting:
-            held = status == GET_TRADE.get(state, "PENDING")
+            held = status == {"SETTLED": "COMMITTED", "FAILED": "ABORTED"}.get(state, "PENDING")
         elif state and state not in FINAL_STATES:
             held = status in ("UNKNOWN", "PENDING")
         elif party not in (coordinator, *_sides(books.deals[key])) and only_waits(books, key):
