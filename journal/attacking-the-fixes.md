@@ -1,6 +1,6 @@
 # Attacking the fixes
 
-**A reading of the changes since `33de29a` found six faults, all between two features. Five are fixed, at `5958e58` and `33fb041`.**
+**A reading of the changes since `33de29a` found six faults, all between two features. Five are fixed at `5958e58` and `33fb041`, and the sixth [separately](no-hidden-mandates.md).**
 
 It covered mandates' rights and totals, revocation, the binding of sides, commits that a thief approved, the registry's deltas, the checks on
 times, waiting calls and the hand-over of the lead. Each suspicion was reproduced before anything was changed.
@@ -14,7 +14,7 @@ times, waiting calls and the hand-over of the lead. Each suspicion was reproduce
 | a thief, and totals | A forced issue of 60 under a total of 50 was listed as 0 used, which left the whole total | It counts, even beyond the total |
 | a replica that lags, and the registry | On real processes, a retry at a replica that had been paused got `UNKNOWN_INSTRUMENT`, which is final, for a trade that its twin **had committed** | The node passes a read barrier first, and says `NOT_READY` if the directory has grown |
 | a replica that lags, and the default expiry | It reckoned 30 s from its own old offset, read past that, and said **`REFUSED`** of a trade that its twin had committed | It says `UNAVAILABLE`, or waits for the outcome |
-| a thief, and revoking all | A thief sends a mandate to the issuer's node alone. It outlasts the rotation, is in no listing, and "revoke all" misses it. The issuer then approved 100 and rejected 101 for lack of funds, so the grantee can measure the balance | **Not fixed.** It moves nothing, and a revocation that names the instrument ends it |
+| a thief, and revoking all | A thief sends a mandate to the issuer's node alone. It outlasts the rotation, is in no listing, and "revoke all" misses it. The issuer then approved 100 and rejected 101 for lack of funds, so the grantee can measure the balance | The grantor's node [reads a copy](no-hidden-mandates.md) of all that an issuer's is told |
 
 ## The choices
 
@@ -37,9 +37,6 @@ times, waiting calls and the hand-over of the lead. Each suspicion was reproduce
 
 **Unknown names.** Making the two codes retryable would have clients retry a misspelt name for ever. A barrier costs such a call one round trip, and while the
 log cannot be reached it gets a retryable error. Calls share one barrier at a time, or a token that may only read could flood the log.
-
-**The hidden mandate** needs the issuers to be told afresh, after a rotation, of all that a member's parties have granted. That must go to every issuer, in pieces of
-10,000, and survive crashes. It is not built.
 
 ## What held
 

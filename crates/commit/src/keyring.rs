@@ -3,6 +3,7 @@
 //! It writes with the keys that the roster announces, and no others. It reads with those, and with
 //! retired ones until their time is up, so a rotation takes nothing back from what is on its way.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use envelope::{Channels, Keychain, PairKeys, Purpose, SecretKeys, Signature, Tag, Verifier};
@@ -166,6 +167,17 @@ impl Keyring {
         self.pair(sender)?.read(|keys| keys.cipher.decrypt(&context, ciphertext))
     }
 
+    /// What `recipient` gets from [`Self::decrypt_from`] this member, at the same time in the log.
+    pub fn decrypt_as(
+        &self,
+        recipient: MemberId,
+        purpose: Purpose,
+        ciphertext: &[u8],
+    ) -> Result<Vec<u8>, Malformed> {
+        let context = encode(&(purpose, self.me, recipient));
+        self.pair(recipient)?.read(|keys| keys.cipher.decrypt(&context, ciphertext))
+    }
+
     /// For what this member encrypted for `recipient`, under any keys that have counted since `since`.
     pub fn decrypt_own(
         &self,
@@ -223,9 +235,17 @@ impl Keyring {
         if let Some(known) = slot.get() {
             return Ok(known);
         }
-        let mut all = self.secrets.iter().flat_map(|ours| {
-            self.roster.keys_at(member, self.time).map(|theirs| ours.pair_with(theirs))
-        });
+        // Both members try these in the same order, since a ciphertext can be made to open under two.
+        let mut ordered = BTreeMap::new();
+        for (i, ours) in self.secrets.iter().enumerate() {
+            for (j, theirs) in self.roster.keys_at(member, self.time).enumerate() {
+                ordered.insert(
+                    if self.me <= member { (i, j) } else { (j, i) },
+                    ours.pair_with(theirs),
+                );
+            }
+        }
+        let mut all = ordered.into_values();
         let current = all.next().ok_or(Malformed)?;
         Ok(slot.get_or_init(|| Pair { current, earlier: all.collect(), first: OnceLock::new() }))
     }

@@ -244,6 +244,13 @@ pub mod notices {
     pub fn run(input: &[u8]) -> bool {
         let Ok(notices) = decode::<Vec<Notice>>(input) else { return false };
         let mut stage = stage();
+        if notices.iter().any(|it| matches!(it, Notice::Mandates { .. })) {
+            let to_all =
+                NODES.iter().flat_map(|to| notices.iter().map(|it| (member(to), it.clone())));
+            let (once, mallory) = (stream::OnceTag([0; 16]), stage.keyring(member("mallory")));
+            let change = Notice::submission(to_all, once, Offset::MAX, &mallory).expect("members");
+            stage.send(mallory.me(), change.with_copies_for(mallory.me()));
+        }
         if let Some(Notice::Statement(statement)) = notices.into_iter().next() {
             let (disk, keyring) = (stage.disk("a"), stage.keyring(member("a")));
             let mut reconciler = Reconciler::new(0);

@@ -17,8 +17,8 @@ const PURPOSE: Purpose = "harbourline notice";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Notice {
-    /// From the grantor's host, to itself and to the hosts of the issuers concerned. Revocations
-    /// apply first. `tag` lets the host recognise its own change when it comes back.
+    /// From the grantor's host to an issuer's, and only [with copies](Submission::with_copies_for).
+    /// Revocations apply first. `tag` lets the host recognise its own change when it comes back.
     Mandates { grantor: Party, revoke: Vec<Revocation>, grant: Vec<Mandate>, tag: OnceTag },
     /// From a party's host to itself. It has a release if it waits and can be paid for already.
     Instruction { instruction: Instruction, term: Term, release: Option<Release> },
@@ -77,6 +77,19 @@ impl Notice {
     /// Succeeds only if the delivery's sender wrote the notices.
     pub fn open(delivery: &Delivery, reader: &Keyring) -> Result<Vec<Self>, Malformed> {
         decode_bounded(&reader.decrypt_from(delivery.sender, PURPOSE, &delivery.part)?)
+    }
+
+    /// For a delivery that is copied. The sender reads what each recipient does, and any other reader
+    /// its own part. Each list of notices comes with its recipient.
+    pub(crate) fn open_copied(delivery: &Delivery, reader: &Keyring) -> Vec<(MemberId, Vec<Self>)> {
+        if delivery.sender != reader.me() {
+            return Vec::from_iter(Self::open(delivery, reader).map(|it| (reader.me(), it)));
+        }
+        let open = |(recipient, part)| {
+            let plaintext = reader.decrypt_as(recipient, PURPOSE, part).ok()?;
+            Some((recipient, decode_bounded(&plaintext).ok()?))
+        };
+        delivery.copies().filter_map(open).collect()
     }
 }
 

@@ -9,6 +9,7 @@
 
 mod addresses;
 mod attendance;
+mod copies;
 mod door;
 mod link;
 mod log;

@@ -148,6 +148,7 @@ impl Submission {
             Err(Refusal::TooLarge)
         } else if (self.parts.is_empty() && self.class != Class::Registry)
             || !self.parts.is_sorted_by(|a, b| a.0 < b.0)
+            || self.has_false_copies(sender)
         {
             Err(Refusal::BadRecipients)
         } else if self.class == Class::Registry && sender != MemberId::GOVERNANCE {

@@ -146,7 +146,9 @@ pub struct Pace {
 pub enum Refusal {
     #[error("SUBMISSION_TOO_LARGE: send fewer bytes, or to fewer recipients")]
     TooLarge,
-    #[error("BAD_RECIPIENTS: name at least one recipient, each once, in ascending order")]
+    #[error(
+        "BAD_RECIPIENTS: name at least one recipient, each once, in ascending order, and copy their parts truly"
+    )]
     BadRecipients,
     #[error("NOT_GOVERNANCE: only governance may change the registry, or give the replicas orders")]
     NotGovernance,

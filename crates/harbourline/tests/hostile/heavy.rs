@@ -31,7 +31,8 @@ async fn trade_during(market: &TestCluster, mut submission: Submission, copies: 
     market.nodes.stop("bank-c").await.unwrap();
     let (attacker, (sender, mut events)) = (member(market, "bank-c"), link(market, "bank-c"));
     submission.parts.push((attacker, Default::default()));
-    submission.parts.sort();
+    submission.parts.sort_by_key(|(member, _)| *member);
+    submission.parts.dedup_by_key(|(member, _)| *member);
     let attack = tokio::spawn(async move {
         let (mut sent, mut read) = (0, 0);
         while read < copies {
@@ -85,7 +86,8 @@ async fn trades_commit_while_their_issuer_is_sent_mandates_by_the_million() {
     };
     let (grantor, tag) = ("bank-c".parse().unwrap(), OnceTag([0; 16]));
     let notice = Notice::Mandates { grantor, revoke: Vec::new(), grant: vec![mandate], tag };
-    trade_during(&market, to_issuer(&market, vec![notice; 2]).await, 600).await;
+    let (flood, sender) = (to_issuer(&market, vec![notice; 2]).await, keyring(&market).await.me());
+    trade_during(&market, flood.with_copies_for(sender), 600).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,6 +4,10 @@
 //! too. Both see every leg in which a grantor moves that instrument, and every change to its
 //! mandate, so both count the same total.
 //!
+//! **Invariant:** an issuer's node has a mandate on file exactly if the grantor's node has, whoever
+//! holds the grantor's keys. It holds because a change counts only if the sequencer has copied it to
+//! its sender, and both nodes file the same bytes by the same rule.
+//!
 //! **Invariant:** a request is approved only if a total limit covers it together with all that has
 //! committed and all that is in flight. So the limit holds whichever of those in flight commit. A
 //! request that only they leave no room for does not wait, as it would for funds: while it waited it
@@ -15,12 +19,14 @@ use commit::Reason;
 use ledger::{Instrument, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, Right, Rights};
 use serde::{Deserialize, Serialize};
 use store::StoreError;
+use stream::{Delivery, MemberId};
 
 use super::confirm::Objection;
 use super::flights::LocalTrade;
-use super::{Flight, Step};
-use crate::Context;
-use crate::schema::{BUDGETS, Budget, Direction, MandateKey};
+use super::notices::MAX_NOTICES;
+use super::{Flight, Step, Topic};
+use crate::schema::{BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MandateKey};
+use crate::{Context, Notice};
 
 /// A trade's share of a total limit.
 #[derive(Serialize, Deserialize)]
@@ -31,8 +37,28 @@ pub struct Draw {
 }
 
 impl Step<'_> {
-    pub(super) fn file_mandates(
+    pub(super) fn on_mandates(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
+        for (recipient, notices) in Notice::open_copied(delivery, &self.context.keyring) {
+            for notice in notices.iter().take(MAX_NOTICES) {
+                if let Notice::Mandates { grantor, revoke, grant, tag } = notice
+                    && self.context.directory.is_hosted_by(grantor, delivery.sender)
+                {
+                    self.file_mandates(recipient, grantor, revoke, grant, delivery.timestamp)?;
+                    if self.context.hosts(grantor) {
+                        MANDATE_CHANGES.put(&mut self.db, tag, &delivery.timestamp);
+                        LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &delivery.timestamp);
+                        self.effects.touched.push(Topic::Mandates(grantor.clone()));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A notice counts only for the instruments whose issuers its recipient hosts.
+    fn file_mandates(
         &mut self,
+        recipient: MemberId,
         grantor: &Party,
         revoke: &[Revocation],
         grant: &[Mandate],
@@ -43,13 +69,17 @@ impl Step<'_> {
         }
         let revoked = revoke.iter().map(|it| (&it.grantee, &it.instruments, None));
         let granted = grant.iter().map(|it| (&it.grantee, &it.instruments, Some(it.terms)));
+        let directory = &self.context.directory;
+        let is_recipients = |instrument: &&Instrument| {
+            directory.issuer(instrument).is_ok_and(|it| directory.is_hosted_by(it, recipient))
+        };
         // Each change touches only keys that the directory vouches for. Nothing here scans, or a
         // stranger could leave tombstones and then have us walk over them again and again.
         for (grantee, instruments, terms) in revoked.chain(granted) {
-            if self.context.directory.host(grantee).is_err() {
+            if directory.host(grantee).is_err() {
                 continue;
             }
-            for instrument in instruments.iter().filter(|it| self.context.stores(grantor, it)) {
+            for instrument in instruments.iter().filter(is_recipients) {
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
                 if let Some(new) = terms.filter(|it| it.total_limit.is_some()) {
                     let old = self.cache.mandates.get(&self.db, &key)?;

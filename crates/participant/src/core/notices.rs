@@ -1,5 +1,5 @@
-//! Files the mandates and instructions that come through the log. A member speaks only for the
-//! parties that it hosts.
+//! Files the instructions that come through the log. A member speaks only for the parties that
+//! it hosts.
 
 use ledger::{Offset, TradeKey};
 use seal::Contribution;
@@ -8,14 +8,11 @@ use stream::Delivery;
 
 use super::{Step, Topic};
 use crate::Notice;
-use crate::schema::{
-    BARRIERS, CONTRIBUTIONS, CONTRIBUTORS, LAST_MANDATE_CHANGE, MANDATE_CHANGES, TRADES,
-    TradeRecord,
-};
+use crate::schema::{BARRIERS, CONTRIBUTIONS, CONTRIBUTORS, TRADES, TradeRecord};
 use crate::table::Table;
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
-const MAX_NOTICES: usize = 2;
+pub(super) const MAX_NOTICES: usize = 2;
 /// A call whose barrier is forgotten before it looks sends another.
 const REMEMBERED_BARRIERS: usize = 256;
 
@@ -26,14 +23,6 @@ impl Step<'_> {
             let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
             let is_own = |party| speaks_for(party) && self.context.hosts(party);
             match &notice {
-                Notice::Mandates { grantor, revoke, grant, tag } if speaks_for(grantor) => {
-                    self.file_mandates(grantor, revoke, grant, delivery.timestamp)?;
-                    if self.context.hosts(grantor) {
-                        MANDATE_CHANGES.put(&mut self.db, tag, &delivery.timestamp);
-                        LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &delivery.timestamp);
-                        self.effects.touched.push(Topic::Mandates(grantor.clone()));
-                    }
-                }
                 Notice::Instruction { instruction, term, release }
                     if is_own(&instruction.party) =>
                 {

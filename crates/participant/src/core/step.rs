@@ -4,7 +4,8 @@
 //! | --- | --- |
 //! | a request | `confirm.rs`, and from there `authority.rs`, `mandates.rs`, `needs.rs` and `reserve.rs` |
 //! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
-//! | a notice | `notices.rs`, and from there `mandates.rs`, `instructions.rs` and `allegements.rs` |
+//! | a notice that is copied to its sender | `mandates.rs` |
+//! | any other notice | `notices.rs`, and from there `instructions.rs` and `allegements.rs` |
 //! | the end of an instruction's time | `expiries.rs` |
 //! | a roster or a directory | `registry.rs` |
 
@@ -74,6 +75,7 @@ impl Step<'_> {
         match decode(&delivery.common) {
             Ok(Message::Request) => self.on_request(delivery)?,
             Ok(Message::Verdict(verdict)) => self.on_verdict(delivery, &verdict)?,
+            Ok(Message::Notice) if delivery.is_copied() => self.on_mandates(delivery)?,
             Ok(Message::Notice) => self.on_notices(delivery)?,
             Ok(Message::Roster { roster, signature }) => {
                 self.on_roster(delivery, &roster, &signature, governance)?;

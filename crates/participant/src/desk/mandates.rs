@@ -5,7 +5,7 @@
 //! name the same, the sequencer takes one. So "revoke all", which is spelt out here to go to just
 //! the issuers concerned, means all that are on file at its own place in the log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ledger::{
     Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateUsage, Offset, Party,
@@ -13,7 +13,7 @@ use ledger::{
 };
 use stream::{MemberId, OnceTag, Submission};
 
-use super::{Answer, Desk};
+use super::{Answer, Desk, check_size};
 use crate::notice::{Notice, count_changes};
 use crate::schema::{Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES};
 
@@ -30,7 +30,8 @@ pub struct MandateChange {
 
 impl Desk<'_> {
     /// Send it only if [`Desk::mandates_changed_at`] does not have the change yet, at the same desk.
-    /// Each issuer's node is told of the changes to its own instruments, and of no others.
+    /// Each issuer's node is told of the changes to its own instruments, and of no others. This node
+    /// reads them from its copies, and has a share even if it is empty, to bring the tag back.
     pub fn change_mandates(&self, change: &MandateChange) -> Answer<Submission> {
         let MandateChange { grantor, revoke, grant, expires_at, .. } = change;
         self.check_hosts(grantor)?;
@@ -74,7 +75,8 @@ impl Desk<'_> {
         let subject = ("mandates after", grantor, self.last_mandate_change(grantor)?);
         // A replica refuses a grant that has lapsed, and then no copy from its twin may take effect.
         let expires_at = grant.iter().map(|it| it.terms.expires_at).fold(*expires_at, Offset::min);
-        Ok(self.notices(notices, &subject, expires_at)?)
+        let submission = self.notices(notices, &subject, expires_at)?;
+        Ok(check_size(submission.with_copies_for(self.context.me()))?)
     }
 
     fn spell_out(&self, grantor: &Party, revocation: &Revocation) -> Answer<Revocation> {
@@ -134,7 +136,7 @@ impl Desk<'_> {
         Ok(grouped.into_iter().map(status).collect())
     }
 
-    /// The nodes that must know of a mandate for these instruments, and of which of them.
+    /// These instruments, by the node that hosts their issuer.
     fn split_by_host(
         &self,
         grantee: &Party,
@@ -145,9 +147,7 @@ impl Desk<'_> {
         let mut shares = BTreeMap::<MemberId, Vec<Instrument>>::new();
         for instrument in instruments {
             let issuers_host = directory.host(directory.issuer(instrument)?)?;
-            for host in BTreeSet::from([self.context.me(), issuers_host]) {
-                shares.entry(host).or_default().push(instrument.clone());
-            }
+            shares.entry(issuers_host).or_default().push(instrument.clone());
         }
         Ok(shares)
     }

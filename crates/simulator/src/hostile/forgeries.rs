@@ -72,7 +72,8 @@ impl Hostile {
             let (revoke, grant) = (revoke.clone(), vec![mandate.clone()]);
             Notice::Mandates { grantor, revoke, grant, tag: OnceTag([0; 16]) }
         });
-        self.tell_everybody(notices.collect(), aim)
+        let submissions = self.tell_everybody(notices.collect(), aim).into_iter();
+        submissions.map(|it| it.with_copies_for(self.keyring.me())).collect()
     }
 
     pub(super) fn forged_instructions(&mut self, aim: &Aim) -> Vec<Submission> {

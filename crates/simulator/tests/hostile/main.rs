@@ -8,6 +8,7 @@ mod answers;
 mod attempts;
 mod extremes;
 mod forgeries;
+mod hidden_mandates;
 mod holdings;
 mod ids;
 mod instructions;

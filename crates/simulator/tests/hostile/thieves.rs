@@ -5,15 +5,11 @@ use std::collections::BTreeSet;
 use commit::{Ballot, Reason, Vouched};
 use harbourline_simulator::hostile::{Attack, Hostile};
 use harbourline_simulator::stage::{Stage, keys, member, party, trade};
-use ledger::{
-    Amount, Code, Mandate, MandateTerms, Offset, Outcome, Revocation, Right, TradeState, Update,
-};
-use participant::Notice;
+use ledger::{Amount, Code, MandateTerms, Offset, Outcome, Right, TradeState, Update};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use store::{Row, Store};
-use stream::OnceTag;
 
 use crate::{HONEST, Scene};
 
@@ -269,27 +265,6 @@ fn a_commit_of_which_the_node_was_shown_only_some_legs_raises_the_alarm() {
     assert_committed(&scene.stage, "mallory/t1", &["a", "mint"]);
     assert_eq!(["a", "mint"].map(|it| scene.stage.balance("a", "EUR", it)), [100, 91]);
     assert_eq!(alarmed(&scene.stage), ["a"]);
-}
-
-#[test]
-fn a_mandate_that_a_thief_gave_the_issuer_alone_moves_nothing_and_can_be_revoked_by_name() {
-    let mut scene = Scene::new();
-    let (grantee, instruments) = (party("mallory"), vec!["EUR".parse().unwrap()]);
-    let terms = MandateTerms::new(Right::Send, Amount::MAX, Offset::MAX);
-    let grant = vec![Mandate { grantee: grantee.clone(), instruments: instruments.clone(), terms }];
-    let (tag, stolen) = (OnceTag([1; 16]), scene.stage.keyring(member("a")));
-    let notice = Notice::Mandates { grantor: party("a"), revoke: Vec::new(), grant, tag };
-    let hidden = Notice::submission([(member("mint"), notice)], tag, Offset::MAX, &stolen);
-    scene.stage.send(member("a"), hidden.unwrap()).unwrap();
-    scene.attack(Attack::AsItIs, "mallory/t1", "a pays mallory 100 EUR");
-    assert_eq!(scene.stage.outcome("a", "mallory/t1"), Some(Outcome::Aborted(Code::NoMandate)));
-
-    let change = scene.stage.mandate_change("a", vec![Revocation { grantee, instruments }], vec![]);
-    let revocation = scene.stage.ask(&party("a"), |desk| desk.change_mandates(&change));
-    scene.stage.send(member("a"), revocation.unwrap()).unwrap();
-    let probe = scene.attack(Attack::AsItIs, "mallory/t2", "a pays mallory 101 EUR");
-    assert_eq!(scene.ballot("mint", probe), Ballot::Reject(Reason::NoMandate));
-    scene.assert_unharmed();
 }
 
 /// Each seed draws whose keys are stolen and when, and trades, lots, pauses and restarts at random.
