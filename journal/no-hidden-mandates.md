@@ -18,7 +18,7 @@ by "revoke all", which is spelt out from the listing. Its grantee could go on me
 | After a rotation, each issuer's node reports what it has, and the grantor's corrects it | argued | Two new messages that nodes send by themselves, in pieces, with retries across crashes and twins, racing with honest changes. The mandate stays hidden until the rotation |
 | After a rotation, the grantor's node restates everything to every issuer | argued | The same with one message, but to issuers that have nothing too. And retired keys count during the overlap, so a notice that is sequenced late can undo it |
 | The sequencer delivers all parts to the sender | argued | It saves the copies' bytes, but changes deliveries, and all that stores or serves them |
-| **The sender's part lists all parts, and the sequencer compares them** | built | No new message, table or timer, and nothing to repair. The copies replace the grantor's own list, so a change is about as long as before |
+| **The sender's part lists all parts, and the sequencer compares them** | built at `0c5ecd9` | No new message, table or timer, and nothing to repair. The copies replace the grantor's own list, so a change is about as long as before |
 
 ## Why it holds
 
