@@ -27,6 +27,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Speed** | [hot contracts](hot-contracts.md), [dust as ranges](dust-as-ranges.md), [the memory of a bulk issue](memory-of-a-bulk-issue.md), [a paused node](a-paused-node.md), [overload](overload.md), [delivering keys](delivering-keys.md), [CPU per trade](cpu-per-trade.md), [the cost of a call](the-cost-of-a-call.md), [tags for signatures](tags-for-signatures.md), [staging writes](staging-writes.md), [how often to wake whom](cadence.md), [toward 12,000 a second](capacity.md) |
 | **Instructions that wait** | [one kind of instruction](one-kind-of-instruction.md) |
 | **Closing blind spots** | [waiting calls as a core](calls-as-a-core.md), [starved machines](starved-machines.md) |
+| **Attacking instructions** | [the life cycle, with fresh eyes](attacking-instructions.md) |
 | **Machines that limp** | [who judges, and what moves](machines-that-limp.md) |
 | **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
 | **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md) |

@@ -241,11 +241,12 @@ impl Dossier {
         last.map_or(Offset::ZERO, |(_, aborted_at)| aborted_at.plus(pause))
     }
 
-    /// Once, and once more for each counterparty that has since said that it has not heard.
+    /// Once, and once more for each counterparty that has since said that it has not heard. Only a
+    /// hostile one asks again after its instruction has expired, to use up this node's quota.
     fn allege_at(&self) -> Option<Offset> {
         let Life { term, filed_at, alleged_at, .. } = self.life;
-        let is_owed =
-            alleged_at.is_none_or(|at| self.heard.values().any(|it| it.asks && at < it.at));
+        let mut heard = self.heard.iter().filter(|(from, _)| !self.life.lapsed.contains(from));
+        let is_owed = alleged_at.is_none_or(|at| heard.any(|(_, it)| it.asks && at < it.at));
         let delay = if term.retries() { ALLEGE_AFTER.0 } else { ALLEGE_AFTER.1 };
         (self.side.is_some() && is_owed).then(|| filed_at.plus(delay))
     }

@@ -99,8 +99,11 @@ impl Step<'_> {
     }
 
     pub(super) fn expire_allegement(&mut self, key: &Key, now: Offset) -> Result<(), StoreError> {
-        self.discard(key, &self.indexed(key)?)?;
-        self.reconsider(&key.0, now)
+        let alleged = self.indexed(key)?;
+        self.discard(key, &alleged)?;
+        let (_, bytes) = alleged.charge;
+        let asked_for = (bytes == 0).then(|| key.1.clone());
+        self.amend(&key.0, now, |life| life.lapsed.extend(asked_for))
     }
 
     fn is_addressed_here(&self, (to, key): &Case, term: Term, delivery: &Delivery) -> bool {

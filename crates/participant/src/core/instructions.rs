@@ -237,7 +237,7 @@ impl Step<'_> {
     }
 
     /// Does nothing to one that is over.
-    fn amend(
+    pub(super) fn amend(
         &mut self,
         case: &Case,
         now: Offset,

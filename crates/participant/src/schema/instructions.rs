@@ -33,6 +33,8 @@ pub struct Life {
     /// When the side was filed, and when its counterparties were last told of it.
     pub filed_at: Offset,
     pub alleged_at: Option<Offset>,
+    /// Those that it names and whose own instructions have expired. They are told nothing again.
+    pub lapsed: BTreeSet<Party>,
     /// If the next attempt has been released: the edition of the roster with which that was done.
     pub released: Option<u64>,
     /// Its place in [`WAITLISTS`](super::WAITLISTS).
@@ -56,6 +58,7 @@ impl Life {
             attempts: Vec::new(),
             filed_at: Offset::ZERO,
             alleged_at: None,
+            lapsed: BTreeSet::new(),
             released: None,
             lack: None,
             alarm: None,
@@ -96,15 +99,15 @@ pub struct Alleged {
     pub charge: (MemberId, u32),
 }
 
-/// A hash of a party's legs, in whatever order, and of the sides that it named. It is enough to tell a retry from a conflict.
+/// A hash of a party's legs, in whatever order, and of the sides that it named. The node's vote rests on it.
+/// A counterparty can choose the memos of both the agreed legs and its own, so it must resist collisions.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
-pub struct Side([u8; 16]);
+pub struct Side([u8; 32]);
 
 impl Side {
     pub fn of<'a>(legs: impl IntoIterator<Item = &'a Leg>, sides: Option<SidesDigest>) -> Self {
         let mut legs = Vec::from_iter(legs);
         legs.sort();
-        let hash = blake3::hash(&encode(&(legs, sides)));
-        Self(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
+        Self(blake3::hash(&encode(&(legs, sides))).into())
     }
 }

@@ -119,3 +119,22 @@ fn nobody_cancels_anothers_instruction() {
     scene.stage.coordinate_within(Some(HOUR), "c/t1", &["a", "b"]).unwrap();
     assert_eq!(scene.stage.instruction("a", "c/t1").unwrap().state, InstructionState::Settled);
 }
+
+/// An answer has all of the party's legs, and counts against its own node's quota.
+#[test]
+fn a_counterparty_that_asks_again_and_again_is_answered_once() {
+    let mut scene = Scene::new();
+    let mut both = trade("c/t1", "a pays mallory 10 EUR, a pays b 1 EUR");
+    both.legs[1].memo = "x".repeat(4096).try_into().unwrap();
+    scene.stage.instruct_within(Some(HOUR), "a", both).unwrap();
+    scene.stage.pass_to(scene.stage.now().plus(SECOND));
+    let sent = |scene: &Scene| scene.stage.log.iter().filter(|it| it.sender == member("a")).count();
+    let before = sent(&scene);
+    for _ in 0..50 {
+        let until = scene.stage.now().plus(Duration::from_millis(1));
+        allege(&mut scene, "mallory", "c/t1", legs(PAYMENT), until);
+        scene.stage.pass_to(until.plus(Duration::from_millis(1)));
+    }
+    assert_eq!(sent(&scene) - before, 1);
+    scene.assert_unharmed();
+}

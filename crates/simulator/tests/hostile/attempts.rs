@@ -5,8 +5,8 @@ use std::time::Duration;
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
 use harbourline_simulator::stage::{member, trade};
-use ledger::{Code, InstructionState, MAX_ATTEMPTS, Outcome};
-use seal::Contribution;
+use ledger::{Code, Instruction, InstructionState, MAX_ATTEMPTS, Offset, Outcome, Trade};
+use seal::{Contribution, Release};
 
 use crate::Scene;
 use crate::instructions::{assemble, ballots, contributions};
@@ -125,4 +125,34 @@ fn attempts_that_keep_aborting_slow_down_and_end() {
     let before = sent(&scene);
     scene.stage.pass_to(scene.stage.now().plus(DAY / 2));
     assert_eq!(sent(&scene), before);
+}
+
+/// Each node counts the attempts that it meets, so a coordinator can put an issuer's count ahead of the sides'.
+#[test]
+fn an_issuer_that_was_sent_attempts_alone_shows_no_abort_of_an_id_that_settles() {
+    let (committed, postponed) = (Outcome::Committed, Outcome::Aborted(Code::Postponed));
+    for (alone, outcome, balance) in
+        [(MAX_ATTEMPTS - 1, committed, 90), (MAX_ATTEMPTS, postponed, 100)]
+    {
+        let mut scene = instructed(Scene::new(), Some(DAY));
+        let Trade { key, legs } = trade("mallory/t1", "mallory pays mallory 1 EUR");
+        let own = Instruction { party: key.submitter.clone(), key, legs, sides: None };
+        let (keyring, stage) = (scene.stage.keyring(member("mallory")), &mut scene.stage);
+        let release = Some(Release { as_of: Offset::MAX, edition: 0 });
+        let directory = &stage.registry.directory;
+        let own =
+            Contribution::new(&own, Offset::MAX, release, &keyring, directory, &mut stage.rng);
+        let own = [own.unwrap()];
+        (0..alone).for_each(|_| _ = assemble(&mut scene, "mallory/t1", &own));
+
+        // The releases are older than those attempts, so the sides must make new ones.
+        for round in 0..2 {
+            let sides = contributions(&scene, "mallory/t1").split_off(2 * round);
+            assemble(&mut scene, "mallory/t1", &sides);
+            scene.stage.pass_to(scene.stage.now().plus(SECOND));
+        }
+        let shown = scene.stage.updates("mint", scene.began).into_iter().map(|it| it.outcome);
+        assert_eq!(Vec::from_iter(shown), [outcome]);
+        assert_eq!(scene.stage.balance("a", "EUR", "mint"), balance);
+    }
 }
