@@ -63,6 +63,14 @@ struct Share {
     bytes: u32,
 }
 
+impl Share {
+    /// The bytes that an allowance covers shrink and grow with its count.
+    fn fills(&self, kind: Kind, allowance: u16) -> bool {
+        let bytes_each = MAX_UNREAD_BYTES / u32::from(MAX_UNREAD[kind as usize]);
+        self.count >= allowance || self.bytes >= bytes_each * u32::from(allowance)
+    }
+}
+
 impl Line {
     /// Returns how many went.
     fn forget_through(&mut self, time: Timestamp) -> usize {
@@ -104,7 +112,7 @@ impl Reader {
         if lag >= SLOW_LAG {
             for (sender, share) in &self.lines[Kind::Request as usize].by_sender {
                 let half = self.allowance(Kind::Request, *sender) / 2;
-                if share.count > half {
+                if share.fills(Kind::Request, half) {
                     self.windows.insert(*sender, half.max(MIN_WINDOW));
                 }
             }
@@ -225,8 +233,7 @@ impl Unread {
             let allowance = reader.allowance(kind, sender);
             let line = &mut reader.lines[kind as usize];
             line.forget_through(horizon);
-            let is_full = |it: &Share| it.count >= allowance || it.bytes >= MAX_UNREAD_BYTES;
-            if line.by_sender.get(&sender).is_some_and(is_full) {
+            if line.by_sender.get(&sender).is_some_and(|it| it.fills(kind, allowance)) {
                 return Err(*recipient);
             }
         }
@@ -306,6 +313,26 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_sender_of_large_envelopes_gets_fewer_in_once_its_reader_lags() {
+        let large = Submission {
+            class: Class::Starts,
+            expires_at: Timestamp::MAX,
+            once: None,
+            common: Default::default(),
+            parts: vec![(MemberId(3), vec![0; 64 << 10].into())],
+        };
+        let mut unread = Unread::default();
+        let admitted = [START, START.plus(PATIENCE * 2)].map(|time| {
+            let count = (0..100).filter(|_| unread.admit(time, SENDER, &large).is_ok()).count();
+            (0..5).for_each(|_| {
+                unread.has_read(Duration::ZERO, time, MemberId(3), time.minus(SLOW_LAG))
+            });
+            count
+        });
+        assert_eq!(admitted, [32, 1]);
     }
 
     #[test]
