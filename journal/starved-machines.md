@@ -42,7 +42,7 @@ The first 512 requests of a flood still get in before anything is known of the r
 for as long as those take. `a_flood_does_not_silence_a_reader_however_slow_its_machine` starts counting after that.
 
 **A flood of large envelopes can still do that.** `trades_commit_while_their_issuer_is_sent_mandates_by_the_million` failed once with `NODE_SILENT`, at a load average of about 110. The window had
-shrunk only the count, and this flood fills the allowance of bytes. That now shrinks with it, and a part is filed as one change of mandates where it could be two. With 4 busy loops the test
+shrunk only the count, and this flood fills the allowance of bytes. That now shrinks with it. Filing only one change of mandates from a part (`eeabbdc`) made no difference, and was undone. With 4 busy loops the test
 passes, as it did before. With 14 it still failed two runs of three, within its first seconds, so the cause is the first 2 MiB. Slow start for large envelopes should cure that, and is not built. The test is unchanged.
 
 ## The election

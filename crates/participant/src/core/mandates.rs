@@ -23,6 +23,7 @@ use stream::{Delivery, MemberId};
 
 use super::confirm::Objection;
 use super::flights::LocalTrade;
+use super::notices::MAX_NOTICES;
 use super::{Flight, Step, Topic};
 use crate::schema::{BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MandateKey};
 use crate::{Context, Notice};
@@ -38,15 +39,16 @@ pub struct Draw {
 impl Step<'_> {
     pub(super) fn on_mandates(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
         for (recipient, notices) in Notice::open_copied(delivery, &self.context.keyring) {
-            // An honest part holds one change, so a hostile one may cost no more than one.
-            if let [Notice::Mandates { grantor, revoke, grant, tag }, ..] = &notices[..]
-                && self.context.directory.is_hosted_by(grantor, delivery.sender)
-            {
-                self.file_mandates(recipient, grantor, revoke, grant, delivery.timestamp)?;
-                if self.context.hosts(grantor) {
-                    MANDATE_CHANGES.put(&mut self.db, tag, &delivery.timestamp);
-                    LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &delivery.timestamp);
-                    self.effects.touched.push(Topic::Mandates(grantor.clone()));
+            for notice in notices.iter().take(MAX_NOTICES) {
+                if let Notice::Mandates { grantor, revoke, grant, tag } = notice
+                    && self.context.directory.is_hosted_by(grantor, delivery.sender)
+                {
+                    self.file_mandates(recipient, grantor, revoke, grant, delivery.timestamp)?;
+                    if self.context.hosts(grantor) {
+                        MANDATE_CHANGES.put(&mut self.db, tag, &delivery.timestamp);
+                        LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &delivery.timestamp);
+                        self.effects.touched.push(Topic::Mandates(grantor.clone()));
+                    }
                 }
             }
         }

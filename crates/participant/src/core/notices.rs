@@ -12,7 +12,7 @@ use crate::schema::{BARRIERS, CONTRIBUTIONS, CONTRIBUTORS, TRADES, TradeRecord};
 use crate::table::Table;
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
-const MAX_NOTICES: usize = 2;
+pub(super) const MAX_NOTICES: usize = 2;
 /// A call whose barrier is forgotten before it looks sends another.
 const REMEMBERED_BARRIERS: usize = 256;
 
