@@ -8,7 +8,8 @@ use store::lsm::View;
 use store::{Read, Row, StoreError};
 
 use crate::node::{STORE_DIRECTORY, store_version};
-use crate::schema::{CONTRACTS, HOLDINGS, LOTS, POSITION, PRUNED_THROUGH, UPDATES};
+use crate::pool;
+use crate::schema::{HOLDINGS, LOTS, POSITION, PRUNED_THROUGH, UPDATES};
 
 /// The store as of its last sync before [`inspect`] opened it. Its node may be running.
 pub struct Inspection(View);
@@ -42,7 +43,7 @@ impl Inspection {
         let mut live = Vec::new();
         for row in HOLDINGS.with_prefix(db, &()) {
             let (account, holding) = row?;
-            for row in CONTRACTS.between(db, &(account.clone(), holding.front), &account) {
+            for row in pool::rows(db, &account, holding.front..holding.end())? {
                 live.push(row.map(|(_, pooled)| pooled.contract(&account))?);
             }
             for row in LOTS.with_prefix(db, &account) {

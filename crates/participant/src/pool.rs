@@ -7,13 +7,19 @@
 //! only moves the front. So a payment writes nothing for the contracts that it takes, and finds the
 //! last of them by a search. And the queue is its own history: the contracts of any past moment are
 //! one range of it.
+//!
+//! A bulk issue is run-length encoded: one row can be a *span* of like contracts. A span begins at a
+//! multiple of its own size, and there are three sizes, so three point reads find any contract.
 
 use std::ops::Range;
 
 use ledger::{Amount, ContractId, Offset};
 use store::{Read, StoreError, Transaction};
 
-use crate::schema::{Account, CONTRACTS, Holding, Pooled, Total, UNDO, Undo};
+use crate::schema::{Account, CONTRACTS, Holding, Pooled, Span, Total, UNDO, Undo};
+
+/// Each is a multiple of the one before.
+const SPAN_SIZES: [u32; 3] = [1, 32, 1024];
 
 /// Contracts that were consumed together.
 #[derive(Debug, PartialEq, Eq)]
@@ -25,7 +31,29 @@ pub struct Taken {
     pub amount: u64,
 }
 
-/// `id` is later than any that the account has had.
+/// Adds `count` contracts from `first` on, among which `total` is [split](Amount::split). `added` is
+/// told of each span, and of its place.
+pub fn append_split(
+    db: &mut Transaction,
+    account: &Account,
+    holding: &mut Holding,
+    front_found: u64,
+    (first, count, total): (ContractId, u32, Amount),
+    mut added: impl FnMut(u64, Span),
+) {
+    let (share, larger) = (total.get() / u64::from(count), (total.get() % u64::from(count)) as u32);
+    let mut done = 0;
+    while done < count {
+        let (amount, end) = if done < larger { (share + 1, larger) } else { (share, count) };
+        let amount = Amount::new(amount).expect("no contract of a leg is empty");
+        let (id, place) = (ContractId { serial: first.serial + done, ..first }, holding.end());
+        let span = append(db, account, holding, front_found, id, amount, end - done);
+        done += span.count;
+        added(place, span);
+    }
+}
+
+/// Adds one span of up to `most` contracts of that amount. `id` is later than any that the account has had.
 pub fn append(
     db: &mut Transaction,
     account: &Account,
@@ -33,13 +61,16 @@ pub fn append(
     front_found: u64,
     id: ContractId,
     amount: Amount,
-) -> Pooled {
+    most: u32,
+) -> Span {
+    let fits = |size: &u32| *size <= most && holding.end().is_multiple_of((*size).into());
+    let count = SPAN_SIZES.into_iter().rfind(fits).expect("there is a contract to add");
     let before = holding.spent + holding.pooled.amount;
-    let contract = Pooled { id, amount, before, front_found };
-    CONTRACTS.put(db, &(account.clone(), holding.end()), &contract);
-    holding.pooled.amount += u128::from(amount);
-    holding.pooled.contracts += 1;
-    contract
+    let span = Span { first: Pooled { id, amount, before, front_found }, count };
+    CONTRACTS.put(db, &(account.clone(), holding.end()), &span);
+    holding.pooled.amount += u128::from(amount) * u128::from(count);
+    holding.pooled.contracts += u64::from(count);
+    span
 }
 
 /// Consumes whole contracts until they cover `owed`. Returns them, and the change. `row` gives the
@@ -106,8 +137,7 @@ pub fn holding_at(
         return Ok(now);
     }
     let end = first_where(0..now.end(), |place| {
-        let contract = CONTRACTS.get(db, &(account.clone(), place))?;
-        Ok(contract.is_some_and(|it| it.id.offset > at))
+        Ok(find(db, account, place)?.is_some_and(|(_, it)| it.id.offset > at))
     })?;
     // The next commit left a contract or an undo row, and either says where the front was.
     let next = (end < now.end()).then(|| row(db, account, end)).transpose()?;
@@ -155,7 +185,45 @@ fn middle(places: &Range<u64>) -> u64 {
 }
 
 pub fn row(db: &dyn Read, account: &Account, place: u64) -> Result<Pooled, StoreError> {
-    CONTRACTS.get(db, &(account.clone(), place))?.ok_or_else(lost)
+    find(db, account, place)?.map(|(_, contract)| contract).ok_or_else(lost)
+}
+
+/// The contract at a place, unless it has been pruned or is yet to come, and where its span begins.
+pub fn find(
+    db: &dyn Read,
+    account: &Account,
+    place: u64,
+) -> Result<Option<(u64, Pooled)>, StoreError> {
+    let mut tried = None;
+    for start in SPAN_SIZES.map(|size| place - place % u64::from(size)) {
+        // Spans do not overlap, so the nearest row decides.
+        if tried.replace(start) != Some(start)
+            && let Some(span) = CONTRACTS.get(db, &(account.clone(), start))?
+        {
+            return Ok(span.get(place - start).map(|contract| (start, contract)));
+        }
+    }
+    Ok(None)
+}
+
+/// The contracts at those places, each with its own, from one scan.
+pub fn rows<'a>(
+    db: &'a dyn Read,
+    account: &Account,
+    places: Range<u64>,
+) -> Result<impl Iterator<Item = Result<(u64, Pooled), StoreError>> + use<'a>, StoreError> {
+    let start = find(db, account, places.start)?.map_or(places.start, |(start, _)| start);
+    let (first, last) = ((account.clone(), start), (account.clone(), places.end.saturating_sub(1)));
+    Ok(CONTRACTS.between(db, &first, &last).flat_map(move |row| {
+        let (found, failure) =
+            row.map_or_else(|error| (None, Some(error)), |row| (Some(row), None));
+        let places = places.clone();
+        let contracts = found.into_iter().flat_map(move |((_, start), span)| {
+            let wanted = start.max(places.start)..places.end;
+            wanted.map_while(move |place| Some((place, span.get(place - start)?)))
+        });
+        contracts.map(Ok).chain(failure.map(Err))
+    }))
 }
 
 fn lost() -> StoreError {
@@ -196,7 +264,7 @@ mod tests {
             ids.zip(sizes.iter().map(|it| Amount::new(*it).unwrap())).collect();
         let (mut holding, mut most_reads) = (Holding::default(), 0);
         for &(id, amount) in &live {
-            append(&mut db, &account, &mut holding, 0, id, amount);
+            append(&mut db, &account, &mut holding, 0, id, amount, 1);
         }
 
         for percentage in percentages {
@@ -224,6 +292,36 @@ mod tests {
         assert_eq!(pay(&[7; 100_000], &[1, 37, 99, 100]), 2);
         let near_equal = Amount::new(1_000_050_000).unwrap().split(100_000).map(Amount::get);
         assert!(pay(&Vec::from_iter(near_equal), &[1, 37, 99, 100]) <= 3);
+    }
+
+    #[test]
+    fn a_bulk_issue_is_a_few_rows_that_read_as_one_contract_after_another() {
+        let store = MemoryStore::default();
+        let mut db = Transaction::new(store.snapshot());
+        let account = ("a".parse().unwrap(), "EUR".parse().unwrap());
+        let (mut holding, mut expected, mut before) = (Holding::default(), Vec::new(), 0);
+        for (at, count, total) in [(1, 5, 50), (2, 100_000, 1_050_001), (3, 1, 7), (4, 70, 100)] {
+            let (first, total) =
+                (ContractId { offset: Offset(at), leg: 1, serial: 0 }, Amount::new(total).unwrap());
+            append_split(&mut db, &account, &mut holding, 0, (first, count, total), |_, _| {});
+            for (serial, amount) in (0..).zip(total.split(count)) {
+                expected.push((ContractId { serial, ..first }, amount, before));
+                before += u128::from(amount);
+            }
+        }
+        assert!(CONTRACTS.with_prefix(&db, &()).count() < 400);
+        assert_eq!((holding.pooled.amount, holding.end()), (before, expected.len() as u64));
+        let parts = |it: Pooled| (it.id, it.amount, it.before);
+        assert!(
+            (0..holding.end())
+                .map(|place| parts(row(&db, &account, place).unwrap()))
+                .eq(expected.clone())
+        );
+        assert!(find(&db, &account, holding.end()).unwrap().is_none());
+        for places in [0..100_076, 3..40, 1_500..1_501, 2_047..60_000, 7..7] {
+            let found = rows(&db, &account, places.start as u64..places.end as u64).unwrap();
+            assert!(found.map(|row| parts(row.unwrap().1)).eq(expected[places].iter().copied()));
+        }
     }
 
     proptest! {

@@ -17,7 +17,7 @@ use ledger::{
 use seal::{Contribution, Directory, DirectoryKey, Era};
 use stream::{MemberId, OnceTag, Position};
 
-pub use self::accounts::{Account, Holding, Lot, Pooled, Total, Undo};
+pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
 pub use self::instructions::{Alleged, Case, Expiry, Lack, Life, Side};
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::trades::{Proof, TradeRecord};
@@ -62,8 +62,8 @@ pub const HOLDINGS: Table<Account, Holding> = Table::new(b'h');
 /// The keys of [`HOLDINGS`] the other way round, for issuers.
 pub const HOLDERS: Table<(Instrument, Party), ()> = Table::new(b'H');
 /// Contracts that pay for legs by amount, by their place in the account's queue, oldest first.
-/// Those from [`Holding::front`] on are live.
-pub const CONTRACTS: Table<(Account, u64), Pooled> = Table::new(b'c');
+/// A row is under the place of its first. Those from [`Holding::front`] on are live.
+pub const CONTRACTS: Table<(Account, u64), Span> = Table::new(b'c');
 /// Live contracts that move only when a leg names them.
 pub const LOTS: Table<(Account, LotName), Lot> = Table::new(b'L');
 /// A holding as a commit found it, where [`CONTRACTS`] does not tell: the commit moved a lot, or

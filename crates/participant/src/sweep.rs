@@ -14,7 +14,6 @@
 //! the state of an instruction.
 
 use std::num::NonZero;
-use std::ops::Range;
 use std::time::Duration;
 
 use ledger::{InstructionChange, InstructionState, Offset, Party, TradeKey};
@@ -63,7 +62,7 @@ pub struct Pruning {
     /// Of one party, oldest first.
     updates: Vec<UpdateKey>,
     proofs: Vec<Offset>,
-    contracts: Vec<(Account, Range<u64>)>,
+    contracts: Vec<(Account, u64)>,
     undo: Vec<(Account, Offset)>,
     /// Of one party, oldest first.
     changes: Vec<((Party, u64), InstructionChange)>,
@@ -161,7 +160,8 @@ fn sift<K, V>(
 impl Pruning {
     /// About how much it removes, which is zero only if it removes nothing.
     pub fn bytes(&self) -> u64 {
-        let others = self.undo.len() + self.changes.len() + self.contributions.len();
+        let others =
+            self.contracts.len() + self.undo.len() + self.changes.len() + self.contributions.len();
         self.bytes + PROOF_BYTES * self.proofs.len() as u64 + SMALL_ROW_BYTES * others as u64
     }
 
@@ -216,22 +216,27 @@ impl Pruning {
         from: Option<&(Account, u64)>,
         rows: usize,
     ) -> Result<Option<(Account, u64)>, StoreError> {
-        let mut left = rows as u64;
+        let mut left = rows;
         for row in HOLDINGS.resume(db, &(), from.map(|(account, _)| account)) {
             let (account, holding) = row?;
             let done = from.filter(|(it, _)| *it == account).map_or(0, |(_, place)| *place);
             let front = pool::holding_at(db, &account, holding, self.horizon)?.front;
-            let is_stored = |place| Ok(CONTRACTS.get(db, &(account.clone(), place))?.is_some());
-            let first = pool::first_where(done..front, is_stored)?;
-            let end = front.min(first + left);
-            if first < end {
-                self.bytes += SMALL_ROW_BYTES * (end - first);
-                self.contracts.push((account.clone(), first..end));
+            // A span stays until the last of its contracts can go.
+            let end = pool::find(db, &account, front)?.map_or(front, |(start, _)| start);
+            let is_stored = |place| Ok(pool::find(db, &account, place)?.is_some());
+            let mut place = pool::first_where(done..end, is_stored)?;
+            if place < end {
+                let (first, last) = ((account.clone(), place), (account.clone(), end - 1));
+                let scan = CONTRACTS.between(db, &first, &last);
+                let before = self.contracts.len();
+                place =
+                    sift(scan, left, &mut self.contracts, |_, _| true)?.map_or(end, |key| key.1);
+                left -= self.contracts.len() - before;
             }
-            if end < front || left == 0 {
-                return Ok(Some((account, end)));
+            if place < end || left == 0 {
+                return Ok(Some((account, place)));
             }
-            left = left.saturating_sub(1 + end - first);
+            left -= 1;
         }
         Ok(None)
     }
@@ -249,9 +254,7 @@ impl Pruning {
         self.updates.iter().for_each(|key| UPDATES.delete(db, key));
         self.proofs.iter().for_each(|key| PROOFS.delete(db, key));
         self.undo.iter().for_each(|key| UNDO.delete(db, key));
-        for (account, places) in self.contracts {
-            places.for_each(|place| CONTRACTS.delete(db, &(account.clone(), place)));
-        }
+        self.contracts.iter().for_each(|key| CONTRACTS.delete(db, key));
         if let Some(((party, number), last)) = self.changes.last() {
             let mark =
                 CHANGES_PRUNED.get(db, party)?.unwrap_or_default().max((number + 1, last.offset));
@@ -335,7 +338,15 @@ mod tests {
             }
             let ids = (0..received).map(|serial| ContractId { offset, leg: 1, serial });
             for id in ids {
-                pool::append(&mut db, &account, &mut holding, front, id, Amount::new(1).unwrap());
+                pool::append(
+                    &mut db,
+                    &account,
+                    &mut holding,
+                    front,
+                    id,
+                    Amount::new(1).unwrap(),
+                    1,
+                );
             }
             holding.changed_at = offset;
         }

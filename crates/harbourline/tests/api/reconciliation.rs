@@ -38,15 +38,16 @@ async fn is_alarmed(test: &TestCluster, node: &str) -> bool {
     is_alarmed
 }
 
-/// Sets the amount of one of `bank-b`'s bonds, which no balance shows, with sound checksums.
+/// Sets the amount of some of `bank-b`'s bonds, which no balance shows, with sound checksums.
 /// Returns the offset at which the node is back.
 async fn alter_a_contract(test: &TestCluster, from: u8, to: u8) -> Offset {
     test.nodes.stop("custodian").await.unwrap();
     let store = crate::support::open_store(&test.cluster().data_dir("custodian").join("store"));
     let account = b"cbank-b\0XS0001\0".to_vec()..b"cbank-b\0XS0001\x01".to_vec();
-    let (key, mut value) = store.snapshot().scan(account).nth(1_500).unwrap().unwrap();
-    // After it come the sum of those before, in three bytes, and the queue's front, in one.
-    let amount = value.len() - 5;
+    let (key, mut value) = store.snapshot().scan(account).nth(1).unwrap().unwrap();
+    // After it come the sum of those before, in three bytes, the queue's front, in one, and the
+    // number of contracts in the row, in two.
+    let amount = value.len() - 7;
     assert_eq!(value[amount], from);
     value[amount] = to;
     store.write(&[(key, Some(value))].into()).unwrap();

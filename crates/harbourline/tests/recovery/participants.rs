@@ -4,11 +4,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use cluster::Consortium;
-use ledger::Offset;
+use ledger::{Leg, MAX_MEMO_BYTES, Offset};
 
 use crate::business::{Books, Business, CANARY, Objects, consortium};
 use crate::disks::{copy, files, flip_a_bit, limit_files, spoil_each, wipe};
 use crate::support;
+use crate::support::trading::{leg, trade};
 use crate::support::{TestCluster, eager, eventually};
 
 const NODE: &str = "bank-a";
@@ -194,6 +195,11 @@ async fn a_replica_that_lags_behind_its_twin_restores_the_twins_backup(objects: 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_that_is_cut_short_leaves_no_store_and_begins_again() {
     let business = Business::open(Objects::Directory, consortium()).await;
+    // It cannot be paid for, and is only there to give the backup a table that is over the limit.
+    let memo = "m".repeat(MAX_MEMO_BYTES).try_into().unwrap();
+    let wordy =
+        trade(NODE, "wordy", vec![Leg { memo, ..leg(NODE, "central-bank", "EUR", 1 << 50) }; 32]);
+    business.test.client(NODE).await.settle(wordy).await.unwrap();
     let (disk, (at, books)) = (business.cluster().data_dir(NODE), until_pruned(&business).await);
     business.test.nodes.kill(NODE).unwrap();
     wipe(&disk);

@@ -192,13 +192,12 @@ impl Step<'_> {
         }
         outputs.sort_by_key(|(first, ..)| *first);
         for (first, count, amount, output) in outputs {
-            let ids = (first.serial..).map(|serial| ContractId { serial, ..first });
             self.cache.fronts.append(
                 &mut self.db,
                 account,
                 holding,
                 front_found,
-                ids.zip(amount.split(count)),
+                (first, count, amount),
             );
             moves.push((first.leg, output));
         }

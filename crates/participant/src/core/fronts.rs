@@ -13,7 +13,7 @@ use ledger::{Amount, ContractId};
 use store::{Read, StoreError, Transaction};
 
 use crate::pool::{self, Taken};
-use crate::schema::{Account, CONTRACTS, Holding, Pooled};
+use crate::schema::{Account, Holding, Pooled};
 
 const WINDOW_CONTRACTS: usize = 64;
 /// A scan costs as much as several point reads, so an account must first show that it will repay
@@ -55,9 +55,9 @@ impl Window {
     ) -> Result<(), StoreError> {
         self.first_place = holding.front;
         let end = holding.end().min(holding.front + WINDOW_CONTRACTS as u64);
-        for row in CONTRACTS.between(flushed, &(account.clone(), holding.front), account) {
-            let ((_, place), contract) = row?;
-            if place != self.end() || place == end {
+        for row in pool::rows(flushed, account, holding.front..end)? {
+            let (place, contract) = row?;
+            if place != self.end() {
                 break;
             }
             self.contracts.push_back(contract);
@@ -96,7 +96,7 @@ impl Fronts {
         Ok((taken, change))
     }
 
-    /// See [`pool::append`]. A window that reaches the end of its queue follows it, so a short queue
+    /// See [`pool::append_split`]. A window that reaches the end of its queue follows it, so a short queue
     /// is never read at all.
     pub fn append(
         &mut self,
@@ -104,19 +104,15 @@ impl Fronts {
         account: &Account,
         holding: &mut Holding,
         front_found: u64,
-        contracts: impl Iterator<Item = (ContractId, Amount)>,
+        contracts: (ContractId, u32, Amount),
     ) {
         let mut window = self.recent.get_mut(account);
-        for (id, amount) in contracts {
-            let place = holding.end();
-            let contract = pool::append(db, account, holding, front_found, id, amount);
-            if let Some(window) = &mut window
-                && window.end() == place
-                && window.contracts.len() < WINDOW_CONTRACTS
-            {
-                window.contracts.push_back(contract);
+        pool::append_split(db, account, holding, front_found, contracts, |place, span| {
+            if let Some(window) = window.as_mut().filter(|it| it.end() == place) {
+                let room = WINDOW_CONTRACTS - window.contracts.len();
+                window.contracts.extend(span.contracts().take(room));
             }
-        }
+        });
     }
 
     fn window(&mut self, account: &Account) -> &mut Window {
@@ -153,10 +149,11 @@ mod tests {
             let mut holding = Holding::default();
             for (offset, (few, many, size, owed)) in (1..).map(Offset).zip(steps) {
                 let mut db = Transaction::new(staged.snapshot());
-                let ids = (0..if many > 140 { many } else { few })
-                    .map(|serial| ContractId { offset, leg: 1, serial });
-                let contracts = ids.map(|id| (id, Amount::new(size).unwrap()));
-                fronts.append(&mut db, &account, &mut holding, 0, contracts);
+                let count = if many > 140 { many } else { few };
+                if let Ok(total) = Amount::new(size * u64::from(count)) {
+                    let first = ContractId { offset, leg: 1, serial: 0 };
+                    fronts.append(&mut db, &account, &mut holding, 0, (first, count, total));
+                }
                 if owed <= holding.pooled.amount {
                     let row = |place| pool::row(&db, &account, place);
                     let expected = pool::consume(row, &mut holding.clone(), owed);

@@ -11,7 +11,7 @@ use store::StoreError;
 
 use super::{Answer, Desk};
 use crate::pool;
-use crate::schema::{Account, CONTRACTS, HOLDERS, HOLDINGS, HORIZON, Holding, LOTS};
+use crate::schema::{Account, HOLDERS, HOLDINGS, HORIZON, Holding, LOTS};
 
 /// Which accounts a party asks about.
 pub struct Holdings {
@@ -167,9 +167,8 @@ impl Desk<'_> {
             Some(Place::Lot(name)) => (then.end(), Some((account.clone(), name.clone()))),
         };
         if first < then.end() {
-            let (first, last) = ((account.clone(), first), (account.clone(), then.end() - 1));
-            for row in CONTRACTS.between(self.db, &first, &last) {
-                let ((_, place), pooled) = row?;
+            for row in pool::rows(self.db, account, first..then.end())? {
+                let (place, pooled) = row?;
                 if offer(Place::Pooled(place), pooled.contract(account)) {
                     return Ok(found);
                 }

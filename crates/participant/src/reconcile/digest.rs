@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
 use crate::pool;
-use crate::schema::{Account, CONTRACTS, HOLDINGS, Holding, LOTS};
+use crate::schema::{Account, HOLDINGS, Holding, LOTS};
 
 pub const ROUNDS_PER_SCRUB: u8 = 8;
 /// Ranges begin at multiples of this, so that a payment changes only the first and the last.
@@ -109,10 +109,8 @@ impl Reading {
         last: u64,
         rows: &mut usize,
     ) -> Result<Digest, StoreError> {
-        let (first, last) = ((self.account.clone(), first), (self.account.clone(), last));
-        let found = CONTRACTS.between(db, &first, &last);
-        let found = found.map(|row| row.map(|((_, place), contract)| (place, contract)));
-        let found = found.collect::<Result<Vec<_>, _>>()?;
+        let found =
+            pool::rows(db, &self.account, first..last + 1)?.collect::<Result<Vec<_>, _>>()?;
         *rows += SEEK_ROWS + found.len();
         Ok(if found.is_empty() { Digest::default() } else { Digest::of(&found) })
     }

@@ -53,6 +53,26 @@ impl Pooled {
     }
 }
 
+/// Consecutive contracts of one leg that have the same amount.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Span {
+    pub first: Pooled,
+    pub count: u32,
+}
+
+impl Span {
+    pub fn get(&self, index: u64) -> Option<Pooled> {
+        let (first, index) = (self.first, u32::try_from(index).ok().filter(|it| *it < self.count)?);
+        let id = ContractId { serial: first.id.serial.checked_add(index)?, ..first.id };
+        let before = first.before.checked_add(u128::from(index) * u128::from(first.amount))?;
+        Some(Pooled { id, before, ..first })
+    }
+
+    pub fn contracts(self) -> impl Iterator<Item = Pooled> {
+        (0..).map_while(move |index| self.get(index))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Lot {
     pub id: ContractId,
