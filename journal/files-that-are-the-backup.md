@@ -30,7 +30,7 @@ Once each, on a machine that others kept at a load of 80 to 150. Bytes are exact
 | the time of that | 5.5 s | 1.3 s |
 | with random ids, after 5.2 million: CPU, and read by a restore | 34 µs, 691 MiB | 24 µs, 113 MiB |
 
-Both were built in the commit that added this entry, and RocksDB was removed in the next commit. From there:
+Both were built at `49d0ea4`, and RocksDB was removed in `1bcfd08`. The figures are from a draft of it, without the rule on ninefold growth below. From there:
 
 ```sh
 for store in own rocksdb; do cargo run --release --example rivals -- $store /var/tmp/rivals 13000000; done   # or add: random-ids
@@ -39,6 +39,22 @@ for store in own rocksdb; do cargo run --release --example rivals -- $store /var
 **On bytes and CPU RocksDB comes close, and we would have kept the library for that.** Two things decided against it. It must have every id and contract on its
 disk before it opens, and ids stay for ever: 115 B a trade is 8 GB after one day. And the simulator cannot run it, so the code that guards the only other copy
 would have gone unsimulated. The price is about 1,500 lines of storage engine of our own.
+
+## At the peak
+
+`bench --replicas 2 --seconds 40 --seed 1`, alternately, three runs each on a quiet machine of 32 cores. The newer build also has
+[spans](spans-of-contracts.md), and all else that had changed since.
+
+| | `33de29a` | now |
+| --- | --- | --- |
+| p99, ms | 38.2 (34.2 to 47.5) | 33.1 (31.9 to 45.4) |
+| CPU a trade, ms | 3.47 (3.22 to 3.50) | 3.29 (3.14 to 3.37) |
+| written a trade: by participants, and by sequencers | | 9.9 KB, 17.2 KB |
+| left a trade at participants | | 4.0 KB |
+
+So it is no slower, and the ranges overlap too far to call it faster. **It misses both aims for bytes, 20 KB written and 3.5 KB left.** A trade's rows
+are 3 to 4 KB over all of its nodes before any backup, mostly an update and a proof of about 200 B each at every one of them. No store can keep that twice in
+3.5 KB: the rows must shrink, or the backup be the only copy of old history.
 
 ## What was built, and what was only argued
 
