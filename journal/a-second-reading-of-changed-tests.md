@@ -1,6 +1,6 @@
 # A second reading of changed tests
 
-Between `33de29a` and `0b860c1`, a day of fixes changed many existing tests, the simulator's workload and its checks, and [the outside check](the-outside-check.md).
+Between `33de29a` and `eeabbdc`, a day of fixes changed many existing tests, the simulator's workload and its checks, and [the outside check](the-outside-check.md).
 Somebody who wrote none of it read those changes, and asked of each whether the old test was really wrong, and whether the new one is as strict.
 The [earlier reviews](fault-tests-that-went-slack.md) asked the same. The verdicts come from reading, unless a row gives figures.
 
@@ -48,6 +48,9 @@ No fault was planted to show that the narrower checks of the simulator catch wha
 | F3 accepts `BACKUP_UNVOUCHED`, a corrected coordination retries with the right sides, and S1 and S4 have other set-ups | Yes, as [their author says](what-the-outside-check-missed.md#what-was-wrong-with-the-check-itself) | Yes. S5 holds the first to a rotation, and S1's limit is unchanged |
 | The outside check starts a node again that has ended (`905c0ab`) | Nothing was replaced | Yes. The exit is recorded first, and fails F4 |
 | Its rules follow the new instructions, and I9 exempts a pending coordination without a settle-by time (`1e052df`) | Yes. Such a call is no instruction | Yes. I3 holds that nothing comes of it, and I8 that a claim of the other kind refuses it |
+| `GetTrade` of an ended instruction says `UNKNOWN` in a transcript and in I10 (`c94ab3c`, `e47e869`) | Yes. Two seeds showed that `REFUSED` could be followed by an abort, and the nodes were changed | Yes. Each case still has one right answer |
+| I16's forgery alters every such attempt, after one was missed (`91f4355`) | Yes. One forged attempt could pass for crowded out | The rule is unchanged. The forgery now shows only that some case is caught |
+| The test of a thief's hidden mandate is replaced, and forged mandates carry copies (`0c5ecd9`) | Yes. It described the fault, and nodes would pass the old forgeries over unread | Stricter |
 
 ## What the longer sweep found
 
