@@ -56,6 +56,15 @@ So it is no slower, and the ranges overlap too far to call it faster. **It misse
 are 3 to 4 KB over all of its nodes before any backup, mostly an update and a proof of about 200 B each at every one of them. No store can keep that twice in
 3.5 KB: the rows must shrink, or the backup be the only copy of old history.
 
+## A wipe, on real processes
+
+`bench --participants 4 --contracts 2000000 --rate 2500 --seconds 400 --replicas 2 --seed 1 --fault 30000:wipe:p001/1:1000 --fault 380000:wipe:p001/1:1000`, once,
+with spans, on a machine at a load of about 100. The cash issuer's replica was ready after **2.7 s** the first time, and after **3.6 s** the second, with 950,000 trades
+in a store of about 650 MB. Every guarantee held. A trade wrote 22.5 KB and left 7.2 KB, the two restores included.
+
+That run was overloaded at times: 2% of its trades were refused, and the busiest participants reached 298 MiB. We blame the machine, and did not prove it.
+**Not measured:** a real node after 13 million trades, a wipe at the full peak, a restore from a distant bucket, or a long run that prunes.
+
 ## What was built, and what was only argued
 
 | question | chosen | not chosen |

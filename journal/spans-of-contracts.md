@@ -1,6 +1,6 @@
 # Spans of contracts
 
-**A bulk issue of 100,000 like contracts is about 300 rows, not 100,000.** That bounds [the memory of a bulk issue](memory-of-a-bulk-issue.md).
+**A bulk issue of 100,000 like contracts is about 300 rows, not 100,000.** That bounds [the memory of a bulk issue](memory-of-a-bulk-issue.md). Built in `5364d28`.
 
 ## The options
 
