@@ -29,4 +29,5 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Machines that limp** | [who judges, and what moves](machines-that-limp.md) |
 | **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
 | **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md) |
+| **The store, attacked** | [six faults in backups and restores, and what held](attacking-the-store.md) |
 | **Long runs** | [a driver that streams](a-driver-that-streams.md) |

@@ -30,7 +30,9 @@ const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// What a replica needs its twins to leave in place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Need {
+    /// It has just started, and may need whatever it held before.
     #[default]
+    Unknown,
     Nothing,
     /// Every backup, and all of the log that follows any of them.
     Backups,
@@ -98,6 +100,7 @@ impl Holder {
     /// While nothing is needed, it costs no request.
     pub async fn renew(&mut self, vault: &Vault, need: Need) -> Result<(), BackupError> {
         let offset = match need {
+            Need::Unknown => return Ok(()),
             Need::Nothing if self.is_released => return Ok(()),
             Need::Nothing => None,
             Need::Backups => Some(Timestamp::ZERO),

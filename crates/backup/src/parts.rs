@@ -59,7 +59,13 @@ impl Vault {
         let pages = range.start / PAGE_BYTES as u64..range.end.div_ceil(PAGE_BYTES as u64);
         let skipped = (range.start % PAGE_BYTES as u64) as usize;
         let fetched = async {
-            let bytes = self.open_part(name, Some(pages)).await?.and_then(|pages| {
+            let pages = match self.open_part(name, Some(pages)).await {
+                Err(_) if self.size(name.to_path()).await? != Some(sealed_bytes(table)) => {
+                    Err(self.altered(name.to_path()))
+                }
+                opened => opened?,
+            };
+            let bytes = pages.and_then(|pages| {
                 let bytes = pages.get(skipped..skipped + (range.end - range.start) as usize);
                 bytes.map(<[u8]>::to_vec).ok_or_else(|| self.altered(name.to_path()))
             });

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use store::lsm::Run;
 
-use crate::names::{Name, PartName};
+use crate::names::{Listing, Name, PartName};
 use crate::{BackupError, Limits, Vault};
 
 /// This many stay whatever they cost, unless the store has shrunk since.
@@ -28,12 +28,12 @@ pub fn has_shrunk(before: u64, now: u64, limits: Limits) -> bool {
 /// Deletes what `tip` has made needless, but none of the parts that are `wanted`.
 pub async fn tidy(
     vault: &Vault,
+    listing: &Listing,
     tip: Name,
     runs: &[Run],
     mut wanted: BTreeSet<PartName>,
     limits: Limits,
 ) -> Result<(), BackupError> {
-    let listing = vault.list().await?;
     let own = listing.catalogs.iter().filter(|(name, _)| name.replica == tip.replica);
     let mut others = Vec::from_iter(own.filter(|(name, _)| *name != tip));
     others.sort_by_key(|(name, _)| Reverse(name.rank()));

@@ -209,10 +209,12 @@ impl Vault {
         guard.serial(&*self.objects).await.map(drop)
     }
 
-    pub(crate) async fn has(&self, name: String) -> Result<bool, Error> {
-        match self.objects.get_range(&self.path(name), 0..1).await {
-            Err(Error::NotFound { .. }) => Ok(false),
-            found => found.map(|_| true),
+    /// `None` if there is no such object. It asks for no range, since one that the object lacks fails
+    /// just as an object store that is away does.
+    pub(crate) async fn size(&self, name: String) -> Result<Option<u64>, Error> {
+        match self.objects.get(&self.path(name)).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => found.map(|unread| Some(unread.meta.size)),
         }
     }
 

@@ -11,7 +11,7 @@ use store::lsm::{Run, Table, View};
 use store::{LsmStore, Store, StoreError};
 use stream::Timestamp;
 
-use crate::names::{Name, PartName};
+use crate::names::{Listing, Name, PartName};
 use crate::{BackupError, Damage, Vault, progress, restore, retention};
 
 /// A merged run is stored whatever its size, if it replaces this many.
@@ -139,13 +139,17 @@ impl Writer {
         }
         // A twin may delete its backups at any time, so nothing is built on one of those.
         let mut tip = tip.filter(|tip| tip.replica == vault.replica);
-        let mut attempt = match self.under_way.take() {
-            Some(attempt) => Some(attempt),
-            None => match self.look(vault, store, tip).await? {
-                Ok(()) => self.plan(vault, store.synced(), tip)?,
-                Err(damage) => return Ok(Advanced::Found(damage)),
-            },
-        };
+        let mut attempt = self.under_way.take();
+        if attempt.is_none() {
+            if let Err(damage) = self.look(vault, store, tip).await? {
+                return Ok(Advanced::Found(damage));
+            }
+            // The store may by now be past a rotation that this vault lacks, so the next one stores it.
+            self.under_way = self.plan(vault, store.synced(), tip)?;
+            if self.under_way.is_some() {
+                return Ok(Advanced::Partly);
+            }
+        }
         if let Some(Attempt { view, due }) = &mut attempt {
             if let Some(table) = due.pop() {
                 if let Err(damage) = self.store_table(vault, view, &table).await? {
@@ -159,6 +163,10 @@ impl Writer {
         }
         let Some(tip) = tip else { return Ok(Advanced::BackedUp(Timestamp::ZERO)) };
         let scrubbed = self.scrub(vault, store, tip).await?;
+        if scrubbed.is_err() {
+            // Whatever took one object may have taken others.
+            self.take_stock(vault, &vault.list().await?);
+        }
         Ok(scrubbed.map_or_else(Advanced::Found, |()| Advanced::BackedUp(tip.offset)))
     }
 
@@ -171,7 +179,7 @@ impl Writer {
     ) -> Result<Result<(), Damage>, BackupError> {
         let mut lost_through = Timestamp::ZERO;
         if let Some(tip) = tip
-            && !vault.has(tip.to_path()).await?
+            && vault.size(tip.to_path()).await?.is_none()
         {
             (self.catalog, lost_through) = (None, tip.offset);
         }
@@ -187,12 +195,18 @@ impl Writer {
         let is_due = backups >= BACKUPS_PER_TIDYING
             || retention::has_shrunk(largest, retention::bytes(runs), self.limits);
         if is_due && !self.keeps_old_backups && self.is_sound(vault, runs) {
-            let local = store.synced();
+            let (local, listing) = (store.synced(), vault.list().await?);
+            let mut tables = runs.iter().flat_map(|run| &run.tables);
+            if let Err(damage) = tables.try_for_each(|it| vault.find(&listing, tip.replica, it)) {
+                self.take_stock(vault, &listing);
+                vault.check().await?;
+                return Ok(Err(damage));
+            }
             let wanted = parts(vault, runs.iter().chain(local.runs().iter().map(Arc::as_ref)));
             let wanted = BTreeSet::from_iter(wanted);
             self.sound.retain(|part| wanted.contains(part));
             self.listed.retain(|part| wanted.contains(part));
-            retention::tidy(vault, tip, runs, wanted, self.limits).await?;
+            retention::tidy(vault, &listing, tip, runs, wanted, self.limits).await?;
             self.untidied = (0, 0);
         }
         Ok(Ok(()))
@@ -206,9 +220,7 @@ impl Writer {
     ) -> Result<Result<(), Damage>, BackupError> {
         // Also before a first backup, which must not be stored beside one of another version.
         let listing = vault.list().await?;
-        self.listed =
-            listing.parts.keys().filter(|it| it.replica == vault.replica).copied().collect();
-        self.sound.retain(|part| self.listed.contains(part));
+        self.take_stock(vault, &listing);
         self.catalog = Some(Vec::new());
         let Some(tip) = tip else { return Ok(Ok(())) };
         let runs = match vault.get(&tip).await? {
@@ -235,6 +247,18 @@ impl Writer {
         }
         self.catalog = Some(runs);
         Ok(found)
+    }
+
+    /// No part is sound that the listing lacks, or that the last backup needs at another size.
+    fn take_stock(&mut self, vault: &Vault, listing: &Listing) {
+        self.listed =
+            listing.parts.keys().filter(|it| it.replica == vault.replica).copied().collect();
+        self.sound.retain(|part| self.listed.contains(part));
+        for table in self.catalog.iter().flatten().flat_map(|run| &run.tables) {
+            if vault.find(listing, vault.replica, table).is_err() {
+                self.sound.remove(&vault.part(vault.replica, table));
+            }
+        }
     }
 
     /// `None` if no backup is due.

@@ -89,6 +89,14 @@ fn a_twin_keeps_its_backups_and_the_log_for_as_long_as_a_replica_restores_or_rep
 }
 
 #[test]
+fn a_replica_that_has_restarted_keeps_its_hold_until_it_knows_what_it_needs() {
+    let (_, mut ahead, behind) = twins();
+    behind.hold(Need::Backups);
+    behind.hold(Need::default());
+    assert_eq!(ahead.work(3), Ok(0));
+}
+
+#[test]
 fn the_hold_of_a_replica_that_has_died_lapses() {
     let (_, mut ahead, dead) = twins();
     dead.hold(Need::Backups);

@@ -7,7 +7,8 @@ mod objects;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use harbourline_backup::{Advanced, BackupError, Damage};
+use futures::executor::block_on;
+use harbourline_backup::{Advanced, BackupError, Damage, OWN_ROWS};
 use node::{CANARY, Node, assert_is_sound, position};
 use object_store::path::Path;
 use objects::Objects;
@@ -61,6 +62,19 @@ fn no_object_or_name_shows_any_plaintext_and_another_seed_opens_nothing() {
     let restored = Node::with_seed(&objects, 0, 1).restore(0).unwrap();
     assert!(restored.backup.is_none());
     assert!(matches!(restored.damage[0], Damage::Altered(_)));
+}
+
+#[test]
+fn what_is_written_after_a_rotation_is_never_stored_under_the_keys_that_a_turn_began_with() {
+    let objects = Objects::new();
+    let (mut node, thief) = (Node::new(&objects, 0), Node::new(&objects, 0).vault);
+    // The rotation and these rows come while a turn that has the old keys waits for the object store.
+    node.read(3);
+    node.advance().unwrap();
+    node.rotate();
+    node.back_up();
+    assert_eq!(node.restorable(), Some(3));
+    block_on(thief.for_each_object(|plaintext| assert!(plaintext.is_err()))).unwrap();
 }
 
 #[test]
@@ -153,6 +167,61 @@ fn a_running_node_finds_damage_and_mends_it() {
         let found: Vec<_> = (0..10).flat_map(|_| node.back_up()).collect();
         assert_eq!(found.len(), 1);
         assert_eq!(node.restorable(), Some(30));
+    }
+}
+
+#[test]
+fn a_catalog_that_has_lost_all_its_bytes_is_replaced() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    node.work(3);
+    objects.write(&objects.ending_in("backup")[2], Vec::new());
+    assert!(matches!(node.back_up()[..], [Damage::Altered(_)]));
+    assert_eq!(node.restorable(), Some(9));
+}
+
+/// Its backup has far more parts than the scrub reads in a few turns, and is returned with them.
+fn node_with_history(objects: &Arc<Objects>) -> (Node, Vec<Path>) {
+    let mut node = Node::new(objects, 0);
+    let key = |row: u32| [&[OWN_ROWS][..], b"history\0", &row.to_be_bytes()].concat();
+    node.store.write(&(0..100).map(|row| (key(row), Some(vec![7; 8 << 10]))).collect()).unwrap();
+    node.work(1);
+    let history = objects.all().into_iter().filter(|it| it.size > 8 << 10);
+    (node, history.map(|it| it.location).collect())
+}
+
+#[test]
+fn a_missing_part_is_noticed_within_eight_backups_however_many_parts_there_are() {
+    for victim in (0..100).step_by(20) {
+        let objects = Objects::new();
+        let (mut node, parts) = node_with_history(&objects);
+        objects.remove(&parts[victim]);
+        for _ in 0..9 {
+            node.read(3);
+            node.back_up();
+        }
+        assert_eq!(node.restorable(), Some(30));
+    }
+}
+
+#[test]
+fn once_a_part_is_found_missing_nothing_is_promised_while_others_are() {
+    let objects = Objects::new();
+    let (mut node, parts) = node_with_history(&objects);
+    parts.iter().step_by(4).for_each(|part| objects.remove(part));
+    while node.back_up().is_empty() {}
+    assert_eq!(node.restorable(), Some(3));
+}
+
+#[test]
+fn a_part_that_is_cut_short_during_a_restore_is_damage_and_not_an_absent_object_store() {
+    for kept_bytes in [0, 100] {
+        let objects = Objects::new();
+        let (mut node, parts) = node_with_history(&objects);
+        node.restore_lazily();
+        objects.write(&parts[0], objects.read(&parts[0])[..kept_bytes].to_vec());
+        let error = node.store.snapshot().scan(vec![]..vec![u8::MAX; 2]).find_map(Result::err);
+        assert!(matches!(error, Some(StoreError::Damaged(_))), "{error:?}");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use envelope::{SecretKeys, Seed};
+use envelope::{Keychain, SecretKeys, Seed};
 use futures::executor::block_on;
 use harbourline_backup::{
     Advanced, BackupError, Damage, Inline, Limits, OWN_ROWS, Restored, Vault, Writer, record,
@@ -44,8 +44,7 @@ impl Node {
     }
 
     pub fn with_seed(objects: &Arc<Objects>, replica: u8, seed: u64) -> Self {
-        let keys = SecretKeys::derive(&Seed::random(&mut ChaCha8Rng::seed_from_u64(seed)));
-        let vault = Vault::new(objects.clone(), MemberId(7), replica, &keys);
+        let vault = Vault::new(objects.clone(), MemberId(7), replica, &keys(seed));
         let disk = Arc::default();
         Self {
             store: open(&disk, &vault),
@@ -54,6 +53,11 @@ impl Node {
             vault,
             is_midway: false,
         }
+    }
+
+    /// From the keys of seed 0 to those of seed 1.
+    pub fn rotate(&mut self) {
+        self.vault = self.vault.clone().with_keys(&Keychain::from(keys(0)), &keys(1), 1);
     }
 
     pub fn restart_on(&mut self, disk: Arc<MemoryDisk>) {
@@ -130,6 +134,10 @@ impl Node {
         let restored = block_on(restore(&self.vault, Timestamp::ZERO, LAZY, empty)).unwrap();
         self.restart_on(restored.backup.map(|(disk, _)| disk).unwrap_or_default());
     }
+}
+
+fn keys(seed: u64) -> SecretKeys {
+    SecretKeys::derive(&Seed::random(&mut ChaCha8Rng::seed_from_u64(seed)))
 }
 
 fn open(disk: &Arc<MemoryDisk>, vault: &Vault) -> LsmStore {

@@ -4,12 +4,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use cluster::Consortium;
-use ledger::{Leg, MAX_MEMO_BYTES, Offset};
+use ledger::{Leg, MAX_LEGS, MAX_MEMO_BYTES, Offset};
 
 use crate::business::{Books, Business, CANARY, Objects, consortium};
 use crate::disks::{copy, files, flip_a_bit, limit_files, spoil_each, wipe};
 use crate::support;
-use crate::support::trading::{leg, trade};
+use crate::support::trading::{commit, leg, trade};
 use crate::support::{TestCluster, eager, eventually};
 
 const NODE: &str = "bank-a";
@@ -190,6 +190,50 @@ async fn a_replica_that_lags_behind_its_twin_restores_the_twins_backup(objects: 
     business.test.nodes.kill(TWIN).unwrap();
     assert_eq!(business.books(NODE, at).await, books);
     business.close().await;
+}
+
+/// Each trade adds a quarter of a mebibyte to the node's history. Returns once a backup has them all.
+async fn write_memos(business: &Business, trades: std::ops::Range<u32>) -> Offset {
+    let memo = "m".repeat(MAX_MEMO_BYTES).try_into().unwrap();
+    let legs = vec![Leg { memo, ..leg(NODE, "bank-b", "EUR", 1) }; MAX_LEGS];
+    let mut at = Offset::ZERO;
+    for number in trades {
+        let trade = trade(NODE, &format!("memo-{number}"), legs.clone());
+        at = commit(business.cluster(), trade).await.offset;
+    }
+    business.health_when(NODE, "they are backed up", |health| health.backed_up >= at.0).await;
+    at
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damage_that_shows_late_in_a_restore_is_waited_for_if_the_sound_backups_are_too_old() {
+    let business = Business::open(Objects::Directory, consortium()).await;
+    let (folder, early) = (
+        business.objects_folder().join("backups/member-4/replica-0"),
+        business.test.dir().join("early"),
+    );
+    until_pruned(&business).await;
+    business.test.nodes.kill(NODE).unwrap();
+    copy(&folder, &early);
+    business.test.bring_up(NODE).await;
+
+    // These come before the newest 64 MiB, so the store is in use by the time that they are fetched.
+    let before = backups_of_node(&business);
+    let at = write_memos(&business, 0..8).await;
+    let (books, mut parts) = (business.books(NODE, at).await, backups_of_node(&business));
+    business.pruned_past(write_memos(&business, 8..340).await).await;
+    business.test.nodes.kill(NODE).unwrap();
+    wipe(&business.cluster().data_dir(NODE));
+    let has_memos = |file| fs::metadata(file).is_ok_and(|it| it.len() > 256 << 10);
+    parts.retain(|file| !before.contains(file) && has_memos(file.clone()));
+    parts.iter().for_each(|file| flip_a_bit(file, 0.5));
+    copy(&early, &folder);
+
+    business.test.nodes.start_node(NODE).unwrap();
+    business.waits_for(NODE, "BACKUP_DAMAGED").await;
+    assert_eq!(business.times_logged(NODE, "STORE_DAMAGED"), 1);
+    parts.iter().for_each(|file| flip_a_bit(file, 0.5));
+    assert_eq!(business.books(NODE, at).await, books);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -42,7 +42,7 @@ pub struct Findings {
     pub abandoned: AbandonedHistories,
     /// The store may still lack tables, so damage to it may be damage to its backup.
     pub is_partial: bool,
-    /// Until a restore succeeds, it checks every byte of a backup before it uses any.
+    /// Until a restore meets no damage, each checks every byte of a backup before it uses any.
     pub distrusts_backups: bool,
 }
 
@@ -135,7 +135,9 @@ async fn restore(
             let directory = config.data_dir.join(STORE_DIRECTORY);
             replace(&config.data_dir.join(OUTDATED_DIRECTORY), &directory)?;
             replace(&directory, &restoring)?;
-            (findings.is_partial, findings.distrusts_backups) = (true, false);
+            findings.is_partial = true;
+            // If this backup proves older than the log, the next restore meets the damaged one again.
+            findings.distrusts_backups &= !damage.is_empty();
             tracing::info!(%offset, "restored a backup");
             Ok(())
         }
