@@ -50,7 +50,8 @@ gained about 500 lines in all: the second kind of id, the claims and the working
 ## What went wrong
 
 "Prompt" was at first a fixed 80 ms (`e85138d`). On a machine with a load of 100 on 32 cores, where ordinary trades took 61 ms at the median, `scripts/waiting BINARY DIR 100000 0.2`
-settled only 53,212 before their deadline, at about the rate of the smallest window. The same would happen between distant sites. It is now 120 ms, or twice the fastest turn if that is more.
+settled only 53,212 before their deadline, at about the rate of the smallest window. The same would happen between distant sites. It is now 120 ms, or twice the fastest turn if that is more (`c94ab3c`).
+Under a like load the same command then settled all 100,000 in 22 s, and other trades' p99 went from 153 ms to 160.
 
 `GetTrade` at first said `REFUSED` to any side whose instruction had ended. But the submitter can still send another trade under the id, whose abort that side is then shown, and the checker
 rightly called that two outcomes. Only the submitter's node can say `REFUSED`, as before.
