@@ -28,9 +28,13 @@ impl Submission {
         Self { common: [&self.common, MARK].concat().into(), ..self }
     }
 
+    pub fn is_copied(&self) -> bool {
+        self.common.ends_with(MARK)
+    }
+
     /// Whether it has the mark, and the sender's part is not a true list of the others.
     pub(crate) fn has_false_copies(&self, sender: MemberId) -> bool {
-        if !self.common.ends_with(MARK) {
+        if !self.is_copied() {
             return false;
         }
         let Some((_, list)) = self.parts.iter().find(|(member, _)| *member == sender) else {

@@ -29,6 +29,9 @@ use super::pacing::Gauge;
 const MAX_UNREAD: [u16; 2] = [512, 4096];
 /// An ordinary sender reaches the count first.
 const MAX_UNREAD_BYTES: u32 = 2 << 20;
+/// A change of mandates can cost its reader a write for every four bytes, so its bytes count this
+/// many times. One grantor's changes go one at a time anyway.
+const MANDATES_WEIGHT: usize = 16;
 /// About four votes, which cost the mediator as much as the envelope that holds them.
 const VOTE_UNIT_BYTES: usize = 212;
 /// That of a full envelope. The mediator does not open one that is longer.
@@ -239,8 +242,9 @@ impl Unread {
         }
         // The replicas send every copy of the common part, so the sender answers for all at each reader.
         let copies = submission.common.len() * submission.parts.len();
+        let weight = if submission.is_copied() { MANDATES_WEIGHT } else { 1 };
         for (recipient, part) in &submission.parts {
-            let bytes = (copies + part.len()).min(MAX_UNREAD_BYTES as usize) as u32;
+            let bytes = (weight * (copies + part.len())).min(MAX_UNREAD_BYTES as usize) as u32;
             let unit_bytes = bytes.div_ceil(units.into());
             let Reader { lines, gauge, .. } = self.reader(*recipient);
             let Line { oldest_first, by_sender } = &mut lines[kind as usize];
