@@ -52,6 +52,23 @@ No fault was planted to show that the narrower checks of the simulator catch wha
 | I16's forgery alters every such attempt, after one was missed (`91f4355`) | Yes. One forged attempt could pass for crowded out | The rule is unchanged. The forgery now shows only that some case is caught |
 | The test of a thief's hidden mandate is replaced, and forged mandates carry copies (`0c5ecd9`) | Yes. It described the fault, and nodes would pass the old forgeries over unread | Stricter |
 
+## A further reading
+
+A third person, who wrote none of it, read the second reader's own changes, those up to `97eda43`, and again some of the rows above. Nothing was run.
+
+| Change | Was the old test wrong? | As strict? |
+| --- | --- | --- |
+| The simulator's narrower excuses, and 900 seeds (`094151d`) | Yes, as the first table says | Stricter. Each excuse is a part of the one before, the old seeds are among the new, and the floor of commits is still five a seed. `44ec8e9` and `34faee0` change only the journal |
+| Q1 demands a lowered quota (`3dc186a`) | Yes. It judged only the time to retry | Stricter. The excuse has no end, though: that member may get the error for the rest of the run. One probe shows that its trades are taken again |
+| I9 is reversed, and exempts one answer after its first draft failed 5 of 90 cases (`1e052df`) | The old rule was out of date, and the draft was wrong. [Such a coordination](../docs/instructions.md#cancelling) lasts only as long as its call | Yes. Only `PENDING` from `Coordinate` with `expires_at` is exempt. I3 fails any commit of an id that was shown expired. I8 demands the `ID_CONFLICT`, though only at the replica that had shown the claim |
+| I2, I3, I4, I8, I10 and I11 follow the one id (`1e052df`, `e47e869`) | They were out of date | Yes, and I3 and I11 each lose an exemption. I8 now relies on a receipt, which is asked for again at the end. If neither call gets it, I8 does not judge how that id committed |
+| I1, I5, I6 and the rules on aborts read attempts from `GetInstruction` (`1e052df`) | They were out of date. An attempt that aborts makes no update | **Weaker, by the design.** I6 compared a timeline with the updates, and for an aborted attempt can now compare it only with the same party's last timeline. An attempt that every timeline omits goes unseen |
+| The thief's hidden mandate (`0c5ecd9`) | Yes. It accepted that the issuer's node held the mandate | Stricter. That node must now reject, before any revocation. The flood keeps its 600 envelopes of two changes each |
+| The restore that is cut short gains a trade with long memos, after it failed (`5364d28`) | It was out of date. With spans, no table reached the limit of 64 KiB, so no fault happened | Yes. The limit and the assertions are the same, and it still fails unless the restore is stopped midway |
+| Reconciliation alters a row of 1,024 contracts, where it altered one contract (`5364d28`) | It was out of date. That contract no longer has a row | **Weaker.** The simulator's tests of reconciliation were not edited, but they too now alter or remove a whole span. So none of these shows that one contract among many is noticed. The digest does still hash each contract. Altering a span of one would show it |
+| The tests of the store's filter and size estimate, and of `AbandonedHistories`, are deleted (`49d0ea4`) | They were out of date. The code that they tested is gone, and a catalog is named for the position that it holds | Nothing that they tested remains |
+| Six gaps in backups are closed (`0eddec7`) | Nothing was replaced | It only adds tests. `600416f` and `97eda43` change none |
+
 ## What the longer sweep found
 
 Seed 2286, which no test ran, failed at `af48c45`: a sequencer seemed to have committed a log that lacked a commit. It had not. Two leaders had each made an empty entry
