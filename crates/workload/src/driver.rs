@@ -183,6 +183,8 @@ pub async fn replay(
     failures.extend(failed);
     failures.extend(testbed.crash().map(|crash| crash.message));
     failures.dedup();
+    // Both the figures for disks and the search for canaries need the last trades to be there.
+    audit::until_stored(&testbed.cluster).await;
     let timed = Timed {
         setup_s: (start.moment - began).as_secs_f64(),
         start_us: context.time_us(start.moment),
@@ -193,7 +195,6 @@ pub async fn replay(
         costs: after.since(&before, &testbed, rss_kib).await,
         faults: struck,
     };
-    audit::until_stored(&testbed.cluster).await;
     testbed.audit_memory(&testbed.select(|_| true)).await;
     if let Some(auditor) = &testbed.auditor {
         futures::future::join_all(testbed.cluster.nodes.iter().map(|it| auditor.metrics(it))).await;
