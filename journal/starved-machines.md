@@ -41,9 +41,10 @@ slow reader spends seconds inside one batch, and reports all the while without m
 The first 512 requests of a flood still get in before anything is known of the reader, so on a slow enough machine a flood can silence it once,
 for as long as those take. `a_flood_does_not_silence_a_reader_however_slow_its_machine` starts counting after that.
 
-**A flood of large envelopes can still do that.** `trades_commit_while_their_issuer_is_sent_mandates_by_the_million` failed once with `NODE_SILENT`, at a load average of about 110. The window had
+**A flood of large envelopes did that.** `trades_commit_while_their_issuer_is_sent_mandates_by_the_million` failed once with `NODE_SILENT`, at a load average of about 110. The window had
 shrunk only the count, and this flood fills the allowance of bytes. That now shrinks with it. Filing only one change of mandates from a part (`eeabbdc`) made no difference, and was undone. With 4 busy loops the test
-passes, as it did before. With 14 it still failed two runs of three, within its first seconds, so the cause is the first 2 MiB. Slow start for large envelopes should cure that, and is not built. The test is unchanged.
+passes, as it did before. With 14 it still failed two runs of three, within its first seconds, so the cause was the first 2 MiB, which can hold half a million writes. The sequencer can tell a change of mandates by
+its [copies](no-hidden-mandates.md), and since `97eda43` counts its bytes 16 times. The test, unchanged, then passed three runs of three with 14 busy loops and with 20, though the rest of the machine was quieter by then.
 
 ## The election
 
