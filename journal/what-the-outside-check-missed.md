@@ -54,7 +54,7 @@ The short form's first version waited for a case that the API hardly ever shows,
 
 ## What was wrong with the check itself
 
-These were replaced after they had failed, and so need a second reader.
+These were replaced after they had failed. A second reader has since accepted them.
 
 | what failed | why it was wrong | what stands in its place |
 | --- | --- | --- |
