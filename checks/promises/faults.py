@@ -70,7 +70,8 @@ class Faults:
 
     def damage_backups(self, node):
         """Flips a bit in every object of a node that is down. Undoing it puts the objects back."""
-        originals = {file: file.read_bytes() for file in self.cluster.backups(node)}
+        # An upload that the kill cut short can have left an empty file, which has no bit to flip.
+        originals = {file: file.read_bytes() for file in self.cluster.backups(node) if file.stat().st_size}
         for file, data in originals.items():
             middle = len(data) // 2
             file.write_bytes(data[:middle] + bytes([data[middle] ^ 1]) + data[middle + 1 :])
