@@ -20,12 +20,13 @@ Two more things had depended on the old ids or the old design.
 - **The plot that made attempts abort**, two instructions that wait for one fortune, should no longer do so, since a node now releases no more than new funds cover.
   A new client has the funds leave between the release and the coordination. Two long runs then had 84 and 108 attempts postponed.
 
-## What was wrong with the new rules
+## What was wrong with the check
 
 | what failed | why it was wrong | what stands in its place |
 | --- | --- | --- |
 | I9, in 5 cases of 90 | Its first draft wanted `REFUSED` for every call of a party whose instruction had expired. A `Coordinate` without a settle-by time said `PENDING`. No page calls that an instruction, or says what it answers | That one answer is let pass, and I3 holds that nothing settles. It would be kinder of the node to refuse at once |
 | I16's forgery, once | It invented one postponed attempt, inside the real attempt's own reservation, which the rule took for a cause | It invents one before each attempt that settled. The rule is unchanged |
+| Two runs at `9fd0144`, which crashed | The episode that damages backups flipped a bit in every file. An interrupted upload had left an empty `.part#1`, which was still there three minutes later | It passes over empty files. No rule, limit or seed changed |
 
 I10 first followed a table by which `GetTrade` said `REFUSED` to a side whose instruction had ended, and held. The authors' simulator then found that a later trade
 could abort under that id, which gave the side two outcomes, and `c94ab3c` changed the table. **This check had missed that**, since it held the node to the page.
