@@ -46,6 +46,12 @@ shrunk only the count, and this flood fills the allowance of bytes. That now shr
 passes, as it did before. With 14 it still failed two runs of three, within its first seconds, so the cause was the first 2 MiB, which can hold half a million writes. The sequencer can tell a change of mandates by
 its [copies](no-hidden-mandates.md), and since `97eda43` counts its bytes 16 times. The test, unchanged, then passed three runs of three with 14 busy loops and with 20, though the rest of the machine was quieter by then.
 
+## A pause that had not begun
+
+`a_paused_node_is_named_as_silent_and_as_the_one_whose_vote_was_missed` failed once on a busy machine: the trade that it sends straight after pausing a confirmer never timed out. `SIGSTOP` reaches
+a process's other threads only once the thread that took it has been scheduled, so the confirmer could still have voted. `Supervisor::pause` now returns only when every thread has stopped.
+That run's logs were not kept, so this cause fits and is not proved. The test is unchanged.
+
 ## The election
 
 We had guessed at the processor, since the failure came at a load average of 150. That was wrong: with 24 to 128 busy loops on its two cores the

@@ -16,6 +16,9 @@ use super::child::{Launcher, Lifetime, Process};
 use super::{POLL_INTERVAL, START_PATIENCE, STOP_PATIENCE, pid_file};
 use crate::{Cluster, ClusterError, Node, Role};
 
+/// How long a pause may take to reach every thread. One that waits for its disk stops afterwards.
+const PAUSE_PATIENCE: Duration = Duration::from_secs(2);
+
 /// Every method takes `&self`, so that faults can overlap. Nodes go by their [`Node::name`].
 pub struct Supervisor {
     cluster: Cluster,
@@ -150,7 +153,13 @@ impl Supervisor {
 
     /// Freezes it with SIGSTOP. Like the other faults, it does nothing to a node that is down.
     pub fn pause(&self, node: &str) -> Result<(), ClusterError> {
-        self.signal(node, Signal::SIGSTOP)
+        self.signal(node, Signal::SIGSTOP)?;
+        // The signal goes to one thread, and the others run on until that one has been scheduled.
+        let give_up_at = Instant::now() + PAUSE_PATIENCE;
+        while self.pid(node).is_some_and(has_running_thread) && Instant::now() < give_up_at {
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        Ok(())
     }
 
     pub fn resume(&self, node: &str) -> Result<(), ClusterError> {
@@ -225,4 +234,13 @@ impl Drop for Supervisor {
     fn drop(&mut self) {
         self.kill_all();
     }
+}
+
+/// Whether Linux shows any thread of the process as neither stopped nor dead.
+fn has_running_thread(pid: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut stats = threads.filter_map(|it| std::fs::read_to_string(it.path().join("stat")).ok());
+    stats.any(|stat| {
+        stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with(['R', 'S', 'D']))
+    })
 }
