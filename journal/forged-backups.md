@@ -24,6 +24,10 @@ Only the last was built (`dbcf4a2`). The others were argued.
 A piece's name now has the number of rotations, so that a restore need not open every old backup to find that it trusts none. A backup under
 later keys outranks any under earlier ones, so a forgery with an offset far ahead no longer stops old chains from being deleted.
 
+The command first waited for a backup whose *offset* had passed the rotation, for five seconds, and then reported success whatever it had seen. On a busy machine
+a test lost the disk straight afterwards, and the node rightly asked for its operator. The log of that run was not kept, and two causes fit: a slow backup, and one that was begun under the old keys and
+reached past the rotation. A node now reports which keys its newest backup is under. The command waits up to 30 s for that, and warns if it does not see it.
+
 ## The price
 
 If the disk is lost before the node has read the rotation, nothing tells its last backup from a forgery: both were made by somebody with the

@@ -16,7 +16,7 @@ use envelope::SecretKeys;
 use ledger::{Instrument, InstrumentKind, Offset, Party};
 use seal::{Change, Governor, Listing, Standing, Unreadable};
 use shell::version::{self, Mismatch};
-use shell::{DataDir, Health, TlsFiles};
+use shell::{DataDir, TlsFiles};
 use stream::{Event, Quota};
 
 pub use self::admission::Application;
@@ -51,6 +51,8 @@ pub struct Made {
     pub profiles: Vec<PathBuf>,
     /// The nodes that are new, or must start again to read their changed files.
     pub to_start: Vec<String>,
+    /// What the operator must still see to, though the change is in force.
+    pub warning: Option<String>,
 }
 
 /// Those in `folder`, if it is this cluster's governance folder.
@@ -179,7 +181,7 @@ impl Governance {
         loop {
             match self.governor.advance(change, &mut rand::rng())? {
                 Standing::Done(offset) => {
-                    self.let_participants_catch_up(|_, health| health.offset >= offset.0).await?;
+                    self.let_participants_catch_up(offset).await?;
                     return Ok(offset);
                 }
                 Standing::Send(submission) => {
@@ -221,19 +223,13 @@ impl Governance {
     }
 
     /// A node that is down or behind reads the change when it gets there, and is not waited for.
-    async fn let_participants_catch_up(
-        &self,
-        is_done: impl Fn(&str, &Health) -> bool,
-    ) -> Result<(), ClusterError> {
+    async fn let_participants_catch_up(&self, offset: Offset) -> Result<(), ClusterError> {
         let all_have_read = async {
             loop {
                 let statuses = crate::status(&self.cluster).await?;
-                let mut healths = statuses
-                    .iter()
-                    .filter_map(|it| it.node.participant.as_deref().zip(it.health.as_ref()));
-                if healths
-                    .all(|(participant, health)| !health.ready || is_done(participant, health))
-                {
+                let participants = statuses.iter().filter(|it| it.node.participant.is_some());
+                let mut healths = participants.filter_map(|it| it.health.as_ref());
+                if healths.all(|health| !health.ready || health.offset >= offset.0) {
                     return Ok(());
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;

@@ -105,7 +105,7 @@ impl Keyring {
 
     /// How often this member's keys have been rotated.
     pub fn key_epoch(&self) -> u32 {
-        self.roster.keys_ever(self.me).skip(1).count() as u32
+        self.roster.key_epoch(self.me)
     }
 
     /// For what must come out the same before a rotation and after it.

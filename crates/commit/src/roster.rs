@@ -90,6 +90,11 @@ impl Roster {
         retired.map(|it| &it.keys).chain(self.keys(member))
     }
 
+    /// How often the member's keys have been rotated.
+    pub fn key_epoch(&self, member: MemberId) -> u32 {
+        self.keys_ever(member).skip(1).count() as u32
+    }
+
     /// The keys that count for what is sequenced at `time`, newest first.
     pub fn keys_at(&self, member: MemberId, time: Timestamp) -> impl Iterator<Item = &PublicKeys> {
         let retired = self.retired.iter().rev();

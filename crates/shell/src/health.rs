@@ -41,6 +41,8 @@ pub struct Health {
     pub flushed: u64,
     /// Participants only: how far the newest backup reaches. It stands still while nothing happens.
     pub backed_up: u64,
+    /// Participants only: how many rotations led to the keys of that backup.
+    pub backup_key_epoch: u32,
     /// Participants only: when its backup was last up to date, or else when it began to take them.
     #[serde(skip)]
     pub backed_up_at: Option<Instant>,

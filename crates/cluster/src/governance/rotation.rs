@@ -1,7 +1,7 @@
 //! Rotating a member's keys. The member makes them, and governance sees only their public half.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use commit::Announcement;
 use envelope::{SecretKeys, Seed};
@@ -9,8 +9,9 @@ use seal::Change;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
-use super::{Governance, Made};
+use super::{Governance, Made, PATIENCE, READING_PATIENCE};
 use crate::files::{self, Readers};
+use crate::processes::POLL_INTERVAL;
 use crate::{ClusterError, NodeFile, Role, RoleConfig};
 
 /// What a member sends to governance. It is no secret, but must not be changed on its way.
@@ -108,11 +109,35 @@ impl Governance {
         }
         let change = Change::RotateKeys { name: name.to_owned(), to: keys.announcement, overlap };
         let offset = self.make(&change).await?;
-        // Until a participant has a backup under its new keys, a lost disk needs its operator.
-        self.let_participants_catch_up(|participant, health| {
-            participant != name || health.backed_up >= offset.0
-        })
-        .await?;
-        Ok(Made { offset, ..Made::default() })
+        let is_safe = member == MemberId::MEDIATOR || self.await_backup(name, member).await;
+        let warning = (!is_safe).then(|| {
+            format!(
+                "{name} was not seen to store a backup under its new keys. Until it has, it cannot \
+                 recover from a lost disk without its operator. Look at `harbourline status`."
+            )
+        });
+        Ok(Made { offset, warning, ..Made::default() })
+    }
+
+    /// Whether a replica of the participant comes to have a backup under its announced keys.
+    /// The backup's offset cannot tell, since one that was begun under the old keys may reach past the rotation.
+    async fn await_backup(&self, name: &str, member: MemberId) -> bool {
+        let key_epoch = self.governor.registry().roster.key_epoch(member);
+        let nodes = self.cluster.nodes.iter();
+        let replicas = Vec::from_iter(nodes.filter(|it| it.participant.as_deref() == Some(name)));
+        let (began, mut last_ready) = (Instant::now(), Instant::now());
+        while began.elapsed() < PATIENCE && last_ready.elapsed() < READING_PATIENCE {
+            let probes = replicas.iter().map(|node| shell::health::probe(&node.health));
+            for health in futures::future::join_all(probes).await.into_iter().flatten() {
+                if health.backup_key_epoch >= key_epoch {
+                    return true;
+                }
+                if health.ready {
+                    last_ready = Instant::now();
+                }
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        false
     }
 }

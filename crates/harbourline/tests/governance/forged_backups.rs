@@ -8,10 +8,11 @@ use envelope::Keychain;
 use ledger::Offset;
 use shell::ObjectStoreConfig;
 use store::{Changes, LsmStore, MemoryDisk, Store, lsm};
+use tokio::task::block_in_place;
 
 use crate::market::Market;
-use crate::support::eventually;
 use crate::support::trading::{balance, fund};
+use crate::support::{eventually, success};
 
 const VICTIM: &str = "bank-c";
 const FUNDS: u64 = 50;
@@ -63,6 +64,23 @@ async fn no_backup_that_was_forged_before_a_rotation_or_after_it_is_restored() {
     forge(&market, &stolen, 8).await;
     market.govern("rotate-keys bank-c").await;
     forge(&market, &stolen, 9).await;
+    wipe(&market);
+    assert_has_its_funds(market).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotation_waits_for_a_backup_under_the_new_keys_or_says_that_there_is_none() {
+    let (market, _) = robbed_market().await;
+    let label = market.cluster().objects_dir().join("backups/label");
+    let hidden = label.with_extension("hidden");
+    let rotate = || success(&mut market.command("govern rotate-keys bank-c"));
+
+    fs::rename(&label, &hidden).unwrap();
+    let warning = block_in_place(rotate)["warning"].to_string();
+    assert!(warning.contains("bank-c was not seen to store a backup"), "{warning}");
+
+    fs::rename(&hidden, &label).unwrap();
+    assert!(block_in_place(rotate)["warning"].is_null());
     wipe(&market);
     assert_has_its_funds(market).await;
 }

@@ -131,6 +131,7 @@ pub async fn keep_backing_up(config: &Config, serving: &Serving, shared: &Shared
                 serving.link.backed_up(promise);
                 shared.note(|health| {
                     (health.backed_up, health.backed_up_at) = (through.0, Some(Instant::now()));
+                    health.backup_key_epoch = keyring.key_epoch();
                 });
                 warn(None);
                 spread = interval;

@@ -305,7 +305,8 @@ impl Governed {
         let (key, cluster) = (self.folder(), self.cluster.load()?);
         block_on(async {
             let mut governance = Governance::open(cluster, &key).await?;
-            let (done, Made { offset, profiles, to_start }) = change(&mut governance).await?;
+            let (done, Made { offset, profiles, to_start, warning }) =
+                change(&mut governance).await?;
             let (cluster, mut text) =
                 (governance.cluster(), format!("{done}, as of offset {offset}."));
             for profile in &profiles {
@@ -326,7 +327,16 @@ impl Governed {
                 );
                 to_copy.push(json!({ "node": name, "machine": machine, "bundle": bundle }));
             }
-            let json = json!({ "offset": offset, "profiles": profiles, "started": started, "to_copy": to_copy });
+            if let Some(warning) = &warning {
+                text += &format!("\nWarning: {warning}");
+            }
+            let json = json!({
+                "offset": offset,
+                "profiles": profiles,
+                "started": started,
+                "to_copy": to_copy,
+                "warning": warning,
+            });
             output.print(text, json)?;
             Ok(ExitCode::SUCCESS)
         })
