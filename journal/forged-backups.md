@@ -25,8 +25,9 @@ A piece's name now has the number of rotations, so that a restore need not open 
 later keys outranks any under earlier ones, so a forgery with an offset far ahead no longer stops old chains from being deleted.
 
 The command first waited for a backup whose *offset* had passed the rotation, for five seconds, and then reported success whatever it had seen. On a busy machine
-a test lost the disk straight afterwards, and the node rightly asked for its operator. The log of that run was not kept, and two causes fit: a slow backup, and one that was begun under the old keys and
-reached past the rotation. A node now reports which keys its newest backup is under. The command waits up to 30 s for that, and warns if it does not see it.
+a test lost the disk straight afterwards, and the node rightly asked for its operator. The likeliest cause is that the command did not wait for a node that was not ready, and a rotation makes
+a node reconnect, so that it is not ready for some 3 ms. A slow backup would do the same, and so would one that was begun under the old keys and reached past the rotation.
+A node now reports which keys its newest backup is under. The command waits up to 30 s for that, and warns if it does not see it.
 
 ## The price
 
