@@ -75,6 +75,8 @@ pub enum Step<T> {
     Done(T),
     /// The node has read this far, and the command must wait for more.
     WaitingAt(Offset),
+    /// Admission control has stopped it, but will probably soon let it go. It asks again after this long.
+    Held(Duration),
 }
 
 pub enum Poll<T> {
@@ -132,6 +134,7 @@ impl<C: Command> PendingCommand<C> {
         let offset = match self.command.step(node, age, rng) {
             Ok(Step::Done(answer)) => return Ok(Poll::Ready(answer)),
             Ok(Step::WaitingAt(offset)) => offset,
+            Ok(Step::Held(wait)) => return Ok(Poll::Pending(wait)),
             Err(problem)
                 if matches!(problem.code, Code::NotReady | Code::Overloaded)
                     && self.command.was_sent() =>

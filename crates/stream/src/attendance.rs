@@ -29,6 +29,10 @@ impl Attendance {
         earlier.map(|earlier| earlier.members().chain(self.members()).collect())
     }
 
+    pub fn missing_from(&self, later: &Self) -> impl Iterator<Item = MemberId> {
+        self.members().filter(|member| !later.has(*member))
+    }
+
     fn members(&self) -> impl Iterator<Item = MemberId> {
         let members = (0..=u16::MAX).take(self.present.len() * 8).map(MemberId);
         members.filter(|member| self.has(*member))

@@ -16,14 +16,18 @@ use crate::{Attendance, MemberId, OnceTag, Submission};
 const LEAD_OF_REPEATS: Duration = Duration::from_millis(50);
 const LEAD_OF_NEW_WORK: Duration = Duration::from_millis(200);
 const LEAD_OF_PREPARED_WORK: Duration = Duration::from_millis(400);
-/// The bounds on the longest time to retry after a silence, which in between is as long as it has
-/// lasted. So a hiccup costs little, and what piles up over a long pause comes back spread out.
-const AFTER_SILENCE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(3));
-const SHORTEST_AFTER_OVERLOAD: Duration = Duration::from_millis(200);
-/// The longest time to retry is the first of these in a burst, and grows to the second if the overload
-/// lasts. Retries are work too, and ten for each trade would leave little for anything else.
-const LONGEST_AFTER_OVERLOAD: (Duration, Duration) =
-    (Duration::from_millis(1500), Duration::from_secs(16));
+/// The longest time to retry is this fraction of how long the trouble has lasted. What has piled up
+/// then comes back about four times as fast as it first came, whenever the trouble ends.
+const RETRY_WITHIN_ONE_IN: u32 = 3;
+const SHORTEST_RETRY: Duration = Duration::from_millis(100);
+const LONGEST_AFTER_SILENCE: Duration = Duration::from_secs(3);
+/// Under a lasting overload the time grows with the square of its age, up to this. Retries are work
+/// too, and ten for each trade would leave little for anything else.
+const LONGEST_AFTER_OVERLOAD: Duration = Duration::from_secs(16);
+/// While the time to retry is no longer than this, the node waits it out and its client is not told.
+const BRIEF: Duration = Duration::from_millis(500);
+/// But no call is held past this age.
+const LONGEST_HOLD: Duration = Duration::from_millis(1500);
 /// Governance may raise a quota at any time, so nobody is sent away for longer.
 const LONGEST_OVER_QUOTA: Duration = Duration::from_secs(10);
 /// A gate that has stopped nothing for this long has seen the end of an overload.
@@ -100,11 +104,10 @@ impl Gate {
         let began = self.overload.map_or(now, |(began, _)| began);
         self.overload = Some((began, now));
         let lasted_s = now.saturating_sub(began).as_secs_f64();
-        let (early, late) = LONGEST_AFTER_OVERLOAD;
         let per_s = self.per_s.unwrap_or(1.0);
-        self.line = (self.line + 1.0).min(per_s * late.as_secs_f64());
-        let longest_s = (lasted_s * lasted_s / 8.0).clamp(early.as_secs_f64(), late.as_secs_f64());
-        Duration::from_secs_f64(longest_s.min(self.line / per_s)).max(SHORTEST_AFTER_OVERLOAD)
+        self.line = (self.line + 1.0).min(per_s * LONGEST_AFTER_OVERLOAD.as_secs_f64());
+        let longest_s = (lasted_s / f64::from(RETRY_WITHIN_ONE_IN)).max(lasted_s * lasted_s / 6.0);
+        Duration::from_secs_f64(longest_s.min(self.line / per_s)).max(SHORTEST_RETRY)
     }
 }
 
@@ -137,9 +140,13 @@ impl Door {
         self.gates.iter().filter(|(_, gate)| gate.per_s.is_some()).map(|(it, _)| *it).collect()
     }
 
-    pub fn set_attendance(&mut self, attendance: Attendance) {
+    pub fn set_attendance(&mut self, now: Duration, attendance: Attendance) {
         self.missed_since.retain(|member, _| !attendance.has(*member));
-        self.attendance = attendance.after(self.attendance.take());
+        let earlier = self.attendance.take();
+        self.attendance = attendance.after(earlier.clone());
+        if let (Some(earlier), Some(present)) = (earlier, &self.attendance) {
+            self.missed_since.extend(earlier.missing_from(present).map(|member| (member, now)));
+        }
     }
 
     pub fn set_paces(&mut self, now: Duration, paces: &[Pace]) {
@@ -215,7 +222,8 @@ impl Door {
         let silent = members.filter(|member| !attendance.has(*member));
         let since = silent.map(|member| *self.missed_since.entry(member).or_insert(now)).min();
         since.map_or(Ok(()), |since| {
-            Err(Shut::Silent(now.saturating_sub(since).clamp(AFTER_SILENCE.0, AFTER_SILENCE.1)))
+            let longest = now.saturating_sub(since) / RETRY_WITHIN_ONE_IN;
+            Err(Shut::Silent(longest.clamp(SHORTEST_RETRY, LONGEST_AFTER_SILENCE)))
         })
     }
 
@@ -250,14 +258,25 @@ impl Door {
 }
 
 impl Shut {
+    /// Whether the trouble is so young or so slight that the door will probably open soon.
+    pub fn is_brief(self) -> bool {
+        matches!(self, Self::Silent(longest) | Self::Overloaded(longest) if longest <= BRIEF)
+    }
+
+    /// How long the node should hold a call of this `age` before it asks at the door again, or `None`
+    /// if the client should be told. Asking again costs the node much less than a client's retry does.
+    pub fn hold_for(self, age: Duration, rng: &mut impl rand::RngExt) -> Option<Duration> {
+        let wait = self.is_brief().then(|| self.retry_after(rng));
+        wait.filter(|wait| age + *wait <= LONGEST_HOLD)
+    }
+
     /// A time to retry, spread out so that those who were stopped together do not come back together.
     pub fn retry_after(self, rng: &mut impl rand::RngExt) -> Duration {
         match self {
             Self::Silent(longest) => rng.random_range(longest / 2..longest),
             Self::Overloaded(longest) => rng.random_range(longest / 4..longest),
             Self::OverQuota(wait) => {
-                wait.min(LONGEST_OVER_QUOTA)
-                    + rng.random_range(Duration::ZERO..SHORTEST_AFTER_OVERLOAD)
+                wait.min(LONGEST_OVER_QUOTA) + rng.random_range(Duration::ZERO..2 * SHORTEST_RETRY)
             }
         }
     }
@@ -287,8 +306,20 @@ mod tests {
         });
         let delays = Vec::from_iter(refusals.map(|shut| shut.retry_after(&mut rand::rng())));
         let longest = |delays: &[Duration]| delays.iter().max().unwrap().as_millis();
-        assert!((1_000..1_500).contains(&longest(&delays[..2_000])));
+        assert!((500..800).contains(&longest(&delays[..2_000])));
         assert!((15_000..16_000).contains(&longest(&delays)));
+    }
+
+    #[test]
+    fn a_call_is_held_only_while_both_it_and_the_silence_are_young() {
+        let (mut door, ms) = (Door::default(), Duration::from_millis);
+        door.set_attendance(ms(0), Attendance::from_iter([MemberId(2), MemberId(3)]));
+        door.set_attendance(ms(1000), Attendance::from_iter([MemberId(3)]));
+        let mut is_held = |now_ms, age_ms| {
+            let shut = door.admit(ms(now_ms), &submission(), Work::New, false).unwrap_err();
+            shut.hold_for(ms(age_ms), &mut rand::rng()).is_some()
+        };
+        assert_eq!([is_held(2000, 0), is_held(2000, 1500), is_held(3000, 0)], [true, false, false]);
     }
 
     #[test]

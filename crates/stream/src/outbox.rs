@@ -301,7 +301,7 @@ impl Outbox {
                 self.pace(now, &status);
                 self.settle(status);
             }
-            Reply::Attendance(attendance) => self.door.set_attendance(attendance),
+            Reply::Attendance(attendance) => self.door.set_attendance(now, attendance),
             Reply::Redirect(leader) => self.route.redirect(now, leader),
             _ => self.route.close(now),
         }

@@ -42,6 +42,40 @@ async fn a_trade_that_needs_a_silent_node_is_not_sent_until_the_node_is_back() {
 }
 
 #[tokio::test]
+async fn a_call_that_meets_a_short_silence_commits_without_a_retry() {
+    let test = market().await;
+    let (client, mut number) = (test.client("bank-a").await, 0);
+    let health = &test.cluster().node("bank-a").unwrap().health;
+    let stops = async || {
+        let text = shell::health::scrape(health).await.ok()?;
+        let series = r#"harbourline_admission_stops_total{code="NODE_SILENT"} "#;
+        text.lines().find_map(|line| line.strip_prefix(series))?.parse::<u64>().ok()
+    };
+    // On a starved machine the silence may have grown old by the time that the call meets it.
+    eventually("a call is held, and commits", async || {
+        number += 1;
+        let trade = trade("bank-a", &format!("t{number}"), vec![leg("bank-a", "bank-b", "EUR", 1)]);
+        let (expires_at, before) = (client.expiry().await.unwrap(), stops().await?);
+        let sealed = client.seal(&trade, expires_at).await.unwrap();
+        test.nodes.pause("custodian").unwrap();
+        let mediator = &test.cluster().node("mediator-0").unwrap().health;
+        let is_silent = async || !shell::health::probe(mediator).await.unwrap().silent.is_empty();
+        eventually("it is silent", async || is_silent().await.then_some(())).await;
+        let (answer, _) = tokio::join!(
+            client.send_sealed(&trade.key.submitter, sealed, Wait::ForOutcome),
+            async {
+                eventually("it is stopped", async || stops().await.filter(|it| *it > before)).await;
+                test.nodes.resume("custodian").unwrap();
+            }
+        );
+        eventually("it is back", async || (!is_silent().await).then_some(())).await;
+        let TradeState::Decided(update) = answer.ok()?.state else { return None };
+        (update.outcome == ledger::Outcome::Committed).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn other_trades_and_instructions_go_on_while_a_coordinator_holds_its_request_back() {
     let test = market().await;
     let (client, seller) = (test.client("bank-a").await, test.client("bank-b").await);

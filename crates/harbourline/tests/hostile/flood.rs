@@ -63,13 +63,25 @@ async fn flood((sender, mut events): (stream::Sender, stream::Receiver), submiss
     }
 }
 
-/// Sends once, as `settle` would hide `NODE_SILENT` by trying again.
+/// How often `bank-a`'s node has held or refused a call.
+async fn admission_stops(market: &TestCluster) -> f64 {
+    let health = &market.cluster().node("bank-a").unwrap().health;
+    let text = eventually("it is scraped", async || shell::health::scrape(health).await.ok()).await;
+    let series = text.lines().filter(|it| it.starts_with("harbourline_admission_stops_total"));
+    let counts = series.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
+    counts.reduce(|all, count| all + count).expect("the series is there from the start")
+}
+
+/// Sends once, as `settle` would hide `NODE_SILENT` by trying again. The node would hide it too, by
+/// holding the call, so its count of those must not rise.
 pub async fn pay_unrefused(market: &TestCluster, client: &Client, id: &str) -> Update {
     let trade = trade("bank-a", id, vec![leg("bank-a", "bank-b", "EUR", 1)]);
+    let stops = admission_stops(market).await;
     let sent =
         async { client.submit_sealed(&trade, client.expiry().await?, Wait::ForOutcome).await };
     let answer = timeout(PATIENCE, sent).await.expect("the trade is decided");
     market.nodes.check().expect("every node is running");
+    assert_eq!(admission_stops(market).await, stops, "the trade was stopped: {answer:?}");
     match answer.map(|status| status.state) {
         Ok(TradeState::Decided(update)) if update.outcome == Outcome::Committed => update,
         answer => panic!("the trade did not commit at its first try: {answer:?}"),

@@ -12,6 +12,7 @@ use rand::CryptoRng;
 
 use super::{Command, Node, PendingCommand, ReadBarrier, Step};
 use crate::desk::DEFAULT_EXPIRY;
+use crate::desk::outline::refusal;
 use crate::{Errand, Topic};
 
 /// If an expiry of the node's choosing passes earlier than it should by more than this, the caller is
@@ -94,11 +95,17 @@ impl Command for HandIn {
             }
             return Ok(Step::WaitingAt(progress.status.offset));
         }
+        let admitted = match &progress.send {
+            Some(submission) => node.admit(submission, errand.work()),
+            None if progress.awaited.is_empty() => Ok(()),
+            None => node.hears(&progress.awaited),
+        };
+        if let Err(shut) = admitted {
+            errand.was_not_sent();
+            return shut.hold_for(age, rng).map(Step::Held).ok_or_else(|| refusal(shut, rng));
+        }
         if let Some(submission) = progress.send {
-            errand.admit(|work| node.admit(&submission, work), rng)?;
             node.send(submission).inspect_err(|_| errand.was_not_sent())?;
-        } else if !progress.awaited.is_empty() {
-            errand.admit(|_| node.hears(&progress.awaited), rng)?;
         }
         let is_final = progress.status.state.is_final();
         let is_complete = is_final || progress.is_sequenced;

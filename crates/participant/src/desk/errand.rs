@@ -83,20 +83,13 @@ impl Errand {
         self.sent_until = None;
     }
 
-    /// Asks at the `door`, which turns away what could only wait or time out.
-    pub(crate) fn admit(
-        &mut self,
-        door: impl FnOnce(Work) -> Result<(), Shut>,
-        rng: &mut impl CryptoRng,
-    ) -> Result<(), Problem> {
-        let work = match self.task {
+    /// What its submission counts as for admission control.
+    pub(crate) fn work(&self) -> Work {
+        match self.task {
             Task::Submit { .. } => Work::New,
             Task::Instruct(..) | Task::Coordinate(_, Term::SettleBy(_)) => Work::Preparing,
             Task::Coordinate(_, Term::Once(_)) => Work::Prepared,
-        };
-        let Err(shut) = door(work) else { return Ok(()) };
-        self.was_not_sent();
-        Err(outline::refusal(shut, rng))
+        }
     }
 
     fn new(key: &TradeKey, expires_at: Offset, task: Task) -> Self {

@@ -27,18 +27,19 @@ pub fn of_instruction(instruction: &Instruction, context: &Context) -> Option<Ou
 
 /// Which node is to blame is not said: a coordinator's user does not know whom the trade needs.
 pub fn refusal(shut: Shut, rng: &mut impl CryptoRng) -> Problem {
-    let (code, what) = match shut {
-        Shut::Silent(_) => (
-            Code::NodeSilent,
-            "A node that the trade needs is not keeping up, so this send did not go out",
-        ),
-        Shut::OverQuota(_) => (
-            Code::QuotaExceeded,
-            "This member has used up the quota that governance gave it, so this send did not go out",
-        ),
-        Shut::Overloaded(_) => {
-            (Code::Overloaded, "The ledger cannot take more now, so this send did not go out")
-        }
+    let why = match shut {
+        Shut::Silent(_) => "A node that the trade needs is not keeping up",
+        Shut::OverQuota(_) => "This member has used up the quota that governance gave it",
+        Shut::Overloaded(_) => "The ledger cannot take more now",
     };
-    Problem::new(code, what).retry_after(shut.retry_after(rng))
+    let what = format!("{why}, so this send did not go out");
+    Problem::new(code_of(shut), what).retry_after(shut.retry_after(rng))
+}
+
+pub fn code_of(shut: Shut) -> Code {
+    match shut {
+        Shut::Silent(_) => Code::NodeSilent,
+        Shut::OverQuota(_) => Code::QuotaExceeded,
+        Shut::Overloaded(_) => Code::Overloaded,
+    }
 }

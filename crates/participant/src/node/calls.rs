@@ -10,6 +10,7 @@ use ledger::{Code, Offset, Party, Problem};
 use stream::{MemberId, Shut, Submission, Work};
 use tokio::sync::mpsc;
 
+use super::metrics::count_stop;
 use super::shared::{Shared, not_ready};
 use crate::{
     Command, Desk, DeskError, Node, PendingCommand, Poll, ReadBarrier, Subscription, Topic,
@@ -33,11 +34,11 @@ impl Node for Metered<'_> {
     }
 
     fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
-        self.shared.admit(submission, work)
+        self.shared.admit(submission, work).inspect_err(count_stop)
     }
 
     fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut> {
-        self.shared.hears(members)
+        self.shared.hears(members).inspect_err(count_stop)
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {

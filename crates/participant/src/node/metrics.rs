@@ -7,10 +7,11 @@ use ledger::{Code, Offset, Outcome, Problem};
 use shell::Alarm;
 use shell::metrics::{self, Counter, Histogram, Labelled};
 use store::StoreError;
-use stream::MemberId;
+use stream::{MemberId, Shut};
 
 use super::shared::Shared;
 use crate::Participant;
+use crate::desk::outline::code_of;
 
 /// In sequencer time, so that batches are the clock and no timer wakes an idle node.
 const VITALS_EVERY: Duration = Duration::from_millis(250);
@@ -24,6 +25,7 @@ pub struct Metrics {
     aborted: Labelled<Counter>,
     decision: Histogram,
     refused: Labelled<Counter>,
+    stopped: Labelled<Counter>,
     pub backup: Histogram,
     pub quota_bytes: Counter,
 }
@@ -35,6 +37,7 @@ impl Metrics {
             aborted: Labelled::new("trades_aborted", "Those that aborted", "code"),
             decision: metrics::histogram("decision_seconds", "From sequenced to decided"),
             refused: Labelled::new("calls_refused", "Calls that ended in an error", "code"),
+            stopped: Labelled::new("admission_stops", "Calls held or refused, at each try", "code"),
             quota_bytes: metrics::counter("quota_bytes", "What it has sent against its quota"),
             backup: metrics::histogram("backup_step_seconds", "To store one part of a backup"),
         };
@@ -44,6 +47,9 @@ impl Metrics {
         }
         for code in Code::ALL.iter().filter(|it| it.retryable() || **it == Code::Unauthenticated) {
             metrics.refused.of(code.as_str());
+        }
+        for code in [Code::NodeSilent, Code::Overloaded, Code::QuotaExceeded] {
+            metrics.stopped.of(code.as_str());
         }
         metrics
     }
@@ -63,6 +69,11 @@ impl Metrics {
 pub fn refused(problem: Problem) -> Problem {
     METRICS.refused.of(problem.code.as_str()).inc();
     problem
+}
+
+/// Counts a call that admission control has stopped. Its client is not told if the node then holds it.
+pub fn count_stop(shut: &Shut) {
+    METRICS.stopped.of(code_of(*shut).as_str()).inc();
 }
 
 #[derive(Default)]

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::flusher::Flusher;
-use super::metrics::METRICS;
+use super::metrics::{METRICS, count_stop};
 use super::reconciliation::Reconciliation;
 use super::signals::Signals;
 use super::sweeper::Sweeper;
@@ -212,8 +212,10 @@ impl Shared {
     ) -> Result<(), Problem> {
         let serving = self.serving()?;
         let context = serving.context.read().clone();
-        let passed = serving.link.glance(|| outline(&context));
-        passed.map_err(|shut| outline::refusal(shut, &mut rand::rng()))
+        match serving.link.glance(|| outline(&context)).inspect_err(count_stop) {
+            Err(shut) if !shut.is_brief() => Err(outline::refusal(shut, &mut rand::rng())),
+            _ => Ok(()),
+        }
     }
 
     pub fn hears(&self, members: &[stream::MemberId]) -> Result<(), stream::Shut> {

@@ -82,7 +82,10 @@ impl Gauge {
         let is_idle = lag < IDLE_BELOW;
         let queued = if is_idle { 0 } else { unread.saturating_sub(UNDER_WAY) };
         let wait_s = queued as f64 / self.read_per_s;
-        self.busy_at = if queued < 2 * UNDER_WAY { self.busy_at } else { now };
+        // A slow reader's line is short even at the aim, but only its pace is keeping it so.
+        if queued >= 2 * UNDER_WAY || wait_s >= AIM.as_secs_f64() {
+            self.busy_at = now;
+        }
         self.is_swamped = wait_s >= SWAMPED_FROM.as_secs_f64();
         let is_overloaded = unread >= PACE_FROM_UNREAD
             && now >= self.excused_until

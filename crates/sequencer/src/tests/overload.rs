@@ -21,16 +21,21 @@ const WITNESS: usize = 1;
 /// How long a client goes on trying.
 const GIVE_UP_MS: u64 = 15_000;
 
+#[derive(Default)]
 struct Trade {
     sender: usize,
     needs_busy: bool,
     due_ms: u64,
+    /// How often the door stopped it, and how often its client was told so.
+    stops: u64,
     refusals: u64,
+    /// When its latest call began.
+    called_ms: u64,
     sent_ms: Option<u64>,
     read_ms: Option<u64>,
 }
 
-/// Clients that try again when they are told to.
+/// Nodes that hold a call when the door says so, and clients that try again when they are told to.
 struct Market {
     world: World,
     now_ms: u64,
@@ -55,8 +60,8 @@ impl Market {
             let rank = (senders as f64 + 1.0).powf(self.world.rng.random()) as usize;
             let (sender, due_ms) = (WITNESS + rank, self.world.rng.random_range(span_ms.clone()));
             self.to_send.entry(due_ms).or_default().push(self.trades.len());
-            let (sent_ms, read_ms) = (None, None);
-            self.trades.push(Trade { sender, needs_busy, due_ms, refusals: 0, sent_ms, read_ms });
+            let called_ms = due_ms;
+            self.trades.push(Trade { sender, needs_busy, due_ms, called_ms, ..Trade::default() });
         }
     }
 
@@ -72,9 +77,16 @@ impl Market {
             trade.sent_ms = Some(self.now_ms);
             return outbox.send(request).unwrap();
         };
-        trade.refusals += 1;
+        trade.stops += 1;
         self.silences += usize::from(matches!(shut, Shut::Silent(_)));
-        let again_ms = self.now_ms + shut.retry_after(&mut self.world.rng).as_millis() as u64;
+        let (age, rng) =
+            (Duration::from_millis(self.now_ms - trade.called_ms), &mut self.world.rng);
+        let held = shut.hold_for(age, rng);
+        let again_ms =
+            self.now_ms + held.unwrap_or_else(|| shut.retry_after(rng)).as_millis() as u64;
+        if held.is_none() {
+            (trade.refusals, trade.called_ms) = (trade.refusals + 1, again_ms);
+        }
         if again_ms < trade.due_ms + GIVE_UP_MS {
             self.to_send.entry(again_ms).or_default().push(number);
         }
@@ -124,9 +136,13 @@ impl Market {
         self.trades.iter().map(|it| it.refusals).sum()
     }
 
+    fn stops(&self) -> u64 {
+        self.trades.iter().map(|it| it.stops).sum()
+    }
+
     fn assert_untouched(&self, is_meant: impl Fn(&Trade) -> bool, longest_ms: u64) {
         let meant: Vec<_> = self.trades.iter().filter(|it| is_meant(it)).collect();
-        let touched = meant.iter().filter(|it| it.refusals > 0 || it.wait_ms() > longest_ms);
+        let touched = meant.iter().filter(|it| it.stops > 0 || it.wait_ms() > longest_ms);
         assert!(meant.len() > 100);
         assert_eq!(touched.count(), 0, "of {}", meant.len());
     }
@@ -146,8 +162,11 @@ fn at_twice_a_readers_capacity_most_of_it_goes_to_trades_that_are_on_time() {
         market.run_until(21_000);
         let (share, longest_ms) = (market.goodput_share(0..20_000), market.longest_admitted_ms());
         let refusals = market.refusals() as f64 / market.trades.len() as f64;
-        println!("{senders}: goodput {share:.2}, longest {longest_ms} ms, refusals {refusals:.2}");
-        assert!(share > 0.85 && longest_ms < 1000 && refusals < 1.5);
+        let stops = market.stops() as f64 / market.trades.len() as f64;
+        println!(
+            "{senders}: goodput {share:.2}, longest {longest_ms} ms, refusals {refusals:.2}, stops {stops:.2}"
+        );
+        assert!(share > 0.85 && longest_ms < 1000 && refusals < 1.5 && stops < 2.0);
         assert_eq!(market.silences, 0);
     }
 }
@@ -280,6 +299,44 @@ fn a_reader_whose_stream_stops_for_a_moment_is_not_taken_for_an_overloaded_one()
     market.run_until(2450);
     market.world.members[BUSY].is_starved = false;
     market.run_until(6000);
-    assert_eq!(market.trades.iter().filter(|it| it.refusals > 0).count(), 0);
+    assert_eq!(market.trades.iter().filter(|it| it.stops > 0).count(), 0);
     assert!(market.trades.iter().all(|it| it.wait_ms() < 1000));
+}
+
+/// The busy reader has a third of its capacity to do, and is frozen or all but stops for `stall_ms`.
+/// Returns how long after that the last trade of the stall was let in, and the most that any 100 ms let in.
+fn after_a_stall(stall_ms: u64, is_frozen: bool) -> (u64, usize) {
+    let mut market = Market::new();
+    let end_ms = 1000 + stall_ms;
+    market.offer(end_ms + 4000, 0..end_ms + 4000, SENDERS, true);
+    market.run_until(1000);
+    let busy = &mut market.world.members[BUSY];
+    (busy.is_frozen, busy.reads_per_s) = (is_frozen, Some(200));
+    market.run_until(end_ms);
+    let busy = &mut market.world.members[BUSY];
+    (busy.is_frozen, busy.reads_per_s) = (false, Some(CAPACITY_PER_S));
+    market.run_until(end_ms + 4000);
+    let stalled = market.trades.iter().filter(|it| it.due_ms < end_ms);
+    let last_ms = stalled.map(|it| it.sent_ms.unwrap()).max().unwrap() - end_ms;
+    let mut by_tenth = BTreeMap::new();
+    for sent_ms in market.trades.iter().filter_map(|it| it.sent_ms) {
+        *by_tenth.entry(sent_ms / 100).or_insert(0) += 1;
+    }
+    let most = by_tenth.into_values().max().unwrap();
+    let (refusals, longest_ms) = (market.refusals(), market.longest_admitted_ms());
+    println!(
+        "{stall_ms} ms, frozen {is_frozen}: last {last_ms} ms, most {most}, \
+         refusals {refusals}, longest {longest_ms} ms"
+    );
+    (last_ms, most)
+}
+
+#[test]
+fn what_a_stall_held_up_goes_in_soon_after_it_but_not_all_at_once() {
+    for (stall_ms, is_frozen) in
+        [800, 1300, 2000].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let (last_ms, most) = after_a_stall(stall_ms, is_frozen);
+        assert!(last_ms < 2000 && most < 600);
+    }
 }

@@ -225,7 +225,7 @@ impl Clients {
                 call.pending = Some(calls::Call::new(env, call.life.process, command));
                 self.advance(env, nodes, id)
             }
-            Err(problem) => self.answer(env, nodes, id, Err(problem)),
+            Err(problem) => self.answer(env, id, Err(problem)),
         }
     }
 
@@ -263,21 +263,30 @@ impl Clients {
     }
 
     fn advance(&mut self, env: &mut Environment, nodes: &mut Nodes, id: CallId) -> Checked {
-        let Some(Call { life, pending, .. }) = self.calls.get_mut(&id) else { return Ok(()) };
+        let Some(Call { life, pending, order, .. }) = self.calls.get_mut(&id) else {
+            return Ok(());
+        };
         let (Some(call), Some(node)) = (&mut *pending, nodes.participant(life.process)) else {
             return Ok(());
         };
-        let Some(answer) = call.poll(env, node)?.transpose() else { return Ok(()) };
+        let answer = call.poll(env, node)?.transpose();
+        if call.met_silence {
+            let order = &self.orders[*order];
+            let trade = &self.deals[order.deal.index()].terms[order.terms];
+            let is_excused = may_be_silent(env, nodes, trade);
+            require!(is_excused, "long after the last fault, {} met a silent node", trade.id);
+            env.tally.add(Group::Calls, "held for a silent node", answer.is_none().into());
+        }
+        let Some(answer) = answer else { return Ok(()) };
         if let (Ok(answer), Some(call)) = (&answer, pending.take()) {
             self.remainders.extend(call.remainder(env, answer));
         }
-        self.answer(env, nodes, id, answer.map(|it| it.status))
+        self.answer(env, id, answer.map(|it| it.status))
     }
 
     fn answer(
         &mut self,
         env: &mut Environment,
-        nodes: &Nodes,
         id: CallId,
         result: Result<TradeStatus, Problem>,
     ) -> Checked {
@@ -317,8 +326,6 @@ impl Clients {
             Ok(TradeState::Refused) => {}
             Ok(TradeState::Pending | TradeState::Unknown) => return Ok(()),
             Err(problem) if problem.code == Code::NodeSilent => {
-                let is_excused = may_be_silent(env, nodes, trade);
-                require!(is_excused, "long after the last fault, {} was told: {problem}", trade.id);
                 env.tally.count(Group::Calls, "turned away for a silent node");
                 return Ok(());
             }

@@ -20,13 +20,21 @@ pub struct Call<C> {
     command: PendingCommand<C>,
     /// The expiry of its last send, until its node has been seen to read past that.
     on_its_way_until: Option<Offset>,
+    /// Whether its last poll found a member silent, even if the node then held the call.
+    pub met_silence: bool,
 }
 
 impl<C: Command> Call<C> {
     pub fn new(env: &Environment, process: ProcessId, command: C) -> Self {
         let uptime = env.schedule.uptime(process);
         let command = PendingCommand::new(command, uptime);
-        Self { process, started_at: env.now() - uptime, command, on_its_way_until: None }
+        Self {
+            process,
+            started_at: env.now() - uptime,
+            command,
+            on_its_way_until: None,
+            met_silence: false,
+        }
     }
 
     pub fn is_alive(&self, env: &Environment) -> bool {
@@ -43,8 +51,9 @@ impl<C: Command> Call<C> {
         let (now, mut rng) =
             (env.schedule.uptime(self.process), ChaCha8Rng::from_rng(&mut env.dice.0));
         let on_its_way_until = &mut self.on_its_way_until;
-        let mut host = Host { env, node, now, on_its_way_until, failure: None };
+        let mut host = Host { env, node, now, on_its_way_until, shut: None, failure: None };
         let polled = self.command.poll(&mut host, now, &mut rng);
+        self.met_silence = matches!(host.shut, Some(Shut::Silent(_)));
         host.failure.map_or(Ok(()), Err)?;
         if let (Err(problem), Some(until)) = (&polled, self.on_its_way_until) {
             require!(
@@ -74,6 +83,7 @@ struct Host<'a, 'e> {
     node: &'a mut ParticipantNode,
     now: Duration,
     on_its_way_until: &'a mut Option<Offset>,
+    shut: Option<Shut>,
     failure: Option<Breach>,
 }
 
@@ -93,11 +103,13 @@ impl Node for Host<'_, '_> {
     }
 
     fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
-        self.node.link().map_or(Ok(()), |link| link.admit(self.now, submission, work))
+        let admitted = self.node.link().map_or(Ok(()), |it| it.admit(self.now, submission, work));
+        admitted.inspect_err(|shut| self.shut = Some(*shut))
     }
 
     fn hears(&mut self, members: &[MemberId]) -> Result<(), Shut> {
-        self.node.link().map_or(Ok(()), |link| link.hears(self.now, members))
+        let heard = self.node.link().map_or(Ok(()), |link| link.hears(self.now, members));
+        heard.inspect_err(|shut| self.shut = Some(*shut))
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
