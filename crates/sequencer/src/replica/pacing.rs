@@ -26,6 +26,8 @@ const IDLE_BELOW: Duration = Duration::from_millis(50);
 /// A reader that stops for a moment has not become a slow one.
 const SMOOTH_OVER: Duration = Duration::from_millis(400);
 const RELEASE_AFTER: Duration = Duration::from_secs(1);
+/// Readers go in lumps, so one must have been this much faster than its work to be taken as recovered.
+const RECOVERED_BY: f64 = 1.5;
 /// For a reader whose stream had stopped to get through what piled up meanwhile.
 const CATCH_UP_WITHIN: Duration = Duration::from_millis(250);
 
@@ -43,6 +45,9 @@ pub struct Gauge {
     busy_at: Duration,
     per_sender_per_s: Option<f64>,
     is_swamped: bool,
+    /// What it was being sent when its pace began, and the fastest that it has read since.
+    offered_per_s: f64,
+    fastest_per_s: f64,
 }
 
 impl Gauge {
@@ -91,7 +96,16 @@ impl Gauge {
             && now >= self.excused_until
             && lag >= 2 * IDLE_BELOW
             && wait_s >= PACE_FROM.as_secs_f64();
-        if now >= self.busy_at + RELEASE_AFTER {
+        if self.per_sender_per_s.is_none() {
+            (self.offered_per_s, self.fastest_per_s) = (sent_per_s, 0.0);
+        }
+        self.fastest_per_s = self.fastest_per_s.max(read as f64 / elapsed.as_secs_f64());
+        // A reader that has emptied its line faster than work was coming had stalled, and was not
+        // overloaded. Its pace is that of the stall, and would take a second to grow out of it.
+        let has_recovered = is_idle && self.fastest_per_s >= RECOVERED_BY * self.offered_per_s;
+        if has_recovered && self.per_sender_per_s.take().is_some() {
+            self.read_per_s = self.fastest_per_s;
+        } else if now >= self.busy_at + RELEASE_AFTER {
             self.per_sender_per_s = None;
         } else if is_overloaded || self.per_sender_per_s.is_some() {
             let correction = (AIM.as_secs_f64() - wait_s) / CORRECT_WITHIN.as_secs_f64();

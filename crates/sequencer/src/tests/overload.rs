@@ -337,6 +337,6 @@ fn what_a_stall_held_up_goes_in_soon_after_it_but_not_all_at_once() {
         [800, 1300, 2000].into_iter().flat_map(|it| [(it, true), (it, false)])
     {
         let (last_ms, most) = after_a_stall(stall_ms, is_frozen);
-        assert!(last_ms < 2000 && most < 600);
+        assert!(last_ms < 250 + stall_ms / 2 && most < 600);
     }
 }
