@@ -69,6 +69,7 @@ class Api:
         )
         self.highest = 0
         self.earliest = {}  # (node, party, method): the offset that came with the last HISTORY_PRUNED
+        self.last = threading.local()  # `retry_after_ms` of this thread's last error
         self.exchange = None  # in an extended run
         self.patience = 1  # The short form multiplies the check's own limits by this.
         self.calm = False  # While no fault can be on, calls and retries are that patient too.
@@ -102,6 +103,7 @@ class Api:
 
     def call(self, node, caller, method, timeout=4, token=None, **fields):
         """Returns (reply, None) or (None, error code)."""
+        began = time.time()
         try:
             reply = self.open(node, caller, method, self.patiently(timeout), token, **fields)
             if method == "FollowUpdates":
@@ -110,12 +112,12 @@ class Api:
         except grpc.RpcError as error:
             asked = fields.get("at", self.pb.ReadAt()).exactly or 2**63
             asked = None if fields.get("page_token") or method == "GetReceipt" else asked
-            return None, self.failed(node, method, error, caller, asked)
+            return None, self.failed(node, method, error, caller, asked, began)
         self.highest = max(self.highest, getattr(reply, "offset", 0))
         return reply, None
 
-    def failed(self, node, method, error, party=None, asked=None):
-        """Records a node's error. One that came from the transport is named `grpc:STATUS`."""
+    def failed(self, node, method, error, party=None, asked=None, began=None):
+        """Records a node's error. One that came from the transport is named `grpc:STATUS`. `began` is the call's start."""
         if isinstance(error, http_api.HttpError):
             if not error.problem:
                 return f"grpc:{error.name}"
@@ -127,7 +129,8 @@ class Api:
         else:
             return f"grpc:{error.code().name}"
         fields |= {"code": problem.code, "retryable": problem.retryable, "retry_after_ms": problem.retry_after_ms}
-        self.record.add(event, node=node, method=method, **fields)
+        self.record.add(event, node=node, method=method, began=began, **fields)
+        self.last.retry_after_ms = problem.retry_after_ms
         if problem.code == "OFFSET_ABANDONED":
             self.earliest[node, party, method] = problem.earliest_offset
         if problem.code == "HISTORY_PRUNED":

@@ -34,7 +34,7 @@ def _undo(events, loss):
 
     A node can answer from them until it hears of the way on. Once all are ready again, every answer counts.
     """
-    last, said = loss["after"], " ".join(run["said"] for run in events["resume_log"] if run["at"] > loss["at"])
+    last, said = loss["after"], " ".join(run["said"] for run in events["command"] if run["at"] > loss["at"])
     resumed = int(next(iter(re.findall(r"goes on at offset (\d+)", said)), 0))
     heard = min(e["at"] for e in events["expected"] if e["at"] > loss["at"] and e["what"] == "every node is ready")
 
@@ -96,7 +96,7 @@ class Books:
         self.trades = {trade["key"]: trade for trade in events["trade"]}
         self.end = events["closing"][0]["offset"]
         self.extended, self.wide, self.attached = (bool(events[mode]) for mode in ("extended", "wide", "attached"))
-        self.short, self.lost = bool(events["short"]), bool(events["lost"])
+        self.short, self.lost, self.large = (bool(events[mode]) for mode in ("short", "lost", "large"))
         self.deals = {key: trade for key, trade in self.trades.items() if trade["way"] == "deal"}
 
     def timeout_at(self, offset):

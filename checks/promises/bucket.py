@@ -11,11 +11,28 @@ NAME = "ledger"
 
 
 class SlowBucket(http.server.ThreadingHTTPServer):
-    def __init__(self, folder, seconds_for):
-        """`seconds_for(file)` is how long it takes to send all of that object. Its bytes flow steadily meanwhile."""
+    def __init__(self, folder, seconds_for, admit=lambda size: True):
+        """`seconds_for(file)` is how long it takes to send all of that object. Its bytes flow steadily meanwhile.
+
+        `admit(size)` is asked before a read is answered. It may wait, and if it says no the answer is an error.
+        """
         super().__init__(("127.0.0.1", 0), _Handler)
-        self.folder, self.seconds_for, self.line = folder, seconds_for, threading.Lock()
+        self.folder, self.seconds_for, self.admit, self.line = folder, seconds_for, admit, threading.Lock()
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    @contextlib.contextmanager
+    def holding_the_backups_of(self, cluster, node):
+        """The node, which must be down, uses this bucket once it is started. It is killed at the end."""
+        file = cluster.home(node) / "node.toml"
+        original = file.read_text()
+        (cluster.home(node) / "keys/bucket.key").write_text("anybody:anything")
+        store = f'kind = "s3"\nbucket = "{NAME}"\nprefix = "backups"\ncredentials = "keys/bucket.key"\n'
+        store += f'endpoint = "http://127.0.0.1:{self.server_port}"'
+        file.write_text(re.sub(r'kind = "directory"\npath = .*', store, original))
+        yield
+        cluster.kill(node)
+        file.write_text(original)
+        self.shutdown()
 
     def handle_error(self, request, address):
         pass  # A node that is killed hangs up.
@@ -34,6 +51,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         return self.rfile.read(int(self.headers.get("content-length", 0)))
 
     def _answer(self, status, body=b"", seconds_a_byte=0, **headers):
+        if self.command == "GET" and not self.server.admit(len(body)):
+            status, body, headers = 503, b"", {}
         self.send_response(status)
         headers |= {"content-length": len(body), "etag": '"1"', "last-modified": self.date_time_string()}
         for header in headers.items():

@@ -148,6 +148,13 @@ class Cluster:
         file.write_text(text)
         return routes
 
+    def command(self, *words):
+        """Runs the command line on this cluster, with all that it says in `stdout`."""
+        command = [self.binary, *words, "--dir", self.dir]
+        done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        self.record.add("command", words=words, exit=done.returncode, said=done.stdout)
+        return done
+
     def home(self, node):
         return self.dir / "nodes" / node
 

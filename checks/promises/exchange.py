@@ -27,7 +27,7 @@ class Stream:
         threading.Thread(target=self._listen, daemon=True).start()
 
     def _listen(self):
-        api, answers, strays, error = self.api, 0, [], "OK"
+        api, answers, strays, error, began = self.api, 0, [], "OK", time.time()
         metadata = [("authorization", f"Bearer {self.token}")] if self.token else []
         try:
             for response in api.stubs[self.node].Exchange(iter(self.outbox.get, None), metadata=metadata):
@@ -38,12 +38,13 @@ class Stream:
                     strays.append(response.number)
                 elif response.HasField("problem"):
                     fields = {name: getattr(response.problem, name) for name in ("code", "message", "retryable")}
-                    api.record.add("problem", node=self.node, retry_after_ms=response.problem.retry_after_ms, **fields)
+                    fields |= {"retry_after_ms": response.problem.retry_after_ms, "began": call.began}
+                    api.record.add("problem", node=self.node, **fields)
                     call.set_result((None, response.problem.code))
                 else:
                     call.set_result((response.status, None))
         except grpc.RpcError as failure:
-            error = api.failed(self.node, "Exchange", failure)
+            error = api.failed(self.node, "Exchange", failure, began=began)
         api.record.add("exchange", node=self.node, answers=answers, strays=strays, error=error)
         with self.lock:
             self.ended.set_result(error)
@@ -54,6 +55,7 @@ class Stream:
     def send(self, method, brief=False, **fields):
         """Returns the call's number, and the future of its (reply, error)."""
         call, request = Future(), {FIELD[method]: getattr(self.api.pb, f"{method}Request")(**fields)}
+        call.began = time.time()
         with self.lock:
             number = next(self.numbers)
             if self.ended.done():

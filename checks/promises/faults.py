@@ -4,6 +4,7 @@ import signal
 import time
 
 import contests
+from governing import govern
 from trading import together
 from world import BROKER, HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
 
@@ -80,11 +81,27 @@ class Faults:
         )
 
     def roles(self):
-        """The leader, and the two followers."""
+        """The leader, and then the followers."""
         leader = self.cluster.leader()
         return [leader] + [node for node in SEQUENCERS if node != leader]
 
+    def govern(self, *words):
+        """The governing client of a wide run may have the folder. Only the short form repeats what was cut short."""
+        for _ in range(self.trading.api.patience):
+            offset, error = govern(self.cluster, *words)
+            deadline = time.time() + RECOVERY_S
+            while "DATA_DIR_IN_USE" in (error or "") and time.time() < deadline:
+                time.sleep(0.2)
+                offset, error = govern(self.cluster, *words)
+            if error != "cut short":
+                break
+        return offset, error
+
     # ---- What must hold meanwhile
+
+    def alarmed(self, node, code):
+        """A condition on this node, or without one on whichever leads."""
+        return lambda: code in (self.cluster.health(node or self.cluster.leader()) or {}).get("alarms", ())
 
     def _await(self, condition, limit):
         began = time.time()

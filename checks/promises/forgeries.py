@@ -1,5 +1,6 @@
 """One small forgery of the record for each promise. A rule that misses its forgery has no teeth."""
 
+from rules_quotas import refusals
 from world import BROKER, Leg
 
 ANNA, GINA, CASH = "party-anna", "party-gina", "party-cash"
@@ -40,9 +41,9 @@ class Forger:
         update = self.books.shown[next(iter(self.books.commits))][CASH]
         self.set(update, status="ABORTED", code="INSUFFICIENT_FUNDS")
 
-    def needless_timeout(self):
-        """Trades that committed at once, after the last fault, now timed out."""
-        calm = self.books.events["recovered"][-1]["at"] * 1e6
+    def needless_timeout(self, since):
+        """Trades that committed at once, just after this entry, now timed out."""
+        calm = since["at"] * 1e6
         for key in [key for key, (update, _) in self.books.commits.items() if update["requested_at"] > calm][:20]:
             for update in self.books.shown[key].values():
                 deadline = update["requested_at"] + self.books.timeout_at(update["requested_at"])
@@ -79,6 +80,24 @@ class Forger:
 
     def unmet(self, number, after=0):
         self.set(self.first("expected", lambda e: e["promise"] == number and (e["took"] or -1) >= after), took=None)
+
+    def refused_after_the_quota_is_back(self):
+        lowered = self.first("fault", lambda fault: fault["what"] == "quota lowered")
+        back = self.first("quota_put_back", lambda back: back["at"] > lowered["at"])
+        error = next(error for error in refusals(self.books) if lowered["at"] < error["at"] < back["at"])
+        self.set(error, began=back["at"] + 1e-6, at=back["at"] + 2e-6)
+
+    def rationed(self, caller, error):
+        return [call for call in self.books.events["rationed"] if (call["caller"], call["error"]) == (caller, error)]
+
+    def never_refused(self, caller):
+        for call in self.rationed(caller, "QUOTA_EXCEEDED"):
+            self.set(call, error=None)
+
+    def hoard(self, phase, method, error):
+        """Needs a part that was held back, or the node was not restoring when it was read."""
+        self.first("part_held_back")
+        return self.first("hoard", lambda r: (r["phase"], r["method"], r["error"]) == (phase, method, error))
 
     def no_mandate_ever(self):
         for change in self.books.events["mandate"]:
@@ -158,7 +177,8 @@ FORGERIES = {
     "C7": lambda f: f.set(f.books.trades[f.payment()["key"]], expires_at=f.payment()["requested_at"] - 1),
     "C8": lambda f: f.set(f.first("answer", lambda a: a["at_least"] == f.books.end), status="PENDING"),
     "C9": Forger.needless_abort,
-    "C10": Forger.needless_timeout,
+    "C10": lambda f: f.needless_timeout(f.books.events["recovered"][-1]),
+    "C10 limping": lambda f: f.needless_timeout(f.first("fault", lambda fault: fault["what"] == "slow link")),
     "C11": Forger.needless_mismatch,
     "H1": Forger.contended_though_covered,
     "H2": Forger.nobody_wins,
@@ -198,6 +218,23 @@ FORGERIES = {
     "S5 unprovoked": lambda f: f.set(f.first("vouched"), began=2**40),
     "Q1": lambda f: f.unmet("Q1"),
     "Q1 unprovoked": lambda f: f.set(f.first("fault", lambda fault: fault["what"] == "quota lowered"), nodes=[]),
+    "Q1 put back": Forger.refused_after_the_quota_is_back,
+    "Q2": lambda f: f.set(f.rationed("is modest", None)[-1], error="QUOTA_EXCEEDED"),
+    "Q2 calls": lambda f: f.never_refused("reads"),
+    "Q2 bytes": lambda f: f.never_refused("sends long memos"),
+    "Q2 exchange": lambda f: f.never_refused("exchanges"),
+    "S6": lambda f: f.set(read := f.hoard("parts held back", "FollowUpdates", None), rows=read["rows"][1:]),
+    # Needs a read that did lack a part while the store was away.
+    "S6 away": lambda f: f.set(f.hoard("store away", "FollowUpdates", "NOT_READY"), error=None),
+    "S7": lambda f: f.unmet("S7"),
+    "F8": lambda f: f.unmet("F8"),
+    "F9": lambda f: f.unmet("F9"),
+    "F10": lambda f: f.unmet("F10"),
+    "M3": lambda f: f.unmet("M3"),
+    "I17": lambda f: f.unmet("I17"),
+    "I18": lambda f: f.unmet("I18"),
+    "E4": lambda f: f.set(f.first("scripted", lambda step: step["got"] == "ID_CONFLICT"), got="OK"),
+    "G4": lambda f: f.set(f.first("scripted", lambda step: step["got"] == "FOREIGN_LEG"), got="UNKNOWN_INSTRUMENT"),
     "L1": lambda f: f.unmet("L1"),
     # Needs commits that were lost, or the run has not tested the way on.
     "L2": lambda f: f.set(loss := f.first("given_up", lambda loss: loss["commits"]), kept=loss["after"] + 1),

@@ -1,6 +1,8 @@
 """One forgery of the record for each rule of a wide run. See forgeries.py."""
 
-from world import ISSUER, Leg
+from collections import Counter
+
+from world import ISSUER, NEVER, Leg
 
 FOREIGN_LEG = Leg("transfer", "party-gina", "party-broker", "CASH", 1, "", "")
 
@@ -40,12 +42,39 @@ def _postponed(seen):
 
 
 def needlessly_postponed(f):
-    """Attempts that could pay, and did, now each came after one that was postponed a moment before."""
-    for seen in f.books.events["instruction"]:
-        if _settled(seen) and len(seen["attempts"]) == 1 and seen["settle_by"]:
-            last = seen["attempts"][0]
-            moment = dict.fromkeys(("requested_at", "offset"), last["requested_at"] - 1)
-            f.set(seen, attempts=[last | moment | {"status": "ABORTED", "code": "POSTPONED"}, last])
+    """One attempt that paid, with enough for all else in flight, now followed one that was postponed just before."""
+    books, ends = f.books, [(key, next(iter(told.values()))) for key, told in f.books.ends]
+
+    def debits(key):
+        return [leg for legs in books.trades[key]["terms"] for leg in legs if leg.kind != "issue"]
+
+    def covered(seen):
+        if not (_settled(seen) and seen["settle_by"] and seen["attempts"] and debits(seen["key"])):
+            return False
+        asked, due = seen["attempts"][-1]["requested_at"], Counter()
+        for key in (key for key, end in ends if end["requested_at"] <= asked <= end["offset"] + 1):
+            for leg in debits(key):
+                due[leg.sender, leg.instrument, False] += leg.amount
+        own = {(leg.sender, leg.instrument, False) for leg in debits(seen["key"])}
+        return all(min(books.balances_between(holding, asked - 2, asked)) >= due[holding] for holding in own)
+
+    seen = f.first("instruction", covered)
+    *earlier, last = seen["attempts"]
+    moment = dict.fromkeys(("requested_at", "offset"), last["requested_at"] - 1)
+    f.set(seen, attempts=[*earlier, last | moment | {"status": "ABORTED", "code": "POSTPONED"}, last])
+
+
+def given_again(f, **changes):
+    """One call that was told that its instruction had expired is now told that it is pending."""
+    expired = {}
+    for seen in (seen for seen in f.books.events["instruction"] if seen["state"] == "EXPIRED"):
+        expired[seen["key"], seen["party"]] = min(seen["offset"], expired.get((seen["key"], seen["party"]), NEVER))
+
+    def refused(call):
+        told = (call["method"], call["status"]) == ("Instruct", "REFUSED")
+        return told and call["offset"] >= expired.get((call["key"], call["party"]), NEVER)
+
+    f.set(f.first("deal_call", refused), status="PENDING", **changes)
 
 
 def _pushed(f, test):
@@ -128,7 +157,8 @@ WIDE_FORGERIES = {
     "I8": submitted_in_spite_of_a_claim,
     "I8 taken": taken_after_a_claim,
     "I8 forgotten": claim_forgotten,
-    "I9": lambda f: _all(f, "deal_call", "REFUSED", status="PENDING"),
+    "I9": given_again,
+    "I9 waited": lambda f: given_again(f, method="Coordinate", when={"expires_at": NEVER}, wait=True),
     "I10": lambda f: _all(f, "deal_status", "COMMITTED", status="REFUSED"),
     "I10 open": lambda f: _all(f, "deal_status", "PENDING", status="REFUSED"),
     "I10 issuer": lambda f: _all(f, "deal_status", "UNKNOWN", status="PENDING"),

@@ -36,6 +36,7 @@ class History:
         while not self.trading.stopping.wait(0.7):
             party, node, after = self._somewhere(rng)
             for _ in range(2):
+                began = time.time()
                 call = self.api.open(
                     node, party, "FollowUpdates", 2, party=party, after=after, instructions=self.api.wide
                 )
@@ -46,7 +47,7 @@ class History:
                     call.cancel()
                     break
                 except grpc.RpcError as error:
-                    if self.api.failed(node, "FollowUpdates", error, party, after) == "HISTORY_PRUNED":
+                    if self.api.failed(node, "FollowUpdates", error, party, after, began) == "HISTORY_PRUNED":
                         after = self.api.earliest[node, party, "FollowUpdates"]
 
     def retry_on(self, rng):

@@ -13,12 +13,16 @@ import rules_extended  # noqa: F401
 import rules_instructions  # noqa: F401
 import rules_ledger  # noqa: F401
 import rules_operation  # noqa: F401
+import rules_quotas  # noqa: F401
+import rules_scripted  # noqa: F401
 import rules_services  # noqa: F401
 import rules_storage  # noqa: F401
 from books import Books, load
 from forgeries import FORGERIES, Forger
 from forgeries_wide import WIDE_FORGERIES
-from promises import EXTENDED_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_LOST, NOT_IN_SHORT, PROMISES, WIDE_ONLY
+from promises import (
+    EXTENDED_ONLY, LARGE_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_LARGE, NOT_IN_LOST, NOT_IN_SHORT, PROMISES, WIDE_ONLY,
+)  # fmt: skip
 
 SHOWN = 3
 KEY = re.compile(r"party-[a-z]+/[A-Z2-7]{24}")
@@ -78,7 +82,9 @@ def left_out(books):
         "they need a wide run": () if books.wide else WIDE_ONLY,
         "they need the nodes' files, or to know which fault is on": LOCAL_ONLY if books.attached else (),
         "they need a run that loses the sequencers' disks": () if books.lost else LOST_ONLY,
+        "they need a large run": () if books.large else LARGE_ONLY,
         "this run has no episodes or clients for them": NOT_IN_LOST if books.lost else (),
+        "a large run has no episodes for them": NOT_IN_LARGE if books.large else (),
         **(NOT_IN_SHORT if books.short else {}),
     }
 

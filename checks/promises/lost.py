@@ -4,7 +4,6 @@ Commits are then lost, as they are in no other run. So these episodes have a run
 """
 
 import re
-import subprocess
 import time
 
 from world import NODES, PARTIES, SEQUENCERS, nodes_of
@@ -23,10 +22,7 @@ def _stays_halted(f):
 
 
 def _resume_log(f, *words):
-    command = [f.cluster.binary, "govern", "resume-log", *words, "--dir", f.cluster.dir]
-    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    f.record.add("resume_log", words=words, exit=done.returncode, said=done.stdout)
-    return done
+    return f.cluster.command("govern", "resume-log", *words)
 
 
 def _takes_the_way_on(f, kept):

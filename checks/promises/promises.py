@@ -4,14 +4,17 @@ PROMISES = {}
 EXTENDED_ONLY, WIDE_ONLY = set(), set()
 # These need the nodes' files or processes, or to know which fault is on. An attached run has none of that.
 LOCAL_ONLY = {"H1", "H2", "V3", "A3", "A4", "A5", "A6", "P2", "P3", "F1", "F2", "F3", "F5", "F6", "M2"}
-LOCAL_ONLY |= {"C10", "Q1", "S1", "S2", "S3", "S4", "S5"}
-LOST_ONLY = {"L1", "L2", "L3"}
+SCRIPTED = {"I17", "I18", "E4", "G4", "M3"}
+LOCAL_ONLY |= SCRIPTED | {"C10", "Q1", "S1", "S2", "S3", "S4", "S5", "Q2", "F8", "F9"}
+LOST_ONLY, LARGE_ONLY = {"L1", "L2", "L3"}, {"F10", "S6", "S7"}
+NOT_IN_LARGE = SCRIPTED | {"H1", "H2", "A9", "F5", "F6", "Q1", "Q2", "S1", "S2", "S3", "S4", "S5"}
 # A run that loses commits has few episodes, and no client that changes mandates.
-NOT_IN_LOST = {"C10", "H1", "H2", "A1", "A7", "A8", "A9", "F3", "F5", "F6", "Q1", "S1", "S2", "S3", "S4", "S5"}
+NOT_IN_LOST = NOT_IN_LARGE | {"C10", "A1", "A7", "A8", "F3", "F8", "F9"}
 # The short form leaves these out, as well as those of an extended run.
 NOT_IN_SHORT = {
-    "they hold a node to a time": {"F3", "F5", "M2", "C10"},
+    "they hold a node to a time": {"F3", "F5", "M2", "C10", "F9", "Q2"},
     "their episodes are too long, or need trades to meet within milliseconds": {"H1", "H2", "F6", "Q1", "S1", "S5"},
+    "it has no episodes for them": SCRIPTED | {"F8"},
 }
 
 
@@ -25,3 +28,10 @@ def promise(number, words, extended=False, wide=False):
         return rule
 
     return register
+
+
+def expected(books, number):
+    """The cases of a promise whose episodes say themselves what must come to hold."""
+    for entry in books.events["expected"]:
+        if entry["promise"] == number:
+            yield entry["took"] is not None, (entry["episode"], "- it never held that", entry["what"], entry["health"])

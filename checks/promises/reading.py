@@ -23,7 +23,7 @@ class Reading:
         """Follows from the beginning, hanging up now and then and resuming at any replica."""
         after, deadline = 0, time.time() + 60 * self.api.patience
         while (after < until and time.time() < deadline) if until else not self.hanging_up.is_set():
-            source = node or rng.choice(nodes_of(party))
+            source, began = node or rng.choice(nodes_of(party)), time.time()
             fields = {"party": party, "after": after, "allegements": self.api.wide, "instructions": self.api.wide}
             call = self.api.open(source, party, "FollowUpdates", rng.uniform(1, 8), **fields)
             try:
@@ -40,7 +40,7 @@ class Reading:
                         call.cancel()
                         return
             except grpc.RpcError as error:
-                code = self.api.failed(source, "FollowUpdates", error, party, after)
+                code = self.api.failed(source, "FollowUpdates", error, party, after, began)
                 if code == "OFFSET_ABANDONED" or (code == "HISTORY_PRUNED" and until):
                     after = self.api.earliest[source, party, "FollowUpdates"]
                 time.sleep(0.1)

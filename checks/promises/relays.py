@@ -1,4 +1,4 @@
-"""A TCP relay on every link between two nodes, so that links can be cut in either direction."""
+"""A TCP relay on every link between two nodes, so that links can be cut or slowed in either direction."""
 
 import asyncio
 import ctypes
@@ -19,25 +19,31 @@ class Relays:
 
     def __init__(self, routes):
         context = multiprocessing.get_context("spawn")
-        self.cuts = context.RawArray("i", len(NODES) ** 2)
-        self.process = context.Process(target=_serve, args=(routes, self.cuts), daemon=True)
+        self.cuts, self.delays = (context.RawArray("i", len(NODES) ** 2) for _ in range(2))
+        self.process = context.Process(target=_serve, args=(routes, self.cuts, self.delays), daemon=True)
         self.process.start()
 
     def cut(self, source, target, change=1):
         """Holds back all bytes from `source` to `target`. Nothing is reset: it is just silence."""
         self.cuts[_slot(source, target)] += change
 
+    def delay(self, source, target, ms):
+        """Holds each piece of up to 64 KiB for so long, so that the link is both late and narrow."""
+        self.delays[_slot(source, target)] = ms
+
     def close(self):
         self.process.kill()
 
 
-def _serve(routes, cuts):
+def _serve(routes, cuts, delays):
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
 
     async def pump(reader, writer, slot):
         try:
             while True:
                 data = await reader.read(1 << 16)
+                if delays[slot]:
+                    await asyncio.sleep(delays[slot] / 1000)
                 while cuts[slot]:
                     await asyncio.sleep(0.02)
                 if not data:

@@ -6,6 +6,8 @@ from collections import defaultdict
 from promises import promise
 from world import HOST, MEMBER, NEVER
 
+GENTLE = ("polite stop", "slow link", "stutter")  # These may cost time, but excuse no timeout by themselves.
+
 
 def _needs(books, key):
     return {HOST[party] for legs in books.trades[key]["terms"] for party in books.involved(key, legs)}
@@ -14,7 +16,7 @@ def _needs(books, key):
 def _faults(books):
     """Yields the first and last offset of each fault's episode, with the members that it struck, or None if it may touch all."""
     ends = [entry["at"] for entry in books.events["recovered"]]
-    for fault in books.events["fault"]:
+    for fault in (fault for fault in books.events["fault"] if fault["what"] not in GENTLE):
         end = next((at for at in ends if at > fault["at"]), NEVER)
         members = {MEMBER.get(node) for node in fault["nodes"]}
         everybody = None in members or fault["what"].startswith("cut")

@@ -205,8 +205,10 @@ def not_given_again(books):
     for (key, party), seen in _claims(books).items():
         since = min((claim["offset"] for claim in seen if claim["state"] == "EXPIRED"), default=None)
         for call in books.calls[key, party] if since else ():
-            # A coordination that is to fail at once is no instruction. I3 holds that nothing comes of it.
-            unstored = (call["method"], call["status"]) == ("Coordinate", "PENDING") and "expires_at" in call["when"]
+            # A coordination that is to fail at once is no instruction, and a call that does not wait is answered
+            # "as soon as the node has taken the trade". I3 holds that nothing comes of it.
+            unstored = (call["method"], call["status"], call["wait"]) == ("Coordinate", "PENDING", False)
+            unstored &= "expires_at" in call["when"]
             if call["status"] and call["offset"] >= since and not unstored:
                 aborted = call["status"] == "ABORTED" and books.outcome(key)
                 yield call["status"] == "REFUSED" or aborted, (call, "though it had expired by", since)

@@ -5,7 +5,7 @@ import re
 from collections import defaultdict
 from pathlib import Path
 
-from promises import promise
+from promises import expected, promise
 from world import HOST, MEMBER, NEVER_SENT, PARTICIPANTS, stakeholders
 
 ERRORS_PAGE = Path(__file__).resolve().parents[2] / "docs/errors.md"
@@ -165,3 +165,18 @@ def recovers(books):
         yield entry["took"] is not None, ("after", entry["episode"], "not ready:", entry["unready"])
     for entry in books.events["exited"]:
         yield False, (entry["node"], "ended by itself:", entry["said"])
+
+
+@promise("F8", "A node that gets SIGTERM ends by itself, and another replica goes on in its place")
+def stopped_politely(books):
+    yield from expected(books, "F8")
+
+
+@promise("F9", "A sequencer that is slow or stutters says so and gives way, and clears the alarm afterwards")
+def limps(books):
+    yield from expected(books, "F9")
+
+
+@promise("F10", "Once one sequencer of five is retired the others restart without it, and it counts for nothing")
+def retired(books):
+    yield from expected(books, "F10")

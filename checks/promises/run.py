@@ -10,8 +10,12 @@ import traceback
 from pathlib import Path
 
 import exchange
+import large
+import limping
 import lost
 import probes
+import quotas
+import scripted
 import short
 import storage
 from api import Api, Record
@@ -26,14 +30,15 @@ from wide import Wide
 from world import BROKER_CLIENTS, ISSUER, NODES, PARTICIPANTS, PARTIES, SEQUENCERS, nodes_of
 
 TRADING_CLIENTS, READING_CLIENTS, LEAST_STORMS = 20, 4, 3
+FORMS = ("extended", "short", "lost", "large")
 
 
 class Check:
     def __init__(self, cluster, folder, seed, modes):
         self.cluster, self.record, self.seed = cluster, cluster.record, seed
         self.api = Api(cluster, folder)
-        self.extended, self.short, self.lost = (mode in modes for mode in ("extended", "short", "lost"))
-        for mode in {"extended", "short", "lost"} & set(modes):
+        self.extended, self.short, self.lost, self.large = (mode in modes for mode in FORMS)
+        for mode in set(FORMS) & set(modes):
             self.record.add(mode)
         if self.short:
             self.api.patience, self.cases = short.PATIENCE, short.Cases(self.record)
@@ -136,11 +141,14 @@ class Check:
         self.stop_clients(*clients)
 
     def schedule(self, end):
-        early, late = EPISODES + storage.EPISODES, LATE_EPISODES + storage.LATE_EPISODES
+        early = EPISODES + storage.EPISODES + quotas.EPISODES + limping.EPISODES + scripted.EPISODES
+        late = LATE_EPISODES + storage.LATE_EPISODES + limping.LATE_EPISODES
         if self.short:
             early, late = short.EPISODES, [storage.object_store_comes_back_empty]
         elif self.lost:
             early, late = [], lost.EPISODES
+        elif self.large:
+            early, late = [], large.EPISODES
         episodes, only = self.rng("order").sample(early, len(early)) + late, os.environ.get("PROMISES_EPISODES", "")
         yield from (episode for episode in episodes if re.search(only, episode.__name__.replace("_", " ")))
         storms = 0

@@ -1,4 +1,4 @@
-"""Episodes in which storage is slow, absent, different from what was written, another build's, or rationed."""
+"""Episodes in which storage is slow, absent, different from what was written, or another build's."""
 
 import contextlib
 import hashlib
@@ -11,8 +11,7 @@ import signal
 import subprocess
 import time
 
-from bucket import NAME, SlowBucket
-from governing import govern
+from bucket import SlowBucket
 from world import NODES, PARTICIPANTS, REPLICAS
 
 # The episodes outlast all that a sequencer keeps by time alone: 10 s on its disk, and 3 s in the archive.
@@ -28,13 +27,21 @@ def _contents(folder):
     return {file: hashlib.sha256(file.read_bytes()).digest() for file in _files(folder)}
 
 
-def _alarmed(f, node, code):
-    return lambda: code in (f.cluster.health(node or f.cluster.leader()) or {}).get("alarms", ())
+def archive_is_pruned(f):
+    """A condition that holds once a segment which is written from now on has been deleted."""
+    since, seen = f.trading.api.highest, set()
+
+    def pruned():
+        now = {file for file in _files(f.cluster.dir / "objects/archive/segments") if "#" not in file.name}
+        seen.update(file for file in now if int(re.match(r"\d*", file.name)[0] or 0) > since)
+        return seen - now
+
+    return pruned
 
 
 def _raises_alarms(f):
-    f.expects("S2", "the leader raises ARCHIVE_FAILING", _alarmed(f, None, "ARCHIVE_FAILING"))
-    f.expects("S2", "a participant raises BACKUP_FAILING", _alarmed(f, "alpha", "BACKUP_FAILING"))
+    f.expects("S2", "the leader raises ARCHIVE_FAILING", f.alarmed(None, "ARCHIVE_FAILING"))
+    f.expects("S2", "a participant raises BACKUP_FAILING", f.alarmed("alpha", "BACKUP_FAILING"))
 
 
 def _stands_in(f, folder):
@@ -73,41 +80,19 @@ def restore_is_slower_than_retention(f):
         size, largest = chains.get(file.parent, (math.inf, None))
         return SLOW_RESTORE_S * file.stat().st_size / size + SLOW_OBJECT_S * (file == largest)
 
-    bucket, file = SlowBucket(cluster.dir / "objects", seconds_for), cluster.home(node) / "node.toml"
-    original = file.read_text()
-    (cluster.home(node) / "keys/bucket.key").write_text("anybody:anything")
-    store = f'kind = "s3"\nbucket = "{NAME}"\nprefix = "backups"\ncredentials = "keys/bucket.key"\n'
-    store += f'endpoint = "http://127.0.0.1:{bucket.server_port}"'
-    file.write_text(re.sub(r'kind = "directory"\npath = .*', store, original))
-    f.start(node)
-
     def caught_up():
         at = f.trading.api.pb.ReadAt(at_least=f.trading.api.highest)
         return f.trading.api.call(node, "party-cash", "GetBalances", 1, party="party-cash", at=at)[0]
 
-    f.expects("S1", f"{node} catches up", caught_up, 3 * SLOW_RESTORE_S + HEALING_S)
-    cluster.kill(node)
-    file.write_text(original)
-    bucket.shutdown()
-
-
-def _govern(f, *words):
-    """The governing client of a wide run may have the folder. Only the short form repeats what was cut short."""
-    for _ in range(f.trading.api.patience):
-        offset, error = govern(f.cluster, *words)
-        deadline = time.time() + HEALING_S
-        while "DATA_DIR_IN_USE" in (error or "") and time.time() < deadline:
-            time.sleep(0.2)
-            offset, error = govern(f.cluster, *words)
-        if error != "cut short":
-            break
-    return offset, error
+    with SlowBucket(cluster.dir / "objects", seconds_for).holding_the_backups_of(cluster, node):
+        f.start(node)
+        f.expects("S1", f"{node} catches up", caught_up, 3 * SLOW_RESTORE_S + HEALING_S)
 
 
 def _admits_a_member(f):
     """`govern` starts the newcomer. It is then ended, and started with an empty disk as one of this check's own."""
     cluster, name = f.cluster, f"newcomer-{len(f.cluster.processes)}"
-    error = _govern(f, "admit", name, "--parties", name)[1]
+    error = f.govern("admit", name, "--parties", name)[1]
     with contextlib.suppress(OSError):
         process = os.pidfd_open(int((cluster.home(name) / "node.pid").read_text()))
         signal.pidfd_send_signal(process, signal.SIGKILL)
@@ -125,7 +110,7 @@ def _admits_a_member(f):
 
 def _replaced_for_good(f, folder):
     """The operator accepts what is there, as docs/recovery.md says. In the end, only the new store has the backups."""
-    cluster, seen = f.cluster, set()
+    cluster = f.cluster
     f.canaries.search_store()
     f.mount(folder)
     f.undo.pop()
@@ -133,12 +118,7 @@ def _replaced_for_good(f, folder):
     (cluster.dir / "objects/backups").mkdir(exist_ok=True)
     label = [cluster.binary, "label-store", cluster.home("sequencer-0") / "node.toml"]
     f.expects("S3", "`label-store` succeeds", lambda: not subprocess.run(label, capture_output=True).returncode, 1)
-    accepted = f.trading.api.highest
-
-    def pruned():
-        now = {file for file in _files(cluster.dir / "objects/archive/segments") if "#" not in file.name}
-        seen.update(file for file in now if int(re.match(r"\d*", file.name)[0] or 0) > accepted)
-        return seen - now
+    accepted, pruned = f.trading.api.highest, archive_is_pruned(f)
 
     def backed_up():
         states = {node: cluster.health(node) for node in NODES}
@@ -165,7 +145,7 @@ def object_store_comes_back_from_an_old_copy(f):
 
 def _rotate(f, member):
     words, after = ["rotate-keys", member, "--overlap", "1m"], f.trading.api.highest
-    offset, error = _govern(f, *words)
+    offset, error = f.govern(*words)
     f.record.add("governed", words=words, after=after, offset=offset, error=error)
 
 
@@ -193,29 +173,10 @@ def keys_are_rotated_while_a_participant_has_no_disk(f):
     f.expects("S5", "registry waits with BACKUP_UNVOUCHED", waits)
 
 
-def a_member_uses_up_its_quota(f):
-    """docs/quotas.md: what it submits is turned away, and it still confirms what others submit."""
-    trading, rng = f.trading, f.probe_rng
-
-    def refused():
-        legs = [trading.leg(rng, "party-gina", "party-anna", "CASH", 1)]
-        trade = trading.declare(rng, "party-gina", "plain", [legs])
-        return trading.send(rng, trade, wait=False)["error"] == "QUOTA_EXCEEDED"
-
-    _govern(f, "set-quota", "gamma", "--bytes-per-s", "1000", "--burst-bytes", "10000")
-    f.did("quota lowered", ["gamma"], lambda: _govern(f, "set-quota", "gamma"))
-    f.expects("Q1", "gamma's new trades get QUOTA_EXCEEDED", refused)
-    f.expects("Q1", "the leader raises QUOTA_LOW", _alarmed(f, None, "QUOTA_LOW"))
-    for _ in range(3):
-        f.goes_on()
-    f.undo.pop()()
-    f.expects("Q1", "gamma's trades are taken again under the default quota", lambda: not refused())
-
-
 def _refuses_by_name(f, node, folder, what):
     before = _contents(folder)
     f.start(node)
-    f.expects("S4", f"{node} raises VERSION_MISMATCH at {what}", _alarmed(f, node, "VERSION_MISMATCH"))
+    f.expects("S4", f"{node} raises VERSION_MISMATCH at {what}", f.alarmed(node, "VERSION_MISMATCH"))
     f.expects("S4", f"{node} is not ready", lambda: (f.cluster.health(node) or {}).get("ready") is False)
     f.cluster.kill(node)
     f.expects("S4", f"{node} leaves {what} whole", lambda: before.items() <= _contents(folder).items(), 1)
@@ -246,7 +207,6 @@ def disks_are_of_another_build(f):
 
 
 EPISODES = [share_is_not_mounted, share_of_another_ledger_is_mounted, backups_are_of_another_version]
-EPISODES += [a_member_uses_up_its_quota]
 EPISODES += [disks_are_of_another_build] if os.environ.get("PROMISES_OTHER_BUILD") else []
 # These need a log that has been pruned or a long chain of backups, or leave none.
 LATE_EPISODES = [

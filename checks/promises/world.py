@@ -1,5 +1,6 @@
 """The consortium under test, and the plain shapes in which the record holds legs and contracts."""
 
+import os
 from collections import namedtuple
 
 DECISION_TIMEOUT_US = 2_000_000
@@ -25,7 +26,8 @@ BROKER_CLIENTS = ["party-anna", "party-bert"]
 # This one gives no standing mandate. See consent.py.
 WARD = "party-ward"
 
-SEQUENCERS = ["sequencer-0", "sequencer-1", "sequencer-2"]
+# `check` sets this to five for a large run. No rule depends on it.
+SEQUENCERS = [f"sequencer-{number}" for number in range(int(os.environ.get("PROMISES_SEQUENCERS", "3")))]
 MEDIATORS = ["mediator-0", "mediator-1"]
 REPLICAS = {member: [member] for member in HOSTED} | {"central": ["central", "central-1"]}
 MEMBER = {node: member for member, nodes in REPLICAS.items() for node in nodes}
@@ -34,6 +36,9 @@ NODES = SEQUENCERS + MEDIATORS + PARTICIPANTS
 
 # In an extended run. Longer than any episode keeps a party's stream waiting, since the books are kept from that.
 HISTORY_S = dict.fromkeys(PARTICIPANTS, 40) | {"central-1": 12}
+
+# In the episode that lowers it.
+TOKEN_QUOTA = {"calls_per_s": 5, "bytes_per_s": 100_000, "burst_seconds": 4}
 
 KINDS = ["transfer", "issue", "redeem"]
 FINAL = ("COMMITTED", "ABORTED", "REFUSED")
