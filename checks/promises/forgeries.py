@@ -239,6 +239,8 @@ FORGERIES = {
     # Needs commits that were lost, or the run has not tested the way on.
     "L2": lambda f: f.set(loss := f.first("given_up", lambda loss: loss["commits"]), kept=loss["after"] + 1),
     "L3": lambda f: f.set(f.first("abandoned", lambda call: call["got"] == "OFFSET_ABANDONED"), got="OK"),
+    # Needs a commit that was lost, and that the archive never had.
+    "L4": lambda f: f.set(f.first("old_disks", lambda a: a["tested"] and a["got"] != "COMMITTED"), got="COMMITTED"),
     "P1": lambda f: f.set(
         u := f.payment(), legs=sorted([*u["legs"], Leg("transfer", GINA, BROKER, "CASH", 1, "", "")])
     ),

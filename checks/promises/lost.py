@@ -6,7 +6,7 @@ Commits are then lost, as they are in no other run. So these episodes have a run
 import re
 import time
 
-from world import NODES, PARTIES, SEQUENCERS, nodes_of
+from world import ISSUER, MEDIATORS, NODES, PARTIES, REPLICAS, SEQUENCERS, nodes_of
 
 HALTED_S, WAY_ON_S = 6, 60  # This check's own.
 
@@ -64,8 +64,44 @@ def _lose(f, *sequencers, disk="empty"):
         f.undo.pop()()
 
 
+def all_sequencers_get_old_disks_on_a_quiet_ledger(f):
+    """One trade is lost, too small to reach the archive. Its nodes are away, and others that never knew try to trade."""
+    trading, rng, cluster = f.trading, f.probe_rng, f.cluster
+    witnesses, others = [*REPLICAS["central"], "gamma"], ["registry", "alpha", "beta"]
+
+    def issue(instrument, owner):
+        legs = [trading.leg(rng, ISSUER[instrument], owner, instrument, 1, "issue")]
+        return trading.send(rng, trading.declare(rng, ISSUER[instrument], "plain", [legs], 3))
+
+    def archived():
+        return set((cluster.dir / "objects/archive/segments").glob("*"))
+
+    f.kill(*others)
+    for _ in range(5):
+        time.sleep(2)
+        kept, before = trading.api.highest, archived()
+        for node in SEQUENCERS:
+            cluster.keep_disk(node)
+        lost = issue("CASH", "party-gina")["status"] == "COMMITTED"
+        time.sleep(2)
+        if quiet := archived() <= before:
+            break
+    f.kill(*witnesses, *MEDIATORS)
+    f.kill(*SEQUENCERS, disk="old")
+    f.start(*SEQUENCERS, *MEDIATORS, *others)
+    deadline = time.time() + 2 * HALTED_S
+    while time.time() < deadline:
+        answer = issue("BOND", "party-anna")
+        f.record.add("old_disks", key=answer["key"], got=answer["error"] or answer["status"], tested=lost and quiet)
+        time.sleep(0.2)
+    while f.undo:
+        f.undo.pop()()
+    _stays_halted(f)
+    _takes_the_way_on(f, kept)
+
+
 def two_sequencers_get_old_disks_while_the_third_is_behind(f):
-    """This comes first, since no disk from before a way on may be started again."""
+    """This comes first under load, since no disk from before a way on may be started again."""
     leader, witness, behind = f.roles()
     kept = f.trading.api.highest
     time.sleep(3)

@@ -6,7 +6,7 @@ EXTENDED_ONLY, WIDE_ONLY = set(), set()
 LOCAL_ONLY = {"H1", "H2", "V3", "A3", "A4", "A5", "A6", "P2", "P3", "F1", "F2", "F3", "F5", "F6", "M2"}
 SCRIPTED = {"I17", "I18", "E4", "G4", "M3"}
 LOCAL_ONLY |= SCRIPTED | {"C10", "Q1", "S1", "S2", "S3", "S4", "S5", "Q2", "F8", "F9"}
-LOST_ONLY, LARGE_ONLY = {"L1", "L2", "L3"}, {"F10", "S6", "S7"}
+LOST_ONLY, LARGE_ONLY = {"L1", "L2", "L3", "L4"}, {"F10", "S6", "S7"}
 NOT_IN_LARGE = SCRIPTED | {"H1", "H2", "A9", "F5", "F6", "Q1", "Q2", "S1", "S2", "S3", "S4", "S5"}
 # A run that loses commits has few episodes, and no client that changes mandates.
 NOT_IN_LOST = NOT_IN_LARGE | {"C10", "A1", "A7", "A8", "F3", "F8", "F9"}

@@ -76,3 +76,10 @@ def abandoned_offsets(books):
     for call in books.events["abandoned"]:
         if call["got"] not in NODE_AWAY:
             yield (call["got"], call["earliest"]) == ("OFFSET_ABANDONED", call["after"]), (call,)
+
+
+@promise("L4", "With old disks the sequencers halt before anything new commits, though the archive has no proof")
+def halts_at_once(books):
+    for answer in books.events["old_disks"]:
+        held = answer["got"] != "COMMITTED" and answer["key"] not in books.commits
+        yield held, ("committed on a log that lacks an earlier commit:", answer)

@@ -122,6 +122,8 @@ class Check:
             self.history.close(self.rng("history"))
 
     def load_and_faults(self, seconds):
+        if self.lost:
+            self.faults.run(lost.all_sequencers_get_old_disks_on_a_quiet_ledger)
         clients = self.start_clients()
         began = time.time()
         for number, episode in enumerate(self.schedule(began + seconds)):
