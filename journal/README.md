@@ -33,3 +33,4 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md) |
 | **The store, attacked** | [six faults in backups and restores, and what held](attacking-the-store.md) |
 | **Long runs** | [a driver that streams](a-driver-that-streams.md) |
+| **A back office** | [the SQL feed](the-sql-feed.md) |

@@ -3,6 +3,7 @@
 mod balances;
 mod contracts;
 mod env;
+mod feed;
 mod public_keys;
 mod receipt;
 mod reconciliation;
@@ -22,6 +23,8 @@ pub enum Command {
     Trade(trade::Arguments),
     /// Show the outcomes of a party's trades, in order
     Updates(updates::Arguments),
+    /// Keep a party's trades, instructions, balances and receipts in PostgreSQL
+    Feed(feed::Arguments),
     /// Show what a party holds
     Balances(balances::Arguments),
     /// List the live contracts behind the balances
@@ -45,6 +48,7 @@ impl Command {
         match self {
             Self::Trade(arguments) => trade::run(arguments, output),
             Self::Updates(arguments) => updates::run(arguments, output),
+            Self::Feed(arguments) => feed::run(arguments),
             Self::Balances(arguments) => balances::run(arguments, output),
             Self::Contracts(arguments) => contracts::run(arguments, output),
             Self::Registry(arguments) => registry::run(arguments, output),

@@ -1,0 +1,181 @@
+//! Change data capture: keeps one party's trades, instructions, balances and receipts in PostgreSQL.
+//!
+//! **Invariant.** The tables hold everything up to the offset in `progress`, once, and nothing later.
+//! That holds because rows and offset are written in one transaction, which first checks that the
+//! offset is the one from which the rows were read. The feed keeps nothing else. After any doubt it
+//! asks the database where it stands, so a crash, a second feed or a database that was restored from
+//! a backup all come to the same.
+
+mod database;
+mod rows;
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use client::{Client, Holdings, Profile, ReadAt, TradeQuery, UpdateBatch};
+use futures::{StreamExt, TryStreamExt, stream};
+use ledger::{Code, Offset, Outcome, Party, Problem, TradeKey, Update};
+use tokio::sync::mpsc;
+
+use crate::database::Database;
+pub use crate::database::DatabaseConfig;
+use crate::rows::Rows;
+
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// Batches whose receipts are fetched at once, and receipts that are fetched at once for each.
+const CONCURRENT_BATCHES: usize = 16;
+const CONCURRENT_RECEIPTS: usize = 16;
+/// The most batches that wait for the database, and that go into one transaction.
+const QUEUED_BATCHES: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FeedError {
+    #[error("{0}")]
+    Node(#[from] Problem),
+    /// The database cannot be used at present, or is not where this feed left it.
+    #[error("{0}")]
+    Interrupted(String),
+    /// An operator must see to the database or its address.
+    #[error("{0}")]
+    Refused(String),
+}
+
+pub struct Feed {
+    pub profile: Profile,
+    pub party: Party,
+    pub database: DatabaseConfig,
+    /// Whether to go on from the node's balances if it has pruned history that the database lacks.
+    pub accepts_gaps: bool,
+}
+
+impl Feed {
+    /// Outlasts any outage of the node or the database, and ends only with what no retry can cure.
+    pub async fn run(&self) -> FeedError {
+        let mut last_complaint = String::new();
+        loop {
+            let Err(error) = self.copy().await;
+            let complaint = match error {
+                FeedError::Interrupted(why) => why,
+                FeedError::Node(problem) if problem.retryable() => problem.to_string(),
+                error => return error,
+            };
+            if complaint != last_complaint {
+                tracing::warn!(why = complaint, "the feed is interrupted, and keeps trying");
+                last_complaint = complaint;
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Copies the party's stream for as long as one connection to the database lasts.
+    async fn copy(&self) -> Result<Infallible, FeedError> {
+        // A client remembers the offsets that it has seen, which the ledger may since have given up.
+        let source = Source { client: Client::connect(&self.profile).await?, party: &self.party };
+        let founded = source.client.public_keys().await?.eras.into_keys().next();
+        let mut database =
+            Database::open(&self.database, &self.party, founded.unwrap_or_default()).await?;
+        loop {
+            tracing::info!(party = %self.party, after = %database.offset(), "feeding");
+            let Err(error) = source.follow(&mut database).await;
+            let FeedError::Node(Problem { code, earliest_offset: Some(earliest), .. }) = error
+            else {
+                return Err(error);
+            };
+            match code {
+                Code::HistoryPruned if self.accepts_gaps => {
+                    source.skip_gap(&mut database, earliest).await?;
+                }
+                Code::OffsetAbandoned => {
+                    database.undo_after(earliest).await?;
+                    let why = format!("the ledger has given up history after offset {earliest}");
+                    return Err(FeedError::Interrupted(why));
+                }
+                _ => return Err(error),
+            }
+        }
+    }
+}
+
+/// A party's node, from which the feed reads.
+struct Source<'a> {
+    client: Client,
+    party: &'a Party,
+}
+
+impl Source<'_> {
+    /// Reading and writing run side by side, and whatever arrives during a write goes into the next.
+    async fn follow(&self, database: &mut Database) -> Result<Infallible, FeedError> {
+        let (queue, mut queued) = mpsc::channel(QUEUED_BATCHES);
+        let batches = self.client.follow_instructions(self.party, database.offset());
+        let read = batches
+            .map_ok(|batch| self.with_receipts(batch))
+            .try_buffered(CONCURRENT_BATCHES)
+            .for_each(async |batch| _ = queue.send(batch).await);
+        let write = async {
+            let mut waiting = Vec::new();
+            loop {
+                queued.recv_many(&mut waiting, QUEUED_BATCHES).await;
+                let (mut rows, mut through) = (Rows::default(), database.offset());
+                let ending = waiting.drain(..).try_for_each(|read| {
+                    let (batch, receipts) = read?;
+                    rows.add(&batch, receipts);
+                    through = through.max(batch.offset);
+                    Ok::<_, Problem>(())
+                });
+                database.append(rows, through).await?;
+                ending?;
+            }
+        };
+        // The stream ends only after a problem, which the writer returns in its turn.
+        let (mut read, mut write) = (std::pin::pin!(read), std::pin::pin!(write));
+        tokio::select! {
+            () = &mut read => write.await,
+            error = &mut write => error,
+        }
+    }
+
+    /// With the receipt of each update that is a commit, as JSON.
+    async fn with_receipts(
+        &self,
+        batch: UpdateBatch,
+    ) -> Result<(UpdateBatch, Vec<Option<String>>), Problem> {
+        let receipts = stream::iter(&batch.updates).map(|update| self.receipt(update));
+        let receipts = receipts.buffered(CONCURRENT_RECEIPTS).try_collect().await?;
+        Ok((batch, receipts))
+    }
+
+    async fn receipt(&self, update: &Update) -> Result<Option<String>, Problem> {
+        if update.outcome != Outcome::Committed {
+            return Ok(None);
+        }
+        let key = TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
+        let query =
+            TradeQuery { min_offset: Some(update.offset), ..TradeQuery::new(self.party, &key) };
+        let receipt = self.client.receipt(&query).await?;
+        // Stolen keys can commit twice under one id, and only the first has a receipt.
+        let is_of_this_commit = receipt.finality.committed_at == update.offset;
+        let json = gateway::to_json(&api::v1::Receipt::from(receipt));
+        Ok(is_of_this_commit.then(|| String::from_utf8_lossy(&json).into_owned()))
+    }
+
+    /// Goes on from the oldest balances that the node still has, which may move on meanwhile.
+    async fn skip_gap(&self, database: &mut Database, mut to: Offset) -> Result<(), FeedError> {
+        loop {
+            let [own, issued] = [Holdings::of, Holdings::issued_by]
+                .map(|holdings| holdings(self.party).at(ReadAt::Exactly(to)));
+            match tokio::try_join!(self.client.balances(&own), self.client.balances(&issued)) {
+                Ok((own, issued)) => {
+                    tracing::warn!(after = %database.offset(), %to, "skipping pruned history");
+                    let others = issued.value.into_iter().filter(|it| it.owner != *self.party);
+                    return database.skip_to(to, own.value.into_iter().chain(others)).await;
+                }
+                Err(Problem {
+                    code: Code::HistoryPruned, earliest_offset: Some(later), ..
+                }) => {
+                    to = later;
+                }
+                Err(problem) => return Err(problem.into()),
+            }
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! `harbourline feed`, against a cluster of real processes and a real PostgreSQL server.
+#![allow(clippy::unwrap_used)]
+
+mod postgres;
+#[path = "../support/mod.rs"]
+mod support;
+
+use std::fs;
+use std::num::NonZero;
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use client::{Holdings, ReadAt};
+use cluster::Consortium;
+use futures::StreamExt;
+use ledger::{Code, Instruction, Leg, LegKind, Offset, Trade};
+
+use crate::postgres::Postgres;
+use crate::support::trading::{commit, fund, leg, party, trade, trust};
+use crate::support::{TestCluster, eventually, failure, harbourline, success};
+
+/// A running feed, which is killed when this is dropped.
+struct Feed(Child);
+
+impl Drop for Feed {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+struct BackOffice {
+    test: TestCluster,
+    database: Postgres,
+}
+
+impl BackOffice {
+    async fn open(consortium: &Consortium) -> Self {
+        let test = TestCluster::start_with(consortium).await;
+        fund(test.cluster(), "bank-a", "EUR", 1_000_000).await;
+        trust(test.cluster(), "bank-c", "bank-a", &["EUR", "LU0001"]).await;
+        Self { test, database: Postgres::start().await }
+    }
+
+    fn command(&self, name: &str) -> Command {
+        let mut command = harbourline();
+        command.env("HARBOURLINE_DIR", self.test.dir()).env("HARBOURLINE_LOG", "error");
+        command.env("HARBOURLINE_DATABASE", self.database.address());
+        command.args(["feed", "--as", name, "--database-authority"]).arg(self.database.authority());
+        command
+    }
+
+    fn feed(&self, name: &str) -> Feed {
+        Feed(self.command(name).spawn().unwrap())
+    }
+
+    async fn pay(&self, id: &str, amount: u64) -> Offset {
+        commit(self.test.cluster(), payment(id, amount)).await.offset
+    }
+
+    async fn has_reached(&self, name: &str, offset: Offset) {
+        let sql = format!("SELECT ledger_offset >= {offset} FROM progress WHERE party = '{name}'");
+        let has_reached = async || self.database.try_query(&sql).filter(|it| it == "t");
+        eventually("the feed gets there", has_reached).await;
+    }
+
+    /// One snapshot of the database has the node's balances as of the offset beside them.
+    async fn assert_balances_are_the_nodes(&self, name: &str) {
+        let snapshot = self.database.query(&format!(
+            "SELECT ledger_offset, (
+                SELECT string_agg(concat_ws(' ', owner, instrument, amount, amount_in_lots), ','
+                    ORDER BY owner, instrument)
+                FROM balances WHERE party = '{name}' AND amount + amount_in_lots <> 0)
+             FROM progress WHERE party = '{name}'"
+        ));
+        let (offset, fed) = snapshot.split_once('|').unwrap();
+        let at = ReadAt::Exactly(Offset(offset.parse().unwrap()));
+        let holdings = if name == "central-bank" { Holdings::issued_by } else { Holdings::of };
+        let client = self.test.client(name).await;
+        let balances = client.balances(&holdings(&party(name)).at(at)).await.unwrap().value;
+        let mut lines = Vec::from_iter(balances.iter().map(|it| {
+            format!("{} {} {} {}", it.owner, it.instrument, it.amount, it.amount_in_lots)
+        }));
+        lines.sort();
+        assert_eq!(fed, lines.join(","));
+    }
+}
+
+fn payment(id: &str, amount: u64) -> Trade {
+    trade("bank-a", id, vec![leg("bank-a", "bank-c", "EUR", amount)])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_trade_is_written_once_and_at_whole_offsets_while_feeds_database_and_node_crash() {
+    let mut office = BackOffice::open(&support::consortium(3)).await;
+    let (client, paid) = (office.test.client("bank-a").await, AtomicU64::new(0));
+    let is_closing = AtomicBool::new(false);
+    let payers = futures::future::join_all((0..8).map(async |payer| {
+        for number in (0..).take_while(|_| !is_closing.load(Relaxed)) {
+            let status = client.settle(payment(&format!("pay-{payer}-{number}"), 1)).await.unwrap();
+            paid.fetch_add(status.state.problem().is_none().into(), Relaxed);
+        }
+    }));
+    let faults = async {
+        // Two feeds of one party get in each other's way, and must do no harm.
+        let mut feeds = [office.feed("bank-c"), office.feed("bank-c"), office.feed("central-bank")];
+        for round in 0..9 {
+            let enough = paid.load(Relaxed) + 40;
+            eventually("trades commit", async || (paid.load(Relaxed) > enough).then_some(())).await;
+            let now = client.offset().await.unwrap();
+            for name in ["bank-c", "central-bank"] {
+                office.has_reached(name, now).await;
+                office.assert_balances_are_the_nodes(name).await;
+            }
+            match round % 3 {
+                0 => feeds[round / 3] = office.feed(["bank-c", "central-bank"][round / 6]),
+                1 => {
+                    office.database.crash();
+                    office.database.resume().await;
+                }
+                _ => {
+                    office.test.nodes.kill("bank-c").unwrap();
+                    office.test.bring_up("bank-c").await;
+                }
+            }
+        }
+        is_closing.store(true, Relaxed);
+        feeds
+    };
+    let (_, _feeds) = tokio::join!(payers, faults);
+
+    let (paid, end) = (paid.into_inner(), client.offset().await.unwrap());
+    office.has_reached("bank-c", end).await;
+    let counts = "
+        SELECT count(*), count(DISTINCT trade_id), sum(amount), count(receipt)
+        FROM trades NATURAL JOIN legs NATURAL LEFT JOIN receipts
+        WHERE party = 'bank-c' AND status = 'committed'";
+    assert_eq!(office.database.query(counts), format!("{paid}|{paid}|{paid}|{paid}"));
+    office.assert_balances_are_the_nodes("bank-c").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lots_aborts_instructions_and_any_memo_arrive_and_a_stored_receipt_verifies() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    let (cluster, client) = (office.test.cluster(), office.test.client("bank-a").await);
+    let _feed = office.feed("bank-a");
+    let memo = "a\0'€\\".to_owned().try_into().unwrap();
+    let odd = Leg { memo, ..leg("bank-a", "bank-c", "EUR", 5) };
+    commit(cluster, trade("bank-a", "odd", vec![odd])).await;
+    trust(cluster, "bank-a", "registrar", &["LU0001"]).await;
+    let (kind, lot) = (LegKind::Issue { contracts: 1 }, Some("L1".parse().unwrap()));
+    let issue = Leg { kind, lot, ..leg("registrar", "bank-a", "LU0001", 7) };
+    commit(cluster, trade("registrar", "lot", vec![issue])).await;
+    client.settle(payment("short", 1 << 40)).await.unwrap();
+    let Trade { key, legs } = payment("unmatched", 1);
+    let instruction = Instruction { party: party("bank-a"), key: key.clone(), legs, sides: None };
+    client.instruct(&instruction, Offset::MAX, client::Wait::No).await.unwrap();
+    let cancelled = client.cancel_instruction(&party("bank-a"), &key).await.unwrap();
+    office.has_reached("bank-a", cancelled.offset).await;
+
+    office.assert_balances_are_the_nodes("bank-a").await;
+    let ask = |sql| office.database.query(sql);
+    let memo = "SELECT memo, exact_memo FROM trades NATURAL JOIN legs WHERE trade_id = 'odd'";
+    assert_eq!(ask(memo), "a\u{FFFD}'€\\|\\x610027e282ac5c");
+    assert_eq!(
+        ask("SELECT trade_id, code FROM trades WHERE status = 'aborted'"),
+        "short|INSUFFICIENT_FUNDS"
+    );
+    assert_eq!(ask("SELECT trade_id, state FROM instructions"), "unmatched|cancelled");
+    assert_eq!(ask("SELECT bool_and(now() - time_of(ledger_offset) < '1 hour') FROM trades"), "t");
+
+    let (receipt, keys) = (office.test.dir().join("odd.json"), office.test.dir().join("keys.json"));
+    let stored = ask("SELECT receipt FROM trades NATURAL JOIN receipts WHERE trade_id = 'odd'");
+    fs::write(&receipt, stored).unwrap();
+    let mut export = harbourline();
+    export.env("HARBOURLINE_DIR", office.test.dir()).args(["public-keys", "--as", "bank-c"]);
+    fs::write(&keys, success(&mut export).to_string()).unwrap();
+    success(harbourline().arg("verify").arg(receipt).arg("--keys").arg(keys));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruned_history_stops_the_feed_until_the_gap_is_accepted() {
+    let history_seconds = NonZero::new(1).unwrap();
+    let office = BackOffice::open(&Consortium { history_seconds, ..support::consortium(3) }).await;
+    let (missed, client) = (office.pay("missed", 100).await, office.test.client("bank-a").await);
+    eventually("the payment is pruned", async || {
+        let problem = client.follow(&party("bank-a"), Offset(missed.0 - 1)).next().await?.err()?;
+        (problem.code == Code::HistoryPruned).then_some(())
+    })
+    .await;
+    assert_eq!(failure(&mut office.command("bank-a")).0, "HISTORY_PRUNED");
+
+    let _feed = Feed(office.command("bank-a").arg("--accept-gaps").spawn().unwrap());
+    office.has_reached("bank-a", office.pay("later", 10).await).await;
+    let ask = |sql| office.database.query(sql);
+    assert_eq!(
+        ask("SELECT amount, (SELECT sum(amount) FROM movements) FROM balances"),
+        "999890|999890"
+    );
+    let gaps = format!("SELECT min(after_offset), max(ledger_offset) >= {missed} FROM gaps");
+    assert_eq!(ask(&gaps), "0|t");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_the_ledger_gives_up_is_undone_and_kept_aside() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    let (test, _feed) = (&office.test, office.feed("bank-c"));
+    test.nodes.kill("sequencer-2").unwrap();
+    office.has_reached("bank-c", office.pay("lost", 100).await).await;
+    for sequencer in ["sequencer-0", "sequencer-1"] {
+        test.nodes.kill(sequencer).unwrap();
+        fs::remove_dir_all(test.cluster().data_dir(sequencer)).unwrap();
+    }
+    (0..3).for_each(|number| test.nodes.start_node(&format!("sequencer-{number}")).unwrap());
+    let resume = |lost_after: &str| {
+        let mut command = harbourline();
+        command.env("HARBOURLINE_DIR", test.dir()).args(["govern", "resume-log", "--json"]);
+        let printed = command.args(["--lost-after", lost_after]).output().unwrap().stdout;
+        serde_json::from_slice::<serde_json::Value>(&printed).ok()
+    };
+    let proposed = eventually("the sequencers halt", async || resume("1")).await;
+    assert_eq!(resume(&proposed["lost_after"].to_string()).unwrap()["resumed"], true);
+
+    office.has_reached("bank-c", office.pay("again", 30).await).await;
+    let ask = |sql| office.database.query(sql);
+    assert_eq!(ask("SELECT trade_id FROM trades WHERE status = 'committed'"), "again");
+    assert_eq!(ask("SELECT amount FROM balances"), "30");
+    assert_eq!(
+        ask("SELECT content ->> 'trade_id' FROM abandoned WHERE from_table = 'trades'"),
+        "lost"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_that_is_untrusted_or_unfit_or_another_ledgers_is_refused() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    let refusal = |mut command: Command, why| {
+        let (code, message) = failure(&mut command);
+        assert!(code == "BAD_DATABASE" && message.contains(why), "{code}: {message}");
+    };
+    let feed = office.feed("bank-c");
+    office.has_reached("bank-c", office.pay("first", 1).await).await;
+    drop(feed);
+    office.database.query("UPDATE progress SET ledger_founded = 1");
+    refusal(office.command("bank-c"), "on another ledger");
+
+    office.database.query("CREATE DATABASE latin ENCODING 'LATIN1' TEMPLATE template0");
+    let mut latin = office.command("bank-c");
+    latin.env("HARBOURLINE_DATABASE", office.database.address() + " dbname=latin");
+    refusal(latin, "UTF8");
+
+    fs::copy(office.test.profile("bank-c").authority, office.database.authority()).unwrap();
+    refusal(office.command("bank-c"), "certificate");
+}

@@ -1,0 +1,105 @@
+//! A real PostgreSQL server of a test's own, which takes only TLS.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tempfile::TempDir;
+
+use crate::support::eventually;
+
+/// PostgreSQL refuses to run as root.
+const NOBODY: u32 = 65534;
+
+pub struct Postgres {
+    dir: TempDir,
+    /// A loopback address of its own, so that tests need not agree on ports.
+    host: String,
+    server: Option<Child>,
+}
+
+impl Postgres {
+    pub async fn start() -> Self {
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(2..250));
+        let (dir, host) = (tempfile::tempdir().unwrap(), format!("127.{a}.{b}.{c}"));
+        let mut this = Self { dir, host, server: None };
+        let certified = rcgen::generate_simple_self_signed([this.host.clone()]).unwrap();
+        let key = this.dir.path().join("key.pem");
+        fs::write(this.authority(), certified.cert.pem()).unwrap();
+        fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
+        fs::set_permissions(&key, fs::Permissions::from_mode(0o600)).unwrap();
+        if is_root() {
+            [this.dir.path(), &key].iter().for_each(|it| chown(it, Some(NOBODY), None).unwrap());
+        }
+        let init = "-D data -U feed -E UTF8 --locale C --no-sync".split(' ');
+        let made = this.program("initdb").args(init).output().expect("scripts/setup --database");
+        assert!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));
+        fs::write(this.dir.path().join("data/pg_hba.conf"), "hostssl all all all trust\n").unwrap();
+        this.resume().await;
+        this
+    }
+
+    pub fn address(&self) -> String {
+        format!("host={} port=15432 user=feed dbname=postgres", self.host)
+    }
+
+    pub fn authority(&self) -> PathBuf {
+        self.dir.path().join("certificate.pem")
+    }
+
+    /// Ends the server without a checkpoint, so that its next start is a recovery.
+    pub fn crash(&mut self) {
+        if let Some(mut server) = self.server.take() {
+            kill(Pid::from_raw(server.id().cast_signed()), Signal::SIGQUIT).unwrap();
+            server.wait().unwrap();
+        }
+    }
+
+    pub async fn resume(&mut self) {
+        let options = "-D data -p 15432 --unix_socket_directories= --ssl=on \
+                       --ssl_cert_file=../certificate.pem --ssl_key_file=../key.pem";
+        let mut server = self.program("postgres");
+        server.args(options.split(' ')).args(["-h", &self.host]).stderr(Stdio::null());
+        self.server = Some(server.spawn().unwrap());
+        eventually("PostgreSQL answers", async || self.try_query("SELECT 1")).await;
+    }
+
+    /// A line for each row, with `|` between its columns.
+    pub fn query(&self, sql: &str) -> String {
+        self.try_query(sql).unwrap_or_else(|| panic!("this failed: {sql}"))
+    }
+
+    pub fn try_query(&self, sql: &str) -> Option<String> {
+        let mut psql = self.program("psql");
+        psql.env("PGOPTIONS", "--search_path=harbourline").env("PGCLIENTENCODING", "UTF8");
+        let output = psql.args(["-XAt", "-d", &self.address(), "-c", sql]).output().unwrap();
+        output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
+    }
+
+    /// Debian keeps the server's programs off the PATH.
+    fn program(&self, name: &str) -> Command {
+        let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
+        let folders = versions.map(|version| version.path().join("bin"));
+        let folder = folders.filter(|it| it.join("initdb").exists()).max().unwrap_or_default();
+        let mut command = Command::new(Path::new(&folder).join(name));
+        command.current_dir(self.dir.path()).env("HOME", self.dir.path());
+        if is_root() {
+            command.uid(NOBODY).gid(NOBODY);
+        }
+        command
+    }
+}
+
+impl Drop for Postgres {
+    fn drop(&mut self) {
+        self.crash();
+    }
+}
+
+fn is_root() -> bool {
+    rustix::process::geteuid().is_root()
+}
