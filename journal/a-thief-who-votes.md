@@ -37,18 +37,38 @@ since any member can ask. **If votes ever stop being logged, this needs other ev
   those in memory, and vote otherwise. So both now use one function, and an approved trade that has lost its cover is marked as *overtaken*.
 - **An id shows its first commit**, even after an abort under it, since a client that believed the abort would pay again.
 
-## What is left
+## Legs that the node was never sent
 
-A hostile submitter can garble the node's view while the thief approves. The mediator's tag now says whether a verdict is a commit, so the node
-knows that it has missed one, raises the alarm, and shows no abort. But it has no legs to apply. To prevent that, another confirmer would have
-to check this node's ciphertext, at a public-key operation for each recipient of every trade. To repair it, the node would have to take
-an account's contracts from its issuer. Neither is built.
+A hostile submitter can spoil the node's view while the thief approves. At first the node only raised the alarm, and went on answering reads that
+lacked a saved commit, against the first and third guarantees. Only the last of these was built. The others were argued.
+
+| | why, or why not |
+| --- | --- |
+| Another confirmer checks this node's ciphertext | It would prevent the case, at a public-key operation for each recipient of every trade |
+| Take the account's contracts from its issuer | The node would have to trust the issuer, would still show no update, and an issuer has nobody to ask |
+| Stop for good | No wrong answer, but the commit is never shown |
+| Go on, and apply the legs when they come | Reads in between are wrong, and the commit has another offset than at the issuer, so other contracts move |
+| Hold, and keep what arrives meanwhile in memory | The simplest, but that queue has no bound, and the wait may take days |
+| **Hold, read ahead for the answers, and rewind** | The log is the queue. An ordinary trade gains no byte and no stored row, since answers are made from what receipts keep |
+
+- **The question goes to every participant**, since a node is never told who else confirmed. Only those that share a leg with it answer, and only with
+  those legs. After each question, a node ignores that member's next for 100 ms, and 1 ms more for each byte that it answered.
+- **Only governance ends a wait that nobody answers.** A timeout would let a pause at the issuer lose a commit. The member's own word would be the thief's too. A rotation
+  is the first thing that an operator does, and may come before the answers. So `govern waive-legs` names the request, in a roster, where every replay finds it.
+- **A view of another tree leaves no outcome.** It was never a trade, and its abort would share both offsets with the commit.
+- **A held node still answers**, from the rows that it had at the verdict. Two robbed nodes would otherwise wait for each other. Our first version also charged for a question
+  about a commit that it had yet to reach, and so ignored it after the rewind. In seed 13500000039 two nodes then took turns at backoffs of 8 and 16 s.
+
+A node can give only what is in its history, which is a week by default. A robbed node that is down for longer needs the waiver, and then differs from its issuer.
+The answer does not carry the list of sides, so an instruction that named them, at a node that could not open its view, ends as `ID_CONFLICT`, while its id shows the commit.
 
 ## What checks it
 
 ```sh
 cargo test --workspace --test hostile thie        # each reason, 150 drawn runs on the stage, and real processes
 cargo test --workspace --test seeds thieves       # two thieves, under every fault
+cargo test --workspace --test hostile missing_legs   # each way to spoil a view, lies, questions and the waiver
+harbourline simulate --first-seed 13500000000        # thieves who also spoil views
 ```
 
 The simulator's thieves trade an instrument of their own, since its checker would rightly refuse any other commit that nobody agreed to. There

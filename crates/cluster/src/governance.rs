@@ -144,6 +144,16 @@ impl Governance {
         Ok(Made { offset: self.make(&change).await?, ..Made::default() })
     }
 
+    /// The participant's node stops waiting for legs of that request which it was never sent.
+    pub async fn waive_legs(
+        &mut self,
+        name: &str,
+        requested_at: Offset,
+    ) -> Result<Made, ClusterError> {
+        let change = Change::WaiveLegs { name: name.to_owned(), requested_at };
+        Ok(Made { offset: self.make(&change).await?, ..Made::default() })
+    }
+
     pub async fn add_instrument(
         &mut self,
         instrument: Instrument,

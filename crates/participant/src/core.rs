@@ -30,16 +30,18 @@ mod fronts;
 mod instructions;
 mod invariants;
 mod mandates;
+mod missing_legs;
 mod needs;
 mod notices;
 mod queues;
 mod registry;
 mod reserve;
+mod retransmit;
 mod step;
 mod theft;
 mod whereabouts;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +49,7 @@ use commit::{Keyring, MissingKey, Vote};
 use envelope::{Keychain, PublicKeys};
 use ledger::{Offset, Outcome, Party, TradeKey};
 use rand::CryptoRng;
+use seal::Excerpt;
 use shell::version::Mismatch;
 use store::{Store, StoreError, Transaction};
 use stream::{Abandoned, Batch, MemberId, Position, Shut, Submission, Work};
@@ -55,13 +58,15 @@ pub(crate) use self::cache::Cache;
 use self::expiries::Expiries;
 pub use self::flights::Flight;
 use self::flights::Flights;
+use self::missing_legs::Hold;
 pub(crate) use self::needs::Resource;
 use self::queues::Queues;
+use self::retransmit::{Question, Retransmitter};
 use self::step::Step;
 pub use self::theft::{OwnVotes, Theft, VotesUnread};
 use crate::diary::Diary;
 use crate::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, POSITION, ROSTER};
-use crate::{Context, Pruning, State, Statement};
+use crate::{CommitOffsets, Context, Pruning, State, Statement};
 
 /// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -106,6 +111,11 @@ pub struct Effects {
     pub thefts: Vec<Theft>,
     /// For the [`Reconciler`](crate::Reconciler), each with its sender.
     pub statements: Vec<(MemberId, Statement)>,
+    /// Questions and answers about missing legs. They are sent whoever is silent.
+    pub notices: Vec<Submission>,
+    /// The node has read ahead and found its missing legs. Its stream must begin again at its
+    /// [position](Participant::position), with a head.
+    pub rewinds: bool,
 }
 
 pub struct Participant {
@@ -124,6 +134,11 @@ pub struct Participant {
     has_caught_up: bool,
     /// Goes with the next batch.
     pruning: Option<Pruning>,
+    /// While there is one, batches are only searched, and the position stays.
+    hold: Option<Hold>,
+    /// What holds have found, by the offset of the commit, until that has been applied.
+    recovered: BTreeMap<Offset, Option<Excerpt>>,
+    retransmitter: Retransmitter,
 }
 
 impl Participant {
@@ -134,7 +149,16 @@ impl Participant {
         governance: PublicKeys,
         store: Arc<dyn Store>,
     ) -> Result<Self, Fault> {
-        let db = store.snapshot();
+        Self::load(me, keys.into(), governance, State::new(store).into())
+    }
+
+    fn load(
+        me: MemberId,
+        keys: Keychain,
+        governance: PublicKeys,
+        state: Arc<State>,
+    ) -> Result<Self, Fault> {
+        let db = state.snapshot();
         let (owner, position) = POSITION.get(&*db, &())?.unwrap_or((me, Position::default()));
         if owner != me {
             return Err(Fault::AnotherMembersStore(owner));
@@ -153,7 +177,7 @@ impl Participant {
         let (expiries, diary) = (expiries::load(&*db)?, Diary::load(&*db)?);
         drop(db);
         Ok(Self {
-            state: State::new(store).into(),
+            state,
             governance,
             context: Context {
                 keyring: keyring.into(),
@@ -171,6 +195,9 @@ impl Participant {
             head: None,
             has_caught_up: false,
             pruning: None,
+            hold: None,
+            recovered: BTreeMap::new(),
+            retransmitter: Retransmitter::default(),
         })
     }
 
@@ -194,6 +221,11 @@ impl Participant {
         self.has_caught_up
     }
 
+    /// The commit whose legs the node is waiting for. It stays just short of that, and is not caught up.
+    pub fn missing_legs(&self) -> Option<CommitOffsets> {
+        self.hold.as_ref().map(|hold| hold.gap.offsets())
+    }
+
     /// The link has connected, and a quorum has confirmed that the log reaches this far.
     pub fn on_head(&mut self, head: Offset) {
         self.head = Some(head);
@@ -210,14 +242,18 @@ impl Participant {
 
     /// Give it the seed file's keys again before a batch that [changes the registry](Batch::is_governed).
     pub fn on_keys(&mut self, keys: Keychain) -> Result<(), Fault> {
-        self.context.keyring = self.context.keyring.with_keychain(keys)?.into();
+        let ahead = self.hold.as_mut().map(|hold| &mut hold.context);
+        for context in ahead.into_iter().chain([&mut self.context]) {
+            context.keyring = context.keyring.with_keychain(keys.clone())?.into();
+        }
         Ok(())
     }
 
     /// A request that somebody else has approved with this member's keys, unless governance has given
     /// the member others since.
     pub fn keys_stolen_by(&self) -> Result<Option<Offset>, StoreError> {
-        let Some(requested_at) = self.last_theft else { return Ok(None) };
+        let held = self.missing_legs().map(|it| it.requested_at);
+        let Some(requested_at) = self.last_theft.max(held) else { return Ok(None) };
         let db = self.state.snapshot();
         let is_over = theft::has_rotated_since(&*db, self.context.me(), requested_at)?;
         Ok((!is_over).then_some(requested_at))
@@ -233,6 +269,33 @@ impl Participant {
     }
 
     pub fn on_batch(&mut self, batch: &Batch, own_votes: OwnVotes) -> Result<Effects, Fault> {
+        let (mut effects, mut questions) = (Effects::default(), Vec::new());
+        if self.hold.is_none() {
+            effects = self.apply(batch, own_votes, &mut questions)?;
+        }
+        if let Some(hold) = &mut self.hold {
+            hold.read_ahead(batch, &self.governance, &mut questions)?;
+        }
+        for question in questions {
+            effects.notices.extend(self.answer(question, batch.through.offset)?);
+        }
+        if let Some(Hold { gap, .. }) = self.hold.take_if(|it| it.gap.is_closed(&it.context)) {
+            self.recovered.insert(gap.committed_at, gap.found);
+            (self.head, effects.rewinds) = (None, true);
+        }
+        effects
+            .notices
+            .extend(self.hold.as_mut().zip(self.head).and_then(|(it, head)| it.ask(head)));
+        Ok(effects)
+    }
+
+    /// Applies the whole batch, or none of it if that begins a hold.
+    fn apply(
+        &mut self,
+        batch: &Batch,
+        own_votes: OwnVotes,
+        questions: &mut Vec<Question>,
+    ) -> Result<Effects, Fault> {
         let mut step = Step {
             db: Transaction::new(self.state.snapshot()),
             flushed: self.state.flushed(),
@@ -244,10 +307,17 @@ impl Participant {
             diary: &mut self.diary,
             own_votes,
             last_theft: &mut self.last_theft,
+            recovered: &self.recovered,
+            gap: None,
+            questions,
             changed: BTreeSet::new(),
             effects: Effects::default(),
         };
         step.read_batch(batch, &self.governance)?;
+        if let Some(gap) = step.gap {
+            let hold = Hold::new(gap, step.db, self.context.clone());
+            return self.begin(hold).map(|()| Effects::default());
+        }
         // Backups tell a change by its later offset.
         if let Some(pruning) = self.pruning.take_if(|_| batch.through.offset > self.position.offset)
         {
@@ -257,7 +327,39 @@ impl Participant {
         let undecided = self.flights.iter().next().map(|it| Offset(it.requested_at.0 - 1));
         self.state.stage(changes, undecided.unwrap_or(batch.through.offset));
         self.position = batch.through;
+        self.recovered.retain(|committed_at, _| *committed_at > batch.through.offset);
         Ok(Effects { votes: self.votes_due(), ..effects })
+    }
+
+    /// Forgets what the unfinished step has done in memory.
+    fn begin(&mut self, hold: Hold) -> Result<(), Fault> {
+        let (me, keys) = (self.context.me(), self.context.keyring.keychain().clone());
+        let fresh = Self::load(me, keys, self.governance, self.state.clone())?;
+        let old = std::mem::replace(self, fresh);
+        (self.head, self.pruning, self.hold) = (old.head, old.pruning, Some(hold));
+        (self.recovered, self.retransmitter) = (old.recovered, old.retransmitter);
+        self.context.abandoned = old.context.abandoned;
+        Ok(())
+    }
+
+    fn answer(
+        &mut self,
+        question: Question,
+        now: Offset,
+    ) -> Result<Option<Submission>, StoreError> {
+        let now = now.max(self.head.unwrap_or_default());
+        match &self.hold {
+            Some(Hold { gap, db, context, .. }) => {
+                self.retransmitter.answer(question, db, Some(gap), context, now)
+            }
+            None => self.retransmitter.answer(
+                question,
+                &*self.state.snapshot(),
+                None,
+                &self.context,
+                now,
+            ),
+        }
     }
 
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and
@@ -268,7 +370,10 @@ impl Participant {
         send: impl FnMut(Submission, Work) -> Result<(), Shut>,
     ) -> Result<(), Fault> {
         let now = self.position.offset;
-        if self.head.is_some_and(|head| head <= now) && self.diary.is_due(now) {
+        if self.hold.is_none()
+            && self.head.is_some_and(|head| head <= now)
+            && self.diary.is_due(now)
+        {
             self.diary.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;
         }
         self.context.is_backlogged = self.diary.is_backlogged();

@@ -32,6 +32,7 @@ pub use self::holdings::{Cursor, Holdings, Page};
 pub use self::instructions::InstructionQuery;
 pub use self::mandates::MandateChange;
 pub use self::news::{News, Subscription};
+pub(crate) use self::receipts::stored_commit;
 use crate::Context;
 use crate::schema::{DIRECTORY, POSITION, ROSTER};
 

@@ -39,7 +39,7 @@ pub use desk::{
 };
 pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};
-pub use notice::{Notice, SharedLegs};
+pub use notice::{CommitOffsets, Notice, SharedLegs};
 pub use reconcile::{Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement};
 pub use state::{HISTORY_TABLES, State};
 pub use sweep::{Pruning, Sweep};

@@ -7,7 +7,7 @@ use commit::codec::{Malformed, decode_bounded, encode};
 use commit::{Keyring, Message};
 use envelope::Purpose;
 use ledger::{Coordination, Instruction, Leg, Mandate, Offset, Party, Revocation, Term, TradeKey};
-use seal::{Contribution, Release};
+use seal::{Contribution, Excerpt, Release};
 use serde::{Deserialize, Serialize};
 use stream::{Class, Delivery, MemberId, OnceTag, Submission};
 
@@ -38,6 +38,17 @@ pub enum Notice {
     /// From a node to itself, perhaps for a call about a trade. A replica that has read it has read all that
     /// was sequenced before the call sent it.
     Barrier { nonce: u64, key: Option<TradeKey> },
+    /// From a node that was not sent all of its legs of a commit, to every other participant.
+    LegsWanted(CommitOffsets),
+    /// The answer of a node that has some of them.
+    Legs(Box<Excerpt>),
+}
+
+/// Names a commit, even for a node that does not know its trade's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitOffsets {
+    pub requested_at: Offset,
+    pub committed_at: Offset,
 }
 
 /// What an allegement says to one party.

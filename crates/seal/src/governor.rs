@@ -29,6 +29,7 @@ pub enum Change {
     DecisionTimeout(Duration),
     SetQuota { name: String, quota: Quota },
     ReleaseArchive { name: String, is_released: bool },
+    WaiveLegs { name: String, requested_at: Timestamp },
 }
 
 impl Change {
@@ -169,6 +170,9 @@ impl Governor {
             Change::ReleaseArchive { name, is_released } => {
                 terms(roster, name)?.is_archive_released = *is_released;
             }
+            Change::WaiveLegs { name, requested_at } => {
+                terms(roster, name)?.waived_request = Some(*requested_at);
+            }
         }
         Ok(registry)
     }
@@ -205,7 +209,7 @@ fn admit(
 fn terms<'a>(roster: &'a mut Roster, name: &str) -> Result<&'a mut Terms, Problem> {
     let member = named(roster, name)?;
     if member < MemberId::FIRST_PARTICIPANT {
-        return Err(refused("Only a participant has a quota, or holds the archive"));
+        return Err(refused("Only a participant has a quota, holds the archive, or confirms legs"));
     }
     Ok(roster.terms.entry(member).or_default())
 }

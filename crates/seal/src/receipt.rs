@@ -11,20 +11,22 @@
 //! **When:** the mediator signed the request's timestamp, and no verdict is sequenced later than one
 //! decision timeout after that. The exact offset in between is the word of the party's node.
 
+use std::collections::BTreeMap;
+
 use commit::codec::encode;
 use commit::{Decision, Root, TradeSecret, Verdict};
 use envelope::{Purpose, SecretKeys, Signature};
-use ledger::{Code, Leg, Offset, Party, Problem};
-use serde::Serialize;
+use ledger::{Code, Leg, Offset, Party, Problem, TradeKey};
+use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::{Blinding, Hash};
 
-use crate::{ConsortiumKeys, Directory, Header, Salted};
+use crate::{Authority, ConsortiumKeys, Directory, Header, Salted, TreeProof};
 
 const PURPOSE: Purpose = "harbourline receipt";
 
 /// A trade's tree, with some legs open and the others as hashes.
-#[derive(Clone, Serialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Excerpt {
     pub header: Salted<Header>,
     /// Each with its index in the tree, ascending.
@@ -36,17 +38,62 @@ pub struct Excerpt {
 }
 
 impl Excerpt {
+    /// Of one reader's legs, each with its index in the tree.
+    pub fn new(
+        key: TradeKey,
+        authority: Authority,
+        legs: impl IntoIterator<Item = (u8, Leg)>,
+        proof: TreeProof,
+        secret: TradeSecret,
+    ) -> Self {
+        let TreeProof { expires_at, header_salt, leg_salts, blinding, sides } = proof;
+        let header = Salted { salt: header_salt, value: Header { key, expires_at, authority } };
+        let legs = legs.into_iter().zip(leg_salts);
+        let legs = legs.map(|((index, value), salt)| (index, Salted { salt, value })).collect();
+        Self { header, legs, blinding, sides, secret }
+    }
+
+    pub fn tree_proof(&self) -> TreeProof {
+        TreeProof {
+            expires_at: self.header.value.expires_at,
+            header_salt: self.header.salt,
+            leg_salts: self.legs.iter().map(|(_, leg)| leg.salt).collect(),
+            blinding: self.blinding.clone(),
+            sides: self.sides,
+        }
+    }
+
     /// `None` unless it holds together.
     pub fn root(&self, directory: &Directory) -> Option<Root> {
         Some(Root::new(self.blinding.top(&self.leaves(directory)?)?, self.sides, &self.secret))
     }
 
     /// Hides every leg of which `party` is no stakeholder.
-    pub fn narrow_to(mut self, party: &Party, directory: &Directory) -> Option<Self> {
+    pub fn narrow_to(self, party: &Party, directory: &Directory) -> Option<Self> {
+        self.narrow(directory, |leg| directory.is_stakeholder(party, leg))
+    }
+
+    /// Hides every leg that `member` does not confirm. `None` if it does not confirm the header either.
+    pub fn narrow_to_member(self, member: MemberId, directory: &Directory) -> Option<Self> {
+        let confirms = |leg: &Leg| directory.confirmers(leg).is_ok_and(|it| it.contains(&member));
+        self.narrow(directory, confirms).filter(|it| {
+            !it.legs.is_empty() || directory.is_hosted_by(&it.header.value.key.submitter, member)
+        })
+    }
+
+    fn narrow(mut self, directory: &Directory, is_kept: impl Fn(&Leg) -> bool) -> Option<Self> {
         let leaves = self.leaves(directory)?;
-        self.legs.retain(|(_, leg)| directory.is_stakeholder(party, &leg.value));
+        self.legs.retain(|(_, leg)| is_kept(&leg.value));
         self.blinding = self.blinding.narrow(&leaves, |index| self.shows(index))?;
         Some(self)
+    }
+
+    /// Shows every leg that either does. The two must have one root.
+    pub fn merge(self, other: Self) -> Self {
+        let blinding =
+            self.blinding.merge(|it| self.shows(it), &other.blinding, |it| other.shows(it));
+        let legs = BTreeMap::from_iter(self.legs.into_iter().chain(other.legs));
+        Self { legs: legs.into_iter().collect(), blinding, ..self }
     }
 
     pub fn shows(&self, leaf: usize) -> bool {

@@ -51,6 +51,9 @@ pub const FIRST_STORAGE_SEED: u64 = 9_000_000_000;
 pub const FIRST_STRAGGLER_SEED: u64 = 9_500_000_000;
 /// From this seed on, thieves also vote with the keys of two participants.
 pub const FIRST_THIEVING_SEED: u64 = 13_000_000_000;
+/// In these seeds the thieves also keep legs from the real nodes, and no history is pruned, since each
+/// of those nodes must get such legs from the other's.
+pub const HIDING_SEEDS: Range<u64> = 13_500_000_000..14_000_000_000;
 
 /// These seeds end with the loss of a majority of the sequencers' disks, and an operator's recovery.
 pub const DISASTER_SEEDS: Range<u64> = 10_000_000_000..11_000_000_000;
@@ -100,6 +103,7 @@ pub struct Scenario {
     pub withheld_right: Right,
     pub binds_sides: bool,
     pub has_thieves: bool,
+    pub thieves_hide_legs: bool,
 
     /// The least that a packet, a sync and a turn of the processor take.
     pub network_delay: Duration,
@@ -205,7 +209,8 @@ impl Scenario {
             restore_time: Duration::ZERO,
             must_heal: false,
             has_straggler: false,
-            history: HISTORIES[(seed % HISTORIES.len() as u64) as usize],
+            history: HISTORIES[(seed % HISTORIES.len() as u64) as usize]
+                .filter(|_| !HIDING_SEEDS.contains(&seed)),
             reconcile_interval: (seed >= FIRST_RECONCILING_SEED)
                 .then(|| millis(dice.pick(&[150, 1_000]))),
             relays: seed >= FIRST_RELAYING_SEED,
@@ -213,6 +218,7 @@ impl Scenario {
             restricts_mandates: seed % 3 == 1,
             withheld_right: [Right::Send, Right::Issue, Right::Redeem][(seed / 3 % 3) as usize],
             has_thieves: seed >= FIRST_THIEVING_SEED,
+            thieves_hide_legs: HIDING_SEEDS.contains(&seed),
             binds_sides: seed >= FIRST_BINDING_SEED,
             network_delay: dice.span(micros(40), millis(6)),
             disk_delay: dice.span(micros(100), millis(12)),

@@ -465,16 +465,22 @@ impl Node {
         rng: &mut ChaCha8Rng,
     ) -> Vec<Submission> {
         let Ok(core) = &mut self.core else { return Vec::new() };
-        let answers =
-            core.on_batch(&batch_after(core.position().offset), own_votes).and_then(|effects| {
-                let mut answers = effects.votes;
-                core.follow_up(rng, |submission, _| {
-                    answers.push(submission);
-                    Ok(())
-                })?;
-                Ok(core.state().flush().map(|()| answers)?)
-            });
-        answers.unwrap_or_else(|fault| {
+        let mut answers = Vec::new();
+        let mut read = || loop {
+            let batch = batch_after(core.position().offset);
+            let effects = core.on_batch(&batch, own_votes)?;
+            answers.extend(effects.votes.into_iter().chain(effects.notices));
+            if effects.rewinds {
+                core.on_head(batch.through.offset);
+                continue;
+            }
+            core.follow_up(rng, |submission, _| {
+                answers.push(submission);
+                Ok(())
+            })?;
+            return Ok(core.state().flush()?);
+        };
+        read().map(|()| answers).unwrap_or_else(|fault| {
             self.core = Err(fault);
             Vec::new()
         })

@@ -5,8 +5,8 @@ use std::num::NonZeroUsize;
 use harbourline_simulator::{
     DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED,
     FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED,
-    FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, QUOTA_SEEDS,
-    Sweep, sweep,
+    FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS,
+    QUOTA_SEEDS, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -172,6 +172,14 @@ fn nodes_go_on_and_agree_while_thieves_vote_with_their_keys() {
     let tally = passing((FIRST_THIEVING_SEED..).take(120), 4).tally;
     assert!(tally.get(Group::Attacks, "commits that a thief approved") > 120, "too few: {tally:?}");
     assert!(tally.get(Group::Checked, "accounts reconciled") > 120, "too few: {tally:?}");
+    assert!(tally.get(Group::Recovery, "backups restored") > 0);
+}
+
+#[test]
+fn nodes_get_the_legs_that_thieves_kept_from_them_under_every_fault() {
+    let tally = passing(HIDING_SEEDS.take(60), 4).tally;
+    assert!(tally.get(Group::Attacks, "holds for missing legs") > 60, "too few: {tally:?}");
+    assert!(tally.get(Group::Checked, "accounts reconciled") > 60, "too few: {tally:?}");
     assert!(tally.get(Group::Recovery, "backups restored") > 0);
 }
 

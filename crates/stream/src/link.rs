@@ -49,6 +49,9 @@ struct Link {
     member: MemberId,
     sequencers: Addresses,
     replica_count: u8,
+    /// How each reading connection begins.
+    route: Route,
+    home: Option<u8>,
     tls: Tls,
     passes: Box<dyn Fn() -> Vec<Pass> + Send + Sync>,
     started: Instant,
@@ -95,6 +98,8 @@ pub fn connect_near(
         member: MemberId(member),
         sequencers: Addresses::new(sequencers),
         replica_count,
+        route,
+        home,
         tls,
         passes: Box::new(passes),
         started: Instant::now(),
@@ -110,7 +115,7 @@ pub fn connect_near(
         senders.strong_count() == 0 && (outbox.is_empty() || reader.strong_count() == 0)
     };
     tokio::spawn(link.clone().keep_sending(abandoned));
-    tokio::spawn(link.clone().keep_reading(Subscription::new(route, start).at_home(home), events));
+    tokio::spawn(link.clone().keep_reading(start, events));
     Ok((Sender { link, _alive: alive }, receiver))
 }
 
@@ -143,6 +148,13 @@ impl Sender {
         self.link.outbox().send(submission)?;
         self.link.has_requests.notify_one();
         Ok(())
+    }
+
+    /// Reads the member's stream again, on the current tokio runtime.
+    pub fn subscribe(&self, start: Start) -> Receiver {
+        let (events, receiver) = mpsc::channel(EVENT_CAPACITY);
+        tokio::spawn(self.link.clone().keep_reading(start, events));
+        receiver
     }
 
     /// Call it once a batch has been dealt with. The sequencer lets no sender get far ahead of a
@@ -330,7 +342,8 @@ impl Link {
         self.outbox().next_request()
     }
 
-    async fn keep_reading(self: Arc<Self>, mut core: Subscription, events: mpsc::Sender<Event>) {
+    async fn keep_reading(self: Arc<Self>, start: Start, events: mpsc::Sender<Event>) {
+        let mut core = Subscription::new(self.route.clone(), start).at_home(self.home);
         while !events.is_closed() && !core.is_broken() {
             if let Some((replica, request)) = core.dial(self.now()) {
                 core.shows(&(self.passes)());

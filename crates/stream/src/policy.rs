@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MemberId, PassHashes, Quota};
+use crate::{MemberId, PassHashes, Quota, Timestamp};
 
 /// The part of a change to the registry that is addressed to [`MemberId::SEQUENCER`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct Terms {
     pub quota: Quota,
     /// The archive is pruned without waiting for this member's backups.
     pub is_archive_released: bool,
+    /// The member's node goes on without the legs of this request that no other node has given it.
+    /// Only that node reads it.
+    pub waived_request: Option<Timestamp>,
 }
 
 impl Policy {

@@ -111,6 +111,21 @@ impl Blinding {
         Some(Self { leaf_count: self.leaf_count, hidden: hidden.collect::<Option<_>>()? })
     }
 
+    /// For a reader who is shown the leaves of two readers of one tree. It is just what [`Self::new`]
+    /// would make.
+    pub fn merge(
+        &self,
+        is_shown: impl Fn(usize) -> bool,
+        other: &Self,
+        is_shown_to_other: impl Fn(usize) -> bool,
+    ) -> Self {
+        let hidden = self.hidden(&is_shown).chain(other.hidden(&is_shown_to_other));
+        let from_both = hidden
+            .filter(|(span, _)| !span.clone().any(|it| is_shown(it) || is_shown_to_other(it)));
+        let in_order = BTreeMap::from_iter(from_both.map(|(span, hash)| (span.start, hash)));
+        Self { leaf_count: self.leaf_count, hidden: in_order.into_values().collect() }
+    }
+
     pub fn leaf_count(&self) -> usize {
         self.leaf_count.into()
     }
@@ -217,6 +232,14 @@ mod tests {
             let (leaves, shown, blinding) = tree_and_shown(&mask);
             let is_kept = |index: usize| index == 0 || (mask[index] && kept >> index & 1 == 1);
             prop_assert_eq!(blinding.narrow(&shown, is_kept), Some(Blinding::new(&leaves, is_kept)));
+        }
+
+        #[test]
+        fn merged_blindings_are_that_of_all_their_leaves(mask in masks(), more: u128) {
+            let (leaves, _, blinding) = tree_and_shown(&mask);
+            let (ours, theirs) = (|it: usize| it == 0 || mask[it], |it: usize| more >> it & 1 == 1);
+            let merged = blinding.merge(ours, &Blinding::new(&leaves, theirs), theirs);
+            prop_assert_eq!(merged, Blinding::new(&leaves, |it| ours(it) || theirs(it)));
         }
 
         #[test]

@@ -1,24 +1,31 @@
 //! Somebody has a copy of `bank-c`'s `keys` folder, while its node runs on.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::TradeQuery;
 use cluster::RoleConfig;
-use commit::codec::decode;
+use commit::codec::{decode, encode};
 use commit::{Ballot, Keyring, Message, Vote, Vouched};
-use ledger::{Outcome, TradeState};
-use stream::{Event, Start, Timestamp};
+use envelope::Seed;
+use ledger::{Outcome, Trade, TradeState};
+use seal::{Draft, Registry};
+use stream::{Class, Event, Start, Submission, Timestamp};
 
-use crate::support::trading::{balance, commit, leg, trade};
-use crate::support::{TestCluster, connect, eventually, harbourline, success};
+use crate::support::trading::{balance, commit, fund, leg, trade, trust};
+use crate::support::{PATIENCE, TestCluster, connect, eventually, harbourline, success};
 use crate::{credentials, market, pay, role, sequencers};
 
-/// Approves every request to `bank-c`, and reports that it keeps up.
-async fn steal(market: &TestCluster) -> tokio::task::JoinHandle<()> {
+async fn stolen_keys(market: &TestCluster) -> (Keyring, Arc<Registry>) {
     let RoleConfig::Participant(config) = role(market, "bank-c") else { panic!() };
     let keys = commit::read_keys(&market.cluster().node_dir("bank-c").join(config.seed)).unwrap();
     let registry = connect(market.cluster(), "bank-a").await.refresh_registry().await.unwrap();
-    let keyring = Keyring::new(config.member, keys).with_roster(registry.roster.clone()).unwrap();
+    (Keyring::new(config.member, keys).with_roster(registry.roster.clone()).unwrap(), registry)
+}
+
+/// Approves every request to `bank-c`, and reports that it keeps up.
+async fn steal(market: &TestCluster) -> tokio::task::JoinHandle<()> {
+    let (keyring, registry) = stolen_keys(market).await;
     let (tls, start) = (credentials(market, "bank-c"), Start::Recent(Duration::from_secs(60)));
     let (link, mut events) = stream::connect(sequencers(market), &tls, start).unwrap();
     tokio::spawn(async move {
@@ -67,4 +74,98 @@ async fn a_node_shows_what_a_thief_approved_against_its_will_and_raises_the_alar
     success(harbourline().args(["govern", "rotate-keys", "bank-c", "--dir"]).arg(market.dir()));
     eventually("the alarm is cleared", async || (!is_alarmed(&market).await).then_some(())).await;
     pay(&market, "after").await;
+}
+
+/// Submits and approves `trade` as `bank-c`, with a view that its own node cannot open. Returns the
+/// request's timestamp once it has been decided.
+async fn commit_unseen(market: &TestCluster, trade: &Trade) -> Timestamp {
+    let (keyring, registry) = stolen_keys(market).await;
+    let (me, rng) = (keyring.me(), &mut rand::rng());
+    let draft =
+        Draft::of_trade(trade, Timestamp::MAX, &registry.directory, &Seed::random(rng), rng);
+    let (draft, tls) = (draft.unwrap(), credentials(market, "bank-c"));
+    let (root, leaves) = (draft.tree.root(), draft.tree.leaves_of(me));
+    let sealed = draft.encrypt(&registry.roster, keyring.channels(), rng).unwrap();
+    let parts = sealed
+        .parts
+        .into_iter()
+        .map(|(to, part)| (to, root.vouch(&part[usize::from(to == me)..], to, &keyring).unwrap()));
+    let (common, parts) = (encode(&Message::Request).into(), parts.collect());
+    let mut unsent = Some(Submission {
+        class: Class::Starts,
+        expires_at: Timestamp::MAX,
+        once: Some(stream::OnceTag(rand::random())),
+        common,
+        parts,
+    });
+    let (link, mut events) =
+        stream::connect(sequencers(market), &tls, Start::Recent(Duration::ZERO)).unwrap();
+    let mut requested_at = None;
+    loop {
+        let Event::Batch(batch) = events.recv().await.unwrap() else { continue };
+        for delivery in &batch.deliveries {
+            match decode(&delivery.common) {
+                Ok(Message::Request) if delivery.sender == me => {
+                    let ballot = Ballot::Approve { root, leaves };
+                    let vote =
+                        Vote { requested_at: *requested_at.insert(delivery.timestamp), ballot };
+                    unsent = Vote::seal_all([(vote, Timestamp::MAX)], &keyring).unwrap().pop();
+                }
+                Ok(Message::Verdict(it)) if Some(it.requested_at) == requested_at => {
+                    return it.requested_at;
+                }
+                _ => {}
+            }
+        }
+        unsent.take_if(|it| link.send(it.clone()).is_ok());
+        link.has_read(&batch);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_waits_for_legs_that_it_was_never_sent_until_it_has_them_or_governance_waives_them()
+{
+    let market = market().await;
+    fund(market.cluster(), "bank-c", "EUR", 100).await;
+    trust(market.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    let address = &market.cluster().node("bank-c").unwrap().health;
+    let others = ["bank-a", "central-bank"];
+    // It leaves `bank-c` waiting, since the nodes that have its leg are down.
+    let hold = async |stolen: &Trade| {
+        market.nodes.kill("bank-c").unwrap();
+        let requested_at = commit_unseen(&market, stolen).await;
+        others.into_iter().for_each(|node| market.nodes.kill(node).unwrap());
+        market.nodes.start_node("bank-c").unwrap();
+        eventually("it says what it waits for", async || {
+            let health = shell::health::probe(address).await.ok()?;
+            let says_so =
+                health.waiting_for?.contains(&format!("legs of the request at {requested_at}"));
+            (says_so && !health.ready && health.alarms.contains_key("KEYS_STOLEN")).then_some(())
+        })
+        .await;
+        requested_at
+    };
+    let payment = |id, amount| trade("bank-c", id, vec![leg("bank-c", "bank-a", "EUR", amount)]);
+
+    let stolen = payment("recovered", 7);
+    let requested_at = hold(&stolen).await;
+    for node in others {
+        market.bring_up(node).await;
+    }
+    market.nodes.wait_ready("bank-c", PATIENCE).await.unwrap();
+    assert_eq!(balance(market.cluster(), "bank-c", "EUR", requested_at).await, 93);
+    let mut offsets = Vec::new();
+    for party in ["bank-c", "central-bank"] {
+        let query = TradeQuery::new(&party.parse().unwrap(), &stolen.key);
+        let status = connect(market.cluster(), party).await.trade(&query).await.unwrap();
+        let TradeState::Decided(update) = status.state else { panic!("{party} shows no outcome") };
+        offsets.push((update.outcome, update.offset));
+    }
+    assert_eq!(offsets, [(Outcome::Committed, offsets[1].1); 2]);
+
+    let request = hold(&payment("waived", 20)).await;
+    let waive = ["govern", "waive-legs", "bank-c", "--request", &request.to_string(), "--dir"];
+    success(harbourline().args(waive).arg(market.dir()));
+    market.nodes.wait_ready("bank-c", PATIENCE).await.unwrap();
+    assert_eq!(balance(market.cluster(), "bank-c", "EUR", request).await, 93);
 }

@@ -46,13 +46,12 @@ impl Step<'_> {
             Some((root, secret)) => verdict.decision_on(*root, secret),
             None => Decision::Abort(Reason::Malformed),
         };
-        self.settle_draws(&flight, decision == Decision::Commit)?;
         let (requested_at, at) = (flight.requested_at, delivery.timestamp);
-        let is_unseen_commit = match decision {
-            Decision::Commit => self.check_own_approval(&flight, tagged, at).map(|()| false)?,
-            Decision::Abort(Reason::Malformed) => self.is_unseen_commit(&flight, tagged, at)?,
-            Decision::Abort(_) => false,
-        };
+        if let Some(gap) = self.check_own_approval(&flight, decision, tagged, verdict, delivery)? {
+            self.commit_unseen(flight, gap)?;
+            return Ok(self.review()?);
+        }
+        self.settle_draws(&flight, decision == Decision::Commit)?;
         match (decision, flight) {
             (
                 Decision::Commit,
@@ -65,7 +64,7 @@ impl Step<'_> {
             ) => self.commit(trade, secret, verdict, at, Cover::Reserved)?,
             (Decision::Commit, flight) => self.commit_out_of_turn(flight, verdict, at)?,
             (Decision::Abort(reason), flight) => {
-                if let Some(trade) = flight.trade.filter(|_| !is_unseen_commit) {
+                if let Some(trade) = flight.trade {
                     self.abort(&trade, code(reason, &trade), requested_at, at)?;
                 }
             }

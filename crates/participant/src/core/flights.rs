@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use commit::{Ballot, LeafSet, Reason, Root, TradeSecret};
 use ledger::{Leg, Offset, TradeKey};
-use seal::{Authority, SidesDigest, TermsHash, TreeProof};
+use seal::{Authority, Excerpt, SidesDigest, TermsHash, TreeProof};
 use serde::{Deserialize, Serialize};
 
 use super::mandates::Draw;
@@ -101,6 +101,13 @@ impl Flight {
         };
         let legs = trade.legs.iter().map(|(index, _)| usize::from(*index));
         LeafSet::from_iter(legs.chain([0])).with_own_sides(trade.sides.is_some())
+    }
+
+    /// What this node was shown, with the proof that ties it to its root.
+    pub(super) fn excerpt(&self) -> Option<Excerpt> {
+        let (trade, (_, secret)) = self.trade.as_ref().or(self.stray.as_ref()).zip(self.tree)?;
+        let (key, proof) = (trade.key.clone(), trade.tree_proof.clone());
+        Some(Excerpt::new(key, trade.authority, trade.legs.clone(), proof, secret))
     }
 
     /// A flight waits for half of its time at most. Or one that is stuck behind a paused node would

@@ -186,6 +186,25 @@ impl Step<'_> {
         Ok(claims)
     }
 
+    /// For a commit whose legs the node got only afterwards. It settles the instructions that it matches.
+    pub(super) fn begin_unseen_attempt(
+        &mut self,
+        trade: &LocalTrade,
+        requested_at: Offset,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        for party in self.hosted_parties(trade) {
+            let case = (party, trade.key.clone());
+            let is_met =
+                |it: &Life| it.is_waiting(requested_at) && it.side == side_in(trade, &case.0);
+            if let Some(mut life) = LIVES.get(&self.db, &case)?.filter(is_met) {
+                life.attempts.push(Attempt { requested_at, outcome: None });
+                self.enter(&case, life, InstructionState::InFlight, now)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Unless the outcome `is_final`, the id is free for another attempt.
     pub(super) fn end_attempt(
         &mut self,

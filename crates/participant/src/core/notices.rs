@@ -6,6 +6,7 @@ use seal::Contribution;
 use store::StoreError;
 use stream::Delivery;
 
+use super::retransmit::Question;
 use super::{Step, Topic};
 use crate::Notice;
 use crate::schema::{BARRIERS, CONTRIBUTIONS, CONTRIBUTORS, TRADES, TradeRecord};
@@ -58,6 +59,7 @@ impl Step<'_> {
                     BARRIERS.put(&mut self.db, &(), &nonces);
                     self.effects.touched.push(key.clone().map_or(Topic::Barrier, Topic::Trade));
                 }
+                Notice::LegsWanted(commit) => self.questions.push(Question::new(*commit, delivery)),
                 _ => {}
             }
         }

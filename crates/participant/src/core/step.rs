@@ -9,27 +9,30 @@
 //! | the end of an instruction's time | `expiries.rs` |
 //! | a roster or a directory | `registry.rs` |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use commit::codec::decode;
 use commit::{Message, Reason};
 use envelope::PublicKeys;
 use ledger::Offset;
+use seal::Excerpt;
 use store::{Overlay, Read, StoreError, Transaction};
 use stream::{Batch, Delivery};
 
 use super::cache::Cache;
 use super::expiries::Expiries;
 use super::flights::{Flights, Stance};
+use super::missing_legs::Gap;
 use super::needs::Resource;
 use super::queues::Queues;
+use super::retransmit::Question;
 use super::{Effects, Fault, OwnVotes};
 use crate::Context;
 use crate::diary::Diary;
 use crate::schema::{LAST_DELIVERY, POSITION};
 
 pub struct Step<'a> {
-    pub db: Transaction<'a>,
+    pub db: Transaction<'static>,
     /// The disk alone, without what is staged in front of it.
     pub flushed: Box<dyn Read>,
     pub context: &'a mut Context,
@@ -41,6 +44,10 @@ pub struct Step<'a> {
     pub own_votes: OwnVotes<'a>,
     /// As [`LAST_THEFT`](crate::schema::LAST_THEFT) has it.
     pub last_theft: &'a mut Option<Offset>,
+    pub recovered: &'a BTreeMap<Offset, Option<Excerpt>>,
+    /// A commit that cannot be applied yet. The step ends there, and none of it is written.
+    pub gap: Option<Gap>,
+    pub questions: &'a mut Vec<Question>,
     /// Resources whose waiters are due another look.
     pub changed: BTreeSet<Resource>,
     pub effects: Effects,
@@ -52,6 +59,9 @@ impl Step<'_> {
             // A verdict at the very deadline is in time.
             self.pass_time(|alarm| alarm < delivery.timestamp)?;
             self.read(delivery, governance)?;
+            if self.gap.is_some() {
+                return Ok(());
+            }
         }
         Ok(self.pass_time(|alarm| alarm <= batch.through.offset)?)
     }

@@ -2,7 +2,8 @@
 //!
 //! A sequenced commit is final, so the node applies it and goes on. But first it reads back from the
 //! log what its member sent to the mediator. If no approval is there, it is the mediator that has
-//! lied, and the node stops: the mediator alone cannot make it apply anything.
+//! lied, and the node stops: the mediator alone cannot make it apply anything. If it was not sent all
+//! of its legs, it first gets them from the other confirmers (`missing_legs.rs`).
 //!
 //! **Why owner and issuer still agree:** what a commit does to an account is a function of the legs
 //! and of committed state, whatever either node voted. A payment takes what the account has, and a
@@ -14,15 +15,19 @@
 //!
 //! [`State::decided_through`]: crate::State::decided_through
 
-use commit::{LeafSet, Root, SealedVerdict, Tagged, Vote};
-use ledger::{Offset, Outcome, TradeKey};
-use seal::Authority;
+use std::collections::BTreeSet;
+
+use commit::{Decision, LeafSet, Reason, SealedVerdict, Tagged, TradeSecret, Vote};
+use ledger::{Code, Offset, Outcome, TradeKey};
+use seal::{Authority, Header};
 use store::{Read, StoreError};
 use stream::{Delivery, MemberId};
 
 use super::apply::Cover;
-use super::flights::Flight;
-use super::{Fault, Step};
+use super::flights::{Flight, LocalTrade};
+use super::missing_legs::Gap;
+use super::{Fault, Step, Topic};
+use crate::CommitOffsets;
 use crate::schema::{ERAS, FLIGHTS, LAST_THEFT, TRADES, TradeRecord};
 
 /// Gives what the log has from this member to the mediator, later than the first offset and not than
@@ -42,34 +47,107 @@ pub enum VotesUnread {
 pub struct Theft {
     pub requested_at: Offset,
     pub committed_at: Offset,
-    /// False if the node was not sent all of its legs. It applies those that it was sent, if any.
-    pub is_applied: bool,
+    /// False if the node was not sent all of its legs, and governance has waived the rest.
+    pub is_whole: bool,
 }
 
 impl Step<'_> {
-    /// For a flight that has landed with a commit. Unless the node approved the very leaves that the
-    /// mediator counted, somebody else must have.
+    /// For a flight that has landed. If it has committed, and the node did not approve the very leaves
+    /// that the mediator counted, somebody else must have. Returns a gap if the node was not shown those.
     pub(super) fn check_own_approval(
         &mut self,
         flight: &Flight,
+        decision: Decision,
         tagged: Tagged,
-        committed_at: Offset,
-    ) -> Result<(), Fault> {
-        let (requested_at, has_approved) = (flight.requested_at, flight.stance.has_approved());
-        if has_approved && tagged == Tagged::Commit {
-            return Ok(());
+        verdict: &SealedVerdict,
+        delivery: &Delivery,
+    ) -> Result<Option<Gap>, Fault> {
+        let (requested_at, committed_at) = (flight.requested_at, delivery.timestamp);
+        let (is_readable, has_approved) =
+            (decision == Decision::Commit, flight.stance.has_approved());
+        let may_be_stolen = match decision {
+            Decision::Commit => !has_approved || tagged != Tagged::Commit,
+            // This is also what the node makes of a commit of a tree that it was not shown.
+            Decision::Abort(reason) => reason == Reason::Malformed && tagged != Tagged::Abort,
+        };
+        if !may_be_stolen {
+            return Ok(None);
         }
-        let mut approvals = self.own_approvals(requested_at, committed_at)?;
-        approvals.retain(|(root, _)| flight.is_of(*root));
-        if !has_approved && approvals.is_empty() {
+        let (sent, keyring) =
+            ((self.own_votes)(requested_at, committed_at)?, &self.context.keyring);
+        let mut approvals = Vote::own_approvals(&sent, requested_at, keyring);
+        approvals.retain(|(root, _)| flight.is_of(*root) == is_readable);
+        if is_readable && !has_approved && approvals.is_empty() {
             return Err(Fault::UnapprovedCommit(requested_at));
         }
-        let is_applied =
-            tagged == Tagged::Commit || approvals.iter().all(|(_, it)| *it == flight.leaves());
-        if !has_approved || !is_applied {
-            self.note(Theft { requested_at, committed_at, is_applied });
+        // A thief can vote many times. The tag tells which vote was counted, and else it is the first.
+        let is_tagged =
+            |it: &LeafSet| verdict.authenticate(delivery, *it, keyring) == Ok(Tagged::Commit);
+        let mut approved = approvals.iter().map(|(_, leaves)| *leaves);
+        let Some(leaves) = approved.clone().find(is_tagged).or(approved.next()) else {
+            return Ok(None);
+        };
+        if is_readable && leaves == flight.leaves() {
+            if !has_approved {
+                self.note(Theft { requested_at, committed_at, is_whole: true });
+            }
+            return Ok(None);
         }
-        Ok(())
+        let roots = approvals.iter().filter(|it| it.1 == leaves).map(|it| it.0).collect();
+        let found = flight.excerpt().filter(|_| is_readable);
+        Ok(Some(Gap { verdict: verdict.clone(), committed_at, leaves, roots, found }))
+    }
+
+    /// For a flight that has landed with a commit of other legs than it was shown. Unless the node has
+    /// read ahead for those already, this ends the step.
+    pub(super) fn commit_unseen(&mut self, flight: Flight, mut gap: Gap) -> Result<(), StoreError> {
+        let CommitOffsets { requested_at, committed_at: at } = gap.offsets();
+        let was_of_this_tree = gap.found.is_some();
+        match self.recovered.get(&at) {
+            Some(found) => gap.found.clone_from(found),
+            None if gap.is_closed(self.context) => {}
+            None => {
+                self.gap = Some(gap);
+                return Ok(());
+            }
+        }
+        self.note(Theft { requested_at, committed_at: at, is_whole: gap.is_filled() });
+        self.settle_draws(&flight, false)?;
+        if let Some(decoy) = flight.trade.as_ref().filter(|_| !was_of_this_tree) {
+            self.give_id_back(decoy, requested_at, at)?;
+        }
+        let Some(found) = gap.found else { return Ok(()) };
+
+        let shown = flight.trade.or(flight.stray).filter(|_| was_of_this_tree);
+        let (terms, sides, attempt) =
+            shown.map_or((None, None, 0), |it| (it.terms, it.sides, it.attempt));
+        let (tree_proof, Header { key, authority, .. }) = (found.tree_proof(), found.header.value);
+        let legs = found.legs.into_iter().map(|(place, leg)| (place, leg.value)).collect();
+        let trade = LocalTrade { key, authority, terms, legs, sides, tree_proof, attempt };
+        if authority == Authority::Instructions {
+            self.begin_unseen_attempt(&trade, requested_at, at)?;
+        }
+        self.commit_unreserved(trade, found.secret, false, &gap.verdict, at)
+    }
+
+    /// A view of another tree than the one that committed was no trade, and leaves no outcome.
+    fn give_id_back(
+        &mut self,
+        decoy: &LocalTrade,
+        requested_at: Offset,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        if decoy.waits() {
+            let (parties, attempts) = (BTreeSet::new(), decoy.attempt);
+            let record =
+                TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
+            TRADES.put(&mut self.db, &decoy.key, &record);
+        } else {
+            TRADES.delete(&mut self.db, &decoy.key);
+        }
+        self.effects.touched.push(Topic::Trade(decoy.key.clone()));
+        let outcome = Outcome::Aborted(Code::Malformed);
+        self.end_attempt(decoy, &self.hosted_parties(decoy), outcome, false, at)
     }
 
     /// For a flight that has landed with a commit, but without its reservations or its id.
@@ -79,11 +157,21 @@ impl Step<'_> {
         verdict: &SealedVerdict,
         at: Offset,
     ) -> Result<(), StoreError> {
-        let requested_at = flight.requested_at;
         let (trade, (_, secret)) = (flight.trade.or(flight.stray).zip(flight.tree))
             .expect("a verdict is read only with a view that was opened");
-        if flight.draws.is_empty() && trade.authority == Authority::Mandates {
-            self.count_undrawn(&trade, requested_at)?;
+        self.commit_unreserved(trade, secret, !flight.draws.is_empty(), verdict, at)
+    }
+
+    fn commit_unreserved(
+        &mut self,
+        trade: LocalTrade,
+        secret: TradeSecret,
+        has_drawn: bool,
+        verdict: &SealedVerdict,
+        at: Offset,
+    ) -> Result<(), StoreError> {
+        if !has_drawn && trade.authority == Authority::Mandates {
+            self.count_undrawn(&trade, verdict.requested_at)?;
         }
 
         // An id shows its first commit, whatever else has been sequenced under it.
@@ -94,32 +182,6 @@ impl Step<'_> {
         first.inspect(|first| TRADES.put(&mut self.db, &key, first));
         self.take_id_from_rivals(&key);
         Ok(())
-    }
-
-    /// Whether a verdict that the node cannot read is a commit, which it then can neither apply nor
-    /// show as an abort. Only a hostile submitter and a thief together can bring that about.
-    pub(super) fn is_unseen_commit(
-        &mut self,
-        flight: &Flight,
-        tagged: Tagged,
-        committed_at: Offset,
-    ) -> Result<bool, Fault> {
-        let requested_at = flight.requested_at;
-        let is_commit = tagged != Tagged::Abort
-            && self.own_approvals(requested_at, committed_at)?.iter().any(|it| !flight.is_of(it.0));
-        if is_commit {
-            self.note(Theft { requested_at, committed_at, is_applied: false });
-        }
-        Ok(is_commit)
-    }
-
-    fn own_approvals(
-        &self,
-        requested_at: Offset,
-        at: Offset,
-    ) -> Result<Vec<(Root, LeafSet)>, VotesUnread> {
-        let sent = (self.own_votes)(requested_at, at)?;
-        Ok(Vote::own_approvals(&sent, requested_at, &self.context.keyring))
     }
 
     fn note(&mut self, theft: Theft) {

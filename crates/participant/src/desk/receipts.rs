@@ -3,12 +3,40 @@
 
 use std::collections::BTreeMap;
 
+use envelope::Signature;
 use ledger::{Code, Outcome, Party, Problem, TradeKey};
-use seal::{ConsortiumKeys, Excerpt, Finality, Header, Receipt, Salted};
-use store::StoreError;
+use seal::{ConsortiumKeys, Excerpt, Finality, Receipt};
+use store::{Read, StoreError};
 
 use super::{Answer, Desk};
+use crate::CommitOffsets;
 use crate::schema::{ERAS, HORIZON, PROOFS, Proof, TRADES, TradeRecord, UPDATES};
+
+/// All that this node was shown of a commit, and the mediator's signature. `None` if it has no such
+/// commit, has pruned some of it, or had a party in it that is not among `parties`.
+pub fn stored_commit<'a>(
+    db: &dyn Read,
+    CommitOffsets { requested_at, committed_at }: CommitOffsets,
+    parties: impl IntoIterator<Item = &'a Party>,
+) -> Result<Option<(Excerpt, Signature)>, StoreError> {
+    let Some(Proof { authority, tree_proof, secret, signature }) = PROOFS.get(db, &committed_at)?
+    else {
+        return Ok(None);
+    };
+    let (mut key, mut legs) = (None, BTreeMap::new());
+    for party in parties {
+        let row = (party.clone(), committed_at, requested_at);
+        let Some(entry) = UPDATES.get(db, &row)? else { continue };
+        let (places, update) = (entry.places(), entry.into_update(row));
+        // Another request can have timed out at the very offset of the commit.
+        if update.outcome == Outcome::Committed {
+            key = Some(TradeKey { submitter: update.submitter, id: update.trade_id });
+            legs.extend(places.into_iter().zip(update.legs));
+        }
+    }
+    let key = key.filter(|_| legs.len() == tree_proof.leg_salts.len());
+    Ok(key.map(|key| (Excerpt::new(key, authority, legs, tree_proof, secret), signature)))
+}
 
 impl Desk<'_> {
     pub fn receipt(&self, party: &Party, key: &TradeKey) -> Answer<Receipt> {
@@ -29,24 +57,9 @@ impl Desk<'_> {
         }
 
         let lost = || StoreError::Damaged("a commit's rows do not make a receipt".into());
-        let Proof { authority, tree_proof, secret, signature } =
-            PROOFS.get(self.db, &committed_at)?.ok_or_else(lost)?;
+        let offsets = CommitOffsets { requested_at, committed_at };
         // The neighbours' legs too, since their hashes are not stored.
-        let mut legs = BTreeMap::new();
-        for hosted in parties {
-            let row = (hosted, committed_at, requested_at);
-            let entry = UPDATES.get(self.db, &row)?.ok_or_else(lost)?;
-            legs.extend(entry.places().into_iter().zip(entry.into_update(row).legs));
-        }
-        let legs = legs.into_iter().zip(tree_proof.leg_salts);
-        let header = Header { key: key.clone(), expires_at: tree_proof.expires_at, authority };
-        let whole = Excerpt {
-            header: Salted { salt: tree_proof.header_salt, value: header },
-            legs: legs.map(|((place, value), salt)| (place, Salted { salt, value })).collect(),
-            blinding: tree_proof.blinding,
-            sides: tree_proof.sides,
-            secret,
-        };
+        let (whole, signature) = stored_commit(self.db, offsets, &parties)?.ok_or_else(lost)?;
 
         let directory = &self.context.directory;
         let trade = whole.narrow_to(party, directory).ok_or_else(lost)?;

@@ -7,14 +7,14 @@ use backup::Need;
 use ledger::Offset;
 use shell::Alarm;
 use store::Store;
-use stream::{Batch, Delivery, Event, Shut, StreamError};
+use stream::{Batch, Delivery, Event, Shut, Start, StreamError};
 use tokio::runtime::Handle;
 
 use super::Config;
 use super::metrics::{METRICS, Vitals};
 use super::reader::Stop;
 use super::shared::{Serving, Shared};
-use crate::{Fault, OwnVotes, Participant, Theft, VotesUnread};
+use crate::{CommitOffsets, Fault, OwnVotes, Participant, Theft, VotesUnread};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
 const MAX_MERGED_DELIVERIES: usize = 64;
@@ -30,8 +30,12 @@ pub async fn feed(
     let own_votes = |after, through| read_own_votes(after, through, serving, elsewhere);
     let (mut is_connected, mut next, mut vitals) = (false, None, Vitals::default());
     loop {
+        let legs = core.missing_legs().map(|CommitOffsets { requested_at, .. }| {
+            format!("other nodes to give it its legs of the request at {requested_at}")
+        });
         let waiting_for = match (is_connected, core.has_caught_up()) {
             (false, _) => Some("a sequencer"),
+            (true, _) if legs.is_some() => legs.as_deref(),
             (true, false) => Some("the head of the log"),
             (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
             (true, true) => None,
@@ -65,7 +69,9 @@ pub async fn feed(
                 if is_governed {
                     core.on_keys(commit::read_keys(&config.seed)?)?;
                 }
-                apply(&mut core, &batch, &own_votes, serving, shared)?;
+                if apply(&mut core, &batch, &own_votes, serving, shared)? {
+                    (events, next) = (serving.link.subscribe(Start::After(core.position())), None);
+                }
                 if is_governed {
                     serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
                     if key_epoch != Some(core.context().keyring.key_epoch()) {
@@ -118,13 +124,14 @@ fn merge_waiting(batch: &mut Batch, events: &mut stream::Receiver) -> Option<Eve
     None
 }
 
+/// Returns whether the stream must begin again at the core's position.
 fn apply(
     core: &mut Participant,
     batch: &Batch,
     own_votes: OwnVotes,
     serving: &Arc<Serving>,
     shared: &Shared,
-) -> Result<(), Fault> {
+) -> Result<bool, Fault> {
     let had_caught_up = core.has_caught_up();
     if !core.is_pruning()
         && let Some(pruning) = serving.sweeper.take()
@@ -132,9 +139,18 @@ fn apply(
         core.prune(pruning);
     }
     let effects = core.on_batch(batch, own_votes)?;
-    for Theft { requested_at, committed_at, is_applied } in effects.thefts {
+    for Theft { requested_at, committed_at, is_whole } in effects.thefts {
         let code = Alarm::KeysStolen.code();
-        tracing::error!(code, %requested_at, %committed_at, is_applied, "somebody else approved a trade");
+        tracing::error!(code, %requested_at, %committed_at, is_whole, "somebody else approved a trade");
+    }
+    for notice in effects.notices {
+        // A question is repeated until it has been answered.
+        let _ = serving.send(notice);
+    }
+    // It has only read ahead, so it reports no progress, and others find it silent.
+    if effects.rewinds || core.missing_legs().is_some() {
+        shared.set_serving(None);
+        return Ok(effects.rewinds);
     }
     for vote in effects.votes {
         // A vote that cannot be sent costs its trade a timeout, and nothing more.
@@ -161,5 +177,6 @@ fn apply(
     if had_caught_up {
         METRICS.count_outcomes(&effects.outcomes);
     }
-    Ok(serving.flusher.keep_up(&serving.state)?)
+    serving.flusher.keep_up(&serving.state)?;
+    Ok(false)
 }

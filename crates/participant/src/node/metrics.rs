@@ -90,7 +90,7 @@ impl Vitals {
         shared: &Shared,
     ) -> Result<(), StoreError> {
         let offset = core.position().offset;
-        if offset < self.due_at {
+        if offset < self.due_at && core.missing_legs().is_none() {
             return Ok(());
         }
         self.due_at = offset.plus(VITALS_EVERY);

@@ -143,6 +143,7 @@ fn describe(change: &Change) -> &'static str {
         Change::DecisionTimeout(_) => "decision timeouts changed",
         Change::SetQuota { .. } => "quotas changed",
         Change::ReleaseArchive { .. } => "releases of the archive",
+        Change::WaiveLegs { .. } => "waivers of legs",
     }
 }
 

@@ -7,8 +7,8 @@ use rand::RngExt;
 use sequencer::ConnectionId;
 use stream::wire::Request;
 use stream::{
-    Busy, Event, MemberId, Outbox, Route, Shut, Start, Submission, Subscription, TICK, Timestamp,
-    Work,
+    Batch, Busy, Event, MemberId, Outbox, Route, Shut, Start, Submission, Subscription, TICK,
+    Timestamp, Work,
 };
 
 use crate::environment::Environment;
@@ -20,6 +20,7 @@ const ACKNOWLEDGE_WEIGHT: usize = 128 << 10;
 pub struct Link {
     process: ProcessId,
     member: MemberId,
+    home: u8,
     outbox: Outbox,
     subscription: Subscription,
     sending: Option<ConnectionId>,
@@ -45,6 +46,7 @@ impl Link {
         Self {
             process,
             member,
+            home,
             outbox: Outbox::new(route.clone(), env.dice.0.random())
                 .at_home(relay)
                 .based_on(start.position()),
@@ -57,6 +59,22 @@ impl Link {
             is_connected: false,
             head_at_start: env.witness.log.lasting_head(),
         }
+    }
+
+    /// Reads the member's stream again, on a new connection.
+    pub fn subscribe(&mut self, env: &mut Environment, start: Start) {
+        for connection in [self.reading.take(), self.scouting[1].take()].into_iter().flatten() {
+            env.send(connection, End::Member, Packet::Close);
+        }
+        let route = Route::new(env.scenario.sequencers as u8, self.home);
+        self.subscription = Subscription::new(route, start).at_home(Some(self.home));
+        self.inbox.clear();
+        self.pump(env);
+    }
+
+    /// Call it once a batch has been dealt with.
+    pub fn has_read(&mut self, batch: &Batch) {
+        self.outbox.has_read(batch);
     }
 
     pub fn send(&mut self, env: &mut Environment, submission: Submission) -> Result<(), Busy> {
@@ -140,8 +158,17 @@ impl Link {
         self.pump(env);
     }
 
-    /// For [`Step::Work`]. Batches that have piled up may come as one.
+    /// For [`Step::Work`], in a caller that applies a batch before any time passes.
     pub fn next_event(&mut self, env: &mut Environment) -> Option<Event> {
+        let event = self.next_unreported_event(env);
+        if let Some(Event::Batch(batch)) = &event {
+            self.has_read(batch);
+        }
+        event
+    }
+
+    /// Batches that have piled up may come as one.
+    pub fn next_unreported_event(&mut self, env: &mut Environment) -> Option<Event> {
         let mut event = self.inbox.pop_front()?;
         match &mut event {
             Event::Head(_) => self.is_connected = true,
@@ -155,8 +182,6 @@ impl Link {
                     batch.deliveries.extend(more.deliveries);
                     batch.through = more.through;
                 }
-                // The caller applies it before any time passes.
-                self.outbox.has_read(batch);
             }
         }
         if !self.inbox.is_empty() {

@@ -467,7 +467,7 @@ impl ParticipantNode {
 
     fn work(&mut self, env: &mut Environment) -> Checked {
         let Phase::Reading(reading) = &mut self.phase else { return Ok(()) };
-        match reading.link.next_event(env) {
+        match reading.link.next_unreported_event(env) {
             Some(Event::Head(head)) => reading.core.on_head(head),
             Some(Event::Batch(batch)) => self.apply(env, &batch)?,
             Some(Event::Broken(StreamError::Pruned { through })) => {
@@ -515,6 +515,19 @@ impl ParticipantNode {
             Ok(effects) => effects,
             Err(fault) => return self.recover_from(env, fault, &store),
         };
+        for notice in effects.notices {
+            let (member, held_at) = (core.context().me(), core.missing_legs());
+            narrate!(env, "{member}, held at {held_at:?}, asks or answers with {notice:?}");
+            let _ = link.send(env, notice);
+        }
+        if effects.rewinds {
+            env.tally.count(Group::Attacks, "holds for missing legs");
+            link.subscribe(env, Start::After(core.position()));
+        }
+        if effects.rewinds || core.missing_legs().is_some() {
+            return Ok(());
+        }
+        link.has_read(batch);
         let (offset, head) = (batch.through.offset, link.head_at_start);
         require!(
             offset >= head || (effects.votes.is_empty() && !core.has_caught_up()),
@@ -527,8 +540,8 @@ impl ParticipantNode {
             let _ = link.send(env, vote);
         }
         effects.statements.into_iter().for_each(|(from, it)| reconciler.on_statement(from, it));
-        let unseen = effects.thefts.iter().find(|theft| !theft.is_applied);
-        require!(unseen.is_none(), "a thief's sound view was not opened: {unseen:?}");
+        let unseen = effects.thefts.iter().find(|theft| !theft.is_whole);
+        require!(unseen.is_none(), "a commit was applied without all of its legs: {unseen:?}");
         env.tally.add(Group::Attacks, "commits that a thief approved", effects.thefts.len() as u64);
         self.touched.extend(effects.touched);
         let now = env.schedule.uptime(self.process);
@@ -591,6 +604,7 @@ impl Process for ParticipantNode {
             Phase::Stalled => Err("the object store".into()),
             Phase::Restoring(at_least) => Err(format!("a backup that reaches {at_least}")),
             Phase::Reading(it) if !it.link.is_connected => Err("a sequencer".into()),
+            Phase::Reading(it) if it.core.missing_legs().is_some() => Err("missing legs".into()),
             Phase::Reading(it) if !it.core.has_caught_up() => Err("the head of the log".into()),
             Phase::Reading(it) if !it.store.is_whole() => Err("the rest of its backup".into()),
             Phase::Reading(it) => Ok(it.core.position().offset),

@@ -3,7 +3,8 @@
 //! A run has two, at the first two participants. Each of those hosts a party that no client uses, and
 //! the first party issues an instrument. The thieves trade it back and forth without mandates or
 //! funds, under ids that recur, and race the real nodes to vote. Those must go on through every fault,
-//! remain functions of their streams, and hold the same contracts when they reconcile.
+//! remain functions of their streams, and hold the same contracts when they reconcile. In some
+//! seeds a thief also spoils its own victim's view, of a leg that the other victim's node can give it.
 
 use ledger::{Amount, Instrument, InstrumentKind, Leg, LegKind, Party, Trade, TradeKey};
 use rand::RngExt;
@@ -14,11 +15,14 @@ use super::link::Link;
 use super::{Loss, Process};
 use crate::dice::millis;
 use crate::environment::{Checked, Environment};
-use crate::hostile::Hostile;
+use crate::hostile::{Aim, Attack, Hostile};
 use crate::schedule::{ProcessId, Step};
 
 /// For each tick.
 const TRADE_PERCENT: u32 = 10;
+/// Of the trades that both victims confirm.
+const HIDING_PERCENT: u32 = 25;
+const WAYS_TO_HIDE: [Attack; 3] = [Attack::ViewGarbled, Attack::LegHidden, Attack::ViewMisdirected];
 
 pub struct ThiefNode {
     process: ProcessId,
@@ -76,8 +80,12 @@ impl ThiefNode {
         let leg = Leg { kind, lot, ..Leg::transfer(sender, receiver, instrument(), amount) };
         let id = format!("t{}", env.dice.below(40)).parse().expect("a valid id");
         let trade = Trade { key: TradeKey { submitter: party(self.victim), id }, legs: vec![leg] };
-        let draft = self.hostile.draft(&trade, env.witness.log.head().offset.plus(millis(500)));
-        self.hostile.request(&draft)
+        let expires_at = env.witness.log.head().offset.plus(millis(500));
+        // The first victim is the issuer's host, and so confirms every leg.
+        let is_shared = trade.legs[0].has_side(&party(Self::VICTIMS[1]));
+        let hides = env.scenario.thieves_hide_legs && is_shared && env.dice.chance(HIDING_PERCENT);
+        let attack = if hides { env.dice.pick(&WAYS_TO_HIDE) } else { Attack::AsItIs };
+        self.hostile.attack(attack, &Aim { trade, victim: self.victim, expires_at }).remove(0)
     }
 }
 

@@ -23,15 +23,26 @@ pub fn rows(store: &dyn Store) -> Vec<Row> {
 
 /// A node that has never failed or pruned, and has read the whole of its stream in one batch.
 pub fn replay(env: &Environment, member: MemberId, at: Position) -> Checked<Participant> {
-    let stream = env.witness.log.between(Timestamp::ZERO, at.offset).iter();
-    let stream = stream.filter_map(|it| it.submission.delivery_to(member, it.sender, it.timestamp));
+    let batch = |through: Position| {
+        let stream = env.witness.log.between(Timestamp::ZERO, through.offset).iter();
+        let stream =
+            stream.filter_map(|it| it.submission.delivery_to(member, it.sender, it.timestamp));
+        Batch { deliveries: stream.collect(), through }
+    };
+    let own_votes = own_votes(&env.witness.log.submissions, member);
     let (keys, fresh) = (env.seed_files[&member].clone(), Arc::new(MemoryStore::default()));
     Participant::open(member, keys, env.consortium.governance.public(), fresh)
         .and_then(|mut core| {
-            core.on_batch(
-                &Batch { deliveries: stream.collect(), through: at },
-                &own_votes(&env.witness.log.submissions, member),
-            )?;
+            loop {
+                let mut rewinds = core.on_batch(&batch(at), &own_votes)?.rewinds;
+                // The legs that it was not sent may be later in the log than `at`.
+                if core.missing_legs().is_some() {
+                    rewinds = core.on_batch(&batch(env.witness.log.head()), &own_votes)?.rewinds;
+                }
+                if !rewinds {
+                    break;
+                }
+            }
             core.state().flush()?;
             Ok(core)
         })

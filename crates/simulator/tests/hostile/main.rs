@@ -13,6 +13,7 @@ mod holdings;
 mod ids;
 mod instructions;
 mod lagging;
+mod missing_legs;
 mod sides;
 mod tags;
 mod thieves;

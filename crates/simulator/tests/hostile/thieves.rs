@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use commit::{Ballot, Reason, Vouched};
-use harbourline_simulator::hostile::{Attack, Hostile};
-use harbourline_simulator::stage::{Stage, keys, member, party, trade};
+use commit::{Ballot, Reason};
+use harbourline_simulator::hostile::Attack;
+use harbourline_simulator::stage::{Stage, party, trade};
 use ledger::{Amount, Code, MandateTerms, Offset, Outcome, Right, TradeState, Update};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -33,7 +33,7 @@ fn history(stage: &Stage, party: &str) -> Vec<Update> {
 
 /// Nobody has halted, owner and issuer show the same commits of the same contracts, none of those
 /// is consumed twice, and a node that reads its stream afresh comes to the very same rows.
-fn assert_in_agreement(stage: &mut Stage) {
+pub fn assert_in_agreement(stage: &mut Stage) {
     HONEST.into_iter().for_each(|node| assert_eq!(stage.halted(node), None, "{node}"));
     for (owner, (instrument, issuer)) in
         OWNERS.into_iter().flat_map(|it| ISSUERS.map(|of| (it, of)))
@@ -74,13 +74,13 @@ fn assert_in_agreement(stage: &mut Stage) {
     }
 }
 
-fn assert_committed(stage: &Stage, name: &str, parties: &[&str]) {
+pub fn assert_committed(stage: &Stage, name: &str, parties: &[&str]) {
     for party in parties {
         assert_eq!(stage.outcome(party, name), Some(Outcome::Committed), "{name} at {party}");
     }
 }
 
-fn alarmed(stage: &Stage) -> Vec<&'static str> {
+pub fn alarmed(stage: &Stage) -> Vec<&'static str> {
     HONEST.into_iter().filter(|node| stage.is_alarmed(node)).collect()
 }
 
@@ -226,45 +226,6 @@ fn the_abort_of_a_rival_under_the_same_id_does_not_hide_the_commit() {
     scene.let_deadlines_pass();
     assert_eq!(scene.shown(), ["a: mallory/t1 committed"]);
     assert_committed(&scene.stage, "mallory/t1", &["a"]);
-}
-
-#[test]
-fn a_commit_of_which_the_node_has_no_view_raises_the_alarm_and_is_not_shown_aborted() {
-    let mut scene = Scene::where_a_trusts_mallory();
-    let draft =
-        scene.stage.hostile().draft(&trade("mallory/t1", "a pays mallory 9 EUR"), Offset::MAX);
-    let mut request = scene.stage.hostile().request(&draft);
-    let (_, view) = request.parts.iter_mut().find(|(to, _)| *to == member("a")).unwrap();
-    *view = view.slice(1..);
-    assert!(Vouched::split(view).is_ok());
-
-    scene.stage.pause("a");
-    let requested_at = scene.send(request);
-    let thief = Hostile::new(member("a"), keys(member("a")), scene.stage.registry.clone(), 0);
-    let ballot =
-        Ballot::Approve { root: draft.tree.root(), leaves: draft.tree.leaves_of(member("a")) };
-    scene.stage.send(member("a"), thief.vote(requested_at, ballot));
-    scene.stage.wake("a");
-    assert_eq!(scene.shown(), ["mint: mallory/t1 committed"]);
-    assert_eq!(alarmed(&scene.stage), ["a"]);
-}
-
-#[test]
-fn a_commit_of_which_the_node_was_shown_only_some_legs_raises_the_alarm() {
-    let mut scene = Scene::where_a_trusts_mallory();
-    let legs = "mallory issues a 1 JUNK, a pays mallory 9 EUR";
-    scene.stage.pause("a");
-    let requested_at = scene.attack(Attack::LegHidden, "mallory/t1", legs);
-    let [Ballot::Approve { root, .. }] = scene.stage.ballots("mint", requested_at)[..] else {
-        panic!("the issuer has a true view");
-    };
-    let thief = Hostile::new(member("a"), keys(member("a")), scene.stage.registry.clone(), 0);
-    let ballot = Ballot::Approve { root, leaves: (0..=2).collect() };
-    scene.stage.send(member("a"), thief.vote(requested_at, ballot));
-    scene.stage.wake("a");
-    assert_committed(&scene.stage, "mallory/t1", &["a", "mint"]);
-    assert_eq!(["a", "mint"].map(|it| scene.stage.balance("a", "EUR", it)), [100, 91]);
-    assert_eq!(alarmed(&scene.stage), ["a"]);
 }
 
 /// Each seed draws whose keys are stolen and when, and trades, lots, pauses and restarts at random.

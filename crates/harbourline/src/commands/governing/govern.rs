@@ -146,6 +146,18 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
+    /// Let a participant go on without legs that it was never sent, and that no other node can give it
+    ///
+    /// Its node never applies those legs. Read KEYS_STOLEN in docs/runbook.md first.
+    WaiveLegs {
+        /// A participant, by its name or as an alarm names it
+        member: String,
+        /// The request that its node says it is waiting for
+        #[arg(long, value_name = "OFFSET")]
+        request: u64,
+        #[command(flatten)]
+        governed: Governed,
+    },
     /// Go on from the best log that is left, after the sequencers have halted with LOG_LOST
     ///
     /// Without --lost-after it changes nothing, names the offset after which commits may be lost,
@@ -230,6 +242,13 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                 let waits = if undo { "waits" } else { "no longer waits" };
                 let made = it.release_archive(&name, !undo).await?;
                 Ok((format!("Pruning {waits} for the backups of {name}"), made))
+            })
+        }
+        Action::WaiveLegs { member, request, governed } => {
+            governed.make_and_describe(output, async |it| {
+                let name = it.name_of(&member);
+                let made = it.waive_legs(&name, Offset(request)).await?;
+                Ok((format!("{name} no longer waits for its legs of the request at {request}"), made))
             })
         }
         Action::ResumeLog { lost_after, governed } => {

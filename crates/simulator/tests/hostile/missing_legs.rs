@@ -1,0 +1,276 @@
+//! A hostile submitter keeps legs from `a`'s node, and a thief approves them with its keys.
+
+use std::time::Duration;
+
+use commit::codec::decode;
+use commit::{Ballot, Message};
+use harbourline_simulator::hostile::Hostile;
+use harbourline_simulator::stage::{Stage, key, keys, member, party, trade};
+use ledger::{Amount, Code, Coordination, InstructionState, Offset, Outcome, TradeState};
+use participant::{CommitOffsets, Notice};
+use seal::{Change, Contents, Draft, Excerpt};
+use stream::OnceTag;
+use tree::Blinding;
+
+use crate::instructions::contributions;
+use crate::thieves::{alarmed, assert_committed, assert_in_agreement};
+use crate::{HONEST, Scene};
+
+/// The mint's node has the first leg, and the registrar's and `b`'s the second.
+const TWO_LEGS: &str = "a pays mallory 9 EUR, b pays a 2 BOND";
+
+#[derive(Clone, Copy)]
+enum Shown {
+    /// A view whose leaves do not hold together.
+    Nothing,
+    /// A sound view of a trade with this name, in which `a` pays 1 EUR.
+    Decoy(&'static str),
+    /// The true tree, with a hash in place of this leg. No leg has the place 0.
+    AllBut(u8),
+}
+
+fn scene() -> Scene {
+    let mut scene = Scene::where_a_trusts_mallory();
+    scene.stage.trust("b", "mallory", Amount::MAX);
+    scene
+}
+
+/// The thieves vote before the real nodes do. Returns the request's timestamp.
+fn commit_unseen(scene: &mut Scene, name: &str, legs: &str, victims: &[(&str, Shown)]) -> Offset {
+    let draft = scene.stage.hostile().draft(&trade(name, legs), Offset::MAX);
+    commit_draft(scene, draft, victims)
+}
+
+fn commit_draft(scene: &mut Scene, mut draft: Draft, victims: &[(&str, Shown)]) -> Offset {
+    let mut roots = Vec::new();
+    for (victim, shown) in victims {
+        roots.push(tamper(&mut scene.stage, &mut draft, victim, *shown));
+        scene.stage.pause(victim);
+    }
+    let mut request = scene.stage.hostile().request(&draft);
+    for ((victim, _), root) in victims.iter().zip(roots) {
+        let (to, part) = request.parts.iter_mut().find(|it| it.0 == member(victim)).unwrap();
+        let sealed = commit::Vouched::split(part).unwrap().sealed;
+        *part = root.vouch(sealed, *to, scene.stage.hostile().keyring()).unwrap();
+    }
+    let requested_at = scene.send(request);
+    for (victim, _) in victims {
+        let victim = member(victim);
+        let thief = Hostile::new(victim, keys(victim), scene.stage.registry.clone(), 0);
+        let ballot =
+            Ballot::Approve { root: draft.tree.root(), leaves: draft.tree.leaves_of(victim) };
+        scene.stage.send(victim, thief.vote(requested_at, ballot));
+    }
+    requested_at
+}
+
+/// Returns the root that the submitter vouches for to the victim.
+fn tamper(stage: &mut Stage, draft: &mut Draft, victim: &str, shown: Shown) -> commit::Root {
+    let view = draft.views.get_mut(&member(victim)).unwrap();
+    match shown {
+        Shown::Nothing => view.blinding = Blinding::from_hashes(0, Vec::new()),
+        Shown::Decoy(name) => {
+            let decoy = stage.hostile().draft(&trade(name, "a pays mallory 1 EUR"), Offset::MAX);
+            *view = decoy.views[&member(victim)].clone();
+            return decoy.tree.root();
+        }
+        Shown::AllBut(hidden) => {
+            let Contents::Legs(legs) = &mut view.contents else { panic!("it is under mandates") };
+            legs.retain(|(place, _)| *place != hidden);
+            let is_shown = |leaf| leaf == 0 || legs.iter().any(|it| usize::from(it.0) == leaf);
+            view.blinding = Blinding::new(&draft.tree.hashes(), is_shown);
+        }
+    }
+    draft.tree.root()
+}
+
+fn wait(stage: &mut Stage, seconds: u64) {
+    stage.pass_to(stage.now().plus(Duration::from_secs(seconds)));
+}
+
+fn is_held(stage: &Stage, node: &str) -> bool {
+    stage.ask(&party(node), |_| Ok(())).is_err_and(|it| it.code == Code::NotReady)
+}
+
+fn offsets(stage: &Stage, witness: &str, name: &str) -> CommitOffsets {
+    let Ok(TradeState::Decided(update)) = stage.state(witness, name) else { panic!("{name}") };
+    CommitOffsets { requested_at: update.requested_at, committed_at: update.offset }
+}
+
+fn tell(stage: &mut Stage, from: &str, to: &[&str], notice: &Notice) {
+    let notices = to.iter().map(|it| (member(it), notice.clone()));
+    let once = OnceTag(u128::from(stage.now().0).to_le_bytes());
+    let submission = Notice::submission(notices, once, Offset::MAX, &stage.keyring(member(from)));
+    stage.send(member(from), submission.unwrap()).unwrap();
+}
+
+/// The legs that `node` has been given, each lot with its sender.
+fn answers(stage: &Stage, node: &str) -> Vec<(&'static str, Excerpt)> {
+    let keyring = stage.keyring(member(node));
+    let stream = (stage.log.iter())
+        .filter_map(|it| it.submission.delivery_to(member(node), it.sender, it.timestamp))
+        .filter(|it| matches!(decode(&it.common), Ok(Message::Notice)));
+    let answers = stream.filter_map(|it| match Notice::open(&it, &keyring).ok()?.pop()? {
+        Notice::Legs(legs) => Some((HONEST.into_iter().find(|by| member(by) == it.sender)?, *legs)),
+        _ => None,
+    });
+    answers.collect()
+}
+
+#[test]
+fn a_commit_is_shown_whole_at_its_own_offset_whatever_the_node_was_sent() {
+    let (same_id, other_id) = (Shown::Decoy("mallory/t1"), Shown::Decoy("mallory/decoy"));
+    for shown in [Shown::Nothing, Shown::AllBut(1), Shown::AllBut(2), same_id, other_id] {
+        let mut scene = scene();
+        commit_unseen(&mut scene, "mallory/t1", TWO_LEGS, &[("a", shown)]);
+        let stage = &mut scene.stage;
+        stage.wake("a");
+        assert_committed(stage, "mallory/t1", &["a", "b", "mint", "registrar"]);
+        assert_eq!(offsets(stage, "a", "mallory/t1"), offsets(stage, "mint", "mallory/t1"));
+        assert_eq!([stage.balance("a", "EUR", "a"), stage.balance("a", "BOND", "a")], [91, 2]);
+        assert_eq!(stage.state("a", "mallory/decoy"), stage.state("a", "mallory/never-sent"));
+        assert_eq!(alarmed(stage), ["a"]);
+
+        let receipt = stage.ask(&party("a"), |desk| desk.receipt(&party("a"), &key("mallory/t1")));
+        receipt
+            .unwrap()
+            .verify(&stage.ask(&party("a"), |desk| desk.public_keys()).unwrap())
+            .unwrap();
+        stage.submit(&trade("a/after", "a pays b 91 EUR")).unwrap();
+        assert_committed(stage, "a/after", &["a", "b", "mint"]);
+        assert_in_agreement(stage);
+    }
+}
+
+#[test]
+fn an_instruction_whose_legs_committed_unseen_has_settled_unless_a_decoy_had_ended_it() {
+    let usurped = InstructionState::Failed(Code::IdConflict);
+    for (shown, end) in
+        [(Shown::Nothing, InstructionState::Settled), (Shown::Decoy("mallory/t1"), usurped)]
+    {
+        let mut scene = Scene::new();
+        for side in ["a", "mallory"] {
+            scene.stage.instruct(side, trade("mallory/t1", "a pays mallory 10 EUR")).unwrap();
+        }
+        let (sides, stage) = (contributions(&scene, "mallory/t1"), &mut scene.stage);
+        let coordination = Coordination { key: key("mallory/t1"), sides: Default::default() };
+        let directory = &stage.registry.directory;
+        let draft = seal::assemble(&coordination, &sides, Offset::MAX, directory, &mut stage.rng);
+        commit_draft(&mut scene, draft.unwrap(), &[("a", shown)]);
+        scene.stage.wake("a");
+        assert_committed(&scene.stage, "mallory/t1", &["a", "mint"]);
+        let state = scene.stage.instruction("a", "mallory/t1").unwrap().state;
+        assert_eq!(state, end);
+        assert_in_agreement(&mut scene.stage);
+    }
+}
+
+#[test]
+fn a_node_answers_no_read_until_it_has_every_leg_even_across_a_restart_and_a_rotation() {
+    let mut scene = scene();
+    commit_unseen(&mut scene, "mallory/t1", TWO_LEGS, &[("a", Shown::Nothing)]);
+    let stage = &mut scene.stage;
+    stage.pause("mint");
+    stage.wake("a");
+    assert!(is_held(stage, "a") && stage.is_alarmed("a"));
+    stage.restart("a", stage.disk("a"));
+    stage.rotate_keys("a");
+    wait(stage, 3600);
+    assert!(is_held(stage, "a"));
+
+    stage.wake("mint");
+    assert_committed(stage, "mallory/t1", &["a"]);
+    assert!(alarmed(stage).is_empty());
+    assert_in_agreement(stage);
+}
+
+#[test]
+fn two_nodes_that_are_both_held_give_each_other_what_they_have() {
+    let mut scene = scene();
+    let both = [("a", Shown::AllBut(1)), ("mint", Shown::AllBut(2))];
+    commit_unseen(&mut scene, "mallory/t1", "a pays mallory 1 EUR, a pays mallory 2 EUR", &both);
+    commit_unseen(
+        &mut scene,
+        "mallory/t2",
+        "a pays mallory 4 EUR",
+        &[("a", Shown::Nothing), ("mint", Shown::AllBut(0))],
+    );
+    commit_unseen(
+        &mut scene,
+        "mallory/t3",
+        "a pays mallory 8 EUR",
+        &[("a", Shown::AllBut(0)), ("mint", Shown::Nothing)],
+    );
+    let stage = &mut scene.stage;
+    ["a", "mint"].into_iter().for_each(|node| stage.wake(node));
+    (0..10).for_each(|_| wait(stage, 1));
+    assert_eq!(stage.balance("a", "EUR", "a"), 85);
+    // Or a node that reads its stream afresh would answer again, and so move the log on.
+    wait(stage, 3600);
+    assert_in_agreement(stage);
+}
+
+#[test]
+fn only_governance_ends_the_wait_for_a_leg_that_no_honest_node_has() {
+    let mut scene = scene();
+    let legs = "a pays mallory 9 EUR, mallory issues a 5 JUNK";
+    let requested_at = commit_unseen(&mut scene, "mallory/t1", legs, &[("a", Shown::Nothing)]);
+    let stage = &mut scene.stage;
+    stage.wake("a");
+    let waiver = |name: &str, requested_at| Change::WaiveLegs { name: name.into(), requested_at };
+    stage.govern(&waiver("b", requested_at)).unwrap();
+    stage.govern(&waiver("a", Offset(requested_at.0 + 1))).unwrap();
+    wait(stage, 3600);
+    assert!(is_held(stage, "a"));
+
+    stage.govern(&waiver("a", requested_at)).unwrap();
+    assert_committed(stage, "mallory/t1", &["a", "mint"]);
+    assert_eq!([stage.balance("a", "EUR", "a"), stage.balance("a", "JUNK", "a")], [91, 0]);
+
+    // The leg comes too late for a replay too, and so does another waiver.
+    let commit = offsets(stage, "a", "mallory/t1");
+    let receipt =
+        stage.ask(&party("mallory"), |it| it.receipt(&party("mallory"), &key("mallory/t1")));
+    tell(stage, "mallory", &["a"], &Notice::Legs(receipt.unwrap().finality.trade.into()));
+    stage.govern(&waiver("a", commit.committed_at)).unwrap();
+    assert_in_agreement(stage);
+}
+
+#[test]
+fn a_held_node_takes_only_legs_that_hash_to_the_committed_root() {
+    let mut scene = scene();
+    scene.stage.submit(&trade("a/earlier", "a pays b 1 EUR")).unwrap();
+    commit_unseen(&mut scene, "mallory/t1", "a pays mallory 9 EUR", &[("a", Shown::Nothing)]);
+    let stage = &mut scene.stage;
+    let [of_another_trade, genuine] = ["a/earlier", "mallory/t1"].map(|name| {
+        let receipt = stage.ask(&party("mint"), |it| it.receipt(&party("mint"), &key(name)));
+        receipt.unwrap().finality.trade
+    });
+    let mut altered = genuine.clone();
+    altered.legs[0].1.value.amount = Amount::new(99).unwrap();
+    stage.pause("mint");
+    stage.wake("a");
+    for lie in [of_another_trade, altered] {
+        tell(stage, "mallory", &["a"], &Notice::Legs(lie.into()));
+        assert!(is_held(stage, "a"));
+    }
+    tell(stage, "mallory", &["a"], &Notice::Legs(genuine.into()));
+    assert_eq!(stage.balance("a", "EUR", "a"), 90);
+}
+
+#[test]
+fn a_question_gets_only_the_askers_own_legs_and_only_so_often() {
+    let mut scene = scene();
+    let stage = &mut scene.stage;
+    stage.submit(&trade("a/t1", "a pays b 30 EUR, b pays a 2 BOND")).unwrap();
+    assert_eq!(stage.outcome("a", "a/t1"), Some(Outcome::Committed));
+    let question = Notice::LegsWanted(offsets(stage, "a", "a/t1"));
+    tell(stage, "mallory", &HONEST, &question);
+    assert!(answers(stage, "mallory").is_empty());
+
+    // The registrar's node took part, but must not say so to the mint's.
+    (0..20).for_each(|_| tell(stage, "mint", &["a", "b", "c", "registrar"], &question));
+    let places = |it: Excerpt| Vec::from_iter(it.legs.iter().map(|(place, _)| *place));
+    let given = Vec::from_iter(answers(stage, "mint").into_iter().map(|it| (it.0, places(it.1))));
+    assert_eq!(given, [("a", vec![1]), ("b", vec![1])]);
+}
