@@ -40,7 +40,7 @@ since any member can ask. **If votes ever stop being logged, this needs other ev
 ## Legs that the node was never sent
 
 A hostile submitter can spoil the node's view while the thief approves. At first the node only raised the alarm, and went on answering reads that
-lacked a saved commit, against the first and third guarantees. Only the last of these was built. The others were argued.
+lacked a saved commit, against the first and third guarantees. Only the last of these was built (`bda33d4`). The others were argued.
 
 | | why, or why not |
 | --- | --- |
@@ -61,6 +61,7 @@ lacked a saved commit, against the first and third guarantees. Only the last of 
 
 A node can give only what is in its history, which is a week by default. A robbed node that is down for longer needs the waiver, and then differs from its issuer.
 The answer does not carry the list of sides, so an instruction that named them, at a node that could not open its view, ends as `ID_CONFLICT`, while its id shows the commit.
+So does one that a view of another tree had already ended, since a final state stays.
 
 ## What checks it
 
@@ -77,3 +78,6 @@ the node's question is answered from the witness's log, so only the test on real
 Of 1,200 seeds from 13,000,000,000, with 44,155 applications of such commits, one failed. In 13000000582 the simulator had listed a party before its
 host was admitted, which governance never does, so a node could not open a view. Its thieves now wait for the admission, and any commit that a
 node cannot apply fails the run at once. The 1,200 were not run again.
+
+All 2,000 seeds from 13,500,000,000 passed, with 9,037 holds. Their nodes prune no history, so they need no waiver, and only the stage and the real
+processes try one. With the hold taken out, those seeds, the test on real processes and six of the seven tests on the stage fail. The seventh is about answers.
