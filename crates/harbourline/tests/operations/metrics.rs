@@ -12,6 +12,7 @@ use crate::support::{TestCluster, harbourline, success};
 
 const RULES: &str = include_str!("../../../../monitoring/alerts.yml");
 const RULES_TESTS: &str = include_str!("../../../../monitoring/alerts.test.yml");
+const DASHBOARD: &str = include_str!("../../../../monitoring/dashboard.json");
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
 
@@ -84,7 +85,7 @@ async fn no_health_port_or_log_names_a_party_an_instrument_or_a_trade() {
 }
 
 #[tokio::test]
-async fn the_rules_name_only_what_the_targets_export_and_the_manual_lists_all_of_it() {
+async fn rules_and_dashboard_name_only_what_the_targets_export_and_the_manual_lists_all_of_it() {
     let test = market(&consortium()).await;
     let mut all = String::new();
     for target in
@@ -93,7 +94,9 @@ async fn the_rules_name_only_what_the_targets_export_and_the_manual_lists_all_of
         all += &shell::health::scrape(target["targets"][0].as_str().unwrap()).await.unwrap();
     }
     let exported = BTreeSet::from_iter(all.lines().filter_map(|line| words(line).next()));
-    let named = Vec::from_iter(words(RULES).filter(|word| word.starts_with("harbourline_")));
+    let named = Vec::from_iter(
+        words(RULES).chain(words(DASHBOARD)).filter(|word| word.starts_with("harbourline_")),
+    );
     assert!(!named.is_empty());
     for name in named {
         assert!(exported.contains(name), "no node exports {name}");
