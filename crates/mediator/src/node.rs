@@ -50,9 +50,11 @@ async fn mediate(
         commit::passes_in(&config.seed),
         Mediator::START,
     )?;
-    let (mut is_connected, mut vitals) = (false, Vitals::new());
+    let (mut is_connected, mut has_caught_up, mut vitals) = (false, false, Vitals::new());
     loop {
-        let waiting_for = match (is_connected, mediator.is_caught_up()) {
+        // A move to another replica brings a new head, which it reaches with the next batch.
+        has_caught_up = is_connected && (has_caught_up || mediator.is_caught_up());
+        let waiting_for = match (is_connected, has_caught_up) {
             (false, _) => Some("a sequencer"),
             (true, false) => Some("the head of the log"),
             (true, true) if !sender.reaches_leader() => Some("the sequencer's leader"),

@@ -14,6 +14,7 @@ mod recovery;
 mod restart;
 mod retirement;
 mod shortcut;
+mod silence;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,7 @@ use std::time::Duration;
 
 use entries::{Entries, from_raft};
 use fail_slow::FailSlowDetector;
-pub use fail_slow::Limp;
+pub use fail_slow::{Limp, Load};
 use hand_over::HandOver;
 pub use message::PeerMessage;
 use message::{Body, Call};
@@ -34,6 +35,7 @@ use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 use restart::Restart;
 pub use retirement::Retirement;
 use shortcut::Shortcut;
+use silence::SECONDED_EARLY_BY;
 use stream::Timestamp;
 pub use survey::Loss;
 use writes::Unsynced;
@@ -178,9 +180,7 @@ impl Consensus {
 
     /// Another replica that leads, and was heard from just now.
     pub fn fresh_leader(&self) -> Option<u8> {
-        let raft = &self.node.raft;
-        let is_fresh = raft.state == StateRole::Follower && raft.election_elapsed <= FRESH_TICKS;
-        self.seat.others().find(|other| is_fresh && raft_id(*other) == raft.leader_id)
+        self.followed().filter(|_| self.node.raft.election_elapsed <= FRESH_TICKS)
     }
 
     /// Whether it must not lead at all.
@@ -204,9 +204,8 @@ impl Consensus {
         wants_relief.then(|| self.detector.fittest_peer(now, keeps_up))?
     }
 
-    /// Whether it leads a log that carries all that it can, and turns further work away.
-    pub fn set_saturated(&mut self, is_saturated: bool) {
-        self.detector.set_saturated(is_saturated);
+    pub fn set_load(&mut self, load: Load) {
+        self.detector.set_load(load);
     }
 
     pub fn limp(&self) -> Option<Limp> {
@@ -235,18 +234,6 @@ impl Consensus {
     /// It gives up the lead, and does not campaign for a while.
     pub fn note_wrong_clock(&mut self, now: Duration) {
         self.wrong_clock_until = Some(now + WRONG_CLOCK_FOR);
-    }
-
-    /// A connection from this peer has closed, as it does at once when a process dies. If that was
-    /// the leader, the election need not wait for the timeout. Should the leader be alive after all,
-    /// the others refuse the pre-vote, and its next message sets the clock back.
-    pub fn lost_connection(&mut self, peer: u8) {
-        self.detector.forget(peer);
-        let raft = &mut self.node.raft;
-        if raft.state == StateRole::Follower && raft.leader_id == raft_id(peer) {
-            raft.leader_id = INVALID_ID;
-            raft.election_elapsed = raft.election_elapsed.max(ELECTION_TICKS - 1);
-        }
     }
 
     pub fn last_index(&self) -> u64 {
@@ -338,6 +325,9 @@ impl Consensus {
             Call::TakeOver => term == self.node.raft.term && self.may_campaign(),
             _ => true,
         };
+        if matches!(call, Call::Canvass { pre_vote: true, .. }) {
+            self.suspect_silent_leader(SECONDED_EARLY_BY);
+        }
         let message = is_welcome.then(|| call.to_raft(term, &self.node.store().voters));
         let Some(mut message) = message.flatten() else { return };
         (message.from, message.to) = (raft_id(from), self.node.raft.id);
@@ -373,6 +363,7 @@ impl Consensus {
         if !self.pace.is_due(now.monotonic, self.node.raft.term, has_leader) {
             return;
         }
+        self.suspect_silent_leader(0);
         let is_stuck = self.is_unfit();
         let (is_leader, may_campaign) = (self.leading().is_some(), self.may_campaign());
         let raft = &mut self.node.raft;

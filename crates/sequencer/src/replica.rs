@@ -45,7 +45,8 @@ use stream::wire::{Refusal, Reply, Request};
 use stream::{MemberId, PassHashes, Position, StreamError, Timestamp};
 
 use crate::archive::{Job, Outcome};
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, Load};
+use crate::entry::Stamp;
 use crate::{PeerMessage, Recovered, Retention, Write};
 
 pub const TICK: Duration = Duration::from_millis(10);
@@ -297,8 +298,10 @@ impl Replica {
             self.consensus.note_wrong_clock(now.monotonic);
         }
         let is_refusing = self.leader.as_ref().is_some_and(|it| it.is_refusing(now.monotonic));
-        self.consensus
-            .set_saturated(is_refusing && self.cadence.is_near_its_highest(now.monotonic));
+        self.consensus.set_load(Load {
+            margin_factor: self.cadence.queueing_factor(),
+            is_saturated: is_refusing && self.cadence.is_near_its_highest(now.monotonic),
+        });
         self.consensus.tick(now);
         if let Some(question) = self.heads.next_question(now.monotonic) {
             self.consensus.ask_head(question);
@@ -351,7 +354,7 @@ impl Replica {
     fn turn(&mut self, now: Now) -> Result<(), NodeError> {
         let base = || self.history.base_at(self.history.start(), self.history.boundary());
         let progress = self.consensus.turn(now, base);
-        let registry_count = self.history.head.registry_count;
+        let Stamp { registry_count, epoch_count, .. } = self.history.head;
         if let Some(base) = progress.snapshot {
             self.history = History::new(base);
             self.archiving.restarted(&self.history);
@@ -375,6 +378,10 @@ impl Replica {
             }
             self.connections.close_those_without_pass(&self.passes);
             self.forget_closed();
+            self.readers.wake_all();
+        }
+        if self.history.head.epoch_count != epoch_count {
+            // A batch from the new leader is what tells a member to stop sending to the old.
             self.readers.wake_all();
         }
         self.readers.wake(addressed.into_iter().flat_map(|member| self.connections.of(member)));

@@ -2,6 +2,7 @@
 
 mod archive;
 mod disk;
+mod failover;
 mod faults;
 mod limping;
 mod lost_disks;

@@ -161,8 +161,12 @@ impl Sender {
     /// reader, so a member that never calls it gets only a few hundred envelopes a second from each,
     /// and is announced as silent.
     pub fn has_read(&self, batch: &Batch) {
-        if self.link.outbox().has_read(batch) {
+        let mut outbox = self.link.outbox();
+        if outbox.has_read(batch) {
             self.link.has_requests.notify_one();
+        }
+        if !outbox.route().is_open() {
+            self.link.tick.notify_one();
         }
     }
 

@@ -64,6 +64,8 @@ pub struct Outbox {
     /// As the leader last gave it, with all the new work that has yet to settle.
     usage: Option<QuotaUsage>,
     log_time: Timestamp,
+    /// Of the leader that last gave a status.
+    epoch: [u8; 8],
     reported_lag: Duration,
     leaderless_for: Duration,
     backed_up: Timestamp,
@@ -91,6 +93,7 @@ impl Outbox {
             shedding: false,
             usage: None,
             log_time: Timestamp::ZERO,
+            epoch: Default::default(),
             reported_lag: Duration::ZERO,
             leaderless_for: Duration::ZERO,
             backed_up: Timestamp::ZERO,
@@ -173,8 +176,13 @@ impl Outbox {
         self.synced = Some(through);
     }
 
-    /// Returns whether a report is due.
+    /// Returns whether a report is due. It closes the route if the batch shows that another leader has
+    /// taken over, as a leader that is frozen would never say so.
     pub fn has_read(&mut self, batch: &Batch) -> bool {
+        let Position { offset, epoch, .. } = batch.through;
+        if self.stage == Stage::Welcomed && offset > self.log_time && epoch != self.epoch {
+            self.route.leave();
+        }
         (self.read_through, self.position) = (batch.through.offset, batch.through);
         self.unreported_deliveries += batch.deliveries.len();
         self.is_report_due()
@@ -316,7 +324,7 @@ impl Outbox {
     }
 
     fn settle(&mut self, status: Status) {
-        self.stage = Stage::Welcomed;
+        (self.stage, self.epoch) = (Stage::Welcomed, status.epoch);
         (self.shedding, self.reported_lag) = (status.shedding, status.lag);
         self.log_time = self.log_time.max(status.time);
         self.leaderless_for = Duration::ZERO;

@@ -96,6 +96,11 @@ impl Route {
         self.dial_at = now + PAUSE_PER_ROUND.saturating_mul(rounds).min(MAX_PAUSE);
     }
 
+    /// As [`Self::close`], for a caller that has no clock.
+    pub(crate) fn leave(&mut self) {
+        self.close(self.ticked_at);
+    }
+
     pub(crate) fn dial(&mut self, now: Duration) -> Option<u8> {
         if self.open || now < self.dial_at {
             return None;

@@ -9,6 +9,9 @@ use std::time::Duration;
 use crate::wire::{Reply, Request};
 use crate::{Abandoned, Batch, Pass, Position, Route, Start, StreamError, Timestamp};
 
+/// A reader that only moves to another replica has a new head sooner, and goes on being ready.
+const MOVE_WITHIN: Duration = Duration::from_millis(200);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// The head of the log as a quorum confirmed it, once after each connection and before that
@@ -18,7 +21,8 @@ pub enum Event {
     Abandoned(Vec<Abandoned>),
     /// An empty one comes at least every 100 ms while the log is alive.
     Batch(Batch),
-    /// The connection that gave the last head is lost. The link reconnects by itself.
+    /// The connection that gave the last head is lost, and no other has given one within a moment.
+    /// The link reconnects by itself.
     Disconnected,
     /// The link has stopped for good.
     Broken(StreamError),
@@ -32,6 +36,8 @@ pub struct Subscription {
     recent: Option<Duration>,
     /// As given on the current connection.
     head: Option<Timestamp>,
+    /// When the connection that gave the last head was lost, until that is reported or made good.
+    lost_at: Option<Duration>,
     broken: bool,
     /// A member that is told that its keys are retired may have dialled just before it was given the
     /// new ones. It stops only when it is told again, and has been given none in between.
@@ -50,6 +56,7 @@ impl Subscription {
             position,
             recent,
             head: None,
+            lost_at: None,
             broken: false,
             was_refused: false,
             newest_pass: None,
@@ -87,13 +94,15 @@ impl Subscription {
     /// Call it every [`crate::TICK`], and whenever the route has closed.
     pub fn tick(&mut self, now: Duration) -> Option<Event> {
         self.route.tick(now);
-        let lost = !self.route.is_open() && self.head.take().is_some();
-        lost.then_some(Event::Disconnected)
+        if !self.route.is_open() && self.head.take().is_some() {
+            self.lost_at = Some(now);
+        }
+        self.lost_at.take_if(|at| now >= *at + MOVE_WITHIN).map(|_| Event::Disconnected)
     }
 
     /// The replica to connect to and the one request to write, if it is time for a new connection.
     pub fn dial(&mut self, now: Duration) -> Option<(u8, Request)> {
-        // A head that is still set belongs to a loss that `tick` has yet to report.
+        // A head that is still set belongs to a loss that `tick` has yet to notice.
         if self.broken || self.head.is_some() {
             return None;
         }
@@ -124,7 +133,7 @@ impl Subscription {
             (Reply::Abandoned(ranges), None) => Some(Event::Abandoned(ranges)),
             (Reply::Head(head), None) if head < self.position.offset => Some(self.stop(now, fork)),
             (Reply::Head(head), None) => {
-                (self.head, self.was_refused) = (Some(head), false);
+                (self.head, self.lost_at, self.was_refused) = (Some(head), None, false);
                 Some(Event::Head(head))
             }
             (Reply::Batch { after, batch }, Some(head)) if self.is_next(after, &batch) => {
@@ -149,7 +158,7 @@ impl Subscription {
     }
 
     fn stop(&mut self, now: Duration, error: StreamError) -> Event {
-        (self.broken, self.head) = (true, None);
+        (self.broken, self.head, self.lost_at) = (true, None, None);
         self.route.close(now);
         Event::Broken(error)
     }
@@ -182,9 +191,10 @@ mod tests {
         for wrong in [at(6), at(4), Position { epoch: [9; 8], ..at(5) }] {
             let mut subscription = subscribed(Start::After(at(5)), 9);
             assert_eq!(subscription.receive(NOW, batch(wrong, at(8))), None);
-            assert_eq!(subscription.tick(NOW), Some(Event::Disconnected));
+            assert_eq!(subscription.tick(NOW), None);
             let again = Request::Subscribe { after: at(5), recent: None };
             assert_eq!(subscription.dial(NOW), Some((1, again)));
+            assert_eq!(subscription.tick(MOVE_WITHIN), Some(Event::Disconnected));
         }
     }
 
@@ -199,9 +209,10 @@ mod tests {
         assert!(subscription.route().is_open());
 
         subscription.scouted(SCOUT_EVERY, &Reply::Head(Timestamp(9)));
-        assert_eq!(subscription.tick(SCOUT_EVERY), Some(Event::Disconnected));
+        assert_eq!(subscription.tick(SCOUT_EVERY), None);
         assert_eq!(subscription.dial(SCOUT_EVERY), Some((3, request)));
         subscription.receive(SCOUT_EVERY, Reply::Head(Timestamp(9)));
+        assert_eq!(subscription.tick(SCOUT_EVERY + MOVE_WITHIN), None);
         assert_eq!(subscription.scout(3 * SCOUT_EVERY), None);
     }
 

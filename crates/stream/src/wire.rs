@@ -120,6 +120,8 @@ pub struct Status {
     pub settled: [u64; 2],
     /// A committed timestamp.
     pub time: Timestamp,
+    /// That of the [`Position`]s which this leader stamps.
+    pub epoch: [u8; 8],
     /// New work from this member would only wait.
     pub shedding: bool,
     /// Some of this member's new work is waiting for its turn, or for a reader.

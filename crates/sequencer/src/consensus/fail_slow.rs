@@ -13,16 +13,21 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::silence::Regularity;
 use crate::{Seat, TICK};
 
-const PROBE_EVERY: Duration = Duration::from_millis(20);
+pub const PROBE_EVERY: Duration = Duration::from_millis(20);
 /// Each measurement is the worst of one round.
 const ROUND: Duration = Duration::from_millis(100);
 /// A replica limps once so many of the last eight rounds were slow. A single stall is not enough,
 /// however long, as it makes one round.
 const SLOW_ROUNDS: u32 = 6;
-/// A round is slow if it was worse than twice the others', and by this much more.
+/// A round is slow if it was worse than twice the others', and by this much more. The margin widens
+/// once the log is busy, because queues form at the leader long before it is overloaded.
 const MARGIN: Duration = Duration::from_millis(10);
+/// Overloads come in waves. One that has lasted longer than a limp takes to find goes on excusing the
+/// leader for as long again as it had lasted beyond that, up to the second of these.
+const OVERLOAD_LINGERS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(11));
 /// Without the lead and its readers, a replica may look well only because it has little to do.
 const RECOVERY: Duration = Duration::from_secs(10);
 /// A peer that has not been heard for this long is no basis for comparison.
@@ -61,6 +66,15 @@ impl std::fmt::Display for Limp {
     }
 }
 
+/// How hard the log is working.
+#[derive(Clone, Copy)]
+pub struct Load {
+    /// One unless the log is busy, and up to ten.
+    pub margin_factor: f64,
+    /// This replica leads a log that carries about all that it can, and turns further work away.
+    pub is_saturated: bool,
+}
+
 /// One replica's worst figures of one round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Report {
@@ -69,6 +83,7 @@ struct Report {
     /// By replica, how much longer than usual a round trip took.
     late: Vec<Duration>,
     limps: bool,
+    is_overloaded: bool,
 }
 
 /// A moment on the clock of one run of one replica.
@@ -87,6 +102,7 @@ struct Peer {
     /// Its latest probe, and when that arrived.
     heard: Option<(Probe, Duration)>,
     usual_round_trip: Option<Duration>,
+    regularity: Regularity,
 }
 
 pub struct FailSlowDetector {
@@ -103,7 +119,13 @@ pub struct FailSlowDetector {
     /// With the time at which it lapses.
     limp: Option<(Limp, Duration)>,
     probation_until: Duration,
-    is_saturated: bool,
+    /// How late a leader's link was in each of the last three rounds, oldest first, if it was slow.
+    slow_link: [Option<Duration>; 3],
+    /// By [`Cause`], the others' worst of the last few rounds.
+    others_lately: [Duration; 3],
+    load: Load,
+    /// The time that it has spent saturated, less the time that it has not.
+    overloaded_for: Duration,
 }
 
 impl FailSlowDetector {
@@ -123,7 +145,10 @@ impl FailSlowDetector {
             slow_rounds: 0,
             limp: None,
             probation_until: Duration::ZERO,
-            is_saturated: false,
+            slow_link: [None; 3],
+            others_lately: Default::default(),
+            load: Load { margin_factor: 1.0, is_saturated: false },
+            overloaded_for: Duration::ZERO,
         }
     }
 
@@ -157,7 +182,16 @@ impl FailSlowDetector {
             let late = &mut self.this_round.late[usize::from(from)];
             *late = (round_trip - usual).max(*late);
         }
-        peer.heard = Some((probe, now));
+        if let Some((_, at)) = peer.heard.replace((probe, now)) {
+            peer.regularity.note_gap(now - at);
+        }
+    }
+
+    /// How long this leader may be silent, if Raft's own timeout need not be waited for.
+    pub fn patience_with(&self, leader: u8) -> Option<Duration> {
+        let peer = &self.peers[usize::from(leader)];
+        let (probe, _) = peer.heard.as_ref()?;
+        peer.regularity.patience(peer.usual_round_trip?).filter(|_| !probe.report.is_overloaded)
     }
 
     /// Until it is heard again, it is neither compared with nor chosen.
@@ -167,8 +201,8 @@ impl FailSlowDetector {
 
     /// A leader does the most work, so at the limit of the ledger's capacity any leader would be
     /// slower than its followers. It is not judged while that is so.
-    pub fn set_saturated(&mut self, is_saturated: bool) {
-        self.is_saturated = is_saturated;
+    pub fn set_load(&mut self, load: Load) {
+        self.load = load;
     }
 
     /// A write took this long, or has so far.
@@ -210,48 +244,77 @@ impl FailSlowDetector {
     }
 
     fn judge(&mut self, now: Duration, leader: Option<u8>) {
-        let slowness = self.slowness(now, leader).filter(|_| !self.is_saturated);
+        self.overloaded_for = match self.load.is_saturated {
+            true => (self.overloaded_for + ROUND).min(OVERLOAD_LINGERS.1),
+            false => self.overloaded_for.saturating_sub(ROUND),
+        };
+        let leads = leader == Some(self.seat.replica);
+        let is_overloaded =
+            leads && (self.load.is_saturated || self.overloaded_for > OVERLOAD_LINGERS.0);
+        let slowness = self.slowness(now, leader).filter(|_| !is_overloaded);
+        let is_filling = self.is_link_filling(slowness.filter(|_| leads));
         self.slow_rounds = self.slow_rounds << 1 | u32::from(slowness.is_some());
         let follows = leader.is_some_and(|leader| leader != self.seat.replica);
         let has_proved_itself = self.slow_rounds.count_ones() <= u32::BITS / 4;
         if now < self.probation_until && (follows || has_proved_itself) {
             (self.slow_rounds, self.probation_until) = (0, now);
         }
-        let is_lasting = (self.slow_rounds as u8).count_ones() >= SLOW_ROUNDS;
+        let is_lasting = (self.slow_rounds as u8).count_ones() >= SLOW_ROUNDS || is_filling;
         if let Some(limp) = slowness.filter(|_| is_lasting && now >= self.probation_until) {
             self.limp = Some((limp, now + RECOVERY));
         }
         self.limp.take_if(|(_, until)| now >= *until);
-        self.last_round.limps = self.limp.is_some();
+        (self.last_round.limps, self.last_round.is_overloaded) =
+            (self.limp.is_some(), is_overloaded);
+    }
+
+    /// A link that has filled is not given [`SLOW_ROUNDS`], since its queue grows with every one. It is
+    /// enough that the queue has doubled over three, and is well past the margin.
+    fn is_link_filling(&mut self, slowness: Option<Limp>) -> bool {
+        self.slow_link.rotate_left(1);
+        self.slow_link[2] = slowness.filter(|it| it.cause == Cause::Link).map(|it| it.own);
+        let [Some(first), Some(second), Some(last)] = self.slow_link else { return false };
+        first < second && second < last && last >= 2 * first && last >= 3 * self.margin()
+    }
+
+    fn margin(&self) -> Duration {
+        MARGIN.mul_f64(self.load.margin_factor)
     }
 
     /// In what this replica was slow in the last round. A stalled processor also makes syncs and round
     /// trips late, so it is looked at first.
-    fn slowness(&self, now: Duration, leader: Option<u8>) -> Option<Limp> {
-        // The better of the others may be idle, so this is what two of them can do.
-        let of_two_others = |figure: fn(&Report) -> Duration| {
+    fn slowness(&mut self, now: Duration, leader: Option<u8>) -> Option<Limp> {
+        // The better of the others may be idle, so this is what most of them, and at least two, can do.
+        let of_most_others = |figure: fn(&Report) -> Duration| {
             let mut figures = Vec::from_iter(self.reports(now).map(|(_, it)| figure(it)));
             figures.sort_unstable();
-            Some((figure(&self.last_round), *figures.get(1)?))
+            Some((figure(&self.last_round), *figures.get((figures.len() / 2).max(1))?))
         };
         let comparisons = [
-            (Cause::Processor, of_two_others(|report| report.stall)),
-            (Cause::Disk, of_two_others(|report| report.sync)),
+            (Cause::Processor, of_most_others(|report| report.stall)),
+            (Cause::Disk, of_most_others(|report| report.sync)),
             (Cause::Link, leader.and_then(|leader| self.compare_links(now, leader))),
         ];
-        comparisons.into_iter().find_map(|(cause, figures)| {
+        // Where all stall at random, any one replica is now and then the worst several times running.
+        // So it is held against the others' recent rounds too, each counting half as much as the next.
+        for ((_, figures), lately) in comparisons.iter().zip(&mut self.others_lately) {
+            let others = figures.map_or(Duration::ZERO, |(_, others)| others.min(STALE_AFTER));
+            *lately = others.max(*lately / 2);
+        }
+        let margin = self.margin();
+        comparisons.into_iter().zip(self.others_lately).find_map(|((cause, figures), lately)| {
             let (own, others) = figures?;
-            (own >= 2 * others + MARGIN).then_some(Limp { cause, own, others })
+            (own >= 2 * others.max(lately) + margin).then_some(Limp { cause, own, others })
         })
     }
 
-    /// A leader's links to a majority are held against the best link between two followers. A
-    /// follower's link to the leader is held against the best of the other followers'.
+    /// A leader's links to a majority are held against the median link between two followers. A
+    /// follower's link to the leader is held against the median of the other followers'.
     fn compare_links(&self, now: Duration, leader: u8) -> Option<(Duration, Duration)> {
         let (me, heard) = (self.seat.replica, || self.reports(now).map(|(peer, _)| peer));
         if leader != me {
             let followers = heard().filter(|peer| *peer != leader);
-            let others = followers.map(|peer| self.lateness(now, peer, leader)).min()?;
+            let others = median(followers.map(|peer| self.lateness(now, peer, leader)))?;
             // A leader that limps may be worse to one follower than to another.
             return (self.reports(now))
                 .any(|(peer, report)| peer == leader && !report.limps)
@@ -260,7 +323,7 @@ impl FailSlowDetector {
         let mut own = Vec::from_iter(heard().map(|peer| self.lateness(now, me, peer)));
         own.sort_unstable();
         let pairs = heard().flat_map(|a| heard().filter(move |b| a < *b).map(move |b| (a, b)));
-        let others = pairs.map(|(a, b)| self.lateness(now, a, b)).min()?;
+        let others = median(pairs.map(|(a, b)| self.lateness(now, a, b)))?;
         Some((*own.get(self.peers.len() / 2 - 1)?, others))
     }
 
@@ -282,4 +345,11 @@ impl FailSlowDetector {
             (now < *at + STALE_AFTER).then_some((replica, &probe.report))
         })
     }
+}
+
+/// The lower, if there are two.
+fn median(figures: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut figures = Vec::from_iter(figures);
+    figures.sort_unstable();
+    figures.get(figures.len().checked_sub(1)? / 2).copied()
 }

@@ -16,44 +16,56 @@ const BATCH_GAP: Duration = Duration::from_millis(2);
 /// The flow of an overloaded ledger swings widely.
 const NEAR_THE_HIGHEST: f64 = 0.5;
 const SMOOTH_OVER: Duration = Duration::from_millis(200);
+const LASTING_OVER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Cadence {
     bytes_per_s: f64,
     highest_bytes_per_s: f64,
+    lasting_bytes_per_s: f64,
     last_entry_at: Duration,
 }
 
 impl Cadence {
     pub fn note_entry(&mut self, now: Duration, bytes: usize) {
-        self.bytes_per_s = self.flow_with(now, bytes);
+        let elapsed = now.saturating_sub(self.last_entry_at);
+        self.bytes_per_s = smooth(self.bytes_per_s, SMOOTH_OVER, bytes, elapsed);
+        self.lasting_bytes_per_s = smooth(self.lasting_bytes_per_s, LASTING_OVER, bytes, elapsed);
         self.highest_bytes_per_s = self.highest_bytes_per_s.max(self.bytes_per_s);
         self.last_entry_at = now;
     }
 
     /// Whether the log carries nearly as much as it ever has. One that a slow machine holds back does not.
     pub fn is_near_its_highest(&self, now: Duration) -> bool {
-        self.flow_with(now, 0) >= NEAR_THE_HIGHEST * self.highest_bytes_per_s
+        let elapsed = now.saturating_sub(self.last_entry_at);
+        smooth(self.bytes_per_s, SMOOTH_OVER, 0, elapsed)
+            >= NEAR_THE_HIGHEST * self.highest_bytes_per_s
     }
 
-    fn flow_with(&self, now: Duration, bytes: usize) -> f64 {
-        let smoothed = self.bytes_per_s * SMOOTH_OVER.as_secs_f64() + bytes as f64;
-        smoothed / (SMOOTH_OVER + now.saturating_sub(self.last_entry_at)).as_secs_f64()
+    /// How much longer queues may be expected to be than in a log that is just busy. A dip in a heavy
+    /// flow does not lower it at once.
+    pub fn queueing_factor(&self) -> f64 {
+        stretch(self.bytes_per_s.max(self.lasting_bytes_per_s)).max(1.0)
     }
 
     pub fn is_entry_due(&self, now: Duration) -> bool {
-        now >= self.last_entry_at + ENTRY_GAP.mul_f64(self.stretch())
+        now >= self.last_entry_at + ENTRY_GAP.mul_f64(stretch(self.bytes_per_s))
     }
 
     /// For a reader that has little to read.
     pub fn batch_gap(&self) -> Duration {
-        BATCH_GAP.mul_f64(self.stretch())
+        BATCH_GAP.mul_f64(stretch(self.bytes_per_s))
     }
+}
 
-    fn stretch(&self) -> f64 {
-        let load = self.bytes_per_s / BUSY_BYTES_PER_S;
-        if load < 1.0 { 0.0 } else { (load * load).min(MAX_STRETCH) }
-    }
+fn stretch(bytes_per_s: f64) -> f64 {
+    let load = bytes_per_s / BUSY_BYTES_PER_S;
+    if load < 1.0 { 0.0 } else { (load * load).min(MAX_STRETCH) }
+}
+
+/// A moving average of the flow, after `bytes` more in `elapsed`.
+fn smooth(bytes_per_s: f64, over: Duration, bytes: usize, elapsed: Duration) -> f64 {
+    (bytes_per_s * over.as_secs_f64() + bytes as f64) / (over + elapsed).as_secs_f64()
 }
 
 #[cfg(test)]

@@ -384,6 +384,7 @@ impl Leader {
         let status = Status {
             settled: inlet.settled,
             time,
+            epoch: self.tip.position.epoch,
             shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
             is_holding: has_waited(HOLDING_AFTER),
             paces: self.paces.clone(),

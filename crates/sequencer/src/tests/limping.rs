@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::Buf;
 use shell::Alarm;
 use stream::Class;
 
 use super::world::{Machine, World};
 use super::{SMALL, submission};
+use crate::Retention;
 
 /// What a limp does to a machine in a given millisecond, and the word for it in the alarm.
 type Limp = (fn(&mut Machine, u64), &'static str);
@@ -18,7 +20,7 @@ const LIMPS: [Limp; 3] = [
 ];
 
 /// One member reads from each replica. The first is member 2, and the rest are replicas of member 3.
-fn running(replica_count: usize) -> World {
+pub fn running(replica_count: usize) -> World {
     let mut world = World::new(replica_count, SMALL, 0);
     for first in 0..replica_count {
         world.join_from_the_beginning(2 + first.min(1) as u16, first);
@@ -44,7 +46,7 @@ fn alarmed(world: &World) -> Vec<usize> {
 }
 
 /// How long it takes until member 2 has read back what it says now.
-fn round_trip(world: &mut World) -> Duration {
+pub fn round_trip(world: &mut World) -> Duration {
     let text = format!("{:?}", world.now);
     world.send(0, submission(Class::Starts, text.clone(), &[2]));
     world.until("it is read", |world| world.members[0].has_read(&text))
@@ -143,6 +145,77 @@ fn a_leader_that_is_slow_only_while_the_log_carries_all_that_it_can_keeps_the_le
         assert_eq!(world.leader(), leader);
     }
     world.until("it gives way once the overload has ended", |world| world.leader() != leader);
+}
+
+/// Three replicas, and four members that send to themselves and keep nothing of what they read.
+fn loaded() -> World {
+    let retention = Retention { spare_bytes: 0, local_bytes: 1 << 20, ..Retention::default() };
+    let mut world = World::new(3, retention, 0);
+    (2..6).for_each(|id| _ = world.join_from_the_beginning(id, 1));
+    world.all_ready();
+    world
+}
+
+/// Offers so many bytes in each millisecond. Returns the longest that any of them took to be read.
+fn carry(world: &mut World, span_ms: u64, bytes_in: impl Fn(u64) -> usize) -> Duration {
+    let mut longest = Duration::ZERO;
+    for now_ms in 0..span_ms {
+        let mut text = (world.now.as_millis() as u64).to_be_bytes().to_vec();
+        text.resize(bytes_in(now_ms), 0);
+        let sender = now_ms as u16 % 4;
+        let submission = submission(Class::Finishes, text, &[2 + sender]);
+        world.members[usize::from(sender)].outbox.send(submission).unwrap();
+        world.run_ms(1);
+        let read = world.members.iter_mut().flat_map(|member| member.read.drain(..));
+        for mut delivery in read.filter(|it| it.common.len() > 8) {
+            longest = longest.max(world.now - Duration::from_millis(delivery.common.get_u64()));
+        }
+    }
+    longest
+}
+
+#[test]
+fn a_busy_leader_is_allowed_the_queues_that_its_load_explains() {
+    let mut world = loaded();
+    let leader = world.leader();
+    // About 15,000 trades a second.
+    carry(&mut world, 1500, |_| 50_000);
+    world.machines[leader].late_ms = 56;
+    carry(&mut world, 1500, |_| 50_000);
+    assert_eq!((world.leader(), alarmed(&world)), (leader, vec![]));
+    world.until("it gives way once the load has gone", |world| world.leader() != leader);
+}
+
+#[test]
+fn a_lasting_overload_excuses_the_leader_through_a_lull() {
+    let mut world = running(3);
+    let leader = world.leader();
+    world.members[0].reads_per_s = Some(2000);
+    for step in 0..1300 {
+        let outbox = &mut world.members[1].outbox;
+        let count = if step < 800 { 40 } else { 4 };
+        (0..count).for_each(|_| _ = outbox.send(submission(Class::Starts, "", &[2])));
+        if step == 800 {
+            // The backlog goes too, as it does when clients give up.
+            world.members[0].reads_per_s = None;
+            (0..3).for_each(|it| world.machines[it].sync_ms = if it == leader { 96 } else { 28 });
+        }
+        world.run_ms(10);
+        assert_eq!(world.leader(), leader, "at step {step}");
+    }
+    world.until("it gives way once the overload is well over", |world| world.leader() != leader);
+}
+
+#[test]
+fn a_leader_whose_link_fills_gives_way_before_its_queue_is_long() {
+    let mut world = loaded();
+    let leader = world.leader();
+    carry(&mut world, 1000, |_| 2_000);
+    // The load rises by a quarter of what the link carries each second, as the peak's swing does.
+    world.machines[leader].bytes_per_ms = Some(2 * 2_500);
+    let longest = carry(&mut world, 4000, |now_ms| 2_000 + now_ms as usize * 625 / 1000);
+    println!("the longest wait was {longest:?}");
+    assert!(world.leader() != leader && longest < Duration::from_millis(130));
 }
 
 #[test]

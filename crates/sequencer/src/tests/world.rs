@@ -18,7 +18,7 @@ use stream::{
 use super::disk::FakeDisk;
 use super::submission;
 use crate::archive::Session;
-use crate::{ConnectionId, Input, Log, Now, Output, Replica, Retention, Seat, Write};
+use crate::{ConnectionId, Input, Log, Now, Output, PeerMessage, Replica, Retention, Seat, Write};
 
 pub const LEDGER: &str = "test";
 const FOUNDED_AT: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -41,12 +41,26 @@ pub struct Machine {
     pub sync_ms: u64,
     /// Added to all that it sends to other replicas.
     pub late_ms: u64,
+    /// How many bytes a millisecond it can send them, if that is bounded, and when its queue is through.
+    pub bytes_per_ms: Option<u32>,
+    queue_ends_at: Duration,
     pub is_frozen: bool,
     /// From the other replicas, but not from members.
     pub is_cut_off: bool,
     /// Whether the test expects its replica to end with an error, and the code if it has.
     pub may_end: bool,
     pub ended_with: Option<String>,
+}
+
+impl Machine {
+    /// Returns how long the message waits for its link, in ms.
+    fn enqueue(&mut self, now: Duration, message: &PeerMessage) -> u64 {
+        let Some(bytes_per_ms) = self.bytes_per_ms else { return 0 };
+        let bytes = postcard::to_stdvec(message).unwrap().len() as u64;
+        let sending = Duration::from_millis(bytes) / bytes_per_ms;
+        self.queue_ends_at = self.queue_ends_at.max(now) + sending;
+        (self.queue_ends_at - now).as_millis() as u64
+    }
 }
 
 struct Wire {
@@ -59,7 +73,7 @@ struct Wire {
 pub struct Member {
     id: MemberId,
     pub outbox: Outbox,
-    subscription: Subscription,
+    pub subscription: Subscription,
     /// The outbox's, then the subscription's.
     wires: [Option<Wire>; 2],
     pub is_frozen: bool,
@@ -391,11 +405,12 @@ impl World {
                 if self.machines[replica].is_cut_off || self.machines[to].is_cut_off {
                     return;
                 }
+                let queued_ms = self.machines[replica].enqueue(self.now, &message);
                 for (chance, max_delay_ms) in
                     [(1.0 - self.unreliability, self.max_delay_ms), (self.unreliability, 2000)]
                 {
                     if self.rng.random_bool(chance) {
-                        let late_ms = self.machines[replica].late_ms;
+                        let late_ms = self.machines[replica].late_ms + queued_ms;
                         let delay_ms = late_ms + self.rng.random_range(0..=max_delay_ms);
                         self.post(to, delay_ms, Input::Peer { from, message: message.clone() });
                     }
