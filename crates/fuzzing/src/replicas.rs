@@ -25,14 +25,19 @@ fn framed<'a, T: Serialize + 'a>(messages: impl IntoIterator<Item = &'a T>) -> V
 }
 
 /// Gives each record the checksum of whatever it now holds: a length, a CRC-32, then the bytes.
-fn with_checksums(input: &[u8]) -> Vec<u8> {
-    let mut bytes = input.to_vec();
+/// In a segment's file, the first record's checksum is the salt of the others'.
+fn with_checksums(input: &[u8], is_salted: bool) -> Vec<u8> {
+    let (mut bytes, mut salt) = (input.to_vec(), None);
     let mut rest = &mut bytes[..];
     while let Some((header, tail)) = rest.split_first_chunk_mut::<8>()
         && let length = [header[0], header[1], header[2], header[3]]
         && let Some((record, tail)) = tail.split_at_mut_checked(u32::from_le_bytes(length) as usize)
     {
-        header[4..].copy_from_slice(&crc32fast::hash(&[&length, &*record].concat()).to_le_bytes());
+        let mut hasher = crc32fast::Hasher::new_with_initial(salt.unwrap_or(0));
+        hasher.update(&[&length, &*record].concat());
+        let checksum = hasher.finalize();
+        header[4..].copy_from_slice(&checksum.to_le_bytes());
+        salt = salt.or(is_salted.then_some(checksum));
         rest = tail;
     }
     bytes
@@ -135,8 +140,8 @@ pub mod log_files {
         let Some((choice, bytes)) = input.split_first() else { return false };
         let mut disk = DISK.with(Files::clone);
         let count = disk.0.len();
-        *disk.0.values_mut().nth(usize::from(*choice) % count).expect("in range") =
-            with_checksums(bytes);
+        let (name, file) = disk.0.iter_mut().nth(usize::from(*choice) % count).expect("in range");
+        *file = with_checksums(bytes, name.ends_with(".log"));
         let Ok((log, recovered)) = Log::open(disk, seat(0)) else { return false };
         let (_, again) = Log::open(log.into_disk(), seat(0)).expect("it opened before");
         assert_eq!(recovered.entries(), again.entries());
@@ -176,7 +181,8 @@ pub mod archive_objects {
         let names = [FIRST, "pruned/00000000000000000001", "gaps/00000000000000000001"];
         let [as_segment, ..] = names.map(|name| {
             let store = empty_archive();
-            block_on(store.put(&name.into(), with_checksums(input).into())).expect("it is memory");
+            block_on(store.put(&name.into(), with_checksums(input, false).into()))
+                .expect("it is memory");
             let session = Session::new(LEDGER, 0);
             [&read, &prune, &read].map(|job| block_on(session.perform(&store, job)))
         });

@@ -63,6 +63,11 @@ impl Disk for Files {
         Ok(())
     }
 
+    fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.truncate(name, offset)?;
+        self.append(name, bytes)
+    }
+
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
         self.0.entry(name.into()).or_default().truncate(length as usize);
         Ok(())

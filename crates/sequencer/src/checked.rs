@@ -9,12 +9,29 @@ use shell::version::{self, Mismatch, Version};
 
 pub const HEADER_BYTES: usize = 8;
 
+/// What a checksum starts from. A record that was written with one salt is damaged under any other.
+#[derive(Clone, Copy)]
+pub struct Salt(u32);
+
+impl Salt {
+    const NONE: Self = Self(0);
+
+    /// The checksum of the record that `bytes` begin with.
+    pub fn of_record(bytes: &[u8]) -> Option<Self> {
+        Some(Self(u32::from_le_bytes(*bytes.get(4..)?.first_chunk()?)))
+    }
+}
+
 /// Appends one record that holds `pieces` end to end.
 pub fn put(buffer: &mut Vec<u8>, pieces: &[&[u8]]) {
+    put_salted(buffer, Salt::NONE, pieces);
+}
+
+pub fn put_salted(buffer: &mut Vec<u8>, salt: Salt, pieces: &[&[u8]]) {
     let length = pieces.iter().map(|piece| piece.len()).sum::<usize>();
     let length = u32::try_from(length).expect("records are bounded").to_le_bytes();
     buffer.extend_from_slice(&length);
-    buffer.extend_from_slice(&checksum(length, pieces).to_le_bytes());
+    buffer.extend_from_slice(&checksum(salt, length, pieces).to_le_bytes());
     pieces.iter().for_each(|piece| buffer.extend_from_slice(piece));
 }
 
@@ -31,10 +48,14 @@ pub fn record_bytes(bytes: &[u8]) -> Option<usize> {
 
 /// Takes one record off the front, unless it is torn or damaged.
 pub fn take(bytes: &mut Bytes) -> Option<Bytes> {
+    take_salted(bytes, Salt::NONE)
+}
+
+pub fn take_salted(bytes: &mut Bytes, salt: Salt) -> Option<Bytes> {
     let end = record_bytes(bytes)?;
     let payload = bytes.get(HEADER_BYTES..end)?;
     let expected = u32::from_le_bytes(*bytes[4..].first_chunk()?);
-    if checksum(*bytes.first_chunk()?, &[payload]) != expected {
+    if checksum(salt, *bytes.first_chunk()?, &[payload]) != expected {
         return None;
     }
     let payload = bytes.slice(HEADER_BYTES..end);
@@ -53,8 +74,8 @@ pub fn take_value<T: DeserializeOwned>(
 }
 
 /// It covers the length, so that a run of zeros is not a valid empty record.
-fn checksum(length: [u8; 4], pieces: &[&[u8]]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
+fn checksum(salt: Salt, length: [u8; 4], pieces: &[&[u8]]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(salt.0);
     hasher.update(&length);
     pieces.iter().for_each(|piece| hasher.update(piece));
     hasher.finalize()

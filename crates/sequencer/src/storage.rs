@@ -10,12 +10,15 @@
 //! | `retired` | the latest order that retired or reinstated a replica, if there has been any |
 //! | `spare` | the envelopes of discarded segments that some member's own disk lacks |
 //! | `N.log` | a header naming the checkpoint at index `N`, then the entries of one segment |
+//! | `N.free` | the file of a discarded segment, which a later one will be written over |
 //!
 //! Files are read only at a start. From then on the replica serves from memory.
 
+mod direct;
 mod disk;
 mod files;
 mod log;
+mod recycling;
 
 use std::path::Path;
 

@@ -21,6 +21,30 @@ fn syncing_a_file_asks_the_kernel_about_that_file_and_reports_its_answer() {
 
     assert_eq!(disk.sync("unsyncable").map_err(|error| error.kind()), Err(ErrorKind::InvalidInput));
     disk.sync("ordinary").unwrap();
+    disk.write_at("unsyncable", 0, b"entry").unwrap();
+    assert_eq!(disk.sync("unsyncable").map_err(|error| error.kind()), Err(ErrorKind::InvalidInput));
+}
+
+/// The build's own folder is on a real disk, which has sectors, where the temporary one may not be.
+#[test]
+fn writes_of_any_length_at_any_offset_keep_all_that_comes_before_them() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (mut disk, mut wanted) = (Directory::new(folder.path()), Vec::new());
+    disk.append("log", &[255; 20_000]).unwrap();
+    for (number, length) in (1..).zip([1, 511, 512, 700, 4096, 3, 9000, 100, 30_000, 5]) {
+        match number % 4 {
+            0 => disk = Directory::new(folder.path()),
+            2 => wanted.truncate(wanted.len().saturating_sub(8)),
+            3 => {
+                wanted.truncate(wanted.len() - 2);
+                disk.truncate("log", wanted.len() as u64).unwrap();
+            }
+            _ => {}
+        }
+        disk.write_at("log", wanted.len() as u64, &vec![number; length]).unwrap();
+        wanted.resize(wanted.len() + length, number);
+        assert!(disk.read("log").unwrap().starts_with(&wanted), "write {number}");
+    }
 }
 
 #[test]

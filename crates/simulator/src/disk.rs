@@ -15,6 +15,8 @@ struct File {
     synced: Vec<u8>,
     /// How far the two are known to agree.
     clean_bytes: usize,
+    /// Where the writes end that have gone over synced bytes since the last sync.
+    overwritten_to: Option<usize>,
 }
 
 /// A change to the directory: a name that goes, and one that comes, with its file.
@@ -51,20 +53,30 @@ impl Platter {
         let mut is_torn = false;
         for file in self.files.values_mut().filter(|file| file.cached != file.synced) {
             if dice.chance(70) {
-                let length = dice.between(file.clean_bytes, file.cached.len());
+                let written = file.overwritten_to.unwrap_or(file.cached.len());
+                let length = dice.between(file.clean_bytes, written);
                 let garbage = dice.between(file.clean_bytes, length);
                 let garbage = garbage..dice.between(garbage, length);
                 file.cached.truncate(length);
                 match dice.below(3) {
                     0 => file.cached[garbage].fill(0),
                     1 => dice.0.fill_bytes(&mut file.cached[garbage]),
+                    // A hole in a recycled file shows what the file held before.
+                    _ if file.overwritten_to.is_some() && garbage.end <= file.synced.len() => {
+                        file.cached[garbage.clone()].copy_from_slice(&file.synced[garbage]);
+                    }
                     _ => {}
+                }
+                if file.overwritten_to.is_some() {
+                    file.cached.extend_from_slice(file.synced.get(length..).unwrap_or_default());
                 }
                 file.synced.clone_from(&file.cached);
                 is_torn = true;
             }
             file.cached.clone_from(&file.synced);
-            file.clean_bytes = file.synced.len();
+        }
+        for file in self.files.values_mut() {
+            (file.clean_bytes, file.overwritten_to) = (file.synced.len(), None);
         }
         is_torn
     }
@@ -136,12 +148,28 @@ impl sequencer::Disk for SimulatedDisk {
         spent
     }
 
+    fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut platter = self.0.borrow_mut();
+        let spent = platter.spend();
+        let written = if spent.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
+        let (file, start) = (platter.open(name), offset as usize);
+        let end = start + written.len();
+        if start < file.cached.len() {
+            file.overwritten_to = file.overwritten_to.max(Some(end));
+        }
+        file.cached.resize(file.cached.len().max(end), 0);
+        file.cached[start..end].copy_from_slice(written);
+        file.clean_bytes = file.clean_bytes.min(start);
+        spent
+    }
+
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
         let mut platter = self.0.borrow_mut();
         platter.spend()?;
         let file = platter.open(name);
         file.cached.resize(length as usize, 0);
         file.clean_bytes = file.clean_bytes.min(length as usize);
+        file.overwritten_to = None;
         Ok(())
     }
 
@@ -151,7 +179,7 @@ impl sequencer::Disk for SimulatedDisk {
         let file = platter.open(name);
         file.synced.truncate(file.clean_bytes);
         file.synced.extend_from_slice(&file.cached[file.clean_bytes..]);
-        file.clean_bytes = file.cached.len();
+        (file.clean_bytes, file.overwritten_to) = (file.cached.len(), None);
         Ok(())
     }
 
@@ -216,6 +244,21 @@ mod tests {
             assert!(survivors.contains(&Some(possible.to_vec())), "{possible:?}");
         }
         assert!(disk.0.borrow().has_synced(b"old") && !disk.0.borrow().has_synced(b"new"));
+        Ok(())
+    }
+
+    #[test]
+    fn a_torn_write_over_old_bytes_leaves_some_of_them() -> io::Result<()> {
+        let mut disk = SimulatedDisk::default();
+        disk.append("log", b"<stale>")?;
+        disk.sync("log")?;
+        disk.sync_directory()?;
+        disk.write_at("log", 1, b"NEW")?;
+        let survivors = survivors(&disk, "log");
+        assert!(survivors.iter().flatten().all(|it| it.starts_with(b"<") && it.ends_with(b"le>")));
+        for possible in [b"<stale>", b"<Ntale>", b"<NtWle>", b"<NEWle>"] {
+            assert!(survivors.contains(&Some(possible.to_vec())), "{possible:?}");
+        }
         Ok(())
     }
 }

@@ -2,6 +2,8 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use super::direct::SectorWriter;
+
 /// One flat directory of files. A loss of power may lose or tear whatever has not been synced, and
 /// a call that fails may have done part of its work.
 pub trait Disk {
@@ -9,6 +11,9 @@ pub trait Disk {
     fn read(&mut self, name: &str) -> io::Result<Vec<u8>>;
     /// Creates the file if it is missing.
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    /// Writes over whatever the file has from `offset` on, which is not beyond its end, and creates it
+    /// if it is missing. What comes after `bytes` may stay, or be replaced by zeros.
+    fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()>;
     /// Makes the file's length and contents durable, but not its name.
     fn sync(&mut self, name: &str) -> io::Result<()>;
@@ -25,14 +30,17 @@ pub struct Directory {
     path: PathBuf,
     /// Kept open, so that an append and its sync are two system calls.
     current: Option<(String, File)>,
+    /// The same for the file that was last written over, until anything else changes it.
+    writer: Option<(String, SectorWriter)>,
 }
 
 impl Directory {
     pub fn new(path: &Path) -> Self {
-        Self { path: path.to_owned(), current: None }
+        Self { path: path.to_owned(), current: None, writer: None }
     }
 
     fn open(&mut self, name: &str) -> io::Result<&mut File> {
+        self.writer.take_if(|writer| writer.0 == name);
         let current = match self.current.take() {
             Some(current) if current.0 == name => current,
             _ => {
@@ -58,21 +66,36 @@ impl Disk for Directory {
         self.open(name)?.write_all(bytes)
     }
 
+    fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut writer = match self.writer.take() {
+            Some(writer) if writer.0 == name => writer,
+            _ => (name.to_owned(), SectorWriter::open(self.path.join(name))?),
+        };
+        writer.1.write_at(offset, bytes)?;
+        self.writer = Some(writer);
+        Ok(())
+    }
+
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
         self.open(name)?.set_len(length)
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        self.open(name)?.sync_data()
+        match &self.writer {
+            Some((written, writer)) if written == name => writer.file.sync_data(),
+            _ => self.open(name)?.sync_data(),
+        }
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
         self.current = None;
+        self.writer.take_if(|writer| writer.0 == from || writer.0 == to);
         fs::rename(self.path.join(from), self.path.join(to))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.current.take_if(|current| current.0 == name);
+        self.writer.take_if(|writer| writer.0 == name);
         let path = self.path.join(name);
         let file = match File::open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),

@@ -10,6 +10,7 @@ use shell::version::Mismatch;
 
 use super::Disk;
 use super::log::unusable;
+use crate::checked::Salt;
 use crate::consensus::{Loss, Retirement};
 use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId};
 use crate::{Seat, checked};
@@ -28,6 +29,15 @@ const WHAT: &str = "the sequencer's data directory";
 
 pub fn segment_name(after_index: u64) -> String {
     format!("{after_index:020}.log")
+}
+
+/// What a discarded segment's file is called until it is used again.
+pub fn free_name(after_index: u64) -> String {
+    format!("{after_index:020}.free")
+}
+
+pub fn is_free(name: &str) -> bool {
+    name.ends_with(".free")
 }
 
 pub fn segment_index(name: &str) -> Option<u64> {
@@ -49,13 +59,30 @@ impl Header {
     }
 }
 
-pub fn put_entry(buffer: &mut Vec<u8>, entry: &Entry) {
-    let LogId { term, index } = entry.id;
-    checked::put(buffer, &[&term.to_le_bytes(), &index.to_le_bytes(), &entry.data]);
+/// Returns the salt for the checksums of the segment's entries, which is the header's own checksum.
+///
+/// A recycled file goes on with the bytes of an older segment, and members chose most of those. The
+/// header differs from that segment's, and holds a key that no member has. So nothing there can be
+/// taken for an entry of this one.
+pub fn put_header(buffer: &mut Vec<u8>, header: &Header) -> Salt {
+    let start = buffer.len();
+    checked::put_value(buffer, header);
+    Salt::of_record(&buffer[start..]).expect("it has just been written")
 }
 
-fn take_entry(bytes: &mut Bytes) -> Option<Entry> {
-    let mut data = checked::take(bytes)?;
+/// An empty record ends each write, and the next begins over it. It tells the rest of an older
+/// segment, which is harmless, from a torn write or damage.
+pub fn put_end(buffer: &mut Vec<u8>, salt: Salt) {
+    checked::put_salted(buffer, salt, &[]);
+}
+
+pub fn put_entry(buffer: &mut Vec<u8>, salt: Salt, entry: &Entry) {
+    let LogId { term, index } = entry.id;
+    checked::put_salted(buffer, salt, &[&term.to_le_bytes(), &index.to_le_bytes(), &entry.data]);
+}
+
+fn take_entry(bytes: &mut Bytes, salt: Salt) -> Option<Entry> {
+    let mut data = checked::take_salted(bytes, salt)?;
     let id = LogId { term: data.try_get_u64_le().ok()?, index: data.try_get_u64_le().ok()? };
     Some(Entry { id, data })
 }
@@ -66,18 +93,21 @@ pub struct SegmentFile {
     pub entries: Vec<Entry>,
     /// Where the header ends, and then each entry.
     pub ends: Vec<u64>,
-    pub bad_bytes: u64,
+    pub salt: Salt,
+    /// Whether the entries stop anywhere but at the end of a write.
+    pub is_torn: bool,
 }
 
 impl SegmentFile {
     fn parse(mut bytes: Bytes) -> Result<Option<Self>, Mismatch> {
-        let length = bytes.len() as u64;
-        let Some(header) = checked::take_value::<Header>(&mut bytes, WHAT)? else {
+        let (whole, length) = (bytes.clone(), bytes.len() as u64);
+        let header = checked::take_value::<Header>(&mut bytes, WHAT)?;
+        let Some((header, salt)) = header.zip(Salt::of_record(&whole)) else {
             return Ok(None);
         };
         let (mut entries, mut ends) = (Vec::new(), vec![length - bytes.len() as u64]);
         let mut previous = header.after.id;
-        while let Some(entry) = take_entry(&mut bytes)
+        while let Some(entry) = take_entry(&mut bytes, salt)
             && previous.index.checked_add(1) == Some(entry.id.index)
             && previous.term <= entry.id.term
         {
@@ -85,7 +115,10 @@ impl SegmentFile {
             entries.push(entry);
             ends.push(length - bytes.len() as u64);
         }
-        Ok(Some(Self { bad_bytes: length - ends[entries.len()], header, entries, ends }))
+        let mut rest = whole.slice(ends[entries.len()] as usize..);
+        let is_torn = !rest.is_empty()
+            && checked::take_salted(&mut rest, salt).is_none_or(|record| !record.is_empty());
+        Ok(Some(Self { header, entries, ends, salt, is_torn }))
     }
 
     /// Where the next segment begins, if this one is complete.
@@ -120,6 +153,10 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     let loss = read_value(disk, LOSS, checked::take_value)?;
     let intact_through = read_values(disk, INTACT)?.pop();
     let names = disk.list().map_err(unusable)?;
+    for name in names.iter().filter(|name| is_free(name)) {
+        let mut bytes = read_if_present(disk, name)?.unwrap_or_default();
+        checked::take_value::<Header>(&mut bytes, WHAT)?;
+    }
     let mut indices: Vec<u64> = names.iter().filter_map(|n| segment_index(n)).collect();
     indices.sort_unstable();
     let mut segments = Vec::new();

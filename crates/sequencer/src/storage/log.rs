@@ -21,6 +21,8 @@ use super::files::{
     self, BASE, DRAFT, Header, INTACT, LOSS, RETIRED, SPARE, STARTS, SegmentFile, TERM,
     segment_name,
 };
+use super::recycling::{FreeFile, FreeFiles};
+use crate::checked::Salt;
 use crate::consensus::{Loss, Retirement};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
 use crate::spare::Excerpt;
@@ -106,12 +108,16 @@ struct OpenSegment {
     /// Where the header ends, and then each entry. It is updated before the file is, so that a
     /// retry knows to cut off what a failed attempt left behind.
     ends: Vec<u64>,
+    salt: Salt,
+    /// How long its file was before it was written over, if it is a recycled one.
+    inherited_bytes: u64,
 }
 
 pub struct Log<D> {
     disk: D,
     seat: Seat,
     segments: VecDeque<OpenSegment>,
+    free: FreeFiles,
     /// The stamp of the checkpoint in the base file.
     base_stamp: Stamp,
     /// How many more marks may be appended to their file.
@@ -207,6 +213,7 @@ impl<D: Disk> Log<D> {
             disk,
             seat,
             segments: VecDeque::new(),
+            free: FreeFiles::default(),
             base_stamp,
             unused_start,
             marks_left: 0,
@@ -222,6 +229,7 @@ impl<D: Disk> Log<D> {
     /// read may have come from the kernel's cache.
     fn tidy(&mut self, base: Checkpoint, kept: &[SegmentFile]) -> io::Result<()> {
         self.disk.sync_directory()?;
+        self.free.remove_all(&mut self.disk)?;
         let is_kept = |index: &u64| kept.iter().any(|file| file.header.after.id.index == *index);
         let mut names = self.disk.list()?;
         names.retain(|name| files::segment_index(name).is_some_and(|index| !is_kept(&index)));
@@ -234,12 +242,14 @@ impl<D: Disk> Log<D> {
         for file in kept {
             let after_index = file.header.after.id.index;
             let name = segment_name(after_index);
-            if file.bad_bytes > 0 {
-                tracing::warn!(name, bytes = file.bad_bytes, "cutting off a torn or damaged tail");
-                self.disk.truncate(&name, file.ends[file.entries.len()])?;
+            if file.is_torn {
+                tracing::warn!(name, "cutting off a torn or damaged tail");
             }
+            // Even what seems to end well may be followed by later parts of a write that was torn.
+            self.disk.truncate(&name, file.ends[file.entries.len()])?;
             self.disk.sync(&name)?;
-            self.segments.push_back(OpenSegment { after_index, ends: file.ends.clone() });
+            let (ends, salt) = (file.ends.clone(), file.salt);
+            self.segments.push_back(OpenSegment { after_index, ends, salt, inherited_bytes: 0 });
         }
         match kept.last().map_or(Some(base), SegmentFile::end) {
             Some(after) => self.begin_segment(after),
@@ -250,6 +260,11 @@ impl<D: Disk> Log<D> {
     /// When this returns `Ok`, all of `write` is durable. After an error, try the same write again,
     /// merged with later ones or not: it starts over, and trusts nothing that a failed sync covered.
     pub fn write(&mut self, write: &Write) -> io::Result<()> {
+        // The disk may be full, and the next attempt may then succeed in the room that this makes.
+        self.try_to_write(write).inspect_err(|_| _ = self.free.remove_all(&mut self.disk))
+    }
+
+    fn try_to_write(&mut self, write: &Write) -> io::Result<()> {
         // First, because on a full disk this is what makes room for the rest.
         if let Some(base) = &write.discard {
             let spared = self.write_spare(&base.spare);
@@ -316,10 +331,11 @@ impl<D: Disk> Log<D> {
             }
             let mut buffer = Vec::new();
             for entry in run {
-                files::put_entry(&mut buffer, entry);
+                files::put_entry(&mut buffer, segment.salt, entry);
                 segment.ends.push(start + buffer.len() as u64);
             }
-            self.disk.append(&name, &buffer)?;
+            files::put_end(&mut buffer, segment.salt);
+            self.disk.write_at(&name, start, &buffer)?;
             self.disk.sync(&name)?;
             let last = &run[run.len() - 1];
             if let Some(stamp) = closes(last) {
@@ -330,11 +346,18 @@ impl<D: Disk> Log<D> {
     }
 
     fn begin_segment(&mut self, after: Checkpoint) -> io::Result<()> {
-        let (name, mut buffer) = (segment_name(after.id.index), Vec::new());
-        checked::put_value(&mut buffer, &Header::new(self.seat, after));
+        let after_index = after.id.index;
+        let (name, mut buffer) = (segment_name(after_index), Vec::new());
+        let salt = files::put_header(&mut buffer, &Header::new(self.seat, after));
         let ends = vec![buffer.len() as u64];
-        self.segments.push_back(OpenSegment { after_index: after.id.index, ends });
-        self.disk.append(&name, &buffer)?;
+        files::put_end(&mut buffer, salt);
+        let recycled = self.free.take(after_index);
+        let inherited_bytes = recycled.as_ref().map_or(0, |file| file.bytes);
+        self.segments.push_back(OpenSegment { after_index, ends, salt, inherited_bytes });
+        if let Some(file) = recycled {
+            self.disk.rename(&file.name(), &name)?;
+        }
+        self.disk.write_at(&name, 0, &buffer)?;
         self.disk.sync(&name)?;
         self.disk.sync_directory()
     }
@@ -369,8 +392,12 @@ impl<D: Disk> Log<D> {
         if self.segments.front().is_some_and(|first| first.after_index < index) {
             self.write_start(base)?;
         }
+        let kept = self.segments.iter().filter(|segment| segment.after_index >= index).count();
         while let Some(first) = self.segments.front().filter(|first| first.after_index < index) {
-            self.disk.remove(&segment_name(first.after_index))?;
+            let used_bytes = *first.ends.last().expect("a segment has a header");
+            let bytes = used_bytes.max(first.inherited_bytes);
+            let file = FreeFile { after_index: first.after_index, bytes };
+            self.free.keep_or_remove(&mut self.disk, file, used_bytes, kept)?;
             self.disk.sync_directory()?;
             self.segments.pop_front();
         }

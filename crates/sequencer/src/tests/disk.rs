@@ -7,10 +7,20 @@ use rand::{Rng, RngExt};
 
 use crate::Disk;
 
+/// So small that an entry has several.
+const SECTOR_BYTES: usize = 64;
+
 #[derive(Clone, Default)]
 struct File {
     cached: Vec<u8>,
     synced: Vec<u8>,
+}
+
+impl File {
+    fn write_at(&mut self, offset: usize, bytes: &[u8]) {
+        let end = self.cached.len().min(offset + bytes.len());
+        self.cached.splice(offset..end, bytes.iter().copied());
+    }
 }
 
 #[derive(Clone, Default)]
@@ -44,6 +54,14 @@ impl FakeDisk {
             if let Some(tail) = file.cached.strip_prefix(file.synced.as_slice()) {
                 file.synced.extend(&tail[..rng.random_range(0..=tail.len())]);
                 file.synced.extend(vec![0; rng.random_range(0..3) * 8]);
+            } else if file.cached.len() >= file.synced.len() {
+                // It was written over, and any of its sectors may still be as they were.
+                let sectors = file.synced.chunks_mut(SECTOR_BYTES);
+                for (old, new) in sectors.zip(file.cached.chunks(SECTOR_BYTES)) {
+                    if rng.random_ratio(3, 4) {
+                        old.copy_from_slice(&new[..old.len()]);
+                    }
+                }
             } else if rng.random() {
                 file.synced = file.cached.clone();
             }
@@ -109,6 +127,15 @@ impl Disk for FakeDisk {
         self.change(|state| state.file(name).cached.extend(second))
     }
 
+    fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        self.change(|state| state.file(name).write_at(offset as usize, first))?;
+        if self.0.borrow().is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.change(|state| state.file(name).write_at(offset as usize + first.len(), second))
+    }
+
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
         self.change(|state| state.file(name).cached.resize(length as usize, 0))
     }
@@ -121,6 +148,7 @@ impl Disk for FakeDisk {
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        self.0.borrow().names.get(from).ok_or(io::ErrorKind::NotFound)?;
         self.change(|state| {
             let file = state.names.remove(from).unwrap();
             state.names.insert(to.to_owned(), file);

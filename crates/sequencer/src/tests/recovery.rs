@@ -125,6 +125,65 @@ fn a_flipped_bit_anywhere_leaves_a_shorter_log_and_never_another() {
     }
 }
 
+fn segment_file(after_index: u64) -> String {
+    format!("{after_index:020}.log")
+}
+
+/// Its last segment begins after entry 12, and has one entry, in the file of the first segment.
+fn log_in_a_recycled_file() -> Log<FakeDisk> {
+    let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+    log.write(&script()[0].0).unwrap();
+    let first = log.disk().read(&segment_file(0)).unwrap();
+    log.write(&Write { discard: base(1, 3), entries: entries(1, 11..=13), ..Write::default() })
+        .unwrap();
+    let last = log.disk().read(&segment_file(12)).unwrap();
+    assert!(last.len() == first.len() && last.ends_with(&first[first.len() - 100..]));
+    log
+}
+
+#[test]
+fn nothing_that_a_recycled_file_held_passes_for_its_next_entry() {
+    let disk = log_in_a_recycled_file().into_disk();
+    let (_, ids) = recover(&disk.copy());
+    assert_eq!(ids.last(), Some(&LogId { term: 1, index: 13 }));
+
+    // A member's envelope in the old segment has the form of a record, just where the log now ends.
+    let mut trimmed = disk.copy();
+    recover(&trimmed);
+    let end = trimmed.read(&segment_file(12)).unwrap().len() as u64;
+    let (mut forged, next) = (Vec::new(), entries(1, 14..=14).remove(0));
+    checked::put(&mut forged, &[&1u64.to_le_bytes(), &14u64.to_le_bytes(), &next.data]);
+    disk.clone().write_at(&segment_file(12), end, &forged).unwrap();
+    assert_eq!(recover(&disk).1, ids);
+}
+
+#[test]
+fn in_a_recycled_file_a_torn_tail_is_told_from_a_write_that_the_disk_has_lost() {
+    for is_marked in [false, true] {
+        let mut log = log_in_a_recycled_file();
+        let before = log.disk().read(&segment_file(12)).unwrap();
+        let intact_through = Some(if is_marked { 14 } else { 13 });
+        log.write(&Write { entries: entries(1, 14..=14), intact_through, ..Write::default() })
+            .unwrap();
+        log.disk().write_at(&segment_file(12), 0, &before).unwrap();
+        let (_, recovered) = Log::open(log.into_disk(), SEAT).unwrap();
+        assert_eq!(recovered.entries.last().unwrap().id.index, 13);
+        assert_eq!(recovered.is_intact, !is_marked);
+    }
+}
+
+#[test]
+fn a_write_that_fails_gives_back_the_room_of_the_files_that_wait_to_be_recycled() {
+    let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+    log.write(&script()[0].0).unwrap();
+    log.write(&Write { discard: base(1, 3), ..Write::default() }).unwrap();
+    let has_free = |disk: &mut FakeDisk| disk.list().unwrap().iter().any(|it| it.ends_with("free"));
+    assert!(has_free(log.disk()));
+    log.disk().0.borrow_mut().is_full = true;
+    assert!(log.write(&Write { term: Some(2), ..Write::default() }).is_err());
+    assert!(!has_free(log.disk()));
+}
+
 #[test]
 fn a_directory_is_founded_once_and_serves_only_its_own_replica() {
     let disk = FakeDisk::default();

@@ -112,7 +112,9 @@ impl Digests {
         sequencer::found(folder.path(), 0, 3, &founding, Timestamp(1)).unwrap();
         for file in fs::read_dir(folder.path()).unwrap().map(Result::unwrap) {
             let kind = format!("sequencer's file {}", file.file_name().display());
-            self.add(&kind, &fs::read(file.path()).unwrap());
+            // A segment is padded to a sector, whose size depends on the disk.
+            let bytes = fs::read(file.path()).unwrap();
+            self.add(&kind, &bytes[..bytes.iter().rposition(|it| *it != 0).map_or(0, |at| at + 1)]);
         }
     }
 }

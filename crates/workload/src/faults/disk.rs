@@ -22,10 +22,11 @@ pub async fn replace(folder: PathBuf, source: Option<PathBuf>) -> Result<u64, Re
     .await
 }
 
-/// Inverts the byte in the middle of the largest file. Returns 1, or 0 if the disk holds nothing.
+/// Inverts the byte in the middle of the largest file that is all in use. Returns 1, or 0 if the disk
+/// holds nothing.
 pub async fn corrupt(folder: PathBuf) -> Result<u64, ReplayError> {
     change(folder, |folder| {
-        let largest = lengths(folder)?.into_iter().max_by_key(|(_, length)| *length);
+        let largest = in_use(lengths(folder)?).into_iter().max_by_key(|(_, length)| *length);
         let Some((path, length @ 1..)) = largest else { return Ok(0) };
         let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
         file.read_exact_at(&mut byte, length / 2)?;
@@ -33,6 +34,17 @@ pub async fn corrupt(folder: PathBuf) -> Result<u64, ReplayError> {
         Ok(1)
     })
     .await
+}
+
+/// A sequencer recycles its files. So one that is free holds nothing of the log, and the newest of
+/// several may be mostly what an older segment has left in it.
+fn in_use(mut files: BTreeMap<PathBuf, u64>) -> BTreeMap<PathBuf, u64> {
+    files.retain(|path, _| path.extension().is_none_or(|it| it != "free"));
+    let logs = files.keys().filter(|path| path.extension().is_some_and(|it| it == "log"));
+    if let Some(newest) = logs.skip(1).last().cloned() {
+        files.remove(&newest);
+    }
+    files
 }
 
 async fn change(
