@@ -99,10 +99,13 @@ pub struct Origin {
 /// One sequenced submission, read in place.
 #[derive(Deserialize)]
 pub struct Record<'a> {
+    /// It is not stored: an entry's records are a microsecond apart, and the last is at its offset.
+    #[serde(skip)]
     pub timestamp: Timestamp,
     pub origin: Origin,
     pub class: Class,
-    pub expires_at: Timestamp,
+    /// Microseconds from its timestamp to its expiry, which take fewer bytes than a time does.
+    lifetime_us: u64,
     pub once: Option<OnceTag>,
     pub common: &'a [u8],
     #[serde(borrow)]
@@ -112,7 +115,8 @@ pub struct Record<'a> {
 impl Record<'_> {
     /// A copy, so that keeping it does not keep the rest of its entry.
     pub fn submission(&self) -> Submission {
-        let Self { class, expires_at, once, .. } = *self;
+        let Self { timestamp, class, lifetime_us, once, .. } = *self;
+        let expires_at = Timestamp(timestamp.0.wrapping_add(lifetime_us));
         let parts = self.parts.iter().map(|(member, part)| (*member, Bytes::copy_from_slice(part)));
         let common = Bytes::copy_from_slice(self.common);
         Submission { class, expires_at, once, common, parts: parts.collect() }
@@ -125,12 +129,15 @@ impl Entry {
     }
 
     pub fn records(&self) -> Option<Vec<Record<'_>>> {
-        let (_, mut body) = postcard::take_from_bytes::<Stamp>(&self.data).ok()?;
-        let mut records = Vec::new();
+        let (stamp, mut body) = postcard::take_from_bytes::<Stamp>(&self.data).ok()?;
+        let mut records = Vec::<Record>::new();
         while !body.is_empty() {
             let (record, rest) = postcard::take_from_bytes(body).ok()?;
             records.push(record);
             body = rest;
+        }
+        for (later, record) in (0..).zip(records.iter_mut().rev()) {
+            record.timestamp = Timestamp(stamp.position.offset.0.checked_sub(later)?);
         }
         Some(records)
     }
@@ -181,7 +188,9 @@ impl Draft {
 
     pub fn push(&mut self, origin: Origin, submission: &Submission) {
         assert!(!self.is_ended(), "nothing follows a registry change in its entry");
-        postcard::to_io(&(self.next, origin, submission), &mut self.body).expect("it serialises");
+        let Submission { class, expires_at, once, common, parts } = submission;
+        let record = (origin, class, expires_at.0.wrapping_sub(self.next.0), once, common, parts);
+        postcard::to_io(&record, &mut self.body).expect("it serialises");
         self.next.0 += 1;
         self.has_registry = submission.class == Class::Registry;
         self.weight += submission.weight();

@@ -268,6 +268,19 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
 }
 
 #[test]
+fn each_record_reads_back_with_its_own_time_and_expiry() {
+    let (mut draft, mut pushed) = (Draft::new(Stamp::default(), Timestamp(1_000)), Vec::new());
+    for expires_at in [Timestamp::ZERO, Timestamp(1_001), Timestamp(9_000), Timestamp::MAX] {
+        let sent = stream::Submission { expires_at, ..submission(Class::Starts, "text", &[2, 3]) };
+        pushed.push((draft.next_timestamp(), sent.clone()));
+        draft.push(Origin { sender: MemberId(2), outbox: 0, number: 0 }, &sent);
+    }
+    let entry = Entry { id: LogId::default(), data: draft.finish(false).1.into() };
+    let records = entry.records().unwrap();
+    assert_eq!(Vec::from_iter(records.iter().map(|it| (it.timestamp, it.submission()))), pushed);
+}
+
+#[test]
 fn too_many_recipients_do_not_even_decode() {
     for (count, decodes) in [(stream::MAX_RECIPIENTS, true), (stream::MAX_RECIPIENTS + 1, false)] {
         let bytes = postcard::to_stdvec(&submission(Class::Starts, "", &vec![2; count])).unwrap();
