@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, Tag};
-use rand::{CryptoRng, RngExt};
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 use tree::Hash;
@@ -27,12 +27,15 @@ pub type Confirmers = BTreeSet<MemberId>;
 
 /// Known to a request's recipients. The root commits to it, and the verdict's key comes from it, so
 /// whoever approved a root can read the verdict on it.
+///
+/// It is not sent, since it derives from the salted hash of the header. Only the recipients and the
+/// mediator have that: no view hides the header, so no hash that stands for hidden leaves is that one.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TradeSecret(pub(crate) [u8; 32]);
 
 impl TradeSecret {
-    pub fn random(rng: &mut impl CryptoRng) -> Self {
-        Self(rng.random())
+    pub fn of(header: &BlindLeaf) -> Self {
+        Self(tree::secret(header.content))
     }
 }
 
@@ -98,7 +101,6 @@ impl BlindLeaf {
 /// The mediator's part of a request. Leaf 0 is the header.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BlindTree {
-    pub secret: TradeSecret,
     pub leaves: Vec<BlindLeaf>,
     /// If the instructions name the trade's sides, one leaf for each, which its host must confirm.
     pub sides: Vec<BlindLeaf>,
@@ -109,10 +111,14 @@ impl BlindTree {
         self.leaves.iter().map(BlindLeaf::hash).collect()
     }
 
+    pub fn secret(&self) -> TradeSecret {
+        TradeSecret::of(&self.leaves[0])
+    }
+
     pub fn root(&self) -> Root {
         let tags = Vec::from_iter(self.sides.iter().map(BlindLeaf::hash));
         let sides = (!tags.is_empty()).then(|| tree::top(&tags));
-        Root::new(tree::top(&self.hashes()), sides, &self.secret)
+        Root::new(tree::top(&self.hashes()), sides, &self.secret())
     }
 
     /// Every participant that confirms a leaf.

@@ -171,7 +171,7 @@ impl Mediator {
             return self.decide(&request, Decision::Abort(Reason::Malformed));
         };
         let root = tree.root();
-        request.tree = Some((root, tree.secret));
+        request.tree = Some((root, tree.secret()));
 
         let is_sound = tree.confirmers().iter().eq(others())
             && tree.leaves[0].confirmers.iter().eq([&delivery.sender])

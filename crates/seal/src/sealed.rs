@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use commit::codec::{decode, encode, require};
-use commit::{BlindLeaf, BlindTree, LeafSet, Roster, TradeSecret};
+use commit::{BlindLeaf, BlindTree, LeafSet, Roster};
 use envelope::{Channels, Seed};
 use ledger::{Code, Offset, Problem, Trade};
 use rand::CryptoRng;
@@ -86,12 +86,11 @@ impl Draft {
         let header = Salted::new(header, rng);
         leaves.insert(0, header.blind([host].into()));
         let side_leaves = sides.map(|sides| sides.leaves.clone()).unwrap_or_default();
-        let tree = BlindTree { secret: TradeSecret::random(rng), leaves, sides: side_leaves };
+        let tree = BlindTree { leaves, sides: side_leaves };
         let hashes = tree.hashes();
         let view = |member| {
             let shown = tree.leaves_of(member);
             View {
-                secret: tree.secret,
                 header: header.clone(),
                 contents: contents(member, shown),
                 blinding: Blinding::new(&hashes, |index| shown.contains(index)),

@@ -53,7 +53,6 @@ impl<T: Serialize> Salted<T> {
 /// The header, one participant's legs, and hashes in place of the rest.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct View {
-    pub secret: TradeSecret,
     pub header: Salted<Header>,
     pub contents: Contents,
     pub blinding: Blinding,
@@ -131,8 +130,8 @@ pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Op
 
     let submitter_host = directory.host(&header.key.submitter).map_err(|_| Malformed)?;
     require(!legs.is_empty() || submitter_host == reader.me())?;
-    let mut shown: Vec<(usize, Hash)> =
-        vec![(0, view.header.blind([submitter_host].into()).hash())];
+    let header_leaf = view.header.blind([submitter_host].into());
+    let (secret, mut shown) = (TradeSecret::of(&header_leaf), vec![(0, header_leaf.hash())]);
     for (index, leg) in &legs {
         let confirmers = directory.confirmers(&leg.value).map_err(|_| Malformed)?;
         require(confirmers.contains(&reader.me()))?;
@@ -142,8 +141,8 @@ pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Op
     require(tags.is_none_or(|tags| (1..=MAX_SIDE_LEAVES).contains(&tags.len())))?;
     let sides = tags.map(tree::top);
     Ok(Opened {
-        root: Root::new(view.blinding.top(&shown).ok_or(Malformed)?, sides, &view.secret),
-        secret: view.secret,
+        root: Root::new(view.blinding.top(&shown).ok_or(Malformed)?, sides, &secret),
+        secret,
         tree_proof: TreeProof {
             expires_at: header.expires_at,
             header_salt: view.header.salt,

@@ -208,7 +208,7 @@ impl Hostile {
         let leaves =
             if fits { draft.tree.leaves_of(self.keyring.me()) } else { LeafSet::default() };
         let ballot = Ballot::Approve { root: draft.tree.root(), leaves };
-        self.approvals.push(Approval { parts: parts.clone(), ballot, secret: draft.tree.secret });
+        self.approvals.push(Approval { parts: parts.clone(), ballot, secret: draft.tree.secret() });
         let common = encode(&Message::Request).into();
         Submission { class: Class::Starts, expires_at: Timestamp::MAX, once: None, common, parts }
     }

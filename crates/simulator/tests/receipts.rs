@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use commit::codec::decode;
-use commit::{BlindLeaf, BlindTree, Decision, Message, TradeSecret, Verdict};
+use commit::{BlindLeaf, BlindTree, Decision, Message, Verdict};
 use envelope::Signature;
 use harbourline_simulator::stage::{Stage, key, keys, legs, member, party, trade};
 use ledger::{Amount, Code, Offset, Problem};
@@ -98,8 +98,8 @@ fn mallorys(stage: &mut Stage, confirmers: &[&str], decision: Decision) -> Recei
         header.blind([member("mallory")].into()),
         leg.blind(confirmers.iter().map(|name| member(name)).collect()),
     ];
-    let tree = BlindTree { secret: TradeSecret::random(&mut stage.rng), leaves, sides: Vec::new() };
-    let (root, requested_at, secret) = (tree.root(), stage.now(), tree.secret);
+    let tree = BlindTree { leaves, sides: Vec::new() };
+    let (root, requested_at, secret) = (tree.root(), stage.now(), tree.secret());
     let verdict = Verdict { requested_at, root, decision };
     let blinding = Blinding::new(&tree.hashes(), |_| true);
     let finality = Finality {

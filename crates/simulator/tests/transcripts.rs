@@ -335,7 +335,7 @@ impl Play {
             decision: Decision::Commit,
         };
         let recipients = Vec::from_iter(tree.confirmers());
-        let sealed = verdict.seal(Some(&tree.secret), &mediator);
+        let sealed = verdict.seal(Some(&tree.secret()), &mediator);
         self.stage.send(MemberId::MEDIATOR, sealed.submission(&recipients, expires_at))
     }
 }

@@ -23,6 +23,7 @@ enum Kind {
     Branch,
     Top,
     Root,
+    Secret,
 }
 
 /// `first` has a fixed length for each kind, so the boundary between the two is unambiguous.
@@ -51,6 +52,11 @@ pub fn leaf(content: Hash, label: &[u8]) -> Hash {
 /// The hash over all leaves, of which there must be between 1 and 255.
 pub fn top(leaves: &[Hash]) -> Hash {
     hash(Kind::Top, &[count(leaves)], &subtree(leaves).0)
+}
+
+/// A secret for all who know the hash of some content. It says nothing of that hash.
+pub fn secret(content: Hash) -> [u8; 32] {
+    hash(Kind::Secret, &content.0, &[]).0
 }
 
 /// Binds a secret to a tree: whoever rebuilds this root holds the same secret.

@@ -1,7 +1,7 @@
 //! A member sends few envelopes, each as costly as one can be, and honest trades keep committing.
 
 use commit::codec::encode;
-use commit::{BlindLeaf, BlindTree, Keyring, MAX_LEAVES, Message, TradeSecret};
+use commit::{BlindLeaf, BlindTree, Keyring, MAX_LEAVES, Message};
 use ledger::{Amount, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Rights, Term};
 use participant::Notice;
 use stream::{Class, Event, MemberId, OnceTag, Submission, Timestamp};
@@ -63,10 +63,7 @@ async fn trades_commit_while_the_mediator_is_sent_trees_of_a_million_confirmers(
     let (keyring, rng) = (keyring(&market).await, &mut rand::rng());
     let confirmers = (0..20_000).map(MemberId).collect();
     let leaves = vec![BlindLeaf { content: Default::default(), confirmers }; MAX_LEAVES];
-    let (tree, mediator) = (
-        BlindTree { secret: TradeSecret::random(rng), leaves, sides: Vec::new() },
-        MemberId::MEDIATOR,
-    );
+    let (tree, mediator) = (BlindTree { leaves, sides: Vec::new() }, MemberId::MEDIATOR);
     let sealed = tree.seal(keyring.roster().keys(mediator).unwrap(), keyring.channels(), rng);
     let part = tree.root().vouch(&sealed.unwrap(), mediator, &keyring).unwrap();
     let (common, parts) = (encode(&Message::Request).into(), vec![(mediator, part)]);

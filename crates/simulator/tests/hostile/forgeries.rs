@@ -105,7 +105,7 @@ fn a_verdict_needs_both_the_mediators_connection_and_its_signature() {
         let request = scene.stage.hostile().request(&draft);
         let (requested_at, root) = (scene.send(request), draft.tree.root());
         let verdict = Verdict { requested_at, root, decision: Decision::Commit };
-        let sealed = verdict.seal(Some(&draft.tree.secret), &keys(member(signer)));
+        let sealed = verdict.seal(Some(&draft.tree.secret()), &keys(member(signer)));
         scene.stage.send(member(sender), sealed.submission(&[member("a")], Offset::MAX)).unwrap();
         assert_eq!(scene.shown(), NOTHING, "sent by {sender}, signed by {signer}");
     }

@@ -61,7 +61,7 @@ fn awaiting_verdict(signer: &str, tagger: &str) -> (Scene, Submission) {
     let request = scene.stage.hostile().request(&draft);
     let (requested_at, root) = (scene.send(request), draft.tree.root());
     let verdict = Verdict { requested_at, root, decision: Decision::Commit };
-    let sealed = verdict.seal(Some(&draft.tree.secret), &keys(member(signer)));
+    let sealed = verdict.seal(Some(&draft.tree.secret()), &keys(member(signer)));
     let recipients = ["a", "mint"].map(member).map(|it| (it, draft.tree.leaves_of(it)));
     let tagger = scene.stage.keyring(member(tagger));
     (scene, sealed.tagged_submission(Decision::Commit, &recipients, Offset::MAX, &tagger))

@@ -49,7 +49,7 @@ fn a_commit_of_another_root_is_an_abort() {
     let request = scene.stage.hostile().request(&draft);
     let requested_at = scene.send(request);
     let verdict = Verdict { requested_at, root: Root::default(), decision: Decision::Commit };
-    let sealed = verdict.seal(Some(&draft.tree.secret), &keys(MemberId::MEDIATOR));
+    let sealed = verdict.seal(Some(&draft.tree.secret()), &keys(MemberId::MEDIATOR));
     let verdict = sealed.submission(&[member("a"), member("mint")], Offset::MAX);
     scene.stage.send(MemberId::MEDIATOR, verdict).unwrap();
     assert_eq!(scene.shown(), BOTH_ABORT);
