@@ -13,25 +13,25 @@
 
 mod ends;
 mod jobs;
+mod layout;
 mod pruning;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use shell::objects::{Guard, WrongStore};
 use shell::version::Mismatch;
-use stream::{Batch, MemberId, Position, StreamError, Timestamp};
+use stream::{Batch, MemberId, StreamError, Timestamp};
 
 pub use self::ends::End;
 pub use self::jobs::{Job, Outcome, Review, Session, Stored, Stretch, Task};
+use self::layout::{Chunk, Directory};
 pub(crate) use self::pruning::is_covered;
 pub use self::pruning::{Backups, Findings, Pruning};
 use crate::checked;
@@ -76,30 +76,6 @@ enum Error {
     Foreign(Path),
 }
 
-/// Ranges count from the directory's end.
-#[derive(Serialize, Deserialize)]
-struct Directory {
-    /// Where the segment begins.
-    boundary: Boundary,
-    through: Position,
-    shares: BTreeMap<MemberId, Share>,
-    /// Common parts that are stored once, and left empty in the shares.
-    commons: BTreeMap<Timestamp, Range<u64>>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Share {
-    batches: Range<u64>,
-    /// What a backup must cover.
-    last_envelope: Timestamp,
-}
-
-impl Directory {
-    fn recipients(&self) -> impl Iterator<Item = (MemberId, Timestamp)> {
-        self.shares.iter().map(|(member, share)| (*member, share.last_envelope))
-    }
-}
-
 struct Opened {
     path: Path,
     directory: Directory,
@@ -107,45 +83,14 @@ struct Opened {
 }
 
 impl Opened {
-    /// At least what reading `member`'s share would fetch.
-    fn bytes_for(&self, member: MemberId) -> u64 {
-        let Directory { shares, commons, .. } = &self.directory;
-        let ranges = shares.get(&member).map(|it| commons.values().chain([&it.batches]));
-        let lengths = ranges.into_iter().flatten().map(|it| it.end.saturating_sub(it.start));
-        lengths.fold(0, u64::saturating_add)
+    /// What a reader holds in memory once it has fetched its share.
+    fn weight_for(&self, member: MemberId) -> u64 {
+        self.directory.shares.get(&member).map_or(0, |share| share.weight)
     }
 }
 
 fn path(folder: &str, time: Timestamp) -> Path {
     Path::from(format!("{folder}/{:020}", time.0))
-}
-
-fn encode(segment: &Segment) -> [Bytes; 2] {
-    fn section(body: &mut Vec<u8>, value: &impl Serialize) -> Range<u64> {
-        let start = body.len() as u64;
-        checked::put_value(body, value);
-        start..body.len() as u64
-    }
-    let (mut body, through) = (Vec::with_capacity(segment.weight()), segment.through());
-    let commons = segment.bulky_commons().map(|(time, common)| (time, section(&mut body, &common)));
-    let commons: BTreeMap<_, _> = commons.collect();
-    let mut shares = BTreeMap::new();
-    for (member, last_envelope) in segment.recipients() {
-        let (mut batches, mut from) = (Vec::new(), segment.after().offset());
-        while from < through.offset {
-            let mut batch = segment.batch(member, from);
-            let bulky =
-                batch.deliveries.iter_mut().filter(|it| commons.contains_key(&it.timestamp));
-            bulky.for_each(|delivery| delivery.common.clear());
-            from = batch.through.offset;
-            batches.push(batch);
-        }
-        shares.insert(member, Share { batches: section(&mut body, &batches), last_envelope });
-    }
-    let mut head = Vec::new();
-    let boundary = Boundary::clone(segment.boundary());
-    checked::put_value(&mut head, &Directory { boundary, through, shares, commons });
-    [head.into(), body.into()]
 }
 
 struct Archive<'a> {
@@ -167,7 +112,9 @@ impl Archive<'_> {
             Some(opened) if opened.directory.through == through => {}
             Some(_) => return Err(Error::Foreign(path)),
             None if self.is_needless(through.offset).await? => return Ok(None),
-            None => _ = self.store.put(&path, encode(segment).into_iter().collect()).await?,
+            None => {
+                _ = self.store.put(&path, layout::encode(segment).into_iter().collect()).await?
+            }
         }
         Ok(Some(path))
     }
@@ -192,7 +139,7 @@ impl Archive<'_> {
 
     /// One segment at a time would cost a reader three round trips for every half second at peak.
     async fn with_successors(&self, first: Arc<Opened>, member: MemberId) -> Vec<Arc<Opened>> {
-        let (mut after, mut bytes) = (first.directory.through.offset, first.bytes_for(member));
+        let (mut after, mut bytes) = (first.directory.through.offset, first.weight_for(member));
         let mut segments = vec![first];
         while segments.len() < MAX_READ_AT_ONCE {
             let cached = self.directories.lock().get(&after).cloned();
@@ -201,7 +148,7 @@ impl Archive<'_> {
                 cached => cached,
             };
             let Some(next) = next else { break };
-            bytes = bytes.saturating_add(next.bytes_for(member));
+            bytes = bytes.saturating_add(next.weight_for(member));
             if bytes > READ_AHEAD_BYTES {
                 break;
             }
@@ -217,7 +164,7 @@ impl Archive<'_> {
         member: MemberId,
         from: Timestamp,
     ) -> Result<Vec<Batch>, Error> {
-        let Directory { through, shares, commons, .. } = &opened.directory;
+        let Directory { boundary, through, shares, commons } = &opened.directory;
         let mut batches = match shares.get(&member) {
             Some(share) => self.section(opened, &share.batches).await?,
             None => vec![Batch { deliveries: Vec::new(), through: *through }],
@@ -227,11 +174,19 @@ impl Archive<'_> {
             return Err(Error::Damaged(opened.path.clone()));
         }
         batches.retain(|batch| batch.through.offset > from);
+        let mut chunk = Chunk::new();
         for batch in &mut batches {
-            batch.deliveries.retain(|delivery| delivery.timestamp > from);
+            batch.deliveries.retain(|it| layout::absolute(boundary, it.timestamp) > from);
             for delivery in &mut batch.deliveries {
-                if let Some(range) = commons.get(&delivery.timestamp) {
-                    delivery.common = self.section(opened, range).await?;
+                let time = delivery.timestamp;
+                delivery.timestamp = layout::absolute(boundary, time);
+                if delivery.common.is_empty() {
+                    let damaged = || Error::Damaged(opened.path.clone());
+                    if !chunk.contains_key(&time) {
+                        let (_, range) = commons.range(..=time).next_back().ok_or_else(damaged)?;
+                        chunk = self.section(opened, range).await?;
+                    }
+                    delivery.common = chunk.remove(&time).ok_or_else(damaged)?;
                 }
             }
         }

@@ -16,9 +16,6 @@ use crate::spare::{Contents, Envelopes, Excerpt};
 
 /// A batch ends at the first end of an entry after it has reached this.
 const BATCH_WEIGHT: usize = 512 << 10;
-/// How many times its own weight a submission may take up when its common part is copied out to
-/// every recipient.
-const MAX_COPY_FACTOR: usize = 8;
 
 pub struct Segment {
     after: Checkpoint,
@@ -132,13 +129,11 @@ impl Segment {
         members.filter_map(|(recipient, slots)| Some((recipient, slots.last()?.timestamp)))
     }
 
-    /// The common parts that are too large, for too many, to store once for each recipient.
-    pub(crate) fn bulky_commons(&self) -> impl Iterator<Item = (Timestamp, Bytes)> {
-        self.submissions.iter().filter_map(|submission| {
-            let (bytes, recipients) = (submission.common.len(), submission.parts.len());
-            let bulky = bytes * recipients > MAX_COPY_FACTOR * stream::weight(bytes, recipients);
-            let data = &self.entries[submission.entry as usize].1;
-            bulky.then(|| (submission.timestamp, data.slice(widen(&submission.common))))
+    /// Each submission's time, its common part, and how many recipients it has.
+    pub(crate) fn commons(&self) -> impl Iterator<Item = (Timestamp, Bytes, usize)> {
+        self.submissions.iter().map(|submission| {
+            let common = self.entries[submission.entry as usize].1.slice(widen(&submission.common));
+            (submission.timestamp, common, submission.parts.len())
         })
     }
 

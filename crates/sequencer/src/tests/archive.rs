@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use futures::executor::block_on;
+use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use shell::objects::Label;
@@ -13,7 +13,7 @@ use super::disk::FakeDisk;
 use super::world::{LEDGER, World};
 use super::{SMALL, submission};
 use crate::archive::{Job, Outcome, Session, Stretch, Task};
-use crate::entry::{Checkpoint, Draft, Entry, Origin};
+use crate::entry::{Boundary, Checkpoint, Draft, Entry, Origin};
 use crate::segment::Segment;
 use crate::{ConnectionId, Retention};
 
@@ -172,7 +172,7 @@ fn segment(after: Checkpoint, epoch: u64, recipient: u16) -> (Arc<Segment>, Chec
     draft.push(origin, &submission(Class::Starts, recipient.to_string(), &[recipient]));
     let (stamp, data) = draft.finish(true);
     let entry = Entry { id: Default::default(), data: data.into() };
-    let mut segment = Segment::new(after, Default::default());
+    let mut segment = Segment::new(after, Boundary { at: after.offset(), ..Boundary::default() });
     segment.push(stamp.position, &entry.data, &entry.records().unwrap(), &mut Vec::new());
     (segment.into(), Checkpoint { id: entry.id, stamp })
 }
@@ -201,4 +201,28 @@ fn the_directory_of_an_abandoned_segment_is_not_used_to_read_the_one_that_took_i
     block_on(store.delete(&format!("segments/{:020}", fork.offset().0).into())).unwrap();
     perform(1, storing(vec![segment(fork, 3, 3).0]));
     assert_eq!(read(), ["2"]);
+}
+
+fn archived_bytes(world: &World) -> u64 {
+    let segments = world.store.list(Some(&"segments".into()));
+    block_on(segments.map(|object| object.unwrap().size).collect::<Vec<_>>()).iter().sum()
+}
+
+#[test]
+fn what_several_recipients_have_in_common_is_archived_once_and_read_back_by_each() {
+    let mut world = World::new(3, Retention { segment_bytes: 1 << 20, ..SMALL }, 0);
+    let [sender, live] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    for number in 0..3000 {
+        // Some are empty, and some are for others.
+        let common = vec![number as u8; if number % 50 == 0 { 0 } else { 600 }];
+        let recipients: &[_] = if number % 3 == 0 { &[2, 4, 5, 6] } else { &[2, 3, 4, 5] };
+        world.send(sender, submission(Class::Finishes, common, recipients));
+        world.run_ms(1);
+    }
+    world.until("all is read", |world| world.members[live].read.len() == 1 + 2000);
+    world.run_ms(2000);
+    assert!((1 << 20..2 << 20).contains(&archived_bytes(&world)));
+    let late = world.join_from_the_beginning(3, 1);
+    world.until("it is read", |world| world.members[late].read.len() == 1 + 2000);
+    assert!(world.members[late].read == world.members[live].read);
 }

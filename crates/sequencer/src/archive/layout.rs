@@ -1,0 +1,112 @@
+//! The layout of an archived segment: a directory, chunks of common parts, and each recipient's share.
+//!
+//! A common part that would cost much to copy to every recipient, as a verdict's would, is stored once,
+//! in a chunk, and is left empty in the shares. The times of deliveries count from the segment's
+//! beginning, which takes fewer bytes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stream::{MemberId, Position, Timestamp};
+
+use crate::checked;
+use crate::entry::Boundary;
+use crate::segment::Segment;
+
+/// A common part is copied into the shares while the copies add no more than this.
+const MAX_COPIED_BYTES: usize = 32;
+/// A reader holds one chunk at a time. A busy segment's verdicts fill one or two.
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// Common parts, by time.
+pub type Chunk = BTreeMap<Timestamp, Bytes>;
+
+/// Ranges count from the directory's end.
+#[derive(Serialize, Deserialize)]
+pub struct Directory {
+    /// Where the segment begins.
+    pub boundary: Boundary,
+    pub through: Position,
+    pub shares: BTreeMap<MemberId, Share>,
+    /// Each [`Chunk`], by the first time in it.
+    pub commons: BTreeMap<Timestamp, Range<u64>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Share {
+    pub batches: Range<u64>,
+    /// Of its deliveries, with their common parts.
+    pub weight: u64,
+    /// What a backup must cover.
+    pub last_envelope: Timestamp,
+}
+
+impl Directory {
+    pub fn recipients(&self) -> impl Iterator<Item = (MemberId, Timestamp)> {
+        self.shares.iter().map(|(member, share)| (*member, share.last_envelope))
+    }
+}
+
+fn relative(boundary: &Boundary, time: Timestamp) -> Timestamp {
+    Timestamp(time.0 - boundary.at.0)
+}
+
+pub fn absolute(boundary: &Boundary, time: Timestamp) -> Timestamp {
+    Timestamp(boundary.at.0.saturating_add(time.0))
+}
+
+fn put_section(body: &mut Vec<u8>, value: &impl Serialize) -> Range<u64> {
+    let start = body.len() as u64;
+    checked::put_value(body, value);
+    start..body.len() as u64
+}
+
+/// The directory, and what follows it.
+pub fn encode(segment: &Segment) -> [Bytes; 2] {
+    let (boundary, through) = (Boundary::clone(segment.boundary()), segment.through());
+    let shared = segment.commons().filter(|(_, common, recipients)| {
+        common.is_empty() || common.len() * recipients.saturating_sub(1) > MAX_COPIED_BYTES
+    });
+    let shared = Chunk::from_iter(shared.map(|(time, it, _)| (relative(&boundary, time), it)));
+    let mut body = Vec::with_capacity(segment.weight());
+    let commons = chunks(&shared).map(|(first, chunk)| (first, put_section(&mut body, &chunk)));
+    let commons = commons.collect();
+
+    let mut shares = BTreeMap::new();
+    for (member, last_envelope) in segment.recipients() {
+        let (mut batches, mut from, mut weight) = (Vec::new(), segment.after().offset(), 0);
+        while from < through.offset {
+            let mut batch = segment.batch(member, from);
+            for delivery in &mut batch.deliveries {
+                weight += delivery.weight() as u64;
+                delivery.timestamp = relative(&boundary, delivery.timestamp);
+                if shared.contains_key(&delivery.timestamp) {
+                    delivery.common.clear();
+                }
+            }
+            from = batch.through.offset;
+            batches.push(batch);
+        }
+        let batches = put_section(&mut body, &batches);
+        shares.insert(member, Share { batches, weight, last_envelope });
+    }
+    let mut head = Vec::new();
+    checked::put_value(&mut head, &Directory { boundary, through, shares, commons });
+    [head.into(), body.into()]
+}
+
+/// Each with its first time. A part that is larger than a chunk has one to itself.
+fn chunks(commons: &Chunk) -> impl Iterator<Item = (Timestamp, Chunk)> {
+    let mut commons = commons.iter().map(|(time, common)| (*time, common.clone())).peekable();
+    std::iter::from_fn(move || {
+        let (first, common) = commons.next()?;
+        let (mut bytes, mut chunk) = (common.len(), Chunk::from([(first, common)]));
+        while let Some((time, common)) = commons.next_if(|it| bytes + it.1.len() <= CHUNK_BYTES) {
+            bytes += common.len();
+            chunk.insert(time, common);
+        }
+        Some((first, chunk))
+    })
+}
