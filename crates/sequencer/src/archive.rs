@@ -20,8 +20,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use futures::TryStreamExt;
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::de::DeserializeOwned;
@@ -44,6 +44,8 @@ const SEGMENTS: &str = "segments";
 const MAX_READ_AT_ONCE: usize = 24;
 const READ_AHEAD_BYTES: u64 = 4 << 20;
 const MAX_CACHED_DIRECTORIES: usize = 512;
+/// So that one segment is regrouped and sent while the store syncs others.
+const UPLOADS_IN_FLIGHT: usize = 4;
 
 /// The directories of the newest segments that one replica has opened, which its jobs share. A
 /// directory never changes, but its segment may have been deleted since, or replaced if it was abandoned.
@@ -93,6 +95,12 @@ fn path(folder: &str, time: Timestamp) -> Path {
     Path::from(format!("{folder}/{:020}", time.0))
 }
 
+enum Presence {
+    At(Path),
+    Pruned,
+    Missing,
+}
+
 struct Archive<'a> {
     store: &'a dyn ObjectStore,
     guard: &'a Guard,
@@ -104,19 +112,40 @@ struct Archive<'a> {
 }
 
 impl Archive<'_> {
-    /// Returns where the segment now is, unless it has been pruned already.
-    async fn store(&self, segment: &Segment) -> Result<Option<Path>, Error> {
+    /// Returns how many of `segments`, from the first on, the archive has or no longer needs, and where
+    /// those are that it has.
+    async fn store_all(
+        &self,
+        segments: &[Arc<Segment>],
+        may_upload: bool,
+    ) -> Result<(usize, Vec<Path>), Error> {
+        let each = Vec::from_iter(segments.iter().map(|segment| self.store(segment, may_upload)));
+        let mut each = futures::stream::iter(each).buffered(UPLOADS_IN_FLIGHT);
+        let (mut count, mut paths) = (0, Vec::new());
+        while let Some(presence) = each.try_next().await? {
+            match presence {
+                Presence::At(path) => paths.push(path),
+                Presence::Pruned => {}
+                Presence::Missing => break,
+            }
+            count += 1;
+        }
+        Ok((count, paths))
+    }
+
+    async fn store(&self, segment: &Segment, may_upload: bool) -> Result<Presence, Error> {
         let (after, through) = (segment.after().offset(), segment.through());
         let path = path(SEGMENTS, after);
         match self.open_if_sound(after).await? {
             Some(opened) if opened.directory.through == through => {}
             Some(_) => return Err(Error::Foreign(path)),
-            None if self.is_needless(through.offset).await? => return Ok(None),
+            None if self.is_needless(through.offset).await? => return Ok(Presence::Pruned),
+            None if !may_upload => return Ok(Presence::Missing),
             None => {
                 _ = self.store.put(&path, layout::encode(segment).into_iter().collect()).await?
             }
         }
-        Ok(Some(path))
+        Ok(Presence::At(path))
     }
 
     async fn read(&self, member: MemberId, from: Timestamp) -> Result<Stretch, Error> {

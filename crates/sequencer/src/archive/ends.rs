@@ -56,10 +56,12 @@ impl Archive<'_> {
             base = Some(Base { registry: self.get_value(REGISTRIES, changed_at).await?, ..rest });
         }
         let mut position = base.as_ref().map(|it| it.checkpoint.stamp.position).unwrap_or_default();
-        while let Some(next) = self.open_if_sound(position.offset).await?
-            && next.directory.through.offset > position.offset
-        {
-            position = next.directory.through;
+        // Segments are uploaded side by side, so those beyond the base need not join up.
+        let reached = position.offset;
+        for after in self.list(SEGMENTS).await?.into_iter().filter(|after| *after >= reached) {
+            if let Some(beyond) = self.open_if_sound(after).await? {
+                position = std::cmp::max_by_key(position, beyond.directory.through, |it| it.offset);
+            }
         }
         Ok(End { base, position })
     }

@@ -23,8 +23,9 @@ pub struct Job {
 /// A `serial` is that of the store's label, as the last review found it.
 #[derive(Clone)]
 pub enum Task {
-    /// Segments that follow one another, and the base at the end of the last.
-    Store { serial: u64, segments: Vec<Arc<Segment>>, end: Box<Base> },
+    /// Segments that follow one another, and the base at the end of the last. Unless it may
+    /// upload, it only looks for them, and stops at the first that is missing.
+    Store { serial: u64, segments: Vec<Arc<Segment>>, end: Box<Base>, may_upload: bool },
     /// How far the archive reaches.
     FindEnd,
     /// What `member` has after `from`, to the end of that segment or a later one.
@@ -43,7 +44,8 @@ pub enum Outcome {
 
 pub struct Stored {
     pub serial: u64,
-    pub through: Timestamp,
+    /// `None` if even the first segment is missing.
+    pub through: Option<Timestamp>,
 }
 
 pub struct Review {
@@ -96,16 +98,19 @@ impl Session {
             Task::Store { serial, .. } if *serial != found => {
                 Err(Error::Store(WrongStore::Changed.into()))
             }
-            Task::Store { segments, end, .. } => {
-                let (mut paths, mut through) = (Vec::new(), job.local.at);
+            Task::Store { segments, end, may_upload, .. } => {
                 for segment in segments {
                     archive.set_aside_abandoned(segment, end).await?;
-                    paths.extend(archive.store(segment).await?);
-                    through = segment.through().offset;
                 }
-                guard.confirm(store, found, through.0, &paths).await?;
-                // After the mark, or a log that went on from it would take the store for an older copy.
-                archive.store_end(end).await?;
+                let (count, paths) = archive.store_all(segments, *may_upload).await?;
+                let through = segments[..count].last().map(|segment| segment.through().offset);
+                if let Some(through) = through {
+                    guard.confirm(store, found, through.0, &paths).await?;
+                }
+                if count == segments.len() {
+                    // After the mark, or a log that went on from it would take the store for an older copy.
+                    archive.store_end(end).await?;
+                }
                 Ok(Outcome::Stored(Ok(Stored { serial: found, through })))
             }
             Task::FindEnd => {

@@ -24,7 +24,13 @@ use crate::{Output, Retention, Write};
 const RETRY: Duration = Duration::from_millis(250);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// These share the round trips that check the object store's label.
-const MAX_STORED_AT_ONCE: usize = 8;
+const MAX_STORED_AT_ONCE: usize = 32;
+/// How long a follower waits for the leader to upload a segment. If all three uploaded whenever the
+/// store fell behind, it would fall further behind.
+const FOLLOWERS_PATIENCE: Duration = Duration::from_secs(3);
+/// A busy log fills [`Retention::spare_bytes`] before members' next backups are due. So segments that
+/// the disk has to hold anyway may take up this many times as much.
+const YOUNG_SPARE_FACTOR: usize = 8;
 
 /// A segment is overdue once it is this many times [`Retention::archive_ms`] old, by default a quarter
 /// of an hour, and never before it is [`LEAST_OVERDUE_AGE`] old.
@@ -55,6 +61,11 @@ pub struct Archiving {
     /// `None` while a job is out.
     store_at: Option<Duration>,
     review_at: Option<Duration>,
+    /// It doubles with each success, and begins again at one after a failure, since uploads that
+    /// share a slow line may all run out of time.
+    stored_at_once: usize,
+    /// Since when the next segment has been looked for in vain.
+    missing_since: Option<Duration>,
     store_problem: Option<String>,
     /// Why the last review did not find the ledger's own store.
     absence: Option<String>,
@@ -78,6 +89,8 @@ impl Archiving {
             replaced_at: Timestamp::ZERO,
             store_at: Some(Duration::ZERO),
             review_at: Some(Duration::ZERO),
+            stored_at_once: 1,
+            missing_since: None,
             store_problem: None,
             absence: None,
             findings: Ok(Findings::default()),
@@ -139,11 +152,19 @@ impl Archiving {
     }
 
     pub fn stored(&mut self, now: Duration, stored: Result<Stored, String>, history: &History) {
-        self.store_at = Some(if stored.is_ok() { now } else { now + RETRY });
-        if let Ok(Stored { serial, through }) = stored
-            && self.serial == Some(serial)
-        {
-            self.set_archived(through, history);
+        match stored {
+            Ok(Stored { serial, through: Some(through) }) => {
+                (self.store_at, self.missing_since) = (Some(now), None);
+                self.stored_at_once = MAX_STORED_AT_ONCE.min(2 * self.stored_at_once);
+                if self.serial == Some(serial) {
+                    self.set_archived(through, history);
+                }
+            }
+            Ok(Stored { through: None, .. }) => {
+                self.store_at = Some(now + RETRY);
+                self.missing_since.get_or_insert(now);
+            }
+            Err(_) => (self.store_at, self.stored_at_once) = (Some(now + RETRY), 1),
         }
         self.store_problem = stored.err();
     }
@@ -210,9 +231,12 @@ impl Archiving {
         let Retention { local_bytes, spare_bytes, backlog_bytes, .. } = self.retention;
         let excess = history.closed_weight().saturating_sub(local_bytes);
         // After a restart, what is spare counts as backlog until it is seen in the archive again.
-        let has_room = excess <= spare_bytes.min(backlog_bytes / 2);
+        let room = spare_bytes.min(backlog_bytes / 2);
         history.closed.front().is_some_and(|oldest| {
             let through = oldest.through().offset;
+            let is_young = through.plus(ONCE_WINDOW) >= history.offset();
+            let has_room =
+                excess <= if is_young { room.saturating_mul(YOUNG_SPARE_FACTOR) } else { room };
             excess > 0
                 && through <= self.archived_through
                 && self.problem().is_none()
@@ -220,12 +244,12 @@ impl Archiving {
         })
     }
 
-    /// A follower waits until it needs the room, by when it finds the leader's upload in place.
+    /// A follower waits until it needs the room, and then looks for the leader's upload.
     fn store(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {
         let stored =
             history.closed.partition_point(|it| it.through().offset <= self.archived_through);
         let mut later_weight = history.closed_weight() - self.archived_weight;
-        let due = history.closed.range(stored..).take(MAX_STORED_AT_ONCE).take_while(|segment| {
+        let due = history.closed.range(stored..).take(self.stored_at_once).take_while(|segment| {
             let is_excess = later_weight > self.retention.local_bytes;
             later_weight -= segment.weight();
             is_leader || is_excess || segment.through().offset <= self.replaced_at
@@ -238,7 +262,10 @@ impl Archiving {
         }
         self.store_at = None;
         let end = history.lasting_base_before(stored + segments.len()).into();
-        Some(Task::Store { serial, segments, end })
+        let may_upload = is_leader
+            || segments[0].through().offset <= self.replaced_at
+            || self.missing_since.is_some_and(|since| now >= since + FOLLOWERS_PATIENCE);
+        Some(Task::Store { serial, segments, end, may_upload })
     }
 
     fn review(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {

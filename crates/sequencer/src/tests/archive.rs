@@ -185,7 +185,8 @@ fn the_directory_of_an_abandoned_segment_is_not_used_to_read_the_one_that_took_i
     let perform = |replica: usize, task| {
         block_on(sessions[replica].perform(&store, &Job { local: Default::default(), task }))
     };
-    let storing = |segments| Task::Store { serial: 0, segments, end: Box::default() };
+    let storing =
+        |segments| Task::Store { serial: 0, segments, end: Box::default(), may_upload: true };
     let read = || {
         let (connection, member, from) = (ConnectionId(0), MemberId(2), Timestamp::ZERO);
         let Outcome::Read(_, Ok(Stretch::Batches(batches))) =
@@ -225,4 +226,49 @@ fn what_several_recipients_have_in_common_is_archived_once_and_read_back_by_each
     let late = world.join_from_the_beginning(3, 1);
     world.until("it is read", |world| world.members[late].read.len() == 1 + 2000);
     assert!(world.members[late].read == world.members[live].read);
+}
+
+#[test]
+fn followers_add_nothing_to_a_slow_upload_of_the_leaders_until_it_seems_stuck() {
+    let mut world = World::new(3, SMALL, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    world.say(active, "kept for a stopped member");
+    trade(&mut world, active, 2);
+    world.slow_uploader = Some(world.leader());
+    let before = archived_bytes(&world);
+    trade(&mut world, active, 2);
+    assert_eq!(archived_bytes(&world), before);
+    trade(&mut world, active, 3);
+    assert!(archived_bytes(&world) > before);
+}
+
+#[test]
+fn a_log_that_outgrows_the_spare_room_between_two_backups_refuses_nothing() {
+    let mut world = World::new(3, Retention { spare_bytes: 1 << 20, ..SMALL }, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    for tenth in 1..=120 {
+        world.send(active, submission(Class::Finishes, vec![0; 50 << 10], &[2]));
+        world.run_ms(100);
+        if tenth % 100 == 0 {
+            let position = world.members[active].position;
+            world.members[active].outbox.synced(position.offset);
+            world.members[active].outbox.backed_up(position.offset);
+        }
+    }
+    world.say(active, "end");
+    let read = &world.members[active].read;
+    assert_eq!(read.iter().filter(|it| it.common.len() == 50 << 10).count(), 120);
+}
+
+#[test]
+fn a_segment_proves_how_far_the_log_went_though_the_upload_of_the_one_before_it_never_ended() {
+    let (store, session) = (InMemory::new(), Session::new(LEDGER, 0));
+    block_on(Label::first(LEDGER).write(&store, "")).unwrap();
+    let perform =
+        |task| block_on(session.perform(&store, &Job { local: Default::default(), task }));
+    let (second, _) = segment(segment(Checkpoint::default(), 1, 2).1, 1, 2);
+    let segments = vec![second.clone()];
+    perform(Task::Store { serial: 0, segments, end: Box::default(), may_upload: true });
+    let Outcome::End(Ok(end)) = perform(Task::FindEnd) else { panic!("the store is there") };
+    assert_eq!(end.position, second.through());
 }

@@ -242,7 +242,12 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
         overdue_before: Timestamp::ZERO,
     };
     let tasks = [
-        Task::Store { serial: 0, segments: vec![segment.into()], end: Box::default() },
+        Task::Store {
+            serial: 0,
+            segments: vec![segment.into()],
+            end: Box::default(),
+            may_upload: true,
+        },
         Task::Read { connection: ConnectionId(0), member: MemberId(2), from: Timestamp::ZERO },
         Task::Review { serial: Some(0), pruning: Some(pruning) },
     ];

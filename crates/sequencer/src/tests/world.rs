@@ -17,7 +17,7 @@ use stream::{
 
 use super::disk::FakeDisk;
 use super::submission;
-use crate::archive::Session;
+use crate::archive::{Job, Session, Task};
 use crate::{ConnectionId, Input, Log, Now, Output, PeerMessage, Replica, Retention, Seat, Write};
 
 pub const LEDGER: &str = "test";
@@ -143,6 +143,8 @@ pub struct World {
     pub members: Vec<Member>,
     pub store: InMemory,
     pub store_is_away: bool,
+    /// This replica's uploads never end.
+    pub slow_uploader: Option<usize>,
     /// Of messages between replicas: the share lost, and again the share repeated much later.
     pub unreliability: f64,
     pub max_delay_ms: u64,
@@ -161,6 +163,7 @@ impl World {
             members: Vec::new(),
             store: InMemory::new(),
             store_is_away: false,
+            slow_uploader: None,
             unreliability: 0.0,
             max_delay_ms: 1,
             retention,
@@ -425,6 +428,8 @@ impl World {
                     }
                 }
             }
+            Output::Archive(Job { task: Task::Store { .. }, .. })
+                if self.slow_uploader == Some(replica) => {}
             Output::Archive(job) => {
                 let session = &self.machines[replica].process.as_ref().unwrap().session;
                 let outcome = match self.store_is_away {
