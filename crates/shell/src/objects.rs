@@ -1,6 +1,7 @@
 //! How a node reaches its object store. The `objects` crate can be the other end.
 
 mod label;
+mod paced;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 pub use self::label::{Guard, LABEL, Label, WrongStore};
+use self::paced::Paced;
 use crate::NodeError;
 
 /// The two parts of a ledger's store. Each has a [`Label`].
@@ -126,7 +128,7 @@ impl ObjectStoreConfig {
                     return Err(NodeError::permanent("OBJECT_STORE_UNUSABLE", message));
                 }
                 let store = LocalFileSystem::new_with_prefix(path).map_err(unusable)?;
-                Ok(Arc::new(store.with_fsync(true)))
+                Ok(Arc::new(Paced(store.with_fsync(true))))
             }
             Self::S3 { bucket, prefix, region, endpoint, credentials } => {
                 // Callers retry for ever, and want to say meanwhile that the store is away.

@@ -1,0 +1,129 @@
+//! Paced writes for an object store in a directory.
+//!
+//! A large file that is synced at once fills the disk's queue, and a log on the same disk waits behind
+//! all of it. Here each piece is synced before the next is written, so the log waits for one at most.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::PathBuf;
+use std::{fmt, path};
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+
+const PIECE_BYTES: usize = 512 << 10;
+
+/// It leaves everything but the plain put of a large object to the store that it wraps.
+#[derive(Debug)]
+pub struct Paced(pub LocalFileSystem);
+
+/// As the wrapped store does, it writes under a name that listings pass over, and then renames.
+fn put(path: &path::Path, payload: &PutPayload) -> io::Result<()> {
+    let (mut file, draft) = create_draft(path)?;
+    let mut pieces = payload.iter().flat_map(|bytes| bytes.chunks(PIECE_BYTES));
+    let written =
+        pieces.try_for_each(|piece| file.write_all(piece).and_then(|()| file.sync_data()));
+    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))?;
+    File::open(path.parent().expect("an object is in a folder"))?.sync_all()
+}
+
+fn create_draft(path: &path::Path) -> io::Result<(File, PathBuf)> {
+    let mut number = 0;
+    loop {
+        number += 1;
+        let mut draft = path.as_os_str().to_owned();
+        draft.push(format!("#{number}"));
+        match File::create_new(&draft) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            created => return Ok((created?, draft.into())),
+        }
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Paced {
+    async fn put_opts(&self, at: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
+        if data.content_length() <= PIECE_BYTES || how != PutOptions::default() {
+            return self.0.put_opts(at, data, how).await;
+        }
+        let (path, payload) = (self.0.path_to_filesystem(at)?, data.clone());
+        let written = match tokio::runtime::Handle::try_current() {
+            Ok(runtime) => runtime.spawn_blocking(move || put(&path, &payload)).await?,
+            Err(_) => put(&path, &payload),
+        };
+        match written {
+            Ok(()) => Ok(PutResult { e_tag: None, version: None, extensions: Default::default() }),
+            // It is the first in its folder, which the wrapped store makes.
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.0.put_opts(at, data, how).await
+            }
+            Err(error) => Err(Error::Generic { store: "directory", source: error.into() }),
+        }
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        at: &Path,
+        how: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.0.put_multipart_opts(at, how).await
+    }
+
+    async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
+        self.0.get_opts(at, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.0.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.0.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.0.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
+        self.0.copy_opts(from, to, how).await
+    }
+}
+
+impl fmt::Display for Paced {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::TryStreamExt;
+    use object_store::ObjectStoreExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_large_object_replaces_the_last_whole_and_a_crashed_draft_is_never_seen() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Paced(LocalFileSystem::new_with_prefix(folder.path()).unwrap());
+        let name = Path::from("new/folder/object");
+        for length in [3 * PIECE_BYTES, 2 * PIECE_BYTES + 1] {
+            let bytes = Vec::from_iter((0..length).map(|at| (at % 251) as u8));
+            store.put(&name, bytes.clone().into()).await.unwrap();
+            assert!(store.get(&name).await.unwrap().bytes().await.unwrap() == bytes);
+            fs::write(folder.path().join("new/folder/object#1"), "torn").unwrap();
+        }
+        let listed: Vec<_> = store.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
+        assert_eq!(listed, [name]);
+    }
+}
