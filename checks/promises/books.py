@@ -153,6 +153,10 @@ class Books:
         pushed = [change["state"] for change in self.lives.get((key, party), ()) if change["offset"] <= offset]
         return pushed[-1] if pushed else None
 
+    def held_back(self, key, party):
+        """Whether its instruction failed with no trade, as overload held it back until its settle-by time."""
+        return any(change["code"] == "OVERLOADED_UNTIL_DEADLINE" for change in self.lives.get((key, party), ()))
+
     @cached_property
     def calls(self):
         """For each (deal, party), the calls that it made, whatever came of them."""

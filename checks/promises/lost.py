@@ -9,25 +9,27 @@ import time
 from world import ISSUER, MEDIATORS, NODES, PARTIES, REPLICAS, SEQUENCERS, nodes_of
 
 HALTED_S, WAY_ON_S = 6, 60  # This check's own.
+OLD_S = 3  # docs/recovery.md: disks that are only a moment old can pass for the last.
+
+
+def _all_say_why(f):
+    states = [f.cluster.health(node) or {} for node in SEQUENCERS]
+    return all(state.get("ready") is False and "LOG_LOST" in state["alarms"] for state in states)
 
 
 def _stays_halted(f):
-    def say_why():
-        states = [f.cluster.health(node) or {} for node in SEQUENCERS]
-        return all(state.get("ready") is False and "LOG_LOST" in state["alarms"] for state in states)
-
-    f.expects("L1", "every sequencer is unready, and raises LOG_LOST", say_why)
+    f.expects("L1", "every sequencer is unready, and raises LOG_LOST", lambda: _all_say_why(f))
     f.halts(HALTED_S, health=False)
-    f.expects("L1", "that lasts", say_why, 3)
+    f.expects("L1", "that lasts", lambda: _all_say_why(f), 3)
 
 
 def _resume_log(f, *words):
     return f.cluster.command("govern", "resume-log", *words)
 
 
-def _takes_the_way_on(f, kept):
-    """`kept` is an offset that a surviving disk has, and `told` the last that any client was shown."""
-    api, told = f.trading.api, f.trading.api.highest
+def _takes_the_way_on(f, kept, told=None):
+    """`kept` is an offset that a surviving disk has, and `told` the last that any client was shown before the loss."""
+    api, told = f.trading.api, told or f.trading.api.highest
     asked = _resume_log(f)
     named = re.search(r"after offset (\d+)", asked.stdout)
     f.expects(
@@ -82,22 +84,24 @@ def all_sequencers_get_old_disks_on_a_quiet_ledger(f):
         kept, before = trading.api.highest, archived()
         for node in SEQUENCERS:
             cluster.keep_disk(node)
-        lost = issue("CASH", "party-gina")["status"] == "COMMITTED"
-        time.sleep(2)
-        if quiet := archived() <= before:
+        time.sleep(OLD_S)
+        lost = issue("CASH", "party-gina")
+        if lost["status"] == "COMMITTED" and archived() <= before:
             break
     f.kill(*witnesses, *MEDIATORS)
     f.kill(*SEQUENCERS, disk="old")
+    tested = lost["status"] == "COMMITTED" and archived() <= before
     f.start(*SEQUENCERS, *MEDIATORS, *others)
-    deadline = time.time() + 2 * HALTED_S
+    deadline = time.time() + HALTED_S
     while time.time() < deadline:
         answer = issue("BOND", "party-anna")
-        f.record.add("old_disks", key=answer["key"], got=answer["error"] or answer["status"], tested=lost and quiet)
+        f.record.add("old_disks", key=answer["key"], got=answer["error"] or answer["status"], tested=tested)
         time.sleep(0.2)
+    f.expects("L4", "every sequencer raises LOG_LOST, with no member to tell it", lambda: _all_say_why(f))
     while f.undo:
         f.undo.pop()()
     _stays_halted(f)
-    _takes_the_way_on(f, kept)
+    _takes_the_way_on(f, kept, lost["offset"])
 
 
 def two_sequencers_get_old_disks_while_the_third_is_behind(f):

@@ -50,6 +50,8 @@ def true_changes(books):
         elif last["state"] == "EXPIRED":
             aborts = {attempt["offset"] for told in books.attempts.get(key, {}).values() for attempt in told.values()}
             yield last["offset"] in _times(books, key) | aborts, (party, last, "but the times were", _times(books, key))
+        elif books.held_back(key, party):
+            yield last["offset"] >= min(_times(books, key)), (party, last, "but the times were", _times(books, key))
         elif last["state"] not in FINAL_STATES:
             time = max(_times(books, key) - {2**63}, default=0)
             yield time > books.end - 2 * books.timeout_at(time), (party, "was pushed nothing after", last)

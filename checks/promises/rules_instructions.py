@@ -69,7 +69,8 @@ def cancelling(books):
                 ("settled, and yet cancelled:", cancel, books.settled(cancel["key"])),
             )
         elif cancel["error"] == "TOO_LATE":
-            yield books.outcome(cancel["key"]), ("no trade got there first:", cancel)
+            held = books.outcome(cancel["key"]) or books.held_back(cancel["key"], cancel["party"])
+            yield held, ("no trade got there first:", cancel)
 
 
 @promise(
@@ -227,6 +228,8 @@ def as_a_trade(books):
             in_flight = update and update["requested_at"] <= offset  # Another trade, which can only abort.
             passed = party == coordinator and offset >= asked["expires_at"]
             held = status == ("PENDING" if in_flight else "REFUSED" if passed else "UNKNOWN")
+        elif state == "FAILED" and books.held_back(key, party):
+            held = status == "REFUSED"
         elif state and (key, party) in waiting:
             held = status == {"SETTLED": "COMMITTED", "FAILED": "ABORTED"}.get(state, "PENDING")
         elif state and state not in FINAL_STATES:

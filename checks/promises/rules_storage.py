@@ -80,6 +80,7 @@ def abandoned_offsets(books):
 
 @promise("L4", "With old disks the sequencers halt before anything new commits, though the archive has no proof")
 def halts_at_once(books):
+    yield from expected(books, "L4")
     for answer in books.events["old_disks"]:
         held = answer["got"] != "COMMITTED" and answer["key"] not in books.commits
         yield held, ("committed on a log that lacks an earlier commit:", answer)
