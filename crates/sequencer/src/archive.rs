@@ -118,10 +118,8 @@ impl Archive<'_> {
         &self,
         segments: &[Arc<Segment>],
         may_upload: bool,
-        backups: &Backups,
     ) -> Result<(usize, Vec<Path>), Error> {
-        let each =
-            Vec::from_iter(segments.iter().map(|segment| self.store(segment, may_upload, backups)));
+        let each = Vec::from_iter(segments.iter().map(|segment| self.store(segment, may_upload)));
         let mut each = futures::stream::iter(each).buffered(UPLOADS_IN_FLIGHT);
         let (mut count, mut paths) = (0, Vec::new());
         while let Some(presence) = each.try_next().await? {
@@ -135,12 +133,7 @@ impl Archive<'_> {
         Ok((count, paths))
     }
 
-    async fn store(
-        &self,
-        segment: &Segment,
-        may_upload: bool,
-        backups: &Backups,
-    ) -> Result<Presence, Error> {
+    async fn store(&self, segment: &Segment, may_upload: bool) -> Result<Presence, Error> {
         let (after, through) = (segment.after().offset(), segment.through());
         let path = path(SEGMENTS, after);
         match self.open_if_sound(after).await? {
@@ -149,10 +142,7 @@ impl Archive<'_> {
             None if self.is_needless(through.offset).await? => return Ok(Presence::Pruned),
             None if !may_upload => return Ok(Presence::Missing),
             None => {
-                _ = self
-                    .store
-                    .put(&path, layout::encode(segment, backups).into_iter().collect())
-                    .await?
+                _ = self.store.put(&path, layout::encode(segment).into_iter().collect()).await?
             }
         }
         Ok(Presence::At(path))
@@ -162,14 +152,6 @@ impl Archive<'_> {
         let Some(opened) = self.open_containing(from).await? else {
             return self.skip(member, from).await;
         };
-        if let Some(share) = opened.directory.shares.get(&member)
-            && share.batches.is_empty()
-        {
-            return Ok(match share.last_envelope {
-                through if through > from => Stretch::Broken(StreamError::Pruned { through }),
-                _ => Stretch::NothingLost { through: opened.directory.through.offset },
-            });
-        }
         let segments = self.with_successors(opened, member).await;
         let shares = join_all(segments.iter().map(|opened| self.share(opened, member, from))).await;
         let mut batches = Vec::new();

@@ -7,7 +7,7 @@ use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
 use stream::{Batch, MemberId, StreamError, Timestamp};
 
-use super::{Archive, Backups, Boundary, Directories, End, Error, Findings, Pruning};
+use super::{Archive, Boundary, Directories, End, Error, Findings, Pruning};
 use crate::ConnectionId;
 use crate::entry::Base;
 use crate::segment::Segment;
@@ -25,13 +25,7 @@ pub struct Job {
 pub enum Task {
     /// Segments that follow one another, and the base at the end of the last. Unless it may
     /// upload, it only looks for them, and stops at the first that is missing.
-    Store {
-        serial: u64,
-        segments: Vec<Arc<Segment>>,
-        end: Box<Base>,
-        may_upload: bool,
-        backups: Backups,
-    },
+    Store { serial: u64, segments: Vec<Arc<Segment>>, end: Box<Base>, may_upload: bool },
     /// How far the archive reaches.
     FindEnd,
     /// What `member` has after `from`, to the end of that segment or a later one.
@@ -104,11 +98,11 @@ impl Session {
             Task::Store { serial, .. } if *serial != found => {
                 Err(Error::Store(WrongStore::Changed.into()))
             }
-            Task::Store { segments, end, may_upload, backups, .. } => {
+            Task::Store { segments, end, may_upload, .. } => {
                 for segment in segments {
                     archive.set_aside_abandoned(segment, end).await?;
                 }
-                let (count, paths) = archive.store_all(segments, *may_upload, backups).await?;
+                let (count, paths) = archive.store_all(segments, *may_upload).await?;
                 let through = segments[..count].last().map(|segment| segment.through().offset);
                 if let Some(through) = through {
                     guard.confirm(store, found, through.0, &paths).await?;

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stream::{MemberId, Position, Timestamp};
 
-use super::{Backups, is_covered};
 use crate::checked;
 use crate::entry::Boundary;
 use crate::segment::Segment;
@@ -37,7 +36,6 @@ pub struct Directory {
 
 #[derive(Serialize, Deserialize)]
 pub struct Share {
-    /// Empty if they were left out, since a backup covered them.
     pub batches: Range<u64>,
     /// Of its deliveries, with their common parts.
     pub weight: u64,
@@ -66,10 +64,9 @@ fn put_section(body: &mut Vec<u8>, value: &impl Serialize) -> Range<u64> {
 }
 
 /// The directory, and what follows it.
-pub fn encode(segment: &Segment, backups: &Backups) -> [Bytes; 2] {
+pub fn encode(segment: &Segment) -> [Bytes; 2] {
     let (boundary, through) = (Boundary::clone(segment.boundary()), segment.through());
-    let is_needed = segment.recipients().any(|(member, last)| !is_covered(backups, member, last));
-    let shared = segment.commons().filter(|_| is_needed).filter(|(_, common, recipients)| {
+    let shared = segment.commons().filter(|(_, common, recipients)| {
         common.is_empty() || common.len() * recipients.saturating_sub(1) > MAX_COPIED_BYTES
     });
     let shared = Chunk::from_iter(shared.map(|(time, it, _)| (relative(&boundary, time), it)));
@@ -80,11 +77,6 @@ pub fn encode(segment: &Segment, backups: &Backups) -> [Bytes; 2] {
     let mut shares = BTreeMap::new();
     for (member, last_envelope) in segment.recipients() {
         let (mut batches, mut from, mut weight) = (Vec::new(), segment.after().offset(), 0);
-        let is_participant = member >= MemberId::FIRST_PARTICIPANT;
-        if !is_needed || (is_participant && is_covered(backups, member, last_envelope)) {
-            shares.insert(member, Share { batches: 0..0, weight, last_envelope });
-            continue;
-        }
         while from < through.offset {
             let mut batch = segment.batch(member, from);
             for delivery in &mut batch.deliveries {

@@ -21,8 +21,6 @@ use crate::archive::{Backups, Findings, Job, Pruning, Review, Stored, Task, is_c
 use crate::entry::{Boundary, Checkpoint};
 use crate::{Output, Retention, Write};
 
-/// How long a segment waits to be covered by backups before what is left of it is archived.
-const WAIT_FOR_BACKUPS: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_millis(250);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// These share the round trips that check the object store's label.
@@ -254,12 +252,7 @@ impl Archiving {
         let due = history.closed.range(stored..).take(self.stored_at_once).take_while(|segment| {
             let is_excess = later_weight > self.retention.local_bytes;
             later_weight -= segment.weight();
-            let (through, Retention { spare_bytes, backlog_bytes, .. }) =
-                (segment.through().offset, self.retention);
-            let has_waited = through <= self.covered_through
-                || through.plus(WAIT_FOR_BACKUPS) < history.offset()
-                || later_weight >= spare_bytes.min(backlog_bytes / 2);
-            ((is_leader || is_excess) && has_waited) || through <= self.replaced_at
+            is_leader || is_excess || segment.through().offset <= self.replaced_at
         });
         let serial = self.serial.filter(|_| self.store_at.is_some_and(|at| now >= at))?;
         let segments = Vec::from_iter(due.cloned());
@@ -272,7 +265,7 @@ impl Archiving {
         let may_upload = is_leader
             || segments[0].through().offset <= self.replaced_at
             || self.missing_since.is_some_and(|since| now >= since + FOLLOWERS_PATIENCE);
-        Some(Task::Store { serial, segments, end, may_upload, backups: self.backups.clone() })
+        Some(Task::Store { serial, segments, end, may_upload })
     }
 
     fn review(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {

@@ -185,13 +185,8 @@ fn the_directory_of_an_abandoned_segment_is_not_used_to_read_the_one_that_took_i
     let perform = |replica: usize, task| {
         block_on(sessions[replica].perform(&store, &Job { local: Default::default(), task }))
     };
-    let storing = |segments| Task::Store {
-        serial: 0,
-        segments,
-        end: Box::default(),
-        may_upload: true,
-        backups: Default::default(),
-    };
+    let storing =
+        |segments| Task::Store { serial: 0, segments, end: Box::default(), may_upload: true };
     let read = || {
         let (connection, member, from) = (ConnectionId(0), MemberId(2), Timestamp::ZERO);
         let Outcome::Read(_, Ok(Stretch::Batches(batches))) =
@@ -273,13 +268,7 @@ fn a_segment_proves_how_far_the_log_went_though_the_upload_of_the_one_before_it_
         |task| block_on(session.perform(&store, &Job { local: Default::default(), task }));
     let (second, _) = segment(segment(Checkpoint::default(), 1, 2).1, 1, 2);
     let segments = vec![second.clone()];
-    perform(Task::Store {
-        serial: 0,
-        segments,
-        end: Box::default(),
-        may_upload: true,
-        backups: Default::default(),
-    });
+    perform(Task::Store { serial: 0, segments, end: Box::default(), may_upload: true });
     let Outcome::End(Ok(end)) = perform(Task::FindEnd) else { panic!("the store is there") };
     assert_eq!(end.position, second.through());
 }

@@ -247,7 +247,6 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
             segments: vec![segment.into()],
             end: Box::default(),
             may_upload: true,
-            backups: Default::default(),
         },
         Task::Read { connection: ConnectionId(0), member: MemberId(2), from: Timestamp::ZERO },
         Task::Review { serial: Some(0), pruning: Some(pruning) },
