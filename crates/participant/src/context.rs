@@ -7,10 +7,14 @@ use ledger::{Instrument, Offset, Party, Problem};
 use seal::{Directory, Registry};
 use stream::{Abandoned, MemberId};
 
+use crate::schema::Names;
+
 #[derive(Clone)]
 pub struct Context {
     pub keyring: Arc<Keyring>,
     pub directory: Arc<Directory>,
+    /// Has every name of the directory.
+    pub(crate) names: Arc<Names>,
     /// As the sequencer last listed them. No vote depends on it.
     pub abandoned: Arc<[Abandoned]>,
     /// Overload holds back many trades that this node has ready. No vote depends on it either.

@@ -56,8 +56,8 @@ use stream::{Abandoned, Batch, MemberId, Position, Shut, Submission, Work};
 
 pub(crate) use self::cache::Cache;
 use self::expiries::Expiries;
-pub use self::flights::Flight;
 use self::flights::Flights;
+pub use self::flights::{Flight, LocalTrade};
 use self::missing_legs::Hold;
 pub(crate) use self::needs::Resource;
 use self::queues::Queues;
@@ -65,7 +65,7 @@ use self::retransmit::{Question, Retransmitter};
 use self::step::Step;
 pub use self::theft::{OwnVotes, Theft, VotesUnread};
 use crate::diary::Diary;
-use crate::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, POSITION, ROSTER};
+use crate::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, Names, POSITION, ROSTER};
 use crate::{CommitOffsets, Context, Pruning, State, Statement};
 
 /// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
@@ -168,6 +168,7 @@ impl Participant {
             keyring = keyring.with_roster(roster)?;
         }
         let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();
+        let names = Names::read(&*db)?;
         let (mut flights, mut cache) = (Flights::default(), Cache::default());
         for row in FLIGHTS.with_prefix(&*db, &()) {
             flights.insert(row?.1);
@@ -182,6 +183,7 @@ impl Participant {
             context: Context {
                 keyring: keyring.into(),
                 directory: directory.into(),
+                names: names.into(),
                 abandoned: Arc::default(),
                 is_backlogged: false,
             },

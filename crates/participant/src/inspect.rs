@@ -9,7 +9,9 @@ use store::{Read, Row, StoreError};
 
 use crate::node::{STORE_DIRECTORY, store_version};
 use crate::pool;
-use crate::schema::{HOLDINGS, LOTS, POSITION, PRUNED_THROUGH, UPDATES};
+use crate::schema::{
+    HOLDINGS, LOTS, Names, POSITION, PRUNED_THROUGH, StoredUpdate, UPDATES, UpdateKey,
+};
 
 /// The store as of its last sync before [`inspect`] opened it. Its node may be running.
 pub struct Inspection(View);
@@ -27,9 +29,11 @@ impl Inspection {
 
     /// The history of every party on the node.
     pub fn updates(&self) -> Result<Vec<(Party, Update)>, StoreError> {
-        let db = &self.0;
-        let rows = UPDATES.with_prefix(db, &());
-        rows.map(|row| row.map(|(key, entry)| (key.0.clone(), entry.into_update(key)))).collect()
+        let names = Names::read(&self.0)?;
+        let spell_out = |((party, place), entry): (UpdateKey, StoredUpdate)| {
+            Ok((party, entry.to_update(place, &names)?))
+        };
+        UPDATES.with_prefix(&self.0, &()).map(|row| row.and_then(spell_out)).collect()
     }
 
     /// Whether some updates, and with them their memos, are gone.

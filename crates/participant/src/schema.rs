@@ -3,6 +3,7 @@
 mod accounts;
 mod instructions;
 mod mandates;
+mod names;
 mod trades;
 mod updates;
 
@@ -20,8 +21,9 @@ use stream::{MemberId, OnceTag, Position};
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
 pub use self::instructions::{Alleged, Case, Expiry, Lack, Life, Side};
 pub use self::mandates::{Budget, Direction, MandateKey};
+pub use self::names::{Names, Number};
 pub use self::trades::{Proof, TradeRecord};
-pub use self::updates::{Move, StoredUpdate, UpdateKey};
+pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
 use crate::core::{Flight, Resource};
 use crate::table::Table;
 
@@ -36,6 +38,8 @@ pub const ROSTER: Table<(), Roster> = Table::new(b'R');
 /// What each roster changed, so that old receipts can be verified. None is ever pruned.
 pub const ERAS: Table<Offset, Era> = Table::new(b'E');
 pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
+/// The numbers of the directory's names.
+pub const NAMES: Table<(), Names> = Table::new(b'#');
 /// From when this node was admitted.
 pub const DIRECTORY_KEY: Table<(), DirectoryKey> = Table::new(b'Y');
 /// The changes to the directory from before then, by their offset, until it has that key.
@@ -47,12 +51,10 @@ pub const FLIGHTS: Table<Offset, Flight> = Table::new(b'f');
 pub const LAST_THEFT: Table<(), Offset> = Table::new(b'X');
 /// Every trade id that this node has met. None is ever pruned.
 pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
-/// Each party's history, by the offset of the outcome and then of the request.
+/// Each party's history, by the offset of the outcome.
 pub const UPDATES: Table<UpdateKey, StoredUpdate> = Table::new(b'u');
 /// The newest of those. Each names the one before, so a client that keeps up costs no scan.
-pub const LATEST_UPDATES: Table<Party, (Offset, Offset)> = Table::new(b'U');
-/// What a receipt needs beside those updates, by the offset of the commit.
-pub const PROOFS: Table<Offset, Proof> = Table::new(b'v');
+pub const LATEST_UPDATES: Table<Party, UpdatePlace> = Table::new(b'U');
 /// The offset of the last of a party's updates that has been pruned.
 pub const PRUNED_THROUGH: Table<Party, Offset> = Table::new(b'G');
 /// Holdings can be read as of this offset and later ones.

@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use ledger::Offset;
 use store::{Overlay, Read, StagedStore, Store, StoreError};
 
-use crate::schema::{CHANGES, POSITION, PROOFS, UNDO, UPDATES};
+use crate::schema::{CHANGES, POSITION, UNDO, UPDATES};
 
 /// The first bytes of the keys that no vote or commit reads.
-pub const HISTORY_TABLES: &[u8] = &[UPDATES.tag(), PROOFS.tag(), UNDO.tag(), CHANGES.tag()];
+pub const HISTORY_TABLES: &[u8] = &[UPDATES.tag(), UNDO.tag(), CHANGES.tag()];
 
 pub struct State {
     store: StagedStore,

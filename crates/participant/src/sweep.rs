@@ -22,12 +22,11 @@ use store::{Read, StoreError, Transaction};
 use crate::pool;
 use crate::schema::{
     Account, CHANGES, CHANGES_PRUNED, CONTRACTS, CONTRIBUTIONS, CONTRIBUTORS, DIRECTORY, HOLDINGS,
-    HORIZON, INSTRUCTIONS, POSITION, PROOFS, PRUNED_THROUGH, UNDO, UPDATES, UpdateKey,
+    HORIZON, INSTRUCTIONS, POSITION, PRUNED_THROUGH, UNDO, UPDATES, UpdateKey, UpdatePlace,
 };
 
-/// About what a row other than an update or a proof takes of a disk.
+/// About what a row other than an update takes of a disk.
 const SMALL_ROW_BYTES: u64 = 32;
-const PROOF_BYTES: u64 = 200;
 
 /// One pass over a store.
 pub struct Sweep {
@@ -42,7 +41,6 @@ enum Stage {
         party: usize,
         after: Offset,
     },
-    Proofs(Offset),
     /// With a place up to which that account's contracts have been dealt with.
     Contracts(Option<(Account, u64)>),
     Undo(Option<(Account, Offset)>),
@@ -61,7 +59,6 @@ pub struct Pruning {
     horizon: Offset,
     /// Of one party, oldest first.
     updates: Vec<UpdateKey>,
-    proofs: Vec<Offset>,
     contracts: Vec<(Account, u64)>,
     undo: Vec<(Account, Offset)>,
     /// Of one party, oldest first.
@@ -96,17 +93,12 @@ impl Sweep {
         let mut found = Pruning { horizon, ..Pruning::default() };
         self.stage = match &self.stage {
             &Stage::Updates { party, after } => match self.parties.get(party) {
-                None => Stage::Proofs(Offset::ZERO),
+                None => Stage::Contracts(None),
                 Some(name) => match found.find_updates(db, name, after, rows)? {
                     Some(after) => Stage::Updates { party, after },
                     None => Stage::Updates { party: party + 1, after: Offset::ZERO },
                 },
             },
-            Stage::Proofs(from) => {
-                let scan = PROOFS.between(db, from, &horizon);
-                let next = sift(scan, rows, &mut found.proofs, |_, _| true)?;
-                next.map_or(Stage::Contracts(None), Stage::Proofs)
-            }
             Stage::Contracts(from) => match found.find_contracts(db, from.as_ref(), rows)? {
                 None => Stage::Undo(None),
                 next => Stage::Contracts(next),
@@ -162,7 +154,7 @@ impl Pruning {
     pub fn bytes(&self) -> u64 {
         let others =
             self.contracts.len() + self.undo.len() + self.changes.len() + self.contributions.len();
-        self.bytes + PROOF_BYTES * self.proofs.len() as u64 + SMALL_ROW_BYTES * others as u64
+        self.bytes + SMALL_ROW_BYTES * others as u64
     }
 
     /// Returns the offset after which there are more. Updates that share an offset are never parted.
@@ -178,9 +170,9 @@ impl Pruning {
         let (first, last) = ((party.clone(), Offset(after.0 + 1)), (party.clone(), self.horizon));
         for row in UPDATES.between(db, &first, &last) {
             let (key, entry) = row?;
-            if let Some(&(_, through, _)) = self.updates.last()
+            if let Some(&(_, UpdatePlace { offset: through, .. })) = self.updates.last()
                 && self.updates.len() >= rows
-                && key.1 > through
+                && key.1.offset > through
             {
                 return Ok(Some(through));
             }
@@ -246,13 +238,12 @@ impl Pruning {
         if HORIZON.get(db, &())?.unwrap_or_default() < self.horizon {
             HORIZON.put(db, &(), &self.horizon);
         }
-        if let Some((party, through, _)) = self.updates.last()
+        if let Some((party, UpdatePlace { offset: through, .. })) = self.updates.last()
             && PRUNED_THROUGH.get(db, party)? < Some(*through)
         {
             PRUNED_THROUGH.put(db, party, through);
         }
         self.updates.iter().for_each(|key| UPDATES.delete(db, key));
-        self.proofs.iter().for_each(|key| PROOFS.delete(db, key));
         self.undo.iter().for_each(|key| UNDO.delete(db, key));
         self.contracts.iter().for_each(|key| CONTRACTS.delete(db, key));
         if let Some(((party, number), last)) = self.changes.last() {

@@ -138,7 +138,22 @@ macro_rules! integer_keys {
         }
     )*};
 }
-integer_keys!(u8, u16, u32, u64, u128);
+integer_keys!(u8, u16, u32, u128);
+
+/// A count is mostly small, so it is written as its length and then without its leading zeros.
+impl Key for u64 {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        let digits = &self.to_be_bytes()[self.leading_zeros() as usize / 8..];
+        bytes.push(digits.len() as u8);
+        bytes.extend_from_slice(digits);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        let length = u8::read(bytes).filter(|length| *length <= 8)?;
+        let digits = bytes.split_off(..usize::from(length))?;
+        Some(digits.iter().fold(0, |number, digit| number << 8 | Self::from(*digit)))
+    }
+}
 
 /// A name ends in a zero byte, which it cannot contain, so none is a prefix of another.
 macro_rules! name_keys {
@@ -232,5 +247,22 @@ impl<A: Key, B: Key, C: Key> Key for (A, B, C) {
 
     fn read(bytes: &mut &[u8]) -> Option<Self> {
         Some((A::read(bytes)?, B::read(bytes)?, C::read(bytes)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn numbers_of_any_length_sort_as_their_bytes_do(numbers: [u64; 2], shifts in [0..64u32, 0..64]) {
+            let numbers = [0usize, 1].map(|it| numbers[it] >> shifts[it]);
+            let keys = numbers.map(|it| Table::<u64, ()>::new(b'x').encode(&it));
+            prop_assert_eq!(keys[0].cmp(&keys[1]), numbers[0].cmp(&numbers[1]));
+            prop_assert_eq!(u64::read(&mut &keys[0][1..]), Some(numbers[0]));
+        }
     }
 }

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use commit::codec::encode;
-use commit::{Decision, Root, TradeSecret, Verdict};
+use commit::{Confirmers, Decision, Root, TradeSecret, Verdict};
 use envelope::{Purpose, SecretKeys, Signature};
 use ledger::{Code, Leg, Offset, Party, Problem, TradeKey};
 use serde::{Deserialize, Serialize};
@@ -44,12 +44,12 @@ impl Excerpt {
         authority: Authority,
         legs: impl IntoIterator<Item = (u8, Leg)>,
         proof: TreeProof,
-        secret: TradeSecret,
     ) -> Self {
         let TreeProof { expires_at, header_salt, leg_salts, blinding, sides } = proof;
         let header = Salted { salt: header_salt, value: Header { key, expires_at, authority } };
         let legs = legs.into_iter().zip(leg_salts);
         let legs = legs.map(|((index, value), salt)| (index, Salted { salt, value })).collect();
+        let secret = TradeSecret::of(&header.blind(Confirmers::new()));
         Self { header, legs, blinding, sides, secret }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use commit::{Decision, Reason, SealedVerdict, TradeSecret};
+use commit::{Decision, Reason, SealedVerdict};
 use ledger::{Code, ContractId, Leg, LegKind, LotName, MAX_ATTEMPTS, Offset, Outcome, Party};
 use seal::Authority;
 use store::StoreError;
@@ -14,8 +14,8 @@ use super::needs::{Movement, Resource, labels, movements};
 use super::{Fault, Step, Topic};
 use crate::pool::Taken;
 use crate::schema::{
-    Account, FLIGHTS, HOLDERS, Holding, LOT_LABELS, LOTS, Lot, Move, PROOFS, Proof, StoredUpdate,
-    TRADES, TradeRecord, UNDO, UPDATES, Undo,
+    Account, FLIGHTS, HOLDERS, Holding, LOT_LABELS, LOTS, Lot, Move, Number, Proof, StoredUpdate,
+    TRADES, TradeRecord, UNDO, UPDATES, Undo, UpdatePlace,
 };
 
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
@@ -53,15 +53,9 @@ impl Step<'_> {
         }
         self.settle_draws(&flight, decision == Decision::Commit)?;
         match (decision, flight) {
-            (
-                Decision::Commit,
-                Flight {
-                    stance: Stance::Approved,
-                    trade: Some(trade),
-                    tree: Some((_, secret)),
-                    ..
-                },
-            ) => self.commit(trade, secret, verdict, at, Cover::Reserved)?,
+            (Decision::Commit, Flight { stance: Stance::Approved, trade: Some(trade), .. }) => {
+                self.commit(&trade, verdict, at, Cover::Reserved)?;
+            }
             (Decision::Commit, flight) => self.commit_out_of_turn(flight, verdict, at)?,
             (Decision::Abort(reason), flight) => {
                 if let Some(trade) = flight.trade {
@@ -94,13 +88,11 @@ impl Step<'_> {
 
     pub(super) fn commit(
         &mut self,
-        owned: LocalTrade,
-        secret: TradeSecret,
+        trade: &LocalTrade,
         verdict: &SealedVerdict,
         at: Offset,
         cover: Cover,
     ) -> Result<(), StoreError> {
-        let trade = &owned;
         let (mut moves, mut change) = (Moves::new(), NetChange::default());
         let mut may_take_grants = cover == Cover::Unreserved;
         for (account, movement) in movements(trade, self.context) {
@@ -140,9 +132,8 @@ impl Step<'_> {
         for label in labels(trade, self.context) {
             LOT_LABELS.put(&mut self.db, &label, &());
         }
-        self.publish(trade, Outcome::Committed, &moves, verdict.requested_at, at)?;
-        let (LocalTrade { authority, tree_proof, .. }, signature) = (owned, verdict.signature);
-        PROOFS.put(&mut self.db, &at, &Proof { authority, tree_proof, secret, signature });
+        let proof = Proof::new(trade.authority, &trade.tree_proof, verdict);
+        self.publish(trade, Outcome::Committed, &moves, Some(proof), verdict.requested_at, at)?;
         if may_take_grants { self.requeue() } else { Ok(()) }
     }
 
@@ -156,9 +147,9 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let outcome = Outcome::Aborted(code);
         if !trade.waits() || trade.attempt >= MAX_ATTEMPTS || code == Code::LotLabelTaken {
-            return self.publish(trade, outcome, &Moves::new(), requested_at, at);
+            return self.publish(trade, outcome, &Moves::new(), None, requested_at, at);
         }
-        let (parties, attempts) = (BTreeSet::new(), trade.attempt);
+        let (parties, attempts) = (Vec::new(), trade.attempt);
         let record = TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
         TRADES.put(&mut self.db, &trade.key, &record);
         self.effects.outcomes.push((outcome, at.since(requested_at)));
@@ -258,17 +249,19 @@ impl Step<'_> {
         trade: &LocalTrade,
         outcome: Outcome,
         moves: &Moves,
+        mut proof: Option<Proof>,
         requested_at: Offset,
         at: Offset,
     ) -> Result<(), StoreError> {
         let parties = self.hosted_parties(trade);
+        let place = UpdatePlace { offset: at, requested_at };
         for party in &parties {
-            let is_issuer = |leg: &Leg| self.context.is_issuer(party, &leg.instrument);
-            let mut entry =
-                StoredUpdate::new(party, &trade.key, outcome, &trade.legs, moves, is_issuer);
-            entry.previous = self.cache.latest_updates.get(&self.db, party)?;
-            self.cache.latest_updates.set(&mut self.db, party, Some((at, requested_at)));
-            UPDATES.put(&mut self.db, &(party.clone(), at, requested_at), &entry);
+            let previous = self.cache.latest_updates.get(&self.db, party)?;
+            self.cache.latest_updates.set(&mut self.db, party, Some(place));
+            let key = (party.clone(), place);
+            let mut entry = StoredUpdate::new(&key, previous, trade, outcome, moves, self.context);
+            entry.proof = proof.take();
+            UPDATES.put(&mut self.db, &key, &entry);
             self.effects.touched.push(Topic::Updates(party.clone()));
         }
         // A trade under mandates meets an attempt in flight only if it commits out of turn.
@@ -279,7 +272,7 @@ impl Step<'_> {
         let record = TradeRecord {
             requested_at,
             decided,
-            parties,
+            parties: self.numbers(&parties),
             terms: trade.terms,
             attempts: trade.attempt,
         };
@@ -294,6 +287,10 @@ impl Step<'_> {
         let stakeholders = trade.legs().flat_map(|leg| self.context.directory.stakeholders(leg));
         let parties = stakeholders.chain([&trade.key.submitter]);
         parties.filter(|party| self.context.hosts(party)).cloned().collect()
+    }
+
+    pub(super) fn numbers(&self, parties: &BTreeSet<Party>) -> Vec<Number> {
+        parties.iter().map(|party| self.context.names.parties.number(party)).collect()
     }
 }
 

@@ -7,14 +7,14 @@
 use std::hash::Hash;
 
 use hashbrown::HashMap;
-use ledger::{MandateTerms, Offset, Party};
+use ledger::{MandateTerms, Party};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use store::{Read, StoreError, Transaction};
 
 use super::fronts::Fronts;
 use crate::schema::{
-    Account, CHANGE_COUNTS, HOLDINGS, Holding, LATEST_UPDATES, MANDATES, MandateKey,
+    Account, CHANGE_COUNTS, HOLDINGS, Holding, LATEST_UPDATES, MANDATES, MandateKey, UpdatePlace,
 };
 use crate::table::{Key, Table};
 
@@ -24,7 +24,7 @@ const REMEMBERED: usize = 14_000;
 pub struct Cache {
     pub holdings: Cached<Account, Holding>,
     pub mandates: Cached<MandateKey, MandateTerms>,
-    pub latest_updates: Cached<Party, (Offset, Offset)>,
+    pub latest_updates: Cached<Party, UpdatePlace>,
     pub change_counts: Cached<Party, u64>,
     pub fronts: Fronts,
 }

@@ -114,10 +114,11 @@ impl Step<'_> {
 
     /// From here on the id belongs to this request. That also locks any instruction that names it.
     fn take_id(&mut self, trade: &LocalTrade, request: &Delivery) -> Result<Claims, StoreError> {
+        let parties = self.hosted_parties(trade);
         let record = TradeRecord {
             requested_at: request.timestamp,
             decided: None,
-            parties: self.hosted_parties(trade),
+            parties: self.numbers(&parties),
             terms: trade.terms,
             attempts: trade.attempt,
         };
@@ -125,6 +126,6 @@ impl Step<'_> {
         if trade.authority == seal::Authority::Instructions && request.sender == self.context.me() {
             self.forget_contributions(&trade.key)?;
         }
-        self.begin_attempt(trade, record.parties, request.timestamp)
+        self.begin_attempt(trade, parties, request.timestamp)
     }
 }

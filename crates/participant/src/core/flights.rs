@@ -105,9 +105,9 @@ impl Flight {
 
     /// What this node was shown, with the proof that ties it to its root.
     pub(super) fn excerpt(&self) -> Option<Excerpt> {
-        let (trade, (_, secret)) = self.trade.as_ref().or(self.stray.as_ref()).zip(self.tree)?;
+        let trade = self.trade.as_ref().or(self.stray.as_ref())?;
         let (key, proof) = (trade.key.clone(), trade.tree_proof.clone());
-        Some(Excerpt::new(key, trade.authority, trade.legs.clone(), proof, secret))
+        Some(Excerpt::new(key, trade.authority, trade.legs.clone(), proof))
     }
 
     /// A flight waits for half of its time at most. Or one that is stuck behind a paused node would

@@ -92,7 +92,7 @@ impl Step<'_> {
             Some(life) if life.term.end() <= term.end() => Some(life),
             Some(life) => Some(Life { term, ..life }),
             None => match TRADES.get(&self.db, key)? {
-                Some(it) if it.is_conclusive() && it.parties.contains(party) => None,
+                Some(it) if it.is_conclusive() && it.has_party(party, &self.context.names) => None,
                 _ => Some(Life::new(term)),
             },
         })

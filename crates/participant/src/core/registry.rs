@@ -12,7 +12,7 @@ use store::StoreError;
 use stream::{Delivery, MemberId};
 
 use super::{Fault, Step};
-use crate::schema::{DIRECTORY, DIRECTORY_KEY, ERAS, ROSTER, SEALED_DIRECTORY};
+use crate::schema::{DIRECTORY, DIRECTORY_KEY, ERAS, NAMES, ROSTER, SEALED_DIRECTORY};
 
 impl Step<'_> {
     pub(super) fn on_roster(
@@ -70,5 +70,8 @@ impl Step<'_> {
             let _ = directory.amend(change, key);
         }
         DIRECTORY.put(&mut self.db, &(), directory);
+        let names = Arc::make_mut(&mut self.context.names);
+        names.learn(directory);
+        NAMES.put(&mut self.db, &(), names);
     }
 }

@@ -66,7 +66,8 @@ impl Retransmitter {
             Some(gap) => gap.found.clone(),
             None => {
                 let hosted = directory.parties.iter().filter(|(_, host)| **host == context.me());
-                stored_commit(db, commit, hosted.map(|(party, _)| party))?.map(|(it, _)| it)
+                stored_commit(db, &context.names, commit, hosted.map(|(party, _)| party))?
+                    .map(|(it, _)| it)
             }
         };
         let answer = known.and_then(|it| it.narrow_to_member(asker, directory)).and_then(|legs| {

@@ -15,9 +15,7 @@
 //!
 //! [`State::decided_through`]: crate::State::decided_through
 
-use std::collections::BTreeSet;
-
-use commit::{Decision, LeafSet, Reason, SealedVerdict, Tagged, TradeSecret, Vote};
+use commit::{Decision, LeafSet, Reason, SealedVerdict, Tagged, Vote};
 use ledger::{Code, Offset, Outcome, TradeKey};
 use seal::{Authority, Header};
 use store::{Read, StoreError};
@@ -127,7 +125,7 @@ impl Step<'_> {
         if authority == Authority::Instructions {
             self.begin_unseen_attempt(&trade, requested_at, at)?;
         }
-        self.commit_unreserved(trade, found.secret, false, &gap.verdict, at)
+        self.commit_unreserved(trade, false, &gap.verdict, at)
     }
 
     /// A view of another tree than the one that committed was no trade, and leaves no outcome.
@@ -138,7 +136,7 @@ impl Step<'_> {
         at: Offset,
     ) -> Result<(), StoreError> {
         if decoy.waits() {
-            let (parties, attempts) = (BTreeSet::new(), decoy.attempt);
+            let (parties, attempts) = (Vec::new(), decoy.attempt);
             let record =
                 TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
             TRADES.put(&mut self.db, &decoy.key, &record);
@@ -157,15 +155,14 @@ impl Step<'_> {
         verdict: &SealedVerdict,
         at: Offset,
     ) -> Result<(), StoreError> {
-        let (trade, (_, secret)) = (flight.trade.or(flight.stray).zip(flight.tree))
+        let trade = (flight.trade.or(flight.stray))
             .expect("a verdict is read only with a view that was opened");
-        self.commit_unreserved(trade, secret, !flight.draws.is_empty(), verdict, at)
+        self.commit_unreserved(trade, !flight.draws.is_empty(), verdict, at)
     }
 
     fn commit_unreserved(
         &mut self,
         trade: LocalTrade,
-        secret: TradeSecret,
         has_drawn: bool,
         verdict: &SealedVerdict,
         at: Offset,
@@ -175,12 +172,12 @@ impl Step<'_> {
         }
 
         // An id shows its first commit, whatever else has been sequenced under it.
-        let key = trade.key.clone();
+        let key = &trade.key;
         let is_commit = |it: &TradeRecord| matches!(it.decided, Some((Outcome::Committed, _)));
-        let first = TRADES.get(&self.db, &key)?.filter(is_commit);
-        self.commit(trade, secret, verdict, at, Cover::Unreserved)?;
-        first.inspect(|first| TRADES.put(&mut self.db, &key, first));
-        self.take_id_from_rivals(&key);
+        let first = TRADES.get(&self.db, key)?.filter(is_commit);
+        self.commit(&trade, verdict, at, Cover::Unreserved)?;
+        first.inspect(|first| TRADES.put(&mut self.db, key, first));
+        self.take_id_from_rivals(key);
         Ok(())
     }
 

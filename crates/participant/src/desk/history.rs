@@ -8,7 +8,8 @@ use store::StoreError;
 
 use super::{Answer, Desk};
 use crate::schema::{
-    FLIGHTS, LATEST_UPDATES, LIVES, Life, PRUNED_THROUGH, TRADES, TradeRecord, UPDATES,
+    FLIGHTS, LATEST_UPDATES, LIVES, Life, Names, PRUNED_THROUGH, StoredUpdate, TRADES, TradeRecord,
+    UPDATES, UpdatePlace,
 };
 
 /// A batch of updates ends once it has about this many bytes.
@@ -17,7 +18,7 @@ const BATCH_BYTES: usize = 256 << 10;
 const MAX_LISTED_FLIGHTS: usize = 50;
 
 /// The offset of an update, and that of its request.
-type UpdatePlace = (Offset, Offset);
+type Bookmark = (Offset, Offset);
 
 impl Desk<'_> {
     /// Only the submitter's node can call a trade refused, as it alone has met every request that could
@@ -33,7 +34,7 @@ impl Desk<'_> {
         let has_expired = expires_at.is_some_and(|expires_at| self.offset >= expires_at);
         let record = TRADES.get(self.db, key)?.filter(TradeRecord::is_taken);
         let state = match &record {
-            Some(it) if it.is_conclusive() && it.parties.contains(party) => {
+            Some(it) if it.is_conclusive() && it.has_party(party, &self.context.names) => {
                 self.state(party, key, it)?
             }
             _ => {
@@ -52,8 +53,8 @@ impl Desk<'_> {
             }
         };
         let mut in_flight = None;
-        if let Some(record) =
-            record.filter(|it| state == TradeState::Pending && it.parties.contains(party))
+        if let Some(record) = record
+            .filter(|it| state == TradeState::Pending && it.has_party(party, &self.context.names))
             && let Some(flight) = FLIGHTS.get(self.db, &record.requested_at)?
         {
             in_flight = Some(flight.as_seen_by(party, self.db, self.context)?.into());
@@ -90,9 +91,9 @@ impl Desk<'_> {
             return Ok(TradeState::Pending);
         };
         let requested_at = record.requested_at;
-        let row = (party.clone(), offset, requested_at);
-        if let Some(entry) = UPDATES.get(self.db, &row)? {
-            return Ok(TradeState::Decided(entry.into_update(row)));
+        let place = UpdatePlace { offset, requested_at };
+        if let Some(entry) = UPDATES.get(self.db, &(party.clone(), place))? {
+            return Ok(TradeState::Decided(self.to_update(&entry, place)?));
         }
         if PRUNED_THROUGH.get(self.db, party)? < Some(offset) {
             return Err(StoreError::Damaged("a decided trade has no update".into()).into());
@@ -120,45 +121,51 @@ impl Desk<'_> {
         if let Some(earliest) = PRUNED_THROUGH.get(self.db, party)?.filter(|it| after < *it) {
             return Err(Problem::history_pruned(earliest).into());
         }
-        let (mut updates, mut bytes) = (Vec::<Update>::new(), 0);
+        let (mut updates, mut bytes, mut through) = (Vec::<Update>::new(), 0, self.offset);
         let first = (party.clone(), Offset(after.0.saturating_add(1)));
         for row in UPDATES.between(self.db, &first, party) {
-            let update = row.map(|(key, entry)| entry.into_update(key))?;
-            if let Some(through) = updates.last().map(|last| last.offset)
+            let ((_, place), entry) = row?;
+            if let Some(last) = updates.last()
                 && bytes >= BATCH_BYTES
-                && update.offset > through
+                && place.offset > last.offset
             {
-                return Ok((updates, through));
+                through = last.offset;
+                break;
             }
+            let update = self.to_update(&entry, place)?;
             bytes += rough_bytes(&update);
             updates.push(update);
         }
-        Ok((updates, self.offset))
+        sort(&mut updates);
+        Ok((updates, through))
     }
 
     /// A party's updates from `from` backwards, or from its newest, and where the next page starts.
     pub fn updates_backwards(
         &self,
         party: &Party,
-        from: Option<UpdatePlace>,
+        from: Option<Bookmark>,
         page_size: usize,
-    ) -> Answer<(Vec<Update>, Option<UpdatePlace>)> {
+    ) -> Answer<(Vec<Update>, Option<Bookmark>)> {
         self.check_hosts(party)?;
         let (mut updates, mut bytes) = (Vec::new(), 0);
-        let mut next = if from.is_some() { from } else { LATEST_UPDATES.get(self.db, party)? };
-        while let Some((at, requested_at)) = next
+        let mut next = match from {
+            Some((offset, requested_at)) => Some(UpdatePlace { offset, requested_at }),
+            None => LATEST_UPDATES.get(self.db, party)?,
+        };
+        while let Some(place) = next
             && updates.len() < page_size
             && bytes < 2 * BATCH_BYTES
         {
-            let key = (party.clone(), at, requested_at);
+            let key = (party.clone(), place);
             // It has been pruned, and so have all before it.
             let Some(entry) = UPDATES.get(self.db, &key)? else { return Ok((updates, None)) };
-            next = entry.previous;
-            let update = entry.into_update(key);
+            next = entry.previous(place);
+            let update = self.to_update(&entry, place)?;
             bytes += rough_bytes(&update);
             updates.push(update);
         }
-        Ok((updates, next))
+        Ok((updates, next.map(|it| (it.offset, it.requested_at))))
     }
 
     /// Walks back from the newest. `None` if there are more than make one batch, or one has
@@ -166,19 +173,35 @@ impl Desk<'_> {
     fn latest_updates(&self, party: &Party, after: Offset) -> Answer<Option<Vec<Update>>> {
         let (mut updates, mut bytes) = (Vec::new(), 0);
         let mut next = LATEST_UPDATES.get(self.db, party)?;
-        while let Some((at, requested_at)) = next.filter(|(at, _)| *at > after) {
-            let key = (party.clone(), at, requested_at);
+        while let Some(place) = next.filter(|it| it.offset > after) {
+            let key = (party.clone(), place);
             let Some(entry) = UPDATES.get(self.db, &key)?.filter(|_| bytes < BATCH_BYTES) else {
                 return Ok(None);
             };
-            next = entry.previous;
-            let update = entry.into_update(key);
+            next = entry.previous(place);
+            let update = self.to_update(&entry, place)?;
             bytes += rough_bytes(&update);
             updates.push(update);
         }
-        updates.sort_unstable_by_key(|update| (update.offset, update.requested_at));
+        sort(&mut updates);
         Ok(Some(updates))
     }
+
+    fn to_update(&self, entry: &StoredUpdate, place: UpdatePlace) -> Result<Update, StoreError> {
+        self.with_names(|names| entry.to_update(place, names))
+    }
+
+    /// The context may be a batch older than the snapshot, and lack a name that is new.
+    pub(super) fn with_names<T>(
+        &self,
+        read: impl Fn(&Names) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        read(&self.context.names).or_else(|_| read(&Names::read(self.db)?))
+    }
+}
+
+fn sort(updates: &mut [Update]) {
+    updates.sort_unstable_by_key(|update| (update.offset, update.requested_at));
 }
 
 fn rough_bytes(update: &Update) -> usize {

@@ -4,45 +4,43 @@
 use std::collections::BTreeMap;
 
 use envelope::Signature;
-use ledger::{Code, Outcome, Party, Problem, TradeKey};
+use ledger::{Code, Outcome, Party, Problem, TradeKey, Update};
 use seal::{ConsortiumKeys, Excerpt, Finality, Receipt};
 use store::{Read, StoreError};
 
 use super::{Answer, Desk};
 use crate::CommitOffsets;
-use crate::schema::{ERAS, HORIZON, PROOFS, Proof, TRADES, TradeRecord, UPDATES};
+use crate::schema::{ERAS, HORIZON, Names, TRADES, TradeRecord, UPDATES, UpdatePlace};
 
 /// All that this node was shown of a commit, and the mediator's signature. `None` if it has no such
 /// commit, has pruned some of it, or had a party in it that is not among `parties`.
 pub fn stored_commit<'a>(
     db: &dyn Read,
+    names: &Names,
     CommitOffsets { requested_at, committed_at }: CommitOffsets,
     parties: impl IntoIterator<Item = &'a Party>,
 ) -> Result<Option<(Excerpt, Signature)>, StoreError> {
-    let Some(Proof { authority, tree_proof, secret, signature }) = PROOFS.get(db, &committed_at)?
-    else {
-        return Ok(None);
-    };
-    let (mut key, mut legs) = (None, BTreeMap::new());
+    let place = UpdatePlace { offset: committed_at, requested_at };
+    let (mut found, mut legs) = (None, BTreeMap::new());
     for party in parties {
-        let row = (party.clone(), committed_at, requested_at);
-        let Some(entry) = UPDATES.get(db, &row)? else { continue };
-        let (places, update) = (entry.places(), entry.into_update(row));
-        // Another request can have timed out at the very offset of the commit.
-        if update.outcome == Outcome::Committed {
-            key = Some(TradeKey { submitter: update.submitter, id: update.trade_id });
-            legs.extend(places.into_iter().zip(update.legs));
-        }
+        let Some(entry) = UPDATES.get(db, &(party.clone(), place))? else { continue };
+        let Update { submitter, trade_id, legs: own, .. } = entry.to_update(place, names)?;
+        legs.extend(entry.places().into_iter().zip(own));
+        found = found.or(entry.proof.map(|it| (TradeKey { submitter, id: trade_id }, it)));
     }
-    let key = key.filter(|_| legs.len() == tree_proof.leg_salts.len());
-    Ok(key.map(|key| (Excerpt::new(key, authority, legs, tree_proof, secret), signature)))
+    let Some((key, proof)) = found else { return Ok(None) };
+    let (authority, signature) = (proof.authority, proof.signature);
+    let tree = proof.into_tree(requested_at);
+    let is_whole = legs.len() == tree.leg_salts.len();
+    Ok(is_whole.then(|| (Excerpt::new(key, authority, legs, tree), signature)))
 }
 
 impl Desk<'_> {
     pub fn receipt(&self, party: &Party, key: &TradeKey) -> Answer<Receipt> {
         self.check_hosts(party)?;
         // A neighbour's trade gets the same answer as one that does not exist.
-        let record = TRADES.get(self.db, key)?.filter(|record| record.parties.contains(party));
+        let names = &self.context.names;
+        let record = TRADES.get(self.db, key)?.filter(|record| record.has_party(party, names));
         let outcome = record.as_ref().and_then(TradeRecord::outcome);
         let (
             Some(TradeRecord { requested_at, parties, .. }),
@@ -59,7 +57,12 @@ impl Desk<'_> {
         let lost = || StoreError::Damaged("a commit's rows do not make a receipt".into());
         let offsets = CommitOffsets { requested_at, committed_at };
         // The neighbours' legs too, since their hashes are not stored.
-        let (whole, signature) = stored_commit(self.db, offsets, &parties)?.ok_or_else(lost)?;
+        let (whole, signature) = self
+            .with_names(|names| {
+                let parties = parties.iter().map(|number| names.parties.name(*number));
+                stored_commit(self.db, names, offsets, parties.collect::<Result<Vec<_>, _>>()?)
+            })?
+            .ok_or_else(lost)?;
 
         let directory = &self.context.directory;
         let trade = whole.narrow_to(party, directory).ok_or_else(lost)?;

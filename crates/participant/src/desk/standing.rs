@@ -104,8 +104,9 @@ impl Desk<'_> {
 
     /// The state of the party's trade that decides the id, if there is one.
     pub(super) fn conclusion(&self, (party, key): &Case) -> Answer<Option<TradeState>> {
-        let record =
-            TRADES.get(self.db, key)?.filter(|it| it.is_conclusive() && it.parties.contains(party));
+        let record = TRADES
+            .get(self.db, key)?
+            .filter(|it| it.is_conclusive() && it.has_party(party, &self.context.names));
         record.map(|record| self.state(party, key, &record)).transpose()
     }
 }

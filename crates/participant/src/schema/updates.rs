@@ -1,42 +1,73 @@
 //! An update as it is stored. A node writes one for every trade of each of its parties, so an entry
-//! leaves out whatever its key or its legs already say: the party's own name, the commit's offset,
-//! and whose contracts moved.
+//! leaves out whatever its key or its legs already say, has numbers for names, and has differences
+//! for offsets.
 
 use ledger::{
-    Amount, ContractId, ContractRun, Instrument, Leg, LegKind, LotName, Memo, Offset, Outcome,
-    Party, TradeId, TradeKey, Update,
+    Amount, ContractId, ContractRun, Leg, LegKind, LotName, Memo, Offset, Outcome, Party, TradeId,
+    Update,
 };
 use serde::{Deserialize, Serialize};
+use store::StoreError;
 
-use super::Lot;
+use super::{Lot, Names, Number, Proof};
+use crate::Context;
+use crate::core::LocalTrade;
 use crate::pool::Taken;
+use crate::table::Key;
 
-/// Whose entry it is, the offset of the outcome, and that of the request.
-pub type UpdateKey = (Party, Offset, Offset);
+/// Whose entry it is, and which.
+pub type UpdateKey = (Party, UpdatePlace);
 
-/// `None` for the party whose entry it is.
-type Other = Option<Party>;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdatePlace {
+    /// Of the outcome.
+    pub offset: Offset,
+    pub requested_at: Offset,
+}
+
+impl UpdatePlace {
+    fn wait_us(self) -> u64 {
+        self.offset.0.wrapping_sub(self.requested_at.0)
+    }
+
+    fn after_wait(offset: Offset, wait_us: u64) -> Self {
+        Self { offset, requested_at: Offset(offset.0.wrapping_sub(wait_us)) }
+    }
+}
+
+/// Of the entries that share an offset, the latest request comes first.
+impl Key for UpdatePlace {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        (self.offset, self.wait_us()).write(bytes);
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        Key::read(bytes).map(|(offset, wait_us)| Self::after_wait(offset, wait_us))
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct StoredUpdate {
-    /// The two offsets of the party's entry that was made just before.
-    pub previous: Option<(Offset, Offset)>,
-    submitter: Other,
+    /// The party's entry that was made just before: how much earlier, and its wait.
+    previous_us: Option<(u64, u64)>,
+    submitter: Number,
     trade_id: TradeId,
     outcome: Outcome,
     legs: Vec<Line>,
+    /// A node keeps a commit's proof once, in the entry of the first of its parties.
+    pub proof: Option<Proof>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Line {
     /// The leg's place in its trade.
     place: u8,
-    kind: LegKind,
-    sender: Other,
-    receiver: Other,
-    instrument: Instrument,
+    /// `None` for a transfer by amount.
+    kind: Option<(LegKind, Option<LotName>)>,
+    sender: Number,
+    receiver: Number,
+    instrument: Number,
     amount: Amount,
-    lot: Option<LotName>,
     memo: Memo,
     moves: Vec<Move>,
 }
@@ -96,31 +127,44 @@ impl Move {
 impl StoredUpdate {
     /// Takes the legs of which `party` is a stakeholder, and the contracts that it owns or issued.
     pub fn new(
-        party: &Party,
-        key: &TradeKey,
+        (party, place): &UpdateKey,
+        previous: Option<UpdatePlace>,
+        trade: &LocalTrade,
         outcome: Outcome,
-        legs: &[(u8, Leg)],
         moves: &[(u8, Move)],
-        is_issuer: impl Fn(&Leg) -> bool,
+        context: &Context,
     ) -> Self {
-        let other = |name: &Party| (name != party).then(|| name.clone());
-        let legs = legs.iter().filter_map(|(place, leg)| {
-            let is_issuer = is_issuer(leg);
+        let Names { parties, instruments } = &*context.names;
+        let legs = trade.legs.iter().filter_map(|(place, leg)| {
+            let is_issuer = context.is_issuer(party, &leg.instrument);
+            let is_plain = leg.kind == LegKind::Transfer && leg.lot.is_none();
             let moves = moves.iter().filter(|(of, _)| of == place).map(|(_, it)| *it);
             (is_issuer || leg.has_side(party)).then(|| Line {
                 place: *place,
-                kind: leg.kind,
-                sender: other(&leg.sender),
-                receiver: other(&leg.receiver),
-                instrument: leg.instrument.clone(),
+                kind: (!is_plain).then(|| (leg.kind, leg.lot.clone())),
+                sender: parties.number(&leg.sender),
+                receiver: parties.number(&leg.receiver),
+                instrument: instruments.number(&leg.instrument),
                 amount: leg.amount,
-                lot: leg.lot.clone(),
                 memo: leg.memo.clone(),
                 moves: moves.filter(|it| is_issuer || it.owner(leg) == party).collect(),
             })
         });
-        let (submitter, trade_id) = (other(&key.submitter), key.id.clone());
-        Self { previous: None, submitter, trade_id, outcome, legs: legs.collect() }
+        Self {
+            previous_us: previous
+                .map(|it| (place.offset.0.wrapping_sub(it.offset.0), it.wait_us())),
+            submitter: parties.number(&trade.key.submitter),
+            trade_id: trade.key.id.clone(),
+            outcome,
+            legs: legs.collect(),
+            proof: None,
+        }
+    }
+
+    /// The place of the party's entry that was made just before this one, which is at `own`.
+    pub fn previous(&self, own: UpdatePlace) -> Option<UpdatePlace> {
+        let (age_us, wait_us) = self.previous_us?;
+        Some(UpdatePlace::after_wait(Offset(own.offset.0.wrapping_sub(age_us)), wait_us))
     }
 
     /// Where each of its legs is in the trade.
@@ -130,30 +174,33 @@ impl StoredUpdate {
 
     /// About what it takes of a disk.
     pub fn rough_bytes(&self) -> usize {
-        32 + self.legs.iter().map(|line| 40 + line.memo.as_str().len()).sum::<usize>()
+        let proof = if self.proof.is_some() { 170 } else { 0 };
+        proof + 32 + self.legs.iter().map(|line| 40 + line.memo.as_str().len()).sum::<usize>()
     }
 
-    pub fn into_update(self, (party, offset, requested_at): UpdateKey) -> Update {
-        let name = |other: Other| other.unwrap_or_else(|| party.clone());
+    pub fn to_update(&self, place: UpdatePlace, names: &Names) -> Result<Update, StoreError> {
+        let party = |number| names.parties.name(number).cloned();
         let mut update = Update {
-            offset,
-            requested_at,
-            submitter: name(self.submitter),
-            trade_id: self.trade_id,
+            offset: place.offset,
+            requested_at: place.requested_at,
+            submitter: party(self.submitter)?,
+            trade_id: self.trade_id.clone(),
             outcome: self.outcome,
             legs: Vec::with_capacity(self.legs.len()),
             consumed: Vec::new(),
             created: Vec::new(),
             is_pruned: false,
         };
-        for line in self.legs {
-            let Line { place, kind, instrument, amount, lot, memo, .. } = line;
-            let (sender, receiver) = (name(line.sender), name(line.receiver));
+        for line in &self.legs {
+            let (kind, lot) = line.kind.clone().unwrap_or((LegKind::Transfer, None));
+            let (sender, receiver) = (party(line.sender)?, party(line.receiver)?);
+            let instrument = names.instruments.name(line.instrument)?.clone();
+            let (amount, memo) = (line.amount, line.memo.clone());
             let leg = Leg { kind, sender, receiver, instrument, amount, lot, memo };
-            line.moves.into_iter().for_each(|it| spell_out(it, place, &leg, &mut update));
+            line.moves.iter().for_each(|it| spell_out(*it, line.place, &leg, &mut update));
             update.legs.push(leg);
         }
-        update
+        Ok(update)
     }
 }
 
