@@ -251,7 +251,7 @@ class Cluster:
         return self.dir / f"objects/backups/member-{config['member']}/replica-{config['backup']['replica']}"
 
     def backups(self, node):
-        return sorted(self.backup_folder(node).iterdir())
+        return sorted(file for file in self.backup_folder(node).rglob("*") if file.is_file())
 
     def vouch(self, node, for_the_newest):
         file = self.home(node) / "node.toml"

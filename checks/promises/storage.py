@@ -77,7 +77,7 @@ def restore_is_slower_than_retention(f):
 
     def seconds_for(file):
         """Whichever chain the node chooses takes as long, and its largest object longer still."""
-        size, largest = chains.get(file.parent, (math.inf, None))
+        size, largest = next((chains[folder] for folder in file.parents if folder in chains), (math.inf, None))
         return SLOW_RESTORE_S * file.stat().st_size / size + SLOW_OBJECT_S * (file == largest)
 
     def caught_up():

@@ -1,7 +1,7 @@
 //! Encrypted, incremental backups of a log-structured store, in an object store.
 //!
 //! The store's tables never change, so each is stored once, as a *part*. A *backup* is a *catalog*:
-//! one small object that lists the runs of the store as of one sync, with the hash of each table.
+//! one small object with the head of each of the store's runs as of one sync, which fixes every byte.
 //! The store's owner passes its writes through [`record`], so that a catalog can be named for its offset.
 //!
 //! **Invariant:** a catalog's runs hold the store exactly as it was at that offset. Each is a run of

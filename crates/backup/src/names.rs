@@ -1,4 +1,4 @@
-//! The names of a member's objects. One listing shows every backup, and whether its parts are there.
+//! The names of a member's objects. Parts have a folder of their own, so that backups can be listed without them.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +8,9 @@ use shell::version::Version;
 use stream::Timestamp;
 
 pub type Hash = [u8; 20];
+
+/// Within a replica's folder.
+pub const PARTS: &str = "parts";
 
 /// Of a catalog: `replica-R/OFFSET-HASH.vVERSION.backup`. After a rotation, `-KEY_EPOCH` follows the hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +48,7 @@ impl Name {
     }
 }
 
-/// Of the copy of one table: `replica-R/HASH.vVERSION.part`.
+/// Of the copy of one table: `replica-R/parts/HASH.vVERSION.part`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PartName {
     pub replica: u8,
@@ -55,13 +58,14 @@ pub struct PartName {
 
 impl PartName {
     pub fn to_path(self) -> String {
-        format!("replica-{}/{}.v{}.part", self.replica, hex::encode(self.hash), Version::CURRENT.0)
+        let (replica, hash) = (self.replica, hex::encode(self.hash));
+        format!("replica-{replica}/{PARTS}/{hash}.v{}.part", Version::CURRENT.0)
     }
 
     pub fn from_path(path: &str) -> Option<Self> {
         let mut fields = path.strip_prefix("replica-")?.split(['/', '.']);
         let replica = fields.next()?.parse().ok()?;
-        let name = Self { replica, hash: Hash::from_hex(fields.next()?).ok()? };
+        let name = Self { replica, hash: Hash::from_hex(fields.nth(1)?).ok()? };
         (name.to_path() == path).then_some(name)
     }
 }

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use store::{Disk, LsmStore, StoreError, lsm};
 use stream::Timestamp;
 
-use crate::names::{Listing, Name};
+use crate::names::Name;
 use crate::{BackupError, Damage, Limits, Vault, progress};
 
 const PARTS_AT_ONCE: usize = 4;
@@ -24,8 +24,9 @@ pub struct Restored<D> {
 /// Restores the newest sound backup, provided that it reaches `at_least`. It must be under the keys
 /// that the vault has as announced, or else be one that an operator [vouches for](Vault::vouching_for).
 ///
-/// All of its parts are there, but only [`Limits::eager_bytes`] of them have been fetched. If another
-/// turns out to be damaged, so is the store, and the caller should restore again without that limit.
+/// Only [`Limits::eager_bytes`] of its parts have been fetched, and the others have been looked for only
+/// if they are [few](Limits::listed_parts). If one turns out to be damaged or missing, so is the store,
+/// and the caller should restore again, [thoroughly](Limits::thorough).
 ///
 /// `empty_disk` is called for each backup that is tried.
 pub async fn restore<D: Disk + 'static>(
@@ -37,9 +38,8 @@ pub async fn restore<D: Disk + 'static>(
     let (mut passed_over, mut damage) = (Vec::new(), Vec::new());
     loop {
         vault.check().await?;
-        let listing = vault.list().await?;
+        let names = vault.catalogs().await?.into_iter();
         vault.check_label().await?;
-        let names = listing.catalogs.iter().map(|(name, _)| *name);
         let names = names.filter(|name| name.offset >= at_least && !passed_over.contains(name));
         let (mut names, unvouched): (Vec<_>, Vec<_>) = names.partition(|name| vault.trusts(name));
         if names.is_empty() {
@@ -51,11 +51,10 @@ pub async fn restore<D: Disk + 'static>(
         // A replica that restores its own backup need not store the same tables again.
         names.sort_by_key(|name| Reverse((name.rank(), name.replica == vault.replica)));
         for name in names {
-            let found =
-                match try_backup(vault, &listing, name, &damage, limits, &mut empty_disk).await? {
-                    Ok(disk) => return Ok(Restored { backup: Some((disk, name.offset)), damage }),
-                    Err(found) => found,
-                };
+            let found = match try_backup(vault, name, &damage, limits, &mut empty_disk).await? {
+                Ok(disk) => return Ok(Restored { backup: Some((disk, name.offset)), damage }),
+                Err(found) => found,
+            };
             passed_over.push(name);
             if !damage.contains(&found) {
                 vault.check_label().await?;
@@ -69,25 +68,28 @@ pub async fn restore<D: Disk + 'static>(
 
 async fn try_backup<D: Disk + 'static>(
     vault: &Vault,
-    listing: &Listing,
     name: Name,
     known: &[Damage],
     limits: Limits,
     empty_disk: &mut impl FnMut() -> Result<D, StoreError>,
 ) -> Result<Result<Arc<D>, Damage>, BackupError> {
-    let runs = match vault.get(&name).await? {
+    let runs = match vault.get(&name, &[]).await? {
         Ok(runs) => runs,
         Err(damage) => return Ok(Err(damage)),
     };
-    for table in runs.iter().flat_map(|run| &run.tables) {
-        let altered = vault.altered(vault.part(name.replica, table).to_path());
-        let found = vault.find(listing, name.replica, table).err();
-        if let Some(damage) = found.or(known.contains(&altered).then_some(altered)) {
-            return Ok(Err(damage));
+    let tables = || runs.iter().flat_map(|run| run.tables.iter());
+    if tables().count() <= limits.listed_parts {
+        let listing = vault.list().await?;
+        for table in tables() {
+            let altered = vault.altered(vault.part(name.replica, table).to_path());
+            let found = vault.find(&listing, name.replica, table).err();
+            if let Some(damage) = found.or(known.contains(&altered).then_some(altered)) {
+                return Ok(Err(damage));
+            }
         }
     }
     let disk = Arc::new(empty_disk()?);
-    LsmStore::create_from(&*disk, runs, &progress::label(Some(name)))?;
+    LsmStore::create_from(disk.clone(), &runs, &progress::label(Some(name)))?;
     let store = LsmStore::open(disk.clone(), lsm::Limits::default(), None)?;
     let mut fetched_bytes = 0;
     while !store.is_whole() && fetched_bytes < limits.eager_bytes {

@@ -21,6 +21,12 @@ pub fn bytes(runs: &[Run]) -> u64 {
     runs.iter().map(Run::bytes).sum()
 }
 
+/// Those of `runs` that are not among `others`.
+pub fn without<'a>(runs: &'a [Run], others: &[Run]) -> impl Iterator<Item = &'a Run> + use<'a> {
+    let heads = Vec::from_iter(others.iter().map(Run::head));
+    runs.iter().filter(move |run| !heads.contains(&run.head()))
+}
+
 pub fn has_shrunk(before: u64, now: u64, limits: Limits) -> bool {
     before > now + now / 2 + limits.spare_bytes
 }
@@ -42,10 +48,12 @@ pub async fn tidy(
         return Ok(());
     }
     let (newest_bytes, mut extra_bytes) = (bytes(runs), 0);
-    let mut is_full = false;
+    // The runs whose parts are all wanted.
+    let (mut kept, mut is_full) = (runs.to_vec(), false);
     for (age, (name, catalog_bytes)) in (1..).zip(others) {
-        if !is_full && let Ok(older) = vault.get(name).await? {
-            let tables = older.iter().flat_map(|run| &run.tables);
+        if !is_full && let Ok(older) = vault.get(name, &kept).await? {
+            let others = Vec::from_iter(without(&older, &kept).cloned());
+            let tables = others.iter().flat_map(Run::files);
             let parts = tables.map(|table| (vault.part(tip.replica, table), table.bytes()));
             let extra = Vec::from_iter(parts.filter(|(part, _)| !wanted.contains(part)));
             extra_bytes += catalog_bytes + extra.iter().map(|(_, bytes)| bytes).sum::<u64>();
@@ -54,6 +62,7 @@ pub async fn tidy(
             is_full = age >= MOST_KEPT || !(is_cheap || is_recent);
             if !is_full {
                 wanted.extend(extra.into_iter().map(|(part, _)| part));
+                kept.extend(others);
                 continue;
             }
         }

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use envelope::{Keychain, Purpose, SecretKeys, SymmetricKey};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::path::Path;
-use object_store::{Error, ObjectStore, ObjectStoreExt};
+use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use shell::objects::Guard;
 use shell::version;
-use store::lsm::{Run, Table};
+use store::lsm::{Run, RunHead, Table};
 use stream::{Abandoned, MemberId, Timestamp};
 
-use crate::names::{self, Hash, Listing, Name, PartName};
+use crate::names::{self, Hash, Listing, Name, PARTS, PartName};
 use crate::parts::sealed_bytes;
 use crate::{AbandonedHistories, BackupError};
 
@@ -131,14 +132,33 @@ impl Vault {
 
     /// Fails if any of the member's objects has another version, whatever the store's label says.
     pub async fn check_version(&self) -> Result<(), BackupError> {
-        self.list().await.map(drop)
+        self.catalogs().await.map(drop)
+    }
+
+    /// Lists everything but parts, so it takes no longer for a larger store.
+    pub(crate) async fn catalogs(&self) -> Result<Vec<Name>, BackupError> {
+        let (mut folders, mut objects) = (vec![self.folder("")], Vec::new());
+        while !folders.is_empty() {
+            let list = |folder| self.objects.list_with_delimiter(Some(folder));
+            let listed = try_join_all(folders.iter().map(list)).await?;
+            folders.clear();
+            for found in listed {
+                let within = found.common_prefixes.into_iter();
+                folders.extend(within.filter(|folder| folder.filename() != Some(PARTS)));
+                objects.extend(found.objects);
+            }
+        }
+        Ok(self.sort_out(objects)?.catalogs.into_iter().map(|(name, _)| name).collect())
+    }
+
+    pub(crate) async fn list(&self) -> Result<Listing, BackupError> {
+        self.sort_out(self.objects.list(Some(&self.folder(""))).try_collect().await?)
     }
 
     /// Objects with other names are none of ours, and are left alone.
-    pub(crate) async fn list(&self) -> Result<Listing, BackupError> {
+    fn sort_out(&self, objects: Vec<ObjectMeta>) -> Result<Listing, BackupError> {
         let (folder, mut listing) = (format!("{}/", self.member), Listing::default());
-        let mut objects = self.objects.list(Some(&folder.as_str().into()));
-        while let Some(object) = objects.try_next().await? {
+        for object in objects {
             let Some(path) = object.location.as_ref().strip_prefix(&folder) else { continue };
             if let Some(version) = names::version_of(path) {
                 version.check(format_args!("a backup in {folder}"))?;
@@ -173,7 +193,8 @@ impl Vault {
     ) -> Result<Name, Error> {
         let (replica, key_epoch) = (self.replica, self.key_epoch);
         let name = Name { replica, offset, hash: Hash::default(), key_epoch };
-        let catalog = postcard::to_stdvec(runs).expect("a catalog is plain data");
+        let heads = Vec::from_iter(runs.iter().map(Run::head));
+        let catalog = postcard::to_stdvec(&heads).expect("a catalog is plain data");
         let ciphertext = self.key.encrypt(&self.context(&name), &catalog);
         let name = Name { hash: hash(&ciphertext), ..name };
         let (serial, path) = (self.check().await?, self.path(name.to_path()));
@@ -231,11 +252,29 @@ impl Vault {
         self.objects.put(path, "".into()).await.map(drop)
     }
 
-    /// The outer error says nothing about the catalog: the object store may only be away.
-    pub(crate) async fn get(&self, name: &Name) -> Result<Result<Vec<Run>, Damage>, Error> {
-        let decode =
-            |it: Vec<u8>| postcard::from_bytes(&it).map_err(|_| self.altered(name.to_path()));
-        Ok(self.open(name).await?.and_then(decode))
+    /// The runs of a catalog. It fetches the pages of those that are not `known`. The outer error says
+    /// nothing about the catalog: the object store may only be away.
+    pub(crate) async fn get(
+        &self,
+        name: &Name,
+        known: &[Run],
+    ) -> Result<Result<Vec<Run>, Damage>, Error> {
+        let altered = || self.altered(name.to_path());
+        let decode = |it: Vec<u8>| postcard::from_bytes::<Vec<RunHead>>(&it).map_err(|_| altered());
+        let heads = match self.open(name).await?.and_then(decode) {
+            Ok(heads) => heads,
+            Err(damage) => return Ok(Err(damage)),
+        };
+        let known = &Vec::from_iter(known.iter().map(|run| (run.head(), run)));
+        let runs = heads.into_iter().map(|head| async move {
+            if let Some((_, run)) = known.iter().find(|(it, _)| *it == head) {
+                return Ok(Ok(Run::clone(run)));
+            }
+            let pages = head.pages.iter().map(|page| self.get_part(name.replica, page));
+            let pages = try_join_all(pages).await?.into_iter().collect::<Result<Vec<_>, _>>();
+            Ok::<_, Error>(pages.and_then(|files| head.into_run(&files).map_err(|_| altered())))
+        });
+        Ok(try_join_all(runs).await?.into_iter().collect())
     }
 
     async fn open(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, Error> {

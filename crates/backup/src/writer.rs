@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use store::lsm::{Run, Table, View};
+use store::lsm::{Run, RunHead, Table, View};
 use store::{LsmStore, Store, StoreError};
 use stream::Timestamp;
 
@@ -18,7 +18,8 @@ use crate::{BackupError, Damage, Vault, progress, restore, retention};
 const MANY_RUNS: usize = 24;
 /// Objects read back for each backup, beside those that it has stored.
 const CHECKED_AT_ONCE: usize = 2;
-const BACKUPS_PER_TIDYING: u32 = 8;
+/// For each [`Limits::listed_parts`].
+const BACKUPS_PER_TIDYING: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -30,18 +31,27 @@ pub struct Limits {
     pub merged_bytes: u64,
     /// What older backups may take, beside a share of the newest.
     pub spare_bytes: u64,
+    /// How many parts are quick to list. A restore lists no more, and a store that has more is tidied
+    /// that much less often, so that neither a restore nor a backup costs more with age.
+    pub listed_parts: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { eager_bytes: 64 << 20, history: &[], merged_bytes: 32 << 20, spare_bytes: 4 << 20 }
+        Self {
+            eager_bytes: 64 << 20,
+            history: &[],
+            merged_bytes: 32 << 20,
+            spare_bytes: 4 << 20,
+            listed_parts: 8192,
+        }
     }
 }
 
 impl Limits {
     /// For a restore that checks every byte before the store is used.
     pub fn thorough(self) -> Self {
-        Self { eager_bytes: u64::MAX, ..self }
+        Self { eager_bytes: u64::MAX, listed_parts: usize::MAX, ..self }
     }
 }
 
@@ -64,12 +74,14 @@ pub struct Writer {
     listed: BTreeSet<PartName>,
     /// Those that have been read back, by this writer or for the newest backup.
     sound: BTreeSet<PartName>,
+    /// Runs whose parts are known to be among those, which saves looking for each.
+    sound_runs: Vec<RunHead>,
     under_way: Option<Attempt>,
     is_restoring: bool,
     /// How many objects the scrub has read.
     checked: usize,
     /// Since the last tidying: how many backups there have been, and the size of the largest.
-    untidied: (u32, u64),
+    untidied: (usize, u64),
     /// A twin may be restoring from one of them.
     pub(crate) keeps_old_backups: bool,
 }
@@ -89,10 +101,11 @@ impl Writer {
             catalog: None,
             listed: BTreeSet::new(),
             sound: BTreeSet::new(),
+            sound_runs: Vec::new(),
             under_way: None,
             is_restoring: false,
             checked: 0,
-            untidied: (BACKUPS_PER_TIDYING, 0),
+            untidied: (usize::MAX, 0),
             keeps_old_backups: false,
         }
     }
@@ -192,12 +205,14 @@ impl Writer {
         }
         let (Some(tip), Some(runs)) = (tip, &self.catalog) else { return Ok(Ok(())) };
         let (backups, largest) = self.untidied;
-        let is_due = backups >= BACKUPS_PER_TIDYING
+        let listings = count_parts(runs).div_ceil(self.limits.listed_parts).max(1);
+        let is_due = backups >= BACKUPS_PER_TIDYING * listings
             || retention::has_shrunk(largest, retention::bytes(runs), self.limits);
         if is_due && !self.keeps_old_backups && self.is_sound(vault, runs) {
             let (local, listing) = (store.synced(), vault.list().await?);
-            let mut tables = runs.iter().flat_map(|run| &run.tables);
-            if let Err(damage) = tables.try_for_each(|it| vault.find(&listing, tip.replica, it)) {
+            let is_there = |table| vault.find(&listing, tip.replica, table);
+            let found = runs.iter().flat_map(Run::files).try_for_each(is_there);
+            if let Err(damage) = found {
                 self.take_stock(vault, &listing);
                 vault.check().await?;
                 return Ok(Err(damage));
@@ -223,7 +238,7 @@ impl Writer {
         self.take_stock(vault, &listing);
         self.catalog = Some(Vec::new());
         let Some(tip) = tip else { return Ok(Ok(())) };
-        let runs = match vault.get(&tip).await? {
+        let runs = match vault.get(&tip, &[]).await? {
             Ok(runs) => runs,
             Err(damage) => {
                 // A share that has just gone away is no reason to give up a backup.
@@ -238,7 +253,7 @@ impl Writer {
             .iter()
             .any(|(it, _)| it.replica == tip.replica && it.rank() > tip.rank());
         let mut found = Ok(());
-        for table in runs.iter().flat_map(|run| &run.tables) {
+        for table in runs.iter().flat_map(Run::files) {
             let is_there = vault.find(&listing, tip.replica, table);
             if is_there.is_ok() && is_newest {
                 self.sound.insert(vault.part(tip.replica, table));
@@ -251,10 +266,11 @@ impl Writer {
 
     /// No part is sound that the listing lacks, or that the last backup needs at another size.
     fn take_stock(&mut self, vault: &Vault, listing: &Listing) {
+        self.sound_runs.clear();
         self.listed =
             listing.parts.keys().filter(|it| it.replica == vault.replica).copied().collect();
         self.sound.retain(|part| self.listed.contains(part));
-        for table in self.catalog.iter().flatten().flat_map(|run| &run.tables) {
+        for table in self.catalog.iter().flatten().flat_map(Run::files) {
             if vault.find(listing, vault.replica, table).is_err() {
                 self.sound.remove(&vault.part(vault.replica, table));
             }
@@ -279,9 +295,9 @@ impl Writer {
             return Ok(None);
         }
         let (mut due, mut merged) = (Vec::new(), Vec::new());
-        for run in view.runs().iter().rev() {
+        for run in view.runs().iter().rev().filter(|run| !self.is_sound(vault, [&***run])) {
             let unstored =
-                run.tables.iter().filter(|it| !self.sound.contains(&vault.part(vault.replica, it)));
+                run.files().filter(|it| !self.sound.contains(&vault.part(vault.replica, it)));
             match self.stand_in(vault, run) {
                 None => due.extend(unstored.cloned()),
                 Some(old) => {
@@ -312,7 +328,8 @@ impl Writer {
     }
 
     fn is_sound<'a>(&self, vault: &Vault, runs: impl IntoIterator<Item = &'a Run>) -> bool {
-        parts(vault, runs).all(|part| self.sound.contains(&part))
+        let doubtful = runs.into_iter().filter(|run| !self.sound_runs.contains(&run.head()));
+        parts(vault, doubtful).all(|part| self.sound.contains(&part))
     }
 
     async fn store_table(
@@ -347,13 +364,16 @@ impl Writer {
             }
         };
         let runs = Vec::from_iter(view.runs().iter().flat_map(stored));
-        let old = BTreeSet::from_iter(parts(vault, self.catalog.iter().flatten()));
-        let new = parts(vault, &runs).filter(|part| !old.contains(part)).map(PartName::to_path);
+        let before = self.catalog.as_deref().unwrap_or_default();
+        let old = BTreeSet::from_iter(parts(vault, retention::without(before, &runs)));
+        let new = parts(vault, retention::without(&runs, before));
+        let new = new.filter(|part| !old.contains(part)).map(PartName::to_path);
         let needed = new.chain(last.map(Name::to_path)).collect();
         let tip = vault.put(progress::reach(view)?, &runs, needed).await?;
         store.set_label(&progress::label(Some(tip)))?;
         let sizes = self.catalog.iter().chain([&runs]).map(|runs| retention::bytes(runs));
         self.untidied = (self.untidied.0.saturating_add(1), sizes.fold(self.untidied.1, u64::max));
+        self.sound_runs = runs.iter().map(Run::head).collect();
         self.catalog = Some(runs);
         Ok(tip)
     }
@@ -365,19 +385,22 @@ impl Writer {
         store: &LsmStore,
         tip: Name,
     ) -> Result<Result<(), Damage>, BackupError> {
-        if let Err(damage) = vault.get(&tip).await? {
+        let runs = self.catalog.as_deref().unwrap_or_default();
+        if let Err(damage) = vault.get(&tip, runs).await? {
             vault.check().await?;
             store.set_label(&progress::label(None))?;
             return Ok(Err(damage));
         }
-        let tables = Vec::from_iter(self.catalog.iter().flatten().flat_map(|run| &run.tables));
-        for _ in 0..CHECKED_AT_ONCE.min(tables.len()) {
-            self.checked = if self.checked < tables.len() { self.checked + 1 } else { 1 };
-            let table = tables[self.checked - 1];
+        let count = count_parts(runs);
+        for _ in 0..CHECKED_AT_ONCE.min(count) {
+            self.checked = if self.checked < count { self.checked + 1 } else { 1 };
+            let table = runs.iter().flat_map(Run::files).nth(self.checked - 1);
+            let table = table.expect("it is among those counted");
             if let Err(damage) = vault.get_part(tip.replica, table).await? {
                 vault.check().await?;
                 let part = vault.part(tip.replica, table);
                 self.sound.remove(&part);
+                self.sound_runs.clear();
                 // Or a listing after a restart would take it for sound.
                 vault.remove(&vault.path(part.to_path())).await?;
                 return Ok(Err(damage));
@@ -391,5 +414,9 @@ fn parts<'a>(
     vault: &Vault,
     runs: impl IntoIterator<Item = &'a Run>,
 ) -> impl Iterator<Item = PartName> {
-    runs.into_iter().flat_map(|run| &run.tables).map(|table| vault.part(vault.replica, table))
+    runs.into_iter().flat_map(Run::files).map(|table| vault.part(vault.replica, table))
+}
+
+fn count_parts(runs: &[Run]) -> usize {
+    runs.iter().map(|run| run.tables.len() + run.pages.len()).sum()
 }

@@ -8,9 +8,9 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt};
 use s3s::dto::{
-    DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, GetObjectInput, GetObjectOutput,
-    ListObjectsV2Input, ListObjectsV2Output, Object, PutObjectInput, PutObjectOutput, Range,
-    StreamingBlob,
+    CommonPrefix, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, GetObjectInput,
+    GetObjectOutput, ListObjectsV2Input, ListObjectsV2Output, Object, PutObjectInput,
+    PutObjectOutput, Range, StreamingBlob,
 };
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use shell::Visit;
@@ -125,7 +125,7 @@ impl S3 for Bucket {
         }))
     }
 
-    /// In one page, as a tenant has some thousands of objects at most. A prefix is a whole folder.
+    /// In one page. A prefix is a whole folder, and any delimiter is taken for a slash.
     async fn list_objects_v2(
         &self,
         request: S3Request<ListObjectsV2Input>,
@@ -136,16 +136,23 @@ impl S3 for Bucket {
             true => own.clone(),
             false => self.path(&request, asked)?,
         };
-        let objects = self.store.list(Some(&folder)).map_ok(|object| Object {
+        let (found, folders) = if request.input.delimiter.is_some() {
+            let listed = self.store.list_with_delimiter(Some(&folder)).await.map_err(failed)?;
+            (listed.objects, listed.common_prefixes)
+        } else {
+            (self.store.list(Some(&folder)).try_collect().await.map_err(failed)?, Vec::new())
+        };
+        let mut objects = Vec::from_iter(found.into_iter().map(|object| Object {
             key: Some(object.location.into()),
             size: Some(object.size as i64),
             last_modified: Some(SystemTime::from(object.last_modified).into()),
             ..Object::default()
-        });
-        let mut objects: Vec<_> = objects.try_collect().await.map_err(failed)?;
+        }));
+        let folders = folders.iter().map(|it| CommonPrefix { prefix: Some(format!("{it}/")) });
         objects.sort_by(|a, b| a.key.cmp(&b.key));
         Ok(S3Response::new(ListObjectsV2Output {
             contents: Some(objects),
+            common_prefixes: Some(folders.collect()),
             is_truncated: Some(false),
             ..ListObjectsV2Output::default()
         }))

@@ -22,6 +22,7 @@ const LAZY_BACKUPS: Limits = Limits {
     history: participant::HISTORY_TABLES,
     merged_bytes: 1,
     spare_bytes: 100_000,
+    listed_parts: 64,
 };
 
 /// So small that a run sees tables cut, merged and pushed out of the cache.

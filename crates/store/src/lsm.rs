@@ -15,7 +15,9 @@
 mod block;
 mod buffer;
 mod cursor;
+mod discard;
 mod files;
+mod listing;
 mod manifest;
 mod merge;
 mod run;
@@ -23,6 +25,8 @@ mod table;
 mod view;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -31,6 +35,7 @@ use self::buffer::Buffer;
 use self::cursor::Cursor;
 pub use self::files::Remote;
 use self::files::{Cache, Files};
+pub use self::listing::RunHead;
 use self::manifest::Manifest;
 use self::merge::Merge;
 use self::run::RunWriter;
@@ -84,7 +89,7 @@ pub struct LsmStore {
     merging: Mutex<Merging>,
 }
 
-/// What one merge replaced. A reader may still have the runs.
+/// What one merge or discarding replaced. A reader may still have the runs.
 struct Retired {
     runs: Vec<Weak<Run>>,
     needless_serials: Vec<u64>,
@@ -107,13 +112,13 @@ impl LsmStore {
         let listing = disk.list()?;
         let is_table = |name: &&String| name.ends_with(".table");
         if !listing.keys().any(|name| name == manifest::NAME || is_table(&name)) {
-            Manifest::default().write(&*disk)?;
+            Manifest::empty().write(&*disk)?;
         }
         let store = Self::load(disk.clone(), limits, remote)?;
         // The last owner may have died before the manifest that was just read was durable.
         disk.sync()?;
         let named =
-            BTreeSet::from_iter(store.view().manifest.tables().map(|it| files::name(it.serial)));
+            BTreeSet::from_iter(store.view().manifest.files().map(|it| files::name(it.serial)));
         for name in listing.keys().filter(is_table).filter(|name| !named.contains(*name)) {
             disk.remove(name)?;
         }
@@ -131,15 +136,20 @@ impl LsmStore {
     }
 
     /// Makes a store of these runs on an empty disk, without any of their tables.
-    pub fn create_from(
-        disk: &dyn Disk,
-        mut runs: Vec<Run>,
-        label: &[u8],
-    ) -> Result<(), StoreError> {
-        let tables = runs.iter_mut().flat_map(|run| &mut run.tables);
-        tables.zip(0..).for_each(|(table, serial)| table.serial = serial);
-        let runs = runs.into_iter().map(Arc::new).collect();
-        Manifest { runs, is_partial: true, deleted_bytes: 0, label: label.into() }.write(disk)
+    pub fn create_from(disk: Arc<dyn Disk>, runs: &[Run], label: &[u8]) -> Result<(), StoreError> {
+        let files = Files::new(disk);
+        // Runs from different moments of another store's life may have used one number twice.
+        let renumber = |table: &Table| Table {
+            serial: files.next_serial.fetch_add(1, Relaxed),
+            ..table.clone()
+        };
+        let adopt = |run: &Run| {
+            let tables = run.tables.iter().map(renumber).collect();
+            Run::new(&files, &Limits::default(), (run.from, run.to), tables).map(Arc::new)
+        };
+        let runs = runs.iter().map(adopt).collect::<Result<_, _>>()?;
+        Manifest { runs, is_partial: true, label: label.into(), deleted_bytes: 0 }
+            .write(&*files.disk)
     }
 
     fn load(
@@ -164,7 +174,7 @@ impl LsmStore {
             remote,
             origin: manifest.label.clone(),
             absent: absent.into(),
-            next_serial: manifest.tables().map(|it| it.serial + 1).max().unwrap_or(0).into(),
+            next_serial: manifest.files().map(|it| it.serial + 1).max().unwrap_or(0).into(),
             cache: Cache::new(limits.cache_bytes).into(),
         });
         let (manifest, syncing, fresh) = (manifest.into(), Vec::new(), Vec::new());
@@ -193,12 +203,12 @@ impl LsmStore {
     /// The next tables to install. Those are the newest, but a table comes last if its keys all begin
     /// with the same one of the bytes of `history`.
     pub fn absent(&self, history: &[u8], most: usize) -> Vec<Table> {
-        let (view, absent) = (self.view(), self.files.absent.lock().clone());
+        let view = self.view();
         let is_history = |table: &&Table| {
             let first = table.first_key.first();
             first == table.last_key.first() && first.is_some_and(|it| history.contains(it))
         };
-        let tables = || view.manifest.tables().rev().filter(|it| absent.contains(&it.serial));
+        let tables = || view.manifest.tables().rev().filter(|it| self.files.is_absent(it));
         let urgent = tables().filter(|it| !is_history(it));
         urgent.chain(tables().filter(is_history)).take(most).cloned().collect()
     }
@@ -230,6 +240,23 @@ impl LsmStore {
         self.commit(|manifest| manifest.deleted_bytes += bytes, None)
     }
 
+    /// Gives back the space of rows that the owner, as of the last sync, will never read or write again.
+    /// It may leave some of them. Each key must have been written only once, since a run that is being
+    /// merged is passed over. The ranges ascend, and do not overlap.
+    pub fn discard(&self, needless: &[Range<Vec<u8>>]) -> Result<(), StoreError> {
+        let starts = Vec::from_iter(self.view().runs().iter().map(|run| run.from));
+        for from in starts.into_iter().filter(|_| self.is_whole()) {
+            let merging = self.merging.lock();
+            let run = self.view().runs().iter().find(|run| run.from == from).cloned();
+            if let Some(run) = run.filter(|run| !merging.merges.iter().any(|it| it.has(run)))
+                && let Some(trimmed) = discard::trim(&self.files, &self.limits, &run, needless)?
+            {
+                self.replace(&[run], trimmed, 0)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Does a bounded piece of syncing, merging or tidying. Returns whether there may be more to do.
     pub fn maintain(&self) -> Result<bool, StoreError> {
         if self.buffered_bytes() >= self.limits.buffer_bytes {
@@ -245,7 +272,8 @@ impl LsmStore {
             *reclaimed_bytes = manifest.deleted_bytes;
         }
         let is_busy = |run: &Run| {
-            merges.iter().any(|it| it.has(run)) || run.tables.iter().any(|it| files.is_absent(it))
+            merges.iter().any(|it| it.has(run))
+                || (!self.is_whole() && run.tables.iter().any(|it| files.is_absent(it)))
         };
         if let Some(due) = merge::due(runs, self.limits.fan_in, is_busy) {
             merges.push(Merge::new(files, &runs[due])?);
@@ -268,7 +296,7 @@ impl LsmStore {
 
     fn replace(&self, inputs: &[Arc<Run>], run: Run, reclaimed: u64) -> Result<(), StoreError> {
         let kept = BTreeSet::from_iter(run.tables.iter().map(|table| table.serial));
-        let serials = inputs.iter().flat_map(|input| &input.tables).map(|table| table.serial);
+        let serials = inputs.iter().flat_map(|input| input.files()).map(|table| table.serial);
         let needless_serials = serials.filter(|serial| !kept.contains(serial)).collect();
         let retired =
             Retired { runs: inputs.iter().map(Arc::downgrade).collect(), needless_serials };
@@ -373,11 +401,10 @@ impl Store for LsmStore {
             cursor.advance(files)?;
         }
         let tables = writer.finish(files, &self.limits)?;
-        let add_run = |manifest: &mut Manifest| {
-            let from = manifest.runs.last().map(|run| run.to).unwrap_or_default();
-            manifest.runs.push(Run { from, to: from.after(&tables), tables }.into());
-        };
-        self.commit(add_run, None)?;
+        // Only a sync changes where the last run ends.
+        let from = self.view().runs().last().map(|run| run.to).unwrap_or_default();
+        let run = Run::new(files, &self.limits, (from, from.after(&tables)), tables)?;
+        self.commit(|manifest| manifest.runs.push(run.into()), None)?;
         self.change_view(|view| view.syncing.clear());
         Ok(())
     }

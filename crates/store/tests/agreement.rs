@@ -226,7 +226,7 @@ struct Backup(View, AtomicUsize);
 
 impl Backup {
     fn file(&self, table: &Table) -> Vec<u8> {
-        let mut tables = self.0.runs().iter().flat_map(|run| &run.tables);
+        let mut tables = self.0.runs().iter().flat_map(|run| run.tables.iter());
         self.0.file(tables.find(|it| it.hash() == table.hash()).unwrap()).unwrap()
     }
 }
@@ -248,8 +248,8 @@ fn a_store_without_its_tables_fetches_only_what_a_read_needs_and_never_answers_s
     }
     let (disk, backup) =
         (Arc::new(MemoryDisk::default()), Arc::new(Backup(original.synced(), 0.into())));
-    let runs = backup.0.runs().iter().map(|run| Run::clone(run)).collect();
-    LsmStore::create_from(&*disk, runs, &[]).unwrap();
+    let runs = Vec::from_iter(backup.0.runs().iter().map(|run| Run::clone(run)));
+    LsmStore::create_from(disk.clone(), &runs, &[]).unwrap();
     assert!(matches!(all(&*open(&disk, SMALL).snapshot()), Err(StoreError::NotRestored(_))));
 
     let store = LsmStore::open(disk.clone(), SMALL, Some(backup.clone())).unwrap();

@@ -1,5 +1,6 @@
 #![allow(clippy::unwrap_used)]
 
+mod ageing;
 mod keeping;
 mod node;
 mod objects;
@@ -191,7 +192,7 @@ fn node_with_history(objects: &Arc<Objects>) -> (Node, Vec<Path>) {
 }
 
 #[test]
-fn a_missing_part_is_noticed_within_eight_backups_however_many_parts_there_are() {
+fn a_missing_part_is_noticed_within_eight_backups_though_the_scrub_takes_longer() {
     for victim in (0..100).step_by(20) {
         let objects = Objects::new();
         let (mut node, parts) = node_with_history(&objects);

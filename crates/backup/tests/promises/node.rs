@@ -16,8 +16,13 @@ use stream::{MemberId, Timestamp};
 
 use crate::objects::Objects;
 
-pub const LIMITS: Limits =
-    Limits { eager_bytes: u64::MAX, history: &[], merged_bytes: 4 << 10, spare_bytes: 16 << 10 };
+pub const LIMITS: Limits = Limits {
+    eager_bytes: u64::MAX,
+    history: &[],
+    merged_bytes: 4 << 10,
+    spare_bytes: 16 << 10,
+    listed_parts: 256,
+};
 pub const LAZY: Limits = Limits { eager_bytes: 0, ..LIMITS };
 const STORE: lsm::Limits = lsm::Limits {
     buffer_bytes: 1 << 20,

@@ -19,11 +19,18 @@ pub struct Objects {
     inner: InMemory,
     calls_left: AtomicU64,
     pub put_bytes: AtomicU64,
+    /// How many objects the listings have named.
+    pub listed: Arc<AtomicU64>,
 }
 
 impl Objects {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { inner: InMemory::new(), calls_left: u64::MAX.into(), put_bytes: 0.into() })
+        Arc::new(Self {
+            inner: InMemory::new(),
+            calls_left: u64::MAX.into(),
+            put_bytes: 0.into(),
+            listed: Arc::default(),
+        })
     }
 
     /// A put counts twice, so that one can take effect and still be reported as failed.
@@ -92,7 +99,9 @@ impl ObjectStore for Objects {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.call().map_or_else(failure, |()| self.inner.list(prefix))
+        let listed = self.listed.clone();
+        let count = move |_: &_| _ = listed.fetch_add(1, Ordering::Relaxed);
+        self.call().map_or_else(failure, |()| self.inner.list(prefix).inspect(count).boxed())
     }
 
     async fn put_multipart_opts(
@@ -103,8 +112,11 @@ impl ObjectStore for Objects {
         unreachable!("an object is one put")
     }
 
-    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
-        unreachable!("a member's folder is listed whole")
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.call()?;
+        let listed = self.inner.list_with_delimiter(prefix).await?;
+        self.listed.fetch_add(listed.objects.len() as u64, Ordering::Relaxed);
+        Ok(listed)
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hashbrown::HashMap;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
 use super::block::{self, Block, Hash, Pointer};
 use super::table::{Table, TableWriter};
@@ -34,6 +35,12 @@ pub struct Files {
 }
 
 impl Files {
+    /// For a disk that has no table yet, and no backup behind it.
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        let (origin, absent, next_serial, cache) = Default::default();
+        Self { disk, remote: None, origin, absent, next_serial, cache }
+    }
+
     pub fn block(
         &self,
         table: &Table,
@@ -44,7 +51,7 @@ impl Files {
             return Ok(block);
         }
         let bytes = match (self.is_absent(table), &self.remote) {
-            (false, _) => self.read(table, pointer.range())?,
+            (false, _) => read(&*self.disk, &name(table.serial), pointer.range())?,
             (true, Some(remote)) => remote.read(&self.origin, table, pointer.range())?,
             (true, None) => return Err(StoreError::NotRestored("it has no backup".into())),
         };
@@ -62,12 +69,6 @@ impl Files {
         self.absent.lock().contains(&table.serial)
     }
 
-    /// Of a table that is on the disk.
-    pub fn whole(&self, table: &Table) -> Result<Vec<u8>, StoreError> {
-        let file = self.read(table, 0..table.bytes())?;
-        if table.is_intact(&file) { Ok(file) } else { Err(altered(table)) }
-    }
-
     /// `None` if the writer has no row.
     pub fn write(&self, writer: TableWriter) -> Result<Option<Table>, StoreError> {
         let Some((table, file)) = writer.finish(|| self.next_serial.fetch_add(1, Relaxed)) else {
@@ -76,10 +77,23 @@ impl Files {
         self.disk.write(&name(table.serial), &file)?;
         Ok(Some(table))
     }
+}
 
-    fn read(&self, table: &Table, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
-        Ok(self.disk.read(&name(table.serial), range)?)
-    }
+/// The file of a table that is on the disk, checked in full.
+pub fn whole(disk: &dyn Disk, table: &Table) -> Result<Vec<u8>, StoreError> {
+    let file = read(disk, &name(table.serial), 0..table.bytes())?;
+    if table.is_intact(&file) { Ok(file) } else { Err(altered(table)) }
+}
+
+/// Bytes that the disk has lost are damage, since asking again will not bring them back.
+pub fn read(disk: &dyn Disk, name: &str, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
+    disk.read(name, range).map_err(|error| match Errno::from_io_error(&error) {
+        // A file system that checks its own blocks may give the second.
+        Some(Errno::IO | Errno::BADMSG) => {
+            StoreError::Damaged(format!("{name} cannot be read ({error})"))
+        }
+        _ => error.into(),
+    })
 }
 
 pub fn name(serial: u64) -> String {

@@ -1,10 +1,12 @@
-//! The one file of a store that is ever replaced. It lists the runs, and so holds every table's hash.
+//! The one file of a store that is ever replaced. It has the head of each run, and so fixes every byte.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, Hash};
+use super::files;
+use super::listing::RunHead;
 use super::run::Run;
 use super::table::Table;
 use crate::{Disk, StoreError};
@@ -12,10 +14,11 @@ use crate::{Disk, StoreError};
 pub const NAME: &str = "MANIFEST";
 const DRAFT: &str = "MANIFEST.new";
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Manifest {
+/// On the disk, it has a [`RunHead`] for each run.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Manifest<R = Arc<Run>> {
     /// Oldest first.
-    pub runs: Vec<Arc<Run>>,
+    pub runs: Vec<R>,
     /// Whether the disk may still lack tables, which are then in a backup.
     pub is_partial: bool,
     pub label: Vec<u8>,
@@ -23,18 +26,35 @@ pub struct Manifest {
     pub deleted_bytes: u64,
 }
 
+impl<R> Manifest<R> {
+    fn with_runs<S>(&self, runs: Vec<S>) -> Manifest<S> {
+        let Self { is_partial, deleted_bytes, .. } = *self;
+        Manifest { runs, is_partial, label: self.label.clone(), deleted_bytes }
+    }
+}
+
 impl Manifest {
+    pub fn empty() -> Self {
+        Self { runs: Vec::new(), is_partial: false, label: Vec::new(), deleted_bytes: 0 }
+    }
+
     pub fn read(disk: &dyn Disk, bytes: u64) -> Result<Self, StoreError> {
-        let file = disk.read(NAME, 0..bytes)?;
+        let file = files::read(disk, NAME, 0..bytes)?;
         let parts = file.split_first_chunk::<{ size_of::<Hash>() }>();
         let body = parts.filter(|(hash, body)| **hash == block::hash(body)).map(|(_, body)| body);
-        let manifest = body.and_then(|body| postcard::from_bytes(body).ok());
-        manifest.ok_or_else(|| StoreError::Damaged(format!("{NAME} does not match its hash")))
+        let stored: Manifest<RunHead> = (body.and_then(|body| postcard::from_bytes(body).ok()))
+            .ok_or_else(|| StoreError::Damaged(format!("{NAME} does not match its hash")))?;
+        let read_run = |head: &RunHead| {
+            let pages = head.pages.iter().map(|page| files::whole(disk, page));
+            head.clone().into_run(&pages.collect::<Result<Vec<_>, _>>()?).map(Arc::new)
+        };
+        Ok(stored.with_runs(stored.runs.iter().map(read_run).collect::<Result<_, _>>()?))
     }
 
     /// Its tables are durable before it is, and it is durable when this returns.
     pub fn write(&self, disk: &dyn Disk) -> Result<(), StoreError> {
-        let body = postcard::to_stdvec(self).expect("a manifest is plain data");
+        let stored = self.with_runs(self.runs.iter().map(|run| run.head()).collect());
+        let body = postcard::to_stdvec(&stored).expect("a manifest is plain data");
         disk.write(DRAFT, &[&block::hash(&body)[..], &body].concat())?;
         disk.sync()?;
         disk.rename(DRAFT, NAME)?;
@@ -42,6 +62,10 @@ impl Manifest {
     }
 
     pub fn tables(&self) -> impl DoubleEndedIterator<Item = &Table> {
-        self.runs.iter().flat_map(|run| &run.tables)
+        self.runs.iter().flat_map(|run| run.tables.iter())
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &Table> {
+        self.runs.iter().flat_map(|run| run.files())
     }
 }

@@ -85,7 +85,7 @@ impl Merge {
             }
             let Some((key, value)) = self.cursor.change(files)? else {
                 let tables = std::mem::take(&mut self.output).finish(files, limits)?;
-                return Ok(Some(Run { from, to, tables }));
+                return Run::new(files, limits, (from, to), tables).map(Some);
             };
             read_bytes += key.len() + value.map_or(0, <[u8]>::len);
             if value.is_some() || keeps_deletions {

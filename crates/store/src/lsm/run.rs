@@ -5,6 +5,7 @@
 //! end, they overlap with nothing in other runs, and a merge passes them on as they are.
 
 use std::mem;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -31,14 +32,21 @@ impl Mark {
 }
 
 /// Any runs that lead from one mark to another can stand in for each other.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Run {
     pub from: Mark,
     pub to: Mark,
-    pub tables: Vec<Table>,
+    pub tables: Arc<[Table]>,
+    /// The files that list those tables, if they are many.
+    pub pages: Vec<Table>,
 }
 
 impl Run {
+    /// Its tables, and then its pages.
+    pub fn files(&self) -> impl DoubleEndedIterator<Item = &Table> {
+        self.tables.iter().chain(&self.pages)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.tables.iter().map(Table::bytes).sum()
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::block::filter_hash;
 use super::buffer::Buffer;
 use super::cursor::Cursor;
-use super::files::Files;
+use super::files::{self, Files};
 use super::manifest::Manifest;
 use super::run::Run;
 use super::table::Table;
@@ -32,7 +32,7 @@ impl View {
 
     /// The file of one of its tables, checked in full.
     pub fn file(&self, table: &Table) -> Result<Vec<u8>, StoreError> {
-        self.files.whole(table)
+        files::whole(&*self.files.disk, table)
     }
 
     pub(super) fn buffers(&self) -> impl DoubleEndedIterator<Item = &Arc<Buffer>> {
