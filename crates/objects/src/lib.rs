@@ -79,8 +79,9 @@ pub async fn run(
         let folder = data_dir.path().join(BUCKET);
         wait_for(&folder, &health).await;
         label_if_empty(&folder, &config.ledger).await?;
-        let store = ObjectStoreConfig::Directory { path: folder.clone() }.open()?;
-        let service = service(store, &folder, &config.tenants)?;
+        let store = ObjectStoreConfig::Directory { path: folder.clone() };
+        store.remove_unfinished_uploads("");
+        let service = service(store.open()?, &folder, &config.tenants)?;
         let listener = shell::listen(&config.listen)?;
         health.send_replace(Health { ready: true, ..Health::default() });
         let watch = async {

@@ -107,6 +107,7 @@ pub async fn run(
 ) -> Result<(), NodeError> {
     let _lock = DataDir::lock(&config.data_dir)?;
     let listener = shell::listen(&config.api.listen)?;
+    config.backup.store.remove_unfinished_uploads(&config.member.to_string());
     LazyLock::force(&metrics::METRICS);
     let shared = Arc::new(Shared::new(health));
     tokio::select! {

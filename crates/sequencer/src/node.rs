@@ -54,6 +54,7 @@ pub async fn run(
     }
     let data_dir = DataDir::lock(&config.data_dir)?;
     let listener = shell::listen(&config.listen)?;
+    config.archive.remove_unfinished_uploads("");
     health.send_replace(Health::waiting("its log to be read from disk"));
     let disk = Directory::new(data_dir.path());
     let opened = tokio::task::spawn_blocking(move || Log::open(disk, seat)).await;

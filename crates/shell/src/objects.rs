@@ -2,6 +2,7 @@
 
 mod label;
 mod paced;
+mod uploads;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -80,6 +81,13 @@ impl ObjectStoreConfig {
             Self::S3 { prefix, .. } => prefix.truncate(prefix.rfind('/').unwrap_or(0)),
         }
         whole
+    }
+
+    /// Begins to remove what crashes have left of uploads into that folder. A bucket keeps none.
+    pub fn remove_unfinished_uploads(&self, folder: &str) {
+        if let Self::Directory { path } = self {
+            uploads::remove_unfinished_uploads(path.join(folder));
+        }
     }
 
     /// Gives a whole store its first labels, where it has none. A directory must have a folder for
