@@ -9,9 +9,7 @@ use store::{Read, Row, StoreError};
 
 use crate::node::{STORE_DIRECTORY, store_version};
 use crate::pool;
-use crate::schema::{
-    HOLDINGS, LOTS, Names, POSITION, PRUNED_THROUGH, StoredUpdate, UPDATES, UpdateKey,
-};
+use crate::schema::{HOLDINGS, LOTS, Names, POSITION, PRUNED_THROUGH, UPDATES};
 
 /// The store as of its last sync before [`inspect`] opened it. Its node may be running.
 pub struct Inspection(View);
@@ -30,10 +28,14 @@ impl Inspection {
     /// The history of every party on the node.
     pub fn updates(&self) -> Result<Vec<(Party, Update)>, StoreError> {
         let names = Names::read(&self.0)?;
-        let spell_out = |((party, place), entry): (UpdateKey, StoredUpdate)| {
-            Ok((party, entry.to_update(place, &names)?))
-        };
-        UPDATES.with_prefix(&self.0, &()).map(|row| row.and_then(spell_out)).collect()
+        let mut updates = Vec::new();
+        for row in UPDATES.with_prefix(&self.0, &()) {
+            let ((party, place), entry) = row?;
+            if PRUNED_THROUGH.get(&self.0, &party)? < Some(place.offset) {
+                updates.push((party, entry.to_update(place, &names)?));
+            }
+        }
+        Ok(updates)
     }
 
     /// Whether some updates, and with them their memos, are gone.

@@ -42,7 +42,7 @@ pub use node::{ApiConfig, BackupConfig, Config, run};
 pub use notice::{CommitOffsets, Notice, SharedLegs};
 pub use reconcile::{Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement};
 pub use state::{HISTORY_TABLES, State};
-pub use sweep::{Pruning, Sweep};
+pub use sweep::{Pruning, Sweep, pruned_keys};
 
 pub use crate::core::{Effects, Fault, OwnVotes, Participant, Theft, Topic, VotesUnread};
 pub use access::TokenQuota;

@@ -1,6 +1,9 @@
 //! Pruning: a sweep finds the history that is older than its *horizon*, a little at a time, and the
 //! core removes it together with a later batch.
 //!
+//! Updates are most of it, and are not even read. The core only moves each party's mark, and the store
+//! then [discards](store::LsmStore::discard) the files that hold what is [behind it](pruned_keys).
+//!
 //! **Invariant:** pruning changes no vote and no commit, so replicas may prune at different moments,
 //! or not at all. It holds because the core reads none of what goes: updates, proofs, undo rows, contracts
 //! behind the front of their queue, changes, and the legs of instructions that have ended. It does read
@@ -14,6 +17,7 @@
 //! the state of an instruction.
 
 use std::num::NonZero;
+use std::ops::Range;
 use std::time::Duration;
 
 use ledger::{InstructionChange, InstructionState, Offset, Party, TradeKey};
@@ -22,10 +26,10 @@ use store::{Read, StoreError, Transaction};
 use crate::pool;
 use crate::schema::{
     Account, CHANGES, CHANGES_PRUNED, CONTRACTS, CONTRIBUTIONS, CONTRIBUTORS, DIRECTORY, HOLDINGS,
-    HORIZON, INSTRUCTIONS, POSITION, PRUNED_THROUGH, UNDO, UPDATES, UpdateKey, UpdatePlace,
+    HORIZON, INSTRUCTIONS, LATEST_UPDATES, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
 };
 
-/// About what a row other than an update takes of a disk.
+/// About what a row that is deleted takes of a disk.
 const SMALL_ROW_BYTES: u64 = 32;
 
 /// One pass over a store.
@@ -39,7 +43,6 @@ pub struct Sweep {
 enum Stage {
     Updates {
         party: usize,
-        after: Offset,
     },
     /// With a place up to which that account's contracts have been dealt with.
     Contracts(Option<(Account, u64)>),
@@ -57,14 +60,13 @@ enum Stage {
 #[derive(Default)]
 pub struct Pruning {
     horizon: Offset,
-    /// Of one party, oldest first.
-    updates: Vec<UpdateKey>,
+    /// The offset of the last of a party's updates that is to go.
+    updates: Option<(Party, Offset)>,
     contracts: Vec<(Account, u64)>,
     undo: Vec<(Account, Offset)>,
     /// Of one party, oldest first.
     changes: Vec<((Party, u64), InstructionChange)>,
     contributions: Vec<(TradeKey, Party)>,
-    bytes: u64,
 }
 
 impl Sweep {
@@ -79,7 +81,7 @@ impl Sweep {
         let directory = DIRECTORY.get(db, &())?.unwrap_or_default();
         let hosted = directory.parties.iter().filter(|(_, host)| **host == me);
         sweep.parties.extend(hosted.map(|(party, _)| party.clone()));
-        sweep.stage = Stage::Updates { party: 0, after: Offset::ZERO };
+        sweep.stage = Stage::Updates { party: 0 };
         Ok(sweep)
     }
 
@@ -92,12 +94,12 @@ impl Sweep {
         let (horizon, rows) = (self.horizon, rows.get());
         let mut found = Pruning { horizon, ..Pruning::default() };
         self.stage = match &self.stage {
-            &Stage::Updates { party, after } => match self.parties.get(party) {
+            &Stage::Updates { party } => match self.parties.get(party) {
                 None => Stage::Contracts(None),
-                Some(name) => match found.find_updates(db, name, after, rows)? {
-                    Some(after) => Stage::Updates { party, after },
-                    None => Stage::Updates { party: party + 1, after: Offset::ZERO },
-                },
+                Some(name) => {
+                    found.find_updates(db, name)?;
+                    Stage::Updates { party: party + 1 }
+                }
             },
             Stage::Contracts(from) => match found.find_contracts(db, from.as_ref(), rows)? {
                 None => Stage::Undo(None),
@@ -130,6 +132,12 @@ impl Sweep {
     }
 }
 
+/// The keys that nobody reads any more, though their rows have not been deleted. They ascend.
+pub fn pruned_keys(db: &dyn Read) -> Result<Vec<Range<Vec<u8>>>, StoreError> {
+    let keys = |(party, through): (Party, Offset)| UPDATES.keys(&party, &(party.clone(), through));
+    PRUNED_THROUGH.with_prefix(db, &()).map(|row| row.map(keys)).collect()
+}
+
 /// Collects the keys of the stale among the first `rows`, and returns the key that comes next.
 fn sift<K, V>(
     scan: impl Iterator<Item = Result<(K, V), StoreError>>,
@@ -150,36 +158,33 @@ fn sift<K, V>(
 }
 
 impl Pruning {
-    /// About how much it removes, which is zero only if it removes nothing.
-    pub fn bytes(&self) -> u64 {
-        let others =
-            self.contracts.len() + self.undo.len() + self.changes.len() + self.contributions.len();
-        self.bytes + SMALL_ROW_BYTES * others as u64
+    pub fn is_empty(&self) -> bool {
+        self.updates.is_none() && self.deleted_bytes() == 0
     }
 
-    /// Returns the offset after which there are more. Updates that share an offset are never parted.
-    fn find_updates(
-        &mut self,
-        db: &dyn Read,
-        party: &Party,
-        after: Offset,
-        rows: usize,
-    ) -> Result<Option<Offset>, StoreError> {
-        // Starting at the mark saves a walk over the tombstones of earlier sweeps.
-        let after = after.max(PRUNED_THROUGH.get(db, party)?.unwrap_or_default());
-        let (first, last) = ((party.clone(), Offset(after.0 + 1)), (party.clone(), self.horizon));
-        for row in UPDATES.between(db, &first, &last) {
-            let (key, entry) = row?;
-            if let Some(&(_, UpdatePlace { offset: through, .. })) = self.updates.last()
-                && self.updates.len() >= rows
-                && key.1.offset > through
-            {
-                return Ok(Some(through));
-            }
-            self.bytes += entry.rough_bytes() as u64;
-            self.updates.push(key);
+    /// About how much it deletes row by row.
+    pub fn deleted_bytes(&self) -> u64 {
+        let rows =
+            self.contracts.len() + self.undo.len() + self.changes.len() + self.contributions.len();
+        SMALL_ROW_BYTES * rows as u64
+    }
+
+    /// Steps back from the first update after the horizon, so that none before it is read.
+    fn find_updates(&mut self, db: &dyn Read, party: &Party) -> Result<(), StoreError> {
+        let after = (party.clone(), Offset(self.horizon.0.saturating_add(1)));
+        let mut last = match UPDATES.between(db, &after, party).next().transpose()? {
+            Some(((_, place), _)) => Some(place),
+            None => LATEST_UPDATES.get(db, party)?,
+        };
+        while let Some(place) = last.filter(|it| it.offset > self.horizon) {
+            let entry = UPDATES.get(db, &(party.clone(), place))?;
+            let lost = || StoreError::Damaged("an update after the horizon is gone".into());
+            last = entry.ok_or_else(lost)?.previous(place);
         }
-        Ok(None)
+        let pruned = PRUNED_THROUGH.get(db, party)?;
+        self.updates =
+            last.filter(|it| pruned < Some(it.offset)).map(|it| (party.clone(), it.offset));
+        Ok(())
     }
 
     /// Returns the number from which there may be more.
@@ -238,12 +243,11 @@ impl Pruning {
         if HORIZON.get(db, &())?.unwrap_or_default() < self.horizon {
             HORIZON.put(db, &(), &self.horizon);
         }
-        if let Some((party, UpdatePlace { offset: through, .. })) = self.updates.last()
+        if let Some((party, through)) = &self.updates
             && PRUNED_THROUGH.get(db, party)? < Some(*through)
         {
             PRUNED_THROUGH.put(db, party, through);
         }
-        self.updates.iter().for_each(|key| UPDATES.delete(db, key));
         self.undo.iter().for_each(|key| UNDO.delete(db, key));
         self.contracts.iter().for_each(|key| CONTRACTS.delete(db, key));
         if let Some(((party, number), last)) = self.changes.last() {
@@ -344,7 +348,7 @@ mod tests {
         HOLDINGS.put(&mut db, &account, &holding);
 
         for pruning in find(&mut db, Offset(100), 64) {
-            assert!(pruning.bytes() <= 64 * SMALL_ROW_BYTES);
+            assert!(pruning.deleted_bytes() <= 64 * SMALL_ROW_BYTES);
             pruning.carry_out(&mut db).unwrap();
         }
         let left = CONTRACTS.with_prefix(&db, &()).map(|row| row.unwrap().0.1);

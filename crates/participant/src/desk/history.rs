@@ -92,11 +92,9 @@ impl Desk<'_> {
         };
         let requested_at = record.requested_at;
         let place = UpdatePlace { offset, requested_at };
-        if let Some(entry) = UPDATES.get(self.db, &(party.clone(), place))? {
-            return Ok(TradeState::Decided(self.to_update(&entry, place)?));
-        }
         if PRUNED_THROUGH.get(self.db, party)? < Some(offset) {
-            return Err(StoreError::Damaged("a decided trade has no update".into()).into());
+            let entry = self.entry(party, place)?;
+            return Ok(TradeState::Decided(self.to_update(&entry, place)?));
         }
         Ok(TradeState::Decided(Update {
             offset,
@@ -115,11 +113,15 @@ impl Desk<'_> {
     /// share an offset, as a timeout and a verdict can, are never parted.
     pub fn updates(&self, party: &Party, after: Offset) -> Answer<(Vec<Update>, Offset)> {
         self.check_hosts(party)?;
-        if let Some(updates) = self.latest_updates(party, after)? {
-            return Ok((updates, self.offset));
-        }
+        let Some(latest) = LATEST_UPDATES.get(self.db, party)?.filter(|it| it.offset > after)
+        else {
+            return Ok((Vec::new(), self.offset));
+        };
         if let Some(earliest) = PRUNED_THROUGH.get(self.db, party)?.filter(|it| after < *it) {
             return Err(Problem::history_pruned(earliest).into());
+        }
+        if let Some(updates) = self.latest_updates(party, latest, after)? {
+            return Ok((updates, self.offset));
         }
         let (mut updates, mut bytes, mut through) = (Vec::<Update>::new(), 0, self.offset);
         let first = (party.clone(), Offset(after.0.saturating_add(1)));
@@ -153,13 +155,16 @@ impl Desk<'_> {
             Some((offset, requested_at)) => Some(UpdatePlace { offset, requested_at }),
             None => LATEST_UPDATES.get(self.db, party)?,
         };
+        let pruned = PRUNED_THROUGH.get(self.db, party)?;
         while let Some(place) = next
             && updates.len() < page_size
             && bytes < 2 * BATCH_BYTES
         {
-            let key = (party.clone(), place);
-            // It has been pruned, and so have all before it.
-            let Some(entry) = UPDATES.get(self.db, &key)? else { return Ok((updates, None)) };
+            let entry = UPDATES.get(self.db, &(party.clone(), place))?;
+            // It has been pruned with all before it, or else the client has made it up.
+            let Some(entry) = entry.filter(|_| pruned < Some(place.offset)) else {
+                return Ok((updates, None));
+            };
             next = entry.previous(place);
             let update = self.to_update(&entry, place)?;
             bytes += rough_bytes(&update);
@@ -168,16 +173,19 @@ impl Desk<'_> {
         Ok((updates, next.map(|it| (it.offset, it.requested_at))))
     }
 
-    /// Walks back from the newest. `None` if there are more than make one batch, or one has
-    /// been pruned.
-    fn latest_updates(&self, party: &Party, after: Offset) -> Answer<Option<Vec<Update>>> {
-        let (mut updates, mut bytes) = (Vec::new(), 0);
-        let mut next = LATEST_UPDATES.get(self.db, party)?;
+    /// Walks back from the newest. `None` if there are more than make one batch.
+    fn latest_updates(
+        &self,
+        party: &Party,
+        latest: UpdatePlace,
+        after: Offset,
+    ) -> Answer<Option<Vec<Update>>> {
+        let (mut updates, mut bytes, mut next) = (Vec::new(), 0, Some(latest));
         while let Some(place) = next.filter(|it| it.offset > after) {
-            let key = (party.clone(), place);
-            let Some(entry) = UPDATES.get(self.db, &key)?.filter(|_| bytes < BATCH_BYTES) else {
+            if bytes >= BATCH_BYTES {
                 return Ok(None);
-            };
+            }
+            let entry = self.entry(party, place)?;
             next = entry.previous(place);
             let update = self.to_update(&entry, place)?;
             bytes += rough_bytes(&update);
@@ -185,6 +193,12 @@ impl Desk<'_> {
         }
         sort(&mut updates);
         Ok(Some(updates))
+    }
+
+    /// One that has not been pruned.
+    fn entry(&self, party: &Party, place: UpdatePlace) -> Result<StoredUpdate, StoreError> {
+        let entry = UPDATES.get(self.db, &(party.clone(), place))?;
+        entry.ok_or_else(|| StoreError::Damaged("a decided trade has no update".into()))
     }
 
     fn to_update(&self, entry: &StoredUpdate, place: UpdatePlace) -> Result<Update, StoreError> {

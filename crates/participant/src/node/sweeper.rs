@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use store::{LsmStore, Store, StoreError};
 use tokio::sync::Notify;
 
-use crate::{Pruning, State, Sweep};
+use crate::{Pruning, State, Sweep, pruned_keys};
 
 const ROWS_PER_STEP: NonZero<usize> = NonZero::new(1024).unwrap();
 /// History outstays its time by about a quarter of that, or by this if it is less.
@@ -52,23 +52,25 @@ impl Sweeper {
         history: Duration,
     ) -> Result<(), StoreError> {
         let now = Offset::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let (mut sweep, mut bytes) = (Sweep::begin(&*disk.snapshot(), now, history)?, 0);
+        let mut sweep = Sweep::begin(&*disk.snapshot(), now, history)?;
+        let (mut has_pruned, mut bytes) = (false, 0);
         loop {
             // The snapshot is not kept over the wait, or it would keep what is deleted on the disk.
             let Some(found) = sweep.step(&*disk.uncached_snapshot(), ROWS_PER_STEP)? else { break };
-            if found.bytes() > 0 {
-                bytes += found.bytes();
+            if !found.is_empty() {
+                (has_pruned, bytes) = (true, bytes + found.deleted_bytes());
                 self.hand_over(found).await;
             }
             tokio::task::yield_now().await;
         }
-        if bytes > 0 {
+        if has_pruned {
             // The core takes a step only when it has done with the one before.
             self.hand_over(Pruning::default()).await;
             state.flush()?;
             disk.note_deleted(bytes)?;
         }
-        Ok(())
+        let needless = pruned_keys(&disk.synced())?;
+        disk.discard(&needless)
     }
 
     async fn hand_over(&self, found: Pruning) {

@@ -172,12 +172,6 @@ impl StoredUpdate {
         self.legs.iter().map(|line| line.place).collect()
     }
 
-    /// About what it takes of a disk.
-    pub fn rough_bytes(&self) -> usize {
-        let proof = if self.proof.is_some() { 170 } else { 0 };
-        proof + 32 + self.legs.iter().map(|line| 40 + line.memo.as_str().len()).sum::<usize>()
-    }
-
     pub fn to_update(&self, place: UpdatePlace, names: &Names) -> Result<Update, StoreError> {
         let party = |number| names.parties.name(number).cloned();
         let mut update = Update {

@@ -103,18 +103,18 @@ impl Reading {
         };
         let rows = NonZero::new(env.dice.pick(&[1, 2, 100])).expect("none is zero");
         while let Some(pruning) = sweep.step(&*disk, rows)? {
-            if pruning.bytes() > 0 {
+            if !pruning.is_empty() {
                 env.tally.count(Group::Recovery, "steps that pruned history");
-                self.removed_bytes += pruning.bytes();
+                self.removed_bytes += pruning.deleted_bytes();
                 self.core.prune(pruning);
                 self.sweep = Some(sweep);
                 return Ok(());
             }
         }
-        match std::mem::take(&mut self.removed_bytes) {
-            0 => Ok(()),
-            bytes => self.store.note_deleted(bytes),
+        if self.removed_bytes > 0 {
+            self.store.note_deleted(std::mem::take(&mut self.removed_bytes))?;
         }
+        self.store.discard(&participant::pruned_keys(&self.store.synced())?)
     }
 }
 

@@ -73,7 +73,10 @@ fn pruned_rows(db: Box<dyn Read + '_>, history: Option<Duration>) -> Result<Vec<
             pruning.carry_out(&mut db)?;
         }
     }
-    db.scan(vec![]..vec![backup::OWN_ROWS]).collect()
+    let pruned = participant::pruned_keys(&db)?;
+    let mut rows = db.scan(vec![]..vec![backup::OWN_ROWS]).collect::<Result<Vec<_>, _>>()?;
+    rows.retain(|(key, _)| !pruned.iter().any(|keys| keys.contains(key)));
+    Ok(rows)
 }
 
 /// The backups that one life of one process has reported.
