@@ -34,7 +34,8 @@ A second reader found three rules too lenient, and five promises that no episode
 Reading the documents afresh added I17, I18, E4, G4, M3 and S7. The short form has the stricter I9 and I16, and no new episode or case to wait for.
 
 **One wrong guess.** S7 first looked for the member's name in `PRUNING_HELD`, and failed. The runbook says that the alarm gives the member's id. It now
-requires that id, and no other. That change awaits a second reader.
+requires that id, and no other. L4's episode also changed after its first run. The disks are now 3 s old, all sequencers must raise `LOG_LOST` while no
+witness is up, and L3 asks for the lost trade's own offset. I2, I10 and I14 allow for `OVERLOADED_UNTIL_DEADLINE`, which no run has met yet. These changes await a second reader.
 
 ```sh
 checks/promises/check target/release/harbourline 901 0 large
