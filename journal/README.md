@@ -29,7 +29,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Attacking instructions** | [the life cycle, with fresh eyes](attacking-instructions.md) |
 | **Machines that limp** | [who judges, and what moves](machines-that-limp.md) |
 | **After a stall** | [calls that the node holds](held-calls.md) |
-| **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
+| **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [old disks, found in time](old-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
 | **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md) |
 | **The store, attacked** | [six faults in backups and restores, and what held](attacking-the-store.md) |
 | **Long runs** | [a driver that streams](a-driver-that-streams.md) |

@@ -40,6 +40,8 @@ An epoch's id is random, because old disks go through old terms again. It also m
 
 A member's outbox shows its position too. Without that, a mediator could send a verdict from the lost history before its reader was told.
 
+That proof could come too late, or never. [Old disks, found in time](old-disks.md) closes that.
+
 ## The way on
 
 | option | verdict |

@@ -5,7 +5,8 @@ started from a rule (ask the others once for their term and last synced entry, a
 liveness and five-replica form had only been argued. `crates/models/src/restart` checks it exhaustively, and **found it
 wrong in three places**. This is the repaired rule.
 
-It has since learned [what to do when most disks are lost](losing-most-disks.md), and to adopt the first round's terms too.
+It has since learned [what to do when most disks are lost](losing-most-disks.md), to adopt the first round's terms too,
+and [to recognise old disks](old-disks.md).
 
 ## The rule that the implementation must follow
 

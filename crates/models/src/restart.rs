@@ -18,10 +18,14 @@
 //! 7. Of five, an operator may *retire* one, which may well go on running. The order spreads with every
 //!    message. Whoever has it begins its rounds again, leaves that replica out of them, counts it as
 //!    suspect, and exchanges no more messages with it.
+//! 8. Replicas remember the last committed entry that each disk has had, its *mark*, and pass all marks
+//!    on in their answers. A disk that is behind its mark after a start is suspect. A round is repeated
+//!    if it shows that of a disk whose replica did not yet know.
 //!
 //! A disk is *damaged* from when it loses anything that it had synced, until its replica has been
 //! answered and has synced a log that reaches the floor. Either one at a time is, without knowing it,
-//! or [several](Bounds::suspects) are, and know it. Crashes and damage are otherwise unlimited.
+//! or [several](Bounds::suspects) are, and know it, or [several](Bounds::remembers) are old, and a survivor
+//! remembered a mark beyond each before any of them started. Crashes and damage are otherwise unlimited.
 //! Pre-voting is left out, as it only holds back elections that are tried here.
 //! Of three replicas, a follower also commits what it and its leader have both synced.
 
@@ -66,6 +70,9 @@ pub struct Bounds {
     /// Whether an operator may retire a replica.
     #[arg(long)]
     pub retires: bool,
+    /// Whether marks are remembered. They travel at once, so no message may be delayed.
+    #[arg(long)]
+    pub remembers: bool,
 }
 
 /// One part of the rule, taken away.
@@ -101,6 +108,10 @@ pub enum Weakening {
     SuspectUntilRestart,
     /// The operator may choose any replica.
     ChooseAnyLog,
+    /// A disk that is behind its mark is not suspect.
+    IgnoreMarks,
+    /// A round counts though one who answered did not yet know that its disk is old.
+    BelieveTheUnaware,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -118,10 +129,13 @@ impl Restart {
         assert!((3..=MAX_REPLICAS).contains(&bounds.replicas.into()), "3 to 5 replicas");
         assert!(usize::from(bounds.entries) < MAX_ENTRIES, "at most 3 entries");
         let is_small = bounds.entries == 1 && bounds.terms <= 2;
-        assert!(is_small || 2 * bounds.suspects < bounds.replicas, "no room for an operator");
+        let loses_most = bounds.remembers || 2 * bounds.suspects >= bounds.replicas;
+        assert!(is_small || !loses_most, "no room for an operator");
+        assert!(!bounds.remembers || bounds.delayed == 0, "marks are never delayed");
         assert!(usize::from(bounds.delayed) <= MAX_DELAYED, "at most 3 delayed messages");
         assert!(bounds.terms <= 6, "at most 6 terms");
-        Self { bounds, weakening, resumptions: 1 }
+        // With marks, a resumption is tried only to show that a halt can be ended.
+        Self { bounds, weakening, resumptions: (!bounds.remembers).into() }
     }
 
     fn after(&self, state: &State, action: Action) -> State {
@@ -193,6 +207,7 @@ impl Model for Restart {
             Action::Retire(id, told) => {
                 format!("an operator retires {} at {}", name(id), name(told))
             }
+            Action::Gossip(id, to) => format!("{} tells {} its marks", name(id), name(to)),
             Action::AskAgain(id) => format!("{} asks again", name(id)),
             Action::Deliver(it, Reply::Arrives) => message(it),
             Action::Deliver(it, Reply::Delayed) => format!("{}; the reply is delayed", message(it)),

@@ -15,12 +15,14 @@ const THREE: Bounds = Bounds {
     asking: 1,
     suspects: 0,
     retires: false,
+    remembers: false,
 };
 const TWO_TERMS: Bounds = Bounds { terms: 2, ..THREE };
 const TWO_ENTRIES: Bounds = Bounds { entries: 2, ..TWO_TERMS };
 const LATE_MESSAGES: Bounds = Bounds { delayed: 1, asking: 3, ..THREE };
 const FIVE: Bounds = Bounds { replicas: 5, ..THREE };
 const ALL_LOST: Bounds = Bounds { suspects: 3, ..THREE };
+const OLD_DISKS: Bounds = Bounds { remembers: true, ..THREE };
 
 #[track_caller]
 fn holds(bounds: Bounds) {
@@ -126,6 +128,17 @@ fn a_disk_is_suspect_across_restarts() {
 #[test]
 fn resuming_from_any_log_but_the_best_gives_up_too_much() {
     breaks(GIVES_UP_THE_LEAST, Weakening::ChooseAnyLog, ALL_LOST);
+}
+
+#[test]
+fn old_disks_that_a_survivor_remembers_halt_the_log_and_one_alone_does_not() {
+    holds(OLD_DISKS);
+}
+
+#[test]
+fn old_disks_lose_a_committed_entry_unless_a_round_waits_until_each_knows_its_mark() {
+    breaks(NOTHING_LOST, Weakening::IgnoreMarks, OLD_DISKS);
+    breaks(NOTHING_LOST, Weakening::BelieveTheUnaware, OLD_DISKS);
 }
 
 /// That the whole rule holds within these bounds takes too long for a test. The journal has the run.

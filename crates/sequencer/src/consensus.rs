@@ -5,9 +5,11 @@
 //! is reported done, and Raft counts the leader's own copy only from then on. A follower may
 //! know it before the leader does: see [`shortcut`].
 
+mod doubt;
 mod entries;
 mod fail_slow;
 mod hand_over;
+mod marks;
 mod message;
 mod pace;
 mod recovery;
@@ -23,10 +25,12 @@ mod writes;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use doubt::{Assurance, Doubt};
 use entries::{Entries, from_raft};
 use fail_slow::FailSlowDetector;
 pub use fail_slow::{Limp, Load};
 use hand_over::HandOver;
+pub use marks::Marks;
 pub use message::PeerMessage;
 use message::{Body, Call};
 use pace::Pace;
@@ -92,11 +96,14 @@ pub struct Consensus {
     unsynced: VecDeque<Unsynced>,
     synced: LogId,
     disk_problem: Option<String>,
-    /// The disk was found new or damaged, and has not reached a floor since.
+    /// The disk was found new, damaged or old, and has not reached a floor since.
     is_suspect: bool,
     /// The write that records that it has, until that is done.
     repaired_by: Option<u64>,
     mark_at: Duration,
+    marks: Marks,
+    gossip_marks_at: Duration,
+    pub doubt: Doubt,
     /// The latest, even if the log has been resumed since.
     loss: Option<Loss>,
     /// The entry with which an operator has resumed the log here, until this replica is elected.
@@ -108,7 +115,7 @@ pub struct Consensus {
 
 impl Consensus {
     pub fn new(recovered: Recovered, seed: u64) -> Self {
-        let Recovered { seat, term, base, entries, is_intact, loss, retirement } = recovered;
+        let Recovered { seat, term, base, entries, is_intact, marks, loss, retirement } = recovered;
         let Checkpoint { id: base, stamp: base_stamp } = base.checkpoint;
         let election_ticks =
             ELECTION_TICKS + ELECTION_TICKS_PER_REPLICA * usize::from(seat.replica);
@@ -157,6 +164,9 @@ impl Consensus {
             is_suspect: !is_intact,
             repaired_by: None,
             mark_at: Duration::ZERO,
+            marks,
+            gossip_marks_at: Duration::ZERO,
+            doubt: Doubt::new(seat),
             loss,
             chosen: None,
             abandoned_after: None,
@@ -263,6 +273,8 @@ impl Consensus {
             Some("its clock to be set".to_owned())
         } else if self.node.raft.leader_id == INVALID_ID {
             Some("a majority of replicas to elect a leader".to_owned())
+        } else if !self.doubt.is_assured() {
+            Some("the leader to check its log against the members and the object store".to_owned())
         } else {
             None
         }
@@ -296,8 +308,14 @@ impl Consensus {
             return self.send(now, from, Body::Greeting);
         }
         let is_current = self.restart.check_passes(from, message.shown, message.issued);
+        self.doubt.hear(from, message.assurance);
+        let is_assurance = is_current && message.assurance == Assurance::Assured;
+        if is_assurance && self.leading().is_none() && self.restart.waiting_for().is_none() {
+            self.doubt.assure(self.restart.is_electable(self.synced));
+        }
         match message.body {
             Body::Greeting | Body::MembersSynced(_) => {}
+            Body::Marks(marks) => self.marks.merge(marks),
             Body::Question { nonce, is_halted, loss } => {
                 loss.into_iter().for_each(|loss| self.note_loss(now.monotonic, loss));
                 if is_halted && self.node.raft.leader_id == INVALID_ID {
@@ -353,6 +371,7 @@ impl Consensus {
         if self.restart.waiting_for().is_some() {
             return;
         }
+        self.gossip_marks(now);
         self.probe(now);
         self.hand_over(now);
         self.wrong_clock_until.take_if(|until| now.monotonic >= *until);
@@ -478,10 +497,10 @@ impl Consensus {
         let (shown, issued) = self.restart.passes(to);
         let (wall_clock, covered_through) = (now.wall, Default::default());
         let retirement = self.restart.retirement();
-        Output::Peer {
-            to,
-            message: PeerMessage { shown, issued, retirement, wall_clock, covered_through, body },
-        }
+        let assurance = self.doubt.assurance(self.leading());
+        let message =
+            PeerMessage { shown, issued, retirement, assurance, wall_clock, covered_through, body };
+        Output::Peer { to, message }
     }
 
     fn send(&mut self, now: Now, to: u8, body: Body) {

@@ -11,6 +11,7 @@
 //! [has work](Replica::has_work).
 
 mod archiving;
+mod audit;
 mod cadence;
 mod clock;
 mod connections;
@@ -30,6 +31,7 @@ mod unread;
 use std::time::Duration;
 
 use archiving::{Archiving, Backlog};
+use audit::Audit;
 use cadence::Cadence;
 use clock::Clock;
 pub use connections::ConnectionId;
@@ -39,7 +41,6 @@ use history::History;
 use leader::Leader;
 use lobby::Lobby;
 use readers::Readers;
-use resuming::ArchiveEnd;
 use shell::{Alarm, Health, NodeError};
 use stream::wire::{Refusal, Reply, Request};
 use stream::{MemberId, PassHashes, Position, StreamError, Timestamp};
@@ -140,7 +141,7 @@ pub struct Replica {
     cadence: Cadence,
     heads: Heads,
     archiving: Archiving,
-    archive_end: ArchiveEnd,
+    audit: Audit,
     connections: Connections,
     /// As of [`History::head`].
     passes: PassHashes,
@@ -169,7 +170,7 @@ impl Replica {
             cadence: Cadence::default(),
             heads,
             archiving: Archiving::new(retention),
-            archive_end: ArchiveEnd::new(),
+            audit: Audit::new(),
             connections: Connections::default(),
             readers: Readers::default(),
             leader: None,
@@ -221,8 +222,9 @@ impl Replica {
                 self.readers.fetched(connection, stretch, &self.history, &mut self.connections);
             }
             Input::Archive(Outcome::End(found)) => {
-                self.archive_end.found(now.monotonic, found, &mut self.heads);
+                self.audit.found(now.monotonic, found, &mut self.heads);
             }
+            Input::Archive(Outcome::HeadNoted) => self.audit.noted(now.monotonic),
         }
         self.forget_closed();
     }
@@ -307,11 +309,13 @@ impl Replica {
             self.consensus.ask_head(question);
         }
         let leading = self.consensus.leading();
-        if let Some(leader) = self.leader.take_if(|leader| leading != Some(leader.term)) {
+        self.begin_audit(now.monotonic);
+        let is_assured = self.consensus.doubt.is_assured();
+        if let Some(leader) = self.leader.take_if(|it| leading != Some(it.term) || !is_assured) {
             leader.resign(self.consensus.successor(), &mut self.connections);
         }
         self.turn(now)?;
-        self.check_archive(now.monotonic);
+        self.advance_audit(now.monotonic);
         if self.lead(now) {
             self.turn(now)?;
         }
@@ -396,10 +400,9 @@ impl Replica {
     fn lead(&mut self, now: Now) -> bool {
         let Some(term) = self.consensus.leading() else { return false };
         let last_index = self.consensus.last_index();
-        if self.leader.is_none()
-            && self.history.applied_index == last_index
-            && self.archive_end.allows_leading(now.monotonic)
+        if self.leader.is_none() && self.history.applied_index == last_index && self.audit.is_over()
         {
+            self.consensus.doubt.assure(true);
             let epoch = self.consensus.fresh();
             self.leader = Some(Leader::new(term, epoch, &self.history, self.retention));
         }
@@ -439,9 +442,13 @@ impl Replica {
         if self.consensus.stands_aside(now) || self.consensus.halt().is_some() {
             self.readers.dismiss(connections);
         }
-        for (through, after) in self.readers.admit(self.heads.reached(), &self.history, connections)
+        let (reached, is_assured) = (self.heads.reached(), self.consensus.doubt.is_assured());
+        for (through, after) in self.readers.admit(reached, is_assured, &self.history, connections)
         {
             self.consensus.declare_loss(now, through, Some(after));
+        }
+        if !is_assured {
+            return;
         }
         if is_moving && now >= self.heartbeat_at {
             self.heartbeat_at = now + TICK / 2;

@@ -5,7 +5,7 @@
 //! | `term` | the highest term. No vote: after a start, a replica counts itself as having voted |
 //! | `base` | the registry, and the checkpoint that it was complete at |
 //! | `start-0`, `start-1` | in turn, where the last two discards ended, and each member's last envelope before there |
-//! | `intact` | committed indices that the log has reached. Without it, the disk may have lost entries |
+//! | `intact` | committed indices that the log has reached, each with how far the other disks had. Without it, the disk may have lost entries |
 //! | `loss` | the latest proof that committed entries were lost, if there has been any |
 //! | `retired` | the latest order that retired or reinstated a replica, if there has been any |
 //! | `spare` | the envelopes of discarded segments that some member's own disk lacks |

@@ -6,6 +6,7 @@ mod failover;
 mod faults;
 mod limping;
 mod lost_disks;
+mod old_disks;
 mod ordering;
 mod overload;
 mod quotas;

@@ -10,12 +10,13 @@ mod reads;
 mod timelines;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use envelope::Seed;
 use ledger::TradeKey;
 use participant::{HandIn, Topic};
-use workload::check::{self, Answer, Findings, Read, Record, Stream};
+use workload::check::{self, Answer, Findings, Read, Record, Said, Stream};
 use workload::trace::{InstrumentId, PartyId, Trade, TradeIndex};
 
 use self::back_offices::BackOffices;
@@ -120,7 +121,7 @@ pub struct Clients {
     answers: Vec<(Option<usize>, Answer)>,
     streams: Vec<Stream>,
     reads: Vec<Read>,
-    /// Whether what they were told may have been undone, so that no record is worth keeping.
+    /// Whether what they are told may be undone, so that they do not read or follow.
     is_written_off: bool,
 }
 
@@ -266,6 +267,28 @@ impl Clients {
         self.remainders.clear();
     }
 
+    /// As the documents tell them to after a loss: they forget what they were told of the `lost`
+    /// offsets, and hand in again whatever has no outcome.
+    pub fn carry_on_without(&mut self, env: &mut Environment, lost: Range<ledger::Offset>) {
+        let is_lost = |offset: u64| lost.contains(&ledger::Offset(offset));
+        for (_, answer) in self.answers.iter_mut() {
+            if answer.call.offset.take_if(|offset| is_lost(*offset)).is_some() {
+                answer.said = Said::Lost;
+            }
+        }
+        self.reads.retain(|read| !read.call.offset.is_some_and(is_lost));
+        self.streams.iter_mut().for_each(|it| it.batches.retain(|batch| !is_lost(batch.offset)));
+        for deal in self.deals.iter_mut().filter(|deal| lost.contains(&deal.offsets.1)) {
+            (deal.outcome, deal.beaten) = (None, None);
+        }
+        for (index, order) in self.orders.iter_mut().enumerate() {
+            if self.deals[order.deal.index()].outcome.is_none() {
+                order.is_answered = false;
+                Event::Attempt(index).after(env, Duration::ZERO);
+            }
+        }
+    }
+
     /// Places a trade that needs every participant, and that nothing can stand in the way of.
     pub fn place_fresh_trade(&mut self, env: &mut Environment) -> TradeIndex {
         let trade = self.market.fresh_trade(env);
@@ -291,6 +314,11 @@ impl Clients {
         self.judge_plans(env, nodes)?;
         self.timelines.judge(env, nodes)?;
         self.mandates.judge(env, nodes, self.decided_under_mandates())?;
+        self.check_the_record(env, nodes)
+    }
+
+    /// Judges all that the clients were told of trades and holdings, and where the trades' memos are.
+    pub fn check_the_record(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
         let closing = self.read_everything(env, nodes)?;
         for deal in &self.deals {
             let id = &deal.terms[0].id;

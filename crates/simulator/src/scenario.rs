@@ -48,7 +48,9 @@ pub const FIRST_MIXING_SEED: u64 = 5_000_000_000;
 pub const FIRST_BINDING_SEED: u64 = 12_000_000_000;
 /// In the billion seeds from this one on, restores outlast what the log keeps, and the object store is swapped or lost.
 pub const FIRST_STORAGE_SEED: u64 = 9_000_000_000;
-/// From this one of those on, the store is always lost, and a participant is further behind than whole segments are kept.
+/// In these of them the disks come back old, and one kind of witness alone can tell.
+pub const OLD_DISK_SEEDS: Range<u64> = 10_400_000_000..FIRST_GOVERNED_DISASTER_SEED;
+/// From this one of them on, the store is always lost, and a participant is further behind than whole segments are kept.
 pub const FIRST_STRAGGLER_SEED: u64 = 9_500_000_000;
 /// From this seed on, thieves also vote with the keys of two participants.
 pub const FIRST_THIEVING_SEED: u64 = 13_000_000_000;
@@ -128,6 +130,8 @@ pub struct Scenario {
     pub strands_a_mediator: bool,
     /// Whether most of the sequencers' disks are lost, after the calm.
     pub loses_a_majority: bool,
+    /// If they come back old, and every other witness is away or has been rolled back too.
+    pub sole_witness: Option<SoleWitness>,
     /// How many of the faults that need a victim choose a sequencer.
     pub sequencer_percent: u32,
     pub longest_fault: Duration,
@@ -138,6 +142,18 @@ pub struct Scenario {
     pub plan_count: usize,
     /// When the last fault ends, and the last trade has been thought of.
     pub calm_at: Duration,
+}
+
+/// Who can tell that the log had gone further than old disks show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SoleWitness {
+    /// A replica that stopped after the copies were made, and before the last commits.
+    Survivor,
+    ObjectStore,
+    /// A participant that kept running.
+    Member,
+    /// Whoever comes back first, after the log has gone on with every witness away.
+    Latecomer,
 }
 
 impl Scenario {
@@ -165,6 +181,20 @@ impl Scenario {
         if (FIRST_GOVERNED_DISASTER_SEED..DISASTER_SEEDS.end).contains(&seed) {
             let storm = Self::draw(seed - FIRST_GOVERNED_DISASTER_SEED + FIRST_STORAGE_SEED, dice);
             return Self { grows: false, holds_the_archive: false, ..storm.lose_a_majority(dice) };
+        }
+        if OLD_DISK_SEEDS.contains(&seed) {
+            let storm = Self::draw(seed - OLD_DISK_SEEDS.start, dice).lose_a_majority(dice);
+            let witnesses = [
+                SoleWitness::Survivor,
+                SoleWitness::ObjectStore,
+                SoleWitness::Member,
+                SoleWitness::Latecomer,
+            ];
+            let witness = dice.pick(&witnesses);
+            // With the default segments nothing is archived, so only the leader's notes can tell.
+            let is_quiet = witness == SoleWitness::ObjectStore;
+            let retention = if is_quiet { Retention::default() } else { storm.retention };
+            return Self { sole_witness: Some(witness), retention, ..storm };
         }
         if DISASTER_SEEDS.contains(&seed) {
             return Self::draw(seed - DISASTER_SEEDS.start, dice).lose_a_majority(dice);
@@ -234,6 +264,7 @@ impl Scenario {
             fault_count: dice.between(2, 6 + calm_at.as_secs() as usize),
             strands_a_mediator: false,
             loses_a_majority: false,
+            sole_witness: None,
             sequencer_percent: dice.pick(&[15, 50, 90]),
             longest_fault: calm_at / dice.pick(&[2, 4, 12]),
             lingering_percent: dice.pick(&[0, 0, 8, 25]),

@@ -69,8 +69,12 @@ pub fn simulate(seed: u64) -> Checked<Run> {
 
     let mut simulation = Simulation { env, nodes, clients };
     if scenario.loses_a_majority {
-        simulation.run_through_a_disaster()?;
-        let Simulation { mut env, nodes, .. } = simulation;
+        let has_recovered = simulation.run_through_a_disaster()?;
+        let Simulation { mut env, mut nodes, clients } = simulation;
+        if has_recovered {
+            clients.check_the_record(&mut env, &mut nodes)?;
+            env.tally.count(Group::Recovery, "disasters after which the clients' record holds");
+        }
         count_the_run(&mut env, &nodes);
         return Ok(Run { digest: digest(&mut env, &nodes), tally: env.tally });
     }
@@ -138,10 +142,18 @@ impl Simulation<'_> {
 
     /// Runs until `obstacle` finds none.
     fn wait_for(&mut self, obstacle: impl Fn(&mut Self) -> Option<String>) -> Checked {
+        self.wait_until(self.env.scenario.calm_at + TIME_TO_END, obstacle)
+    }
+
+    fn wait_until(
+        &mut self,
+        deadline: Duration,
+        obstacle: impl Fn(&mut Self) -> Option<String>,
+    ) -> Checked {
         while let Some(obstacle) = obstacle(self) {
             require!(
-                self.env.now() < self.env.scenario.calm_at + TIME_TO_END,
-                "{TIME_TO_END:?} after the last fault, the run still waits for {obstacle}"
+                self.env.now() < deadline,
+                "long after the last fault, the run still waits for {obstacle}"
             );
             self.run_until(self.env.now() + LOOK_EVERY)?;
         }

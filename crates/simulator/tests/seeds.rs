@@ -6,7 +6,7 @@ use harbourline_simulator::{
     DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED,
     FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED,
     FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS,
-    QUOTA_SEEDS, Sweep, sweep,
+    OLD_DISK_SEEDS, QUOTA_SEEDS, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -207,11 +207,26 @@ fn after_most_disks_are_lost_the_ledger_stops_loudly_and_an_operator_brings_all_
         "offers to resume from the archive",
         "stores of an abandoned history set aside",
         "disasters that lost commits",
+        "disasters after which the clients' record holds",
     ] {
         assert!(tally.get(Group::Recovery, name) > 0, "no run exercised: {name}");
     }
     let recovered = tally.get(Group::Recovery, "disasters after which trades commit");
     assert!(recovered > 120, "too few recovered: {tally:?}");
+}
+
+#[test]
+fn any_one_witness_halts_old_disks_before_anything_is_ordered_or_served() {
+    let tally = passing(OLD_DISK_SEEDS.take(45), 4).tally;
+    for name in [
+        "halts for old disks, on a survivor's word",
+        "halts for old disks, on the object store's word",
+        "halts for old disks, on a member's word",
+        "halts for old disks, after the log had gone on",
+        "disasters after which the clients' record holds",
+    ] {
+        assert!(tally.get(Group::Recovery, name) > 0, "no run exercised: {name}");
+    }
 }
 
 #[test]

@@ -59,22 +59,18 @@ impl Supervisor {
         self.start_in_order(self.cluster.nodes.iter().collect(), START_PATIENCE).await
     }
 
-    /// Sequencers go first, so that members find a leader at their first attempt.
+    /// Sequencers go first. Members do not wait until those are ready, since sequencers that have all
+    /// just started want to hear how far the members had read.
     pub(crate) async fn start_in_order(
         &self,
-        nodes: Vec<&Node>,
+        mut nodes: Vec<&Node>,
         patience: Duration,
     ) -> Result<(), ClusterError> {
         let deadline = Instant::now() + patience;
-        let (sequencers, members): (Vec<_>, Vec<_>) =
-            nodes.into_iter().partition(|node| node.role == Role::Sequencer);
-        for stage in [sequencers, members] {
-            for node in &stage {
-                self.start_node(&node.name)?;
-            }
-            for node in &stage {
-                self.wait_until(node, deadline).await?;
-            }
+        nodes.sort_by_key(|node| node.role != Role::Sequencer);
+        nodes.iter().try_for_each(|node| self.start_node(&node.name))?;
+        for node in nodes {
+            self.wait_until(node, deadline).await?;
         }
         Ok(())
     }

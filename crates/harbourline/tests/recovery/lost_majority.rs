@@ -1,5 +1,8 @@
 //! Most of the sequencers' disks are lost. They stop loudly, and an operator brings all nodes to agree.
 
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
 use client::{Holdings, ReadAt, TradeQuery};
 use futures::StreamExt;
 use ledger::{Code, Leg, LegKind, Offset, TradeState};
@@ -139,20 +142,50 @@ async fn two_empty_disks_halt_the_log_and_no_store_or_backup_of_the_lost_history
     assert!(has_kept_evidence(&test, "bank-a") && has_kept_evidence(&test, "bank-c"));
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn old_disks_halt_the_log_once_a_member_shows_that_it_has_read_further() {
+/// Every node is down, and the sequencers have disks from before the payment whose offset it returns.
+async fn lose_a_payment_to_old_disks() -> (TestCluster, Offset) {
     let (test, copies) = (market(support::consortium(3)).await, scratch());
     let disk = |sequencer| (test.cluster().data_dir(sequencer), copies.path().join(sequencer));
     SEQUENCERS.iter().for_each(|sequencer| test.nodes.kill(sequencer).unwrap());
     SEQUENCERS.map(disk).iter().for_each(|(data, old)| copy(data, old));
     SEQUENCERS.iter().for_each(|sequencer| test.nodes.start_node(sequencer).unwrap());
     let lost = pay(&test, "lost", 1000).await;
+    let paid_at = SystemTime::now();
     health_when(&test, "bank-c", "it has stored it", |it| it.flushed >= lost.0).await;
+    eventually("the leader has noted it", async || {
+        let notes = files(&notes(&test));
+        let noted_at = notes.iter().filter_map(|it| it.metadata().ok()?.modified().ok()).max()?;
+        (noted_at > paid_at + Duration::from_millis(500)).then_some(())
+    })
+    .await;
     test.nodes.kill_all();
     for (data, old) in SEQUENCERS.map(disk) {
         wipe(&data);
         copy(&old, &data);
     }
+    (test, lost)
+}
+
+fn notes(test: &TestCluster) -> PathBuf {
+    test.cluster().objects_dir().join("archive/heads")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_disks_halt_the_log_at_once_though_nothing_was_archived_and_no_member_is_there() {
+    let (test, lost) = lose_a_payment_to_old_disks().await;
+    SEQUENCERS.iter().for_each(|sequencer| test.nodes.start_node(sequencer).unwrap());
+    all_halt(&test, "the log once reached").await;
+    assert!(files(&test.cluster().objects_dir().join("archive/segments")).is_empty());
+    let lost_after = resume(&test, "sequencer-");
+    test.nodes.start_all().await.unwrap();
+    all_agree(&test, lost, lost_after).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_disks_halt_the_log_once_a_member_shows_that_it_has_read_further() {
+    let (test, lost) = lose_a_payment_to_old_disks().await;
+    // The object store has been rolled back too.
+    wipe(&notes(&test));
     SEQUENCERS.iter().for_each(|sequencer| test.nodes.start_node(sequencer).unwrap());
     for sequencer in SEQUENCERS {
         health_when(&test, sequencer, "it goes on, as it cannot tell", |it| it.ready).await;

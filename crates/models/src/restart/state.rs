@@ -74,6 +74,8 @@ pub(super) struct Round {
     pub last: Last,
     pub suspects: u8,
     pub has_heard_the_chosen: bool,
+    /// By peer: where its log ended, if it had just started and took its disk for whole.
+    pub unaware: [Option<Last>; MAX_REPLICAS],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -91,6 +93,8 @@ pub(super) struct Replica {
     pub round: Option<Round>,
     /// On its disk.
     pub suspect: bool,
+    /// On its disk, by replica.
+    pub marks: [Last; MAX_REPLICAS],
     /// By an operator, until it is elected or starts again.
     pub chosen: bool,
     /// Known to the checker alone, and to those that have the order.
@@ -210,6 +214,18 @@ impl State {
         self.replicas[usize::from(id)].has_order && self.replicas[usize::from(peer)].retired
     }
 
+    pub(super) fn pass_marks(&mut self, from: u8, to: u8) {
+        let heard = self.replica(from).marks;
+        let known = self.replica(to).marks.iter_mut();
+        known.zip(heard).for_each(|(known, heard)| *known = heard.max(*known));
+    }
+
+    /// Whether a replica whose own disk is whole knows that the disk of `id` has gone beyond `log`.
+    pub(super) fn remembers_more(&self, id: u8, log: Log) -> bool {
+        let mut peers = (0..).zip(&self.replicas).filter(|(peer, it)| *peer != id && !it.damaged);
+        peers.any(|(_, it)| it.marks[usize::from(id)] > log.last())
+    }
+
     pub(super) fn recovering(&self) -> u8 {
         self.replicas.iter().map(|replica| u8::from(replica.role == Role::Recovering)).sum()
     }
@@ -237,6 +253,8 @@ impl State {
         let keys: [_; MAX_REPLICAS] = std::array::from_fn(|place| {
             let mut own = self.replicas[place];
             own.heard.sort_unstable();
+            own.marks.sort_unstable();
+            own.round.iter_mut().for_each(|round| round.unaware.sort_unstable());
             let heard_by = self.replicas.iter().map(|peer| {
                 u32::from(peer.heard[place]) << (4 * peer.role as u8 + 2 * (peer.term % 4))
             });
@@ -251,7 +269,12 @@ impl State {
         let mut moved_to = [0; MAX_REPLICAS];
         for (new, old) in (0..).zip(order) {
             let replica = self.replicas[old];
-            *sorted.replica(new) = Replica { heard: order.map(|it| replica.heard[it]), ..replica };
+            let round = replica
+                .round
+                .map(|round| Round { unaware: order.map(|it| round.unaware[it]), ..round });
+            let (heard, marks) =
+                (order.map(|it| replica.heard[it]), order.map(|it| replica.marks[it]));
+            *sorted.replica(new) = Replica { heard, marks, round, ..replica };
             moved_to[old] = new;
         }
         for message in sorted.delayed.iter_mut().flatten() {

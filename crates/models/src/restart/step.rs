@@ -9,6 +9,8 @@ pub enum Action {
     Propose(u8),
     Sync(u8),
     AskAgain(u8),
+    /// The first raises its own mark, and tells the second of all.
+    Gossip(u8, u8),
     /// An operator resumes the log from this replica.
     Choose(u8),
     /// An operator retires the first, and tells the second.
@@ -148,15 +150,30 @@ impl Restart {
         if self.bounds.retires && !state.replicas.iter().any(|it| it.retired) {
             actions.extend(self.peers(id).map(|told| Action::Retire(id, told)));
         }
-        let damaged = self.peers(id).filter(|peer| state.replicas[usize::from(*peer)].damaged);
-        if damaged.count() >= self.bounds.suspects.max(1).into() {
-            return;
-        }
         let me = state.replicas[usize::from(id)];
+        if self.bounds.remembers && me.role != Role::Recovering {
+            actions.extend(self.peers(id).map(|to| Action::Gossip(id, to)));
+        }
+        let damaged = || self.peers(id).filter(|peer| state.replicas[usize::from(*peer)].damaged);
+        let has_room = damaged().count() < self.bounds.suspects.max(1).into();
+        let has_just_started = |it: u8| {
+            let Replica { round, heard, .. } = state.replicas[usize::from(it)];
+            round.is_some_and(|round| round.first) && !heard.contains(&1)
+        };
+        let is_witnessed = |log| {
+            let mut then = *state;
+            (then.replica(id).damaged, then.replica(id).log) = (true, log);
+            damaged()
+                .chain([id])
+                .all(|it| then.remembers_more(it, then.replicas[usize::from(it)].log))
+        };
         let current = (0..=me.log.len()).map(|length| me.log.prefix(length));
         let former = (1..=me.overwritten.len()).map(|length| me.overwritten.prefix(length));
         for log in current.chain(former.filter(|&log| !me.log.starts_with(log))) {
-            actions.extend((log.last_term()..=me.term).map(|term| Action::Damage(id, term, log)));
+            if has_room || (damaged().all(has_just_started) && is_witnessed(log)) {
+                actions
+                    .extend((log.last_term()..=me.term).map(|term| Action::Damage(id, term, log)));
+            }
         }
     }
 
@@ -178,6 +195,13 @@ impl Restart {
                 self.advance_commit(state, id);
             }
             Action::AskAgain(id) => self.begin_round(state, id, false),
+            Action::Gossip(id, to) => {
+                let (committed, me) = (state.committed, state.replica(id));
+                let synced = me.log.prefix(me.log.len() - me.unsynced);
+                let own = &mut me.marks[usize::from(id)];
+                *own = synced.common_prefix(committed).last().max(*own);
+                state.pass_marks(id, to);
+            }
             Action::Retire(id, told) => {
                 state.replica(id).retired = true;
                 self.take_order(state, told);
@@ -207,6 +231,7 @@ impl Restart {
                 let me = state.replica(id);
                 (me.term, me.voted, me.log, me.damaged) = (term, false, log, true);
                 (me.suspect, me.has_order) = (self.bounds.suspects > 0, false);
+                me.marks = Default::default();
                 self.start(state, id);
             }
         }
@@ -298,7 +323,12 @@ impl Restart {
             me.heard[usize::from(asker)] = 0;
         }
         let last = me.log.prefix(me.log.len() - me.unsynced).last();
-        Body::Answer { term: me.term, last, suspect: me.suspect, chosen: me.chosen }
+        Body::Answer { term: me.term, last, suspect: self.is_suspect(id, me), chosen: me.chosen }
+    }
+
+    fn is_suspect(&self, id: u8, me: &Replica) -> bool {
+        let is_old = me.role == Role::Recovering && me.log.last() < me.marks[usize::from(id)];
+        me.suspect || (is_old && !self.lacks(Weakening::IgnoreMarks))
     }
 
     fn draws_line(&self, asker: &Replica) -> bool {
@@ -308,6 +338,9 @@ impl Restart {
 
     fn count_answer(&self, state: &mut State, id: u8, from: u8, answer: Body) {
         let Body::Answer { term, last, suspect, chosen } = answer else { return };
+        state.pass_marks(from, id);
+        let may_be_unaware =
+            self.bounds.remembers && !suspect && state.replica(from).role == Role::Recovering;
         let me = state.replica(id);
         let Some(round) = &mut me.round else { return };
         let recovering = me.role == Role::Recovering;
@@ -315,6 +348,7 @@ impl Restart {
             round.last = round.last.max(last);
             round.suspects += u8::from(suspect && me.heard[usize::from(from)] == 0);
             round.has_heard_the_chosen |= chosen;
+            round.unaware[usize::from(from)] = may_be_unaware.then_some(last);
         }
         if recovering && !(round.first && self.lacks(Weakening::TermFromSecondRound)) {
             round.term = round.term.max(term);
@@ -326,14 +360,18 @@ impl Restart {
         if me.heard.iter().sum::<u8>() < needed {
             return;
         }
-        let Round { first, term, last, suspects, has_heard_the_chosen } = *round;
-        let must_halt = suspects + skipped + u8::from(me.suspect) >= self.majority()
+        let Round { first, term, last, suspects, has_heard_the_chosen, unaware } = *round;
+        let is_outdated =
+            unaware.iter().zip(me.marks).any(|(last, mark)| last.is_some_and(|it| it < mark))
+                && !(self.lacks(Weakening::BelieveTheUnaware)
+                    || self.lacks(Weakening::IgnoreMarks));
+        let must_halt = suspects + skipped + u8::from(self.is_suspect(id, me)) >= self.majority()
             && !(has_heard_the_chosen || me.chosen || self.lacks(Weakening::NeverHalt));
         if must_halt {
             me.follow(me.term);
             (me.role, me.floor) = (Role::Recovering, None);
         }
-        if first || must_halt {
+        if first || must_halt || is_outdated {
             self.begin_round(state, id, false);
             let round = state.replica(id).round.as_mut().expect("it has just begun");
             round.term = round.term.max(term);
@@ -341,6 +379,7 @@ impl Restart {
         }
         (me.round, me.heard, me.floor) = (None, Default::default(), Some(last));
         if recovering {
+            me.suspect = self.is_suspect(id, me);
             me.follow(term);
             me.voted |= !self.lacks(Weakening::VoteInAdoptedTerm);
             me.damaged &= !self.lacks(Weakening::SoundOnceAnswered);

@@ -4,6 +4,9 @@
 //! after that segment, so the log can go on from it when every disk has been lost. Its registry seldom
 //! changes, and is in `registries/T`, named for the last change. `abandoned/T` keeps, as evidence, a
 //! segment of a history that an operator has given up.
+//!
+//! `heads/N` holds the last committed position that replica `N` noted while it led. It proves how far
+//! the log went beyond the newest segment.
 
 use object_store::ObjectStoreExt;
 use serde::Serialize;
@@ -18,6 +21,7 @@ use crate::lineage::{self, Placement};
 use crate::segment::Segment;
 
 const ENDS: &str = "ends";
+const HEADS: &str = "heads";
 const REGISTRIES: &str = "registries";
 const ABANDONED: &str = "abandoned";
 
@@ -26,6 +30,15 @@ pub struct End {
     pub(crate) base: Option<Base>,
     /// The latest that it holds. A crash may have left segments beyond the base.
     pub(crate) position: Position,
+    /// What the leaders have noted.
+    pub(crate) heads: Vec<Position>,
+}
+
+impl End {
+    /// Every one of these was committed.
+    pub(crate) fn positions(&self) -> impl Iterator<Item = Position> {
+        self.heads.iter().copied().chain([self.position])
+    }
 }
 
 impl Archive<'_> {
@@ -63,7 +76,19 @@ impl Archive<'_> {
                 position = std::cmp::max_by_key(position, beyond.directory.through, |it| it.offset);
             }
         }
-        Ok(End { base, position })
+        let mut heads = Vec::new();
+        for replica in self.list(HEADS).await? {
+            match self.get_value(HEADS, replica).await {
+                Err(Error::Damaged(path)) => tracing::warn!(%path, "ignoring a damaged object"),
+                head => heads.push(head?),
+            }
+        }
+        Ok(End { base, position, heads })
+    }
+
+    /// Each replica has an object of its own, so none overwrites a proof that it has not looked at.
+    pub(super) async fn note_head(&self, replica: u8, head: Position) -> Result<(), Error> {
+        self.put_value(HEADS, Timestamp(replica.into()), &head).await
     }
 
     /// An abandoned history may have been archived, and even pruned, over the same stretch of time

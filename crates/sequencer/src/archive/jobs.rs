@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
-use stream::{Batch, MemberId, StreamError, Timestamp};
+use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
 use super::{Archive, Boundary, Directories, End, Error, Findings, Pruning};
 use crate::ConnectionId;
@@ -28,6 +28,8 @@ pub enum Task {
     Store { serial: u64, segments: Vec<Arc<Segment>>, end: Box<Base>, may_upload: bool },
     /// How far the archive reaches.
     FindEnd,
+    /// Records that the log is committed up to here.
+    NoteHead { replica: u8, head: Position },
     /// What `member` has after `from`, to the end of that segment or a later one.
     Read { connection: ConnectionId, member: MemberId, from: Timestamp },
     /// Checks the store. Under a new label it looks for a gap, and under the same one it may prune.
@@ -40,6 +42,8 @@ pub enum Outcome {
     Read(ConnectionId, Result<Stretch, String>),
     Reviewed(Result<Review, String>),
     End(Result<Box<End>, String>),
+    /// Whether or not it worked. A store that fails is reported by the reviews.
+    HeadNoted,
 }
 
 pub struct Stored {
@@ -68,6 +72,7 @@ impl Job {
         match self.task {
             Task::Store { .. } => Outcome::Stored(Err(problem)),
             Task::FindEnd => Outcome::End(Err(problem)),
+            Task::NoteHead { .. } => Outcome::HeadNoted,
             Task::Read { connection, .. } => Outcome::Read(connection, Err(problem)),
             Task::Review { .. } => Outcome::Reviewed(Err(problem)),
         }
@@ -120,6 +125,9 @@ impl Session {
                 let reached = end.base.as_ref().map_or(0, |base| base.checkpoint.offset().0);
                 guard.adopt(store, found, reached).await?;
                 Ok(Outcome::End(Ok(end.into())))
+            }
+            Task::NoteHead { replica, head } => {
+                archive.note_head(*replica, *head).await.map(|()| Outcome::HeadNoted)
             }
             Task::Read { connection, member, from } => {
                 let stretch = archive.read(*member, *from).await?;

@@ -7,8 +7,10 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use stream::Timestamp;
 
+use super::doubt::Assurance;
 use super::entries::{from_raft, to_raft};
 use super::fail_slow::Probe;
+use super::marks::Marks;
 use super::retirement::Retirement;
 use super::survey::{Loss, Report};
 use crate::entry::{Base, Entry, LogId};
@@ -22,6 +24,7 @@ pub struct PeerMessage {
     /// The pass that the receiver must show from now on.
     pub(super) issued: u64,
     pub(super) retirement: Retirement,
+    pub(super) assurance: Assurance,
     pub(crate) wall_clock: Timestamp,
     /// Members' backups cover the log up to here, as far as the sender knows. The replica fills it in.
     pub(crate) covered_through: Timestamp,
@@ -59,6 +62,7 @@ impl PeerMessage {
             shown: 0,
             issued: 0,
             retirement: Retirement::default(),
+            assurance: Assurance::None,
             wall_clock: Timestamp::ZERO,
             covered_through: Timestamp::ZERO,
             body,
@@ -88,6 +92,7 @@ pub(super) enum Body {
     /// From the leader of that entry's term: see [`super::shortcut`].
     Synced(LogId),
     Probe(Probe),
+    Marks(Marks),
     /// For the replica, and not for consensus.
     MembersSynced(Synced),
 }

@@ -14,6 +14,7 @@ use shell::NodeError;
 use stream::Timestamp;
 
 use super::entries::to_raft;
+use super::marks::Marks;
 use super::message::Body;
 use super::restart::Answered;
 use super::survey::{Loss, Report, Survey};
@@ -23,13 +24,17 @@ use crate::{Now, Write};
 
 impl Consensus {
     fn report(&self) -> Report {
+        let is_restarting = self.restart.waiting_for().is_some();
         Report {
             term: self.node.raft.term,
             synced: self.synced,
             resumed: self.node.store().stamp_at(self.synced.index).resumed,
-            is_suspect: self.is_suspect,
+            is_suspect: self.is_suspect || (is_restarting && self.is_behind_its_mark()),
+            is_confirmed: self.doubt.is_confirmed(),
+            marks: self.marks,
+            is_restarting,
             loss: self.loss,
-            is_suspended: self.restart.waiting_for().is_some() && self.is_settled(),
+            is_settled: self.is_settled(),
             is_retired: false,
             is_chosen: self.chosen.is_some_and(|entry| self.synced >= entry),
         }
@@ -48,17 +53,16 @@ impl Consensus {
         if self.restart.asked(from, nonce) {
             self.forget_progress(from);
             self.shortcut.forget(from);
+            self.doubt.asked_by(from);
         }
         self.send(now, from, Body::Answer { nonce, report: self.report() });
     }
 
     pub(super) fn on_answer(&mut self, now: Now, from: u8, nonce: u64, report: Report) {
+        self.marks.merge(report.marks);
         match self.restart.answer(now.monotonic, from, nonce, report, self.report()) {
             Some(Answered::GoOn { adopt }) => {
-                if adopt.is_some() {
-                    self.check_not_abandoned();
-                }
-                adopt.into_iter().for_each(|term| self.adopt(term));
+                adopt.into_iter().for_each(|term| self.rejoin(now.monotonic, term));
                 self.check_floor(now.monotonic);
                 self.seat.others().for_each(|peer| self.send(now, peer, Body::Greeting));
             }
@@ -70,6 +74,17 @@ impl Consensus {
             }
             None => {}
         }
+    }
+
+    fn rejoin(&mut self, now: Duration, term: u64) {
+        self.check_not_abandoned();
+        if self.abandoned_after.is_none() {
+            self.suspect_if_old(now);
+        }
+        if self.restart.survey().is_some_and(Survey::is_doubtful) {
+            self.doubt.raise();
+        }
+        self.adopt(term);
     }
 
     /// A replica that had no part in resuming the log, because it was retired or its disk was missing,
@@ -128,9 +143,10 @@ impl Consensus {
         }
     }
 
-    /// An index that is synced and committed, and so will never be cut off.
-    pub(super) fn mark(&self) -> u64 {
-        self.node.raft.raft_log.committed.min(self.synced.index)
+    /// An index that is synced and committed, and so will never be cut off, with the marks
+    /// to keep beside it.
+    pub(super) fn mark(&self) -> (u64, Marks) {
+        (self.node.raft.raft_log.committed.min(self.synced.index), self.marks)
     }
 
     /// The round for which this replica has halted, if it has.

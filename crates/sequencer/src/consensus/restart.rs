@@ -13,7 +13,8 @@
 //! 3. Below the floor it accepts entries, but does not campaign, nor vote for a log below it.
 //! 4. Below the floor with no leader, it asks again and replaces the floor.
 //! 5. If a round shows that entries may have been lost ([`super::survey`]), it *halts*: it takes no
-//!    floor, ignores Raft, and keeps asking.
+//!    floor, ignores Raft, and keeps asking. A round in which a replica answered before it had learned
+//!    that its disk is [old](super::marks) is repeated.
 //!
 //! Of five replicas, one that an operator has [retired](super::retirement) is not asked.
 //!
@@ -221,6 +222,10 @@ impl Restart {
         let round = self.round.take_if(|round| round.unanswered.is_empty())?;
         if round.purpose == Purpose::DrawLines {
             self.begin(Purpose::Rejoin);
+            return None;
+        }
+        if round.survey.is_outdated(own.marks) && !round.survey.must_halt() {
+            self.begin(round.purpose);
             return None;
         }
         let survey = self.survey.insert(round.survey);

@@ -3,11 +3,13 @@
 //! **Invariant.** Every committed entry was synced by a majority. So while fewer than a majority of the
 //! disks are suspect, an intact one has it, and the greatest log of the round includes it. Otherwise
 //! nothing is known, and nobody votes or acknowledges until a disk is put back or an operator resumes
-//! the log. An old disk passes for intact, so a [`Loss`] that is proved in another way halts it too.
+//! the log. An old disk passes for intact unless a peer remembers its [mark](super::marks), so a [`Loss`]
+//! that is proved in another way halts it too.
 
 use serde::{Deserialize, Serialize};
 use stream::Timestamp;
 
+use super::marks::Marks;
 use crate::entry::{LogId, Resumed};
 
 /// The knowledge that the log lacks committed entries. It is kept on disk and spreads to every
@@ -27,11 +29,16 @@ pub struct Report {
     pub synced: LogId,
     /// Of its synced log.
     pub resumed: Resumed,
-    /// Its disk was found new or damaged, and has not reached a floor since.
+    /// Its disk was found new, damaged or old, and has not reached a floor since.
     pub is_suspect: bool,
+    /// See [`super::doubt`].
+    pub is_confirmed: bool,
+    pub marks: Marks,
     pub loss: Option<Loss>,
-    /// It ignores Raft, and has nothing left to sync.
-    pub is_suspended: bool,
+    /// It ignores Raft.
+    pub is_restarting: bool,
+    /// It has nothing left to sync.
+    pub is_settled: bool,
     /// An operator has chosen its log to go on from, and it has yet to be elected.
     pub is_chosen: bool,
     /// It was not asked. It counts as an empty disk, and as stopped.
@@ -86,6 +93,19 @@ impl Survey {
             .collect()
     }
 
+    /// Whether some replica answered before it had learned that its disk is old.
+    pub fn is_outdated(&self, marks: Marks) -> bool {
+        let mut reports = (0..).zip(&self.0);
+        reports.any(|(replica, it)| {
+            it.is_restarting && !it.is_suspect && it.synced < marks.of(replica)
+        })
+    }
+
+    /// Whether a majority has started since the log was last known to be whole.
+    pub fn is_doubtful(&self) -> bool {
+        2 * self.0.iter().filter(|it| !it.is_confirmed).count() > self.0.len()
+    }
+
     pub fn must_halt(&self) -> bool {
         let is_majority_suspect = 2 * self.suspects().len() > self.0.len();
         self.loss().is_some() || (is_majority_suspect && !self.0.iter().any(|it| it.is_chosen))
@@ -94,7 +114,9 @@ impl Survey {
     /// Whether every replica is held by a loss, so that no log can change until one is resumed.
     pub fn is_frozen(&self) -> bool {
         let is_held = |loss: Loss| loss.through >= self.resumed_at();
-        self.0.iter().all(|it| it.is_retired || (it.is_suspended && it.loss.is_some_and(is_held)))
+        self.0.iter().all(|it| {
+            it.is_retired || (it.is_restarting && it.is_settled && it.loss.is_some_and(is_held))
+        })
     }
 
     /// Why it must halt, for an operator.
@@ -105,7 +127,7 @@ impl Survey {
             ),
             Some(Loss { after: None, .. }) => "an order to resume the log is unfinished".to_owned(),
             None => format!(
-                "the disks of {} are empty or damaged{}, and may have held commits that no other has",
+                "the disks of {} are old, empty or damaged{}, and may have held commits that no other has",
                 names(&self.suspects()),
                 if self.0.iter().any(|it| it.is_retired) { " or retired" } else { "" }
             ),

@@ -34,6 +34,7 @@ impl Subject {
             base,
             entries: Vec::new(),
             is_intact: true,
+            marks: Marks::default(),
             loss: None,
             retirement: Retirement::default(),
         };
@@ -70,6 +71,7 @@ impl Subject {
 
     fn hear(&mut self, from: u8, shown: u64, body: Body) -> Vec<Call> {
         let message = PeerMessage {
+            assurance: Assurance::None,
             shown,
             issued: 0,
             retirement: Retirement::default(),

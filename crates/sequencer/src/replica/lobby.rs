@@ -27,6 +27,10 @@ impl Lobby {
         self.waiting.contains_key(&connection)
     }
 
+    pub fn connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.waiting.keys().copied()
+    }
+
     pub fn forget(&mut self, connection: ConnectionId) {
         self.waiting.remove(&connection);
     }

@@ -60,7 +60,7 @@ pub struct Readers {
     due: BTreeSet<ConnectionId>,
     /// Those who are due once they have rested.
     resting: BTreeSet<(Duration, ConnectionId)>,
-    admitted_through: u64,
+    admitted_through: (u64, bool),
 }
 
 impl Readers {
@@ -106,17 +106,23 @@ impl Readers {
 
     /// Starts those who were waiting for `history` to reach a confirmed head. Returns the losses that
     /// their positions prove: how far each lost history reached, and where it left the log.
+    /// Until the log `is_assured`, it only turns away those whose positions the log lacks.
     pub fn admit(
         &mut self,
         reached: u64,
+        is_assured: bool,
         history: &History,
         connections: &mut Connections,
     ) -> Vec<(Timestamp, Timestamp)> {
         let mut losses = Vec::new();
-        if std::mem::replace(&mut self.admitted_through, reached) == reached {
+        if std::mem::replace(&mut self.admitted_through, (reached, is_assured))
+            == (reached, is_assured)
+        {
             return losses;
         }
-        let admitted = self.arrivals.extract_if(.., |_, arrival| arrival.question <= reached);
+        let admitted = self.arrivals.extract_if(.., |_, it| {
+            it.question <= reached && (is_assured || !(it.reads_sent || history.contains(it.after)))
+        });
         for (connection, Arrival { after, recent, reads_sent, .. }) in admitted {
             let Some(member) = connections.member(connection) else { continue };
             let fork = StreamError::Fork { at: after.offset };

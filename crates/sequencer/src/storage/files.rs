@@ -11,7 +11,7 @@ use shell::version::Mismatch;
 use super::Disk;
 use super::log::unusable;
 use crate::checked::Salt;
-use crate::consensus::{Loss, Retirement};
+use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId};
 use crate::{Seat, checked};
 
@@ -135,7 +135,7 @@ pub struct Contents {
     pub base: Base,
     /// What the files in [`STARTS`] hold.
     pub starts: [(Checkpoint, LastEnvelopes); 2],
-    pub intact_through: Option<u64>,
+    pub intact_through: Option<(u64, Marks)>,
     pub loss: Option<Loss>,
     pub retirement: Retirement,
     /// Those from the base on, in order, whether or not they join up.

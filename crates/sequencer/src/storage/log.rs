@@ -23,13 +23,13 @@ use super::files::{
 };
 use super::recycling::{FreeFile, FreeFiles};
 use crate::checked::Salt;
-use crate::consensus::{Loss, Retirement};
+use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
 use crate::spare::Excerpt;
 use crate::{Seat, checked};
 
 /// The file of marks is begun afresh once it holds this many.
-const MAX_MARKS: usize = 4096;
+const MAX_MARKS: usize = 1024;
 /// Marks come ten times a second at most, so this costs at most one write in ten a second sync.
 const MARKS_PER_SYNC: usize = 10;
 
@@ -45,7 +45,10 @@ pub struct Write {
     /// What comes before this is archived, and may go.
     pub(crate) discard: Option<Box<Base>>,
     /// The disk lacks nothing that it has acknowledged, and will never hold less than this index.
-    pub(crate) intact_through: Option<u64>,
+    /// What is known of the other disks is kept with it.
+    pub(crate) intact_through: Option<(u64, Marks)>,
+    /// The disk has turned out to be an old one, and is not intact until it is marked again.
+    pub(crate) is_suspect: bool,
     pub(crate) loss: Option<Loss>,
     pub(crate) retirement: Option<Retirement>,
 }
@@ -64,7 +67,9 @@ impl Write {
     pub fn merge(&mut self, mut later: Self) {
         self.number = self.number.max(later.number);
         self.term = later.term.or(self.term);
-        self.intact_through = later.intact_through.or(self.intact_through);
+        self.intact_through =
+            later.intact_through.or(self.intact_through.filter(|_| !later.is_suspect));
+        self.is_suspect |= later.is_suspect;
         self.retirement = later.retirement.or(self.retirement);
         self.loss = later.loss.or(self.loss);
         if later.snapshot.is_some() {
@@ -88,6 +93,7 @@ pub struct Recovered {
     pub(crate) entries: Vec<Entry>,
     /// False if the disk is known to be new or damaged, and has not been repaired since.
     pub(crate) is_intact: bool,
+    pub(crate) marks: Marks,
     pub(crate) loss: Option<Loss>,
     pub(crate) retirement: Retirement,
 }
@@ -157,7 +163,7 @@ impl<D: Disk> Log<D> {
             entries.push(Entry { id: LogId { term: 1, index }, data: data.into() });
         }
         let (mut log, _) = Self::open(disk, seat)?;
-        let intact_through = Some(entries.len() as u64);
+        let intact_through = Some((entries.len() as u64, Marks::default()));
         let write = Write { term: Some(1), entries, intact_through, ..Write::default() };
         log.write(&write).map_err(unusable)?;
         Ok(log)
@@ -202,7 +208,8 @@ impl<D: Disk> Log<D> {
 
         let last = segments.iter().flat_map(|segment| &segment.entries).next_back();
         let last = last.map_or(base.checkpoint.id, |entry| entry.id);
-        let is_intact = term > 0 && intact_through.is_some_and(|mark| mark <= last.index);
+        let is_intact = term > 0 && intact_through.is_some_and(|(mark, _)| mark <= last.index);
+        let marks = intact_through.unwrap_or_default().1;
         if !is_intact {
             // Or a repair that got past the mark, and no further, would pass for a whole one.
             disk.remove(INTACT).map_err(unusable)?;
@@ -222,7 +229,7 @@ impl<D: Disk> Log<D> {
         log.tidy(base.checkpoint, &segments).map_err(unusable)?;
         let entries: Vec<_> = segments.into_iter().flat_map(|segment| segment.entries).collect();
         let term = term.max(last.term);
-        Ok((log, Recovered { seat, term, base, entries, is_intact, loss, retirement }))
+        Ok((log, Recovered { seat, term, base, entries, is_intact, marks, loss, retirement }))
     }
 
     /// Makes the disk hold exactly `kept`, synced: after a crash of the process alone, what was
@@ -271,6 +278,11 @@ impl<D: Disk> Log<D> {
             self.discard_before(base)?;
             spared.or_else(|_| self.write_spare(&base.spare))?;
         }
+        if write.is_suspect {
+            self.marks_left = 0;
+            self.disk.remove(INTACT)?;
+            self.disk.sync_directory()?;
+        }
         if let Some(term) = write.term {
             self.replace(TERM, |buffer| checked::put_value(buffer, &term))?;
         }
@@ -284,15 +296,15 @@ impl<D: Disk> Log<D> {
             self.replace(LOSS, |buffer| checked::put_value(buffer, &write.loss))?;
         }
         self.append(&write.entries)?;
-        write.intact_through.map_or(Ok(()), |index| self.mark(index))
+        write.intact_through.map_or(Ok(()), |mark| self.mark(mark))
     }
 
     /// Most marks are not synced. One that is lost leaves an earlier one, which is true.
-    fn mark(&mut self, index: u64) -> io::Result<()> {
+    fn mark(&mut self, mark: (u64, Marks)) -> io::Result<()> {
         match std::mem::take(&mut self.marks_left).checked_sub(1) {
             Some(left) => {
                 let mut buffer = Vec::new();
-                checked::put_value(&mut buffer, &index);
+                checked::put_value(&mut buffer, &mark);
                 self.disk.append(INTACT, &buffer)?;
                 if left.is_multiple_of(MARKS_PER_SYNC) {
                     self.disk.sync(INTACT)?;
@@ -300,7 +312,7 @@ impl<D: Disk> Log<D> {
                 self.marks_left = left;
             }
             None => {
-                self.replace(INTACT, |buffer| checked::put_value(buffer, &index))?;
+                self.replace(INTACT, |buffer| checked::put_value(buffer, &mark))?;
                 self.marks_left = MAX_MARKS;
             }
         }

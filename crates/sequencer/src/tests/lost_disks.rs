@@ -8,7 +8,7 @@ use super::world::World;
 use super::{SMALL, submission};
 use crate::{Disk, Log, Retention, Seat};
 
-fn running(count: usize, retention: Retention) -> (World, usize) {
+pub fn running(count: usize, retention: Retention) -> (World, usize) {
     let mut world = World::new(count, retention, 0);
     let member = world.join_from_the_beginning(2, 0);
     world.say(member, "ready");
@@ -35,7 +35,7 @@ fn cut_in_half(disk: &mut FakeDisk) {
     disk.truncate(&name, length / 2).unwrap();
 }
 
-fn stays_halted(world: &mut World) {
+pub fn stays_halted(world: &mut World) {
     world.run_ms(5000);
     for health in (0..world.machines.len()).map(|replica| world.health(replica)) {
         assert!(!health.ready && health.alarms.contains_key("LOG_LOST"), "{health:?}");

@@ -162,7 +162,7 @@ fn in_a_recycled_file_a_torn_tail_is_told_from_a_write_that_the_disk_has_lost() 
     for is_marked in [false, true] {
         let mut log = log_in_a_recycled_file();
         let before = log.disk().read(&segment_file(12)).unwrap();
-        let intact_through = Some(if is_marked { 14 } else { 13 });
+        let intact_through = Some((if is_marked { 14 } else { 13 }, Default::default()));
         log.write(&Write { entries: entries(1, 14..=14), intact_through, ..Write::default() })
             .unwrap();
         log.disk().write_at(&segment_file(12), 0, &before).unwrap();
@@ -265,7 +265,7 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
                 Outcome::Reviewed(result) => {
                     assert_eq!(result.unwrap().findings.err(), Some(wanted.clone()))
                 }
-                Outcome::End(_) => unreachable!("it was not asked for"),
+                Outcome::End(_) | Outcome::HeadNoted => unreachable!("it was not asked for"),
             }
         }
         assert_eq!(block_on(block_on(store.get(&path)).unwrap().bytes()).unwrap(), record);

@@ -83,6 +83,8 @@ pub struct Member {
     pub is_muted: bool,
     /// Its stream is held up on the way.
     pub is_starved: bool,
+    /// Only its outbox gets a new connection.
+    pub cannot_subscribe: bool,
     /// How many envelopes it applies in a second, if that is bounded.
     pub reads_per_s: Option<u64>,
     /// What has arrived and is yet to be applied, and how long it has been at the first, in its
@@ -233,6 +235,7 @@ impl World {
             is_digesting: false,
             is_muted: false,
             is_starved: false,
+            cannot_subscribe: false,
             reads_per_s: None,
             inbox: Default::default(),
             position: Position::default(),
@@ -509,7 +512,8 @@ impl World {
         if let Some(replica) = dials.0 {
             self.dial(index, 0, replica.into());
         }
-        if let Some((replica, request)) = dials.1 {
+        if let Some((replica, request)) = dials.1.filter(|_| !self.members[index].cannot_subscribe)
+        {
             let connection = self.dial(index, 1, replica.into());
             self.post(replica.into(), 0, Input::Request { connection, request });
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledger::{
     Code, Coordination, Instruction, InstructionState, InstructionStatus, Obstacle, Offset,
-    Outcome, Problem, Term, TradeKey, TradeState,
+    Problem, Term, TradeKey, TradeState,
 };
 use participant::{Cancellation, Desk, DeskError, HandIn, Holdings};
 use workload::check::{self, Answer, Request, Said};
@@ -371,10 +371,10 @@ impl Clients {
     /// The outcome is asked for as a trade's, and not of the code that keeps an instruction's state.
     /// The checker then holds it against every party's updates, where a second commit would show, and
     /// so would an abort of an id that has committed.
-    pub(super) fn judge_plans(&mut self, env: &mut Environment, nodes: &Nodes) -> Checked {
+    pub fn ask_after_plans(&mut self, env: &Environment, nodes: &Nodes) -> Checked {
         for plan in &self.back_offices.plans {
-            let (key, id, deal) = (&plan.key, &plan.key.id, &mut self.deals[plan.deal.index()]);
-            let (party, mut commit) = (deal.terms[0].submitter, None);
+            let (key, deal) = (&plan.key, &mut self.deals[plan.deal.index()]);
+            let party = deal.terms[0].submitter;
             let node = nodes
                 .participants
                 .iter()
@@ -383,12 +383,20 @@ impl Clients {
             if let TradeState::Decided(update) = answer(node.expect("it has one"), status)?.state {
                 deal.outcome = Some((0, update.outcome));
                 deal.offsets = (update.requested_at, update.offset);
-                commit = (update.outcome == Outcome::Committed).then_some(update.requested_at);
                 // No client handed it in, but the checker wants to see that somebody did.
                 let call = check::Call { node: None, began_us: 0, ended_us: 0, offset: None };
                 let (trade, request, said) = (plan.deal, Request::Submit, Said::Lost);
                 self.answers.push((None, Answer { trade, party, request, call, said }));
             }
+        }
+        Ok(())
+    }
+
+    pub(super) fn judge_plans(&mut self, env: &mut Environment, nodes: &Nodes) -> Checked {
+        self.ask_after_plans(env, nodes)?;
+        for plan in &self.back_offices.plans {
+            let (id, deal) = (&plan.key.id, &self.deals[plan.deal.index()]);
+            let commit = deal.is_committed().then_some(deal.offsets.0);
             // A mixed plan's parties may have given other times, or none.
             let is_in_time = |at: &Offset| plan.mixed_until.is_some() || *at <= plan.settle_by;
             require!(commit.iter().all(is_in_time), "{id} settled too late");

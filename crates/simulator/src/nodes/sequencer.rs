@@ -209,10 +209,16 @@ impl SequencerNode {
     }
 
     /// What an operator would see of it.
-    fn watch_health(&mut self, env: &mut Environment) {
+    fn watch_health(&mut self, env: &mut Environment) -> Checked {
         let now = self.now(env);
-        let Some(running) = &mut self.running else { return };
+        let Some(running) = &mut self.running else { return Ok(()) };
         let health = running.replica.health(now);
+        let loss = health.alarms.get(Alarm::LogLost.code());
+        require!(
+            loss.is_none() || env.witness.log.has_had_a_disaster(),
+            "sequencer-{} halts, though most disks are whole: {loss:?}",
+            self.process
+        );
         if !std::mem::replace(&mut running.is_leader, health.leader) && health.leader {
             narrate!(env, "sequencer-{} leads", self.process);
             env.tally.count(Group::Recovery, "leaders elected");
@@ -231,6 +237,7 @@ impl SequencerNode {
             narrate!(env, "sequencer-{} has repaired its disk", self.process);
             env.tally.count(Group::Recovery, "sequencer disks repaired");
         }
+        Ok(())
     }
 }
 
@@ -289,6 +296,7 @@ fn describe(outcome: &Outcome) -> &'static str {
         Outcome::Read(_, Ok(Stretch::Batches(_))) => "segments read from the archive",
         Outcome::Read(_, Ok(_)) => "reads of a pruned log",
         Outcome::End(_) => "looks at where the archive ends",
+        Outcome::HeadNoted => "notes of the head",
         Outcome::Stored(Err(_)) | Outcome::Read(_, Err(_)) | Outcome::Reviewed(Err(_)) => {
             "archive jobs failed"
         }
@@ -345,7 +353,7 @@ impl Process for SequencerNode {
         let input = match step {
             Step::Tick => {
                 env.schedule.step_after(TICK, process, Step::Tick);
-                self.watch_health(env);
+                self.watch_health(env)?;
                 return self.poll(env);
             }
             Step::Work | Step::Backups | Step::Hold | Step::Reopen | Step::Call(_) => {

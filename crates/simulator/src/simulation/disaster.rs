@@ -1,8 +1,9 @@
 //! Disaster recovery: after an ordinary storm, a majority of the sequencers' disks are lost at once.
 //!
-//! Commits may go with them, so the clients' record is written off. What is required instead: the
-//! sequencers halt wherever the loss can be known, nothing is given up but what the operator was told,
-//! and afterwards every store is what the one remaining log makes, and trades commit again.
+//! Commits may go with them. What is required: wherever a witness can know of the loss, the sequencers
+//! halt before they order or serve anything, and nothing is given up but what the operator was told.
+//! Afterwards every store is what the one remaining log makes, trades commit again, and the clients'
+//! record holds once the lost offsets are struck from it.
 
 use std::time::Duration;
 
@@ -14,22 +15,31 @@ use crate::dice::millis;
 use crate::environment::{Breach, Checked, narrate, require};
 use crate::faults::Event::Start;
 use crate::nodes::Loss;
+use crate::scenario::SoleWitness;
 use crate::schedule::{Event, ProcessId};
 use crate::tally::Group;
 
 /// From when the last sequencer has started again.
 const TIME_TO_HALT: Duration = millis(3_000);
+/// A second between the leader's notes, and time for an election between two of them.
+const TIME_TO_NOTE: Duration = millis(2_500);
+/// For a replica to hear another's mark, and to sync it.
+const TIME_TO_REMEMBER: Duration = millis(1_500);
 const TIME_TO_RECOVER: Duration = millis(40_000);
 
 impl Simulation<'_> {
-    pub(super) fn run_through_a_disaster(&mut self) -> Checked {
+    /// Returns whether every node has recovered, and every trade has its outcome.
+    pub(super) fn run_through_a_disaster(&mut self) -> Checked<bool> {
         self.run_until(self.env.scenario.calm_at)?;
         self.wait_for(|it| it.node_behind(Timestamp::ZERO).or_else(|| it.clients.waiting_for()))?;
         // A participant's disk must not be lost together with its backups.
         self.wait_for(|it| it.lost_backup())?;
-        let (read_furthest, straggler) = self.strike()?;
+        let (read_furthest, straggler) = match self.env.scenario.sole_witness {
+            Some(witness) => (self.roll_back(witness)?, None),
+            None => self.strike()?,
+        };
         if !self.recover(straggler)? {
-            return Ok(());
+            return Ok(false);
         }
         if let Some(straggler) = straggler {
             // Long enough, in most runs, for the archive to be pruned past the loss.
@@ -41,7 +51,72 @@ impl Simulation<'_> {
             self.nodes.governance.rotate_now(&mut self.env)?;
             self.recover(None)?;
         }
-        self.require_agreement(read_furthest)
+        self.require_agreement(read_furthest)?;
+        if self.nodes.participants.iter().any(|node| node.is_beyond_recovery()) {
+            return Ok(false);
+        }
+        self.settle_what_is_left(read_furthest).map(|()| true)
+    }
+
+    /// Puts old disks under most of the sequencers, and leaves only `witness` to tell. Returns the head
+    /// of the log at that moment.
+    fn roll_back(&mut self, witness: SoleWitness) -> Checked<Position> {
+        self.env.witness.log.disaster_ended_at = Duration::MAX;
+        let count = self.nodes.sequencers.len();
+        let mut victims = Vec::from_iter(0..count);
+        self.nodes.sequencers.iter_mut().for_each(|sequencer| sequencer.copy_disk());
+        self.trade_for(TIME_TO_REMEMBER)?;
+        while witness == SoleWitness::Survivor && victims.len() > count / 2 + 1 {
+            let survivor = victims.remove(self.env.dice.below(victims.len()));
+            self.nodes.crash(&mut self.env, survivor, Loss::Unsynced);
+        }
+        let span = self.env.dice.span(millis(20), millis(2_000));
+        self.trade_for(span)?;
+
+        narrate!(self.env, "disaster: {victims:?} get old disks, and only the {witness:?} knows");
+        let head = self.env.witness.log.head();
+        let witnessed = if witness == SoleWitness::Latecomer { Position::default() } else { head };
+        self.env.witness.log.expect_loss(victims.clone(), true, witnessed);
+        self.clients.write_off();
+        victims.iter().for_each(|it| self.nodes.crash(&mut self.env, *it, Loss::Recent));
+        let outage = millis(500);
+        if witness != SoleWitness::ObjectStore {
+            self.env.objects.away_until = self.env.now() + outage + TIME_TO_HALT;
+        }
+        let processes = 0..self.env.schedule.process_count();
+        let participant = self.env.dice.below(self.nodes.participants.len());
+        let spared = self.nodes.participants[participant].process;
+        for member in processes.clone().skip(count) {
+            if (witness, member) != (SoleWitness::Member, spared) {
+                self.nodes.crash(&mut self.env, member, Loss::Unsynced);
+            }
+        }
+        self.start_within(outage, 0..count)?;
+        if witness == SoleWitness::Latecomer {
+            self.run_until(self.env.now() + TIME_TO_HALT)?;
+            self.start_within(outage, processes.clone())?;
+        }
+        self.require_a_loud_stop()?;
+        let halts = match witness {
+            SoleWitness::Survivor => "halts for old disks, on a survivor's word",
+            SoleWitness::ObjectStore => "halts for old disks, on the object store's word",
+            SoleWitness::Member => "halts for old disks, on a member's word",
+            SoleWitness::Latecomer => "halts for old disks, after the log had gone on",
+        };
+        self.env.tally.count(Group::Recovery, halts);
+        self.start_within(outage, processes).map(|()| head)
+    }
+
+    fn start_within(
+        &mut self,
+        span: Duration,
+        processes: impl Iterator<Item = ProcessId>,
+    ) -> Checked {
+        for process in processes {
+            let delay = self.env.dice.span(millis(50), span);
+            self.env.schedule.after(delay, Event::Fault(Start(process)));
+        }
+        self.run_until(self.env.now() + span)
     }
 
     /// Returns the head of the log at that moment, and a participant that stays down for a long time.
@@ -88,7 +163,9 @@ impl Simulation<'_> {
         let head = self.env.witness.log.head();
         let wiped = losses.iter().filter(|loss| **loss == Loss::Everything).count();
         let may_pass_unseen = losses.iter().any(|it| matches!(it, Loss::Recent | Loss::OneBit));
-        self.env.witness.log.expect_loss(victims.clone(), may_pass_unseen && 2 * wiped < count);
+        let log = &mut self.env.witness.log;
+        let noted = log.position_before(TIME_TO_NOTE);
+        log.expect_loss(victims.clone(), may_pass_unseen && 2 * wiped < count, noted);
         self.clients.write_off();
         for (victim, loss) in victims.iter().zip(losses) {
             self.nodes.crash(&mut self.env, *victim, loss);
@@ -104,14 +181,11 @@ impl Simulation<'_> {
                 self.nodes.crash(&mut self.env, process, loss);
             }
         }
-        let outage = millis(500);
-        for process in (0..self.env.schedule.process_count()).filter(|it| Some(*it) != straggler) {
-            let delay = self.env.dice.span(millis(50), outage);
-            self.env.schedule.after(delay, Event::Fault(Start(process)));
-        }
-        self.run_until(self.env.now() + outage)?;
+        let returning = (0..self.env.schedule.process_count()).filter(|it| Some(*it) != straggler);
+        self.start_within(millis(500), returning)?;
         if 2 * wiped > count {
             self.require_a_loud_stop()?;
+            self.env.tally.count(Group::Recovery, "halts for a majority of empty disks");
         }
         Ok((head, straggler))
     }
@@ -121,10 +195,9 @@ impl Simulation<'_> {
         for sequencer in &self.nodes.sequencers {
             require!(
                 sequencer.has_halted(&self.env),
-                "most disks were wiped, and {TIME_TO_HALT:?} later a sequencer does not say so"
+                "most disks were lost, and {TIME_TO_HALT:?} later a sequencer does not say so"
             );
         }
-        self.env.tally.count(Group::Recovery, "halts for a majority of empty disks");
         Ok(())
     }
 
@@ -205,6 +278,21 @@ impl Simulation<'_> {
             let what = node.health(&self.env).err()?;
             Some(format!("{}, which waits for {what}", node.name()))
         })
+    }
+
+    fn settle_what_is_left(&mut self, read_furthest: Position) -> Checked {
+        let cut_at = self.env.witness.log.cut_at().unwrap_or(read_furthest.offset);
+        let lost = Timestamp(cut_at.0 + 1)..Timestamp(read_furthest.offset.0 + 1);
+        self.clients.carry_on_without(&mut self.env, lost);
+        let deadline = self.env.now() + TIME_TO_RECOVER;
+        self.wait_until(deadline, |it| it.clients.waiting_for())?;
+        let head = self.env.witness.log.head().offset;
+        // The nodes may settle an instruction by themselves at any time.
+        self.wait_until(deadline, |it| {
+            it.node_behind(head.max(it.env.witness.log.last_verdict_at()))
+        })?;
+        self.clients.ask_after_plans(&self.env, &self.nodes)?;
+        self.nodes.participants.iter().try_for_each(|node| node.flush())
     }
 
     fn require_agreement(&mut self, read_furthest: Position) -> Checked {

@@ -36,8 +36,12 @@ struct Proposed {
 #[derive(Default)]
 struct Disaster {
     victims: Vec<ProcessId>,
-    /// Whether old or slightly damaged disks may go on without anybody knowing.
+    /// Whether the disks are old or slightly damaged, so that they may elect a leader unawares.
     may_pass_unseen: bool,
+    /// Some witness knows of this position, so a log that lacks it must not grow or be served.
+    witnessed: Position,
+    /// The earliest offset after which the log has lost anything.
+    cut_at: Option<Timestamp>,
     /// The earliest offset after which an operator has agreed to lose commits.
     given_up_after: Option<Timestamp>,
 }
@@ -94,11 +98,34 @@ impl TrueLog {
 
     /// What every later head must reach.
     pub fn lasting_head(&self) -> Timestamp {
-        if self.is_in_a_disaster() { Timestamp::ZERO } else { self.head().offset }
+        if self.is_in_a_disaster() { self.witnessed() } else { self.head() }.offset
     }
 
-    pub fn expect_loss(&mut self, victims: Vec<ProcessId>, may_pass_unseen: bool) {
-        self.disaster = Some(Disaster { victims, may_pass_unseen, given_up_after: None });
+    /// What a log must hold to go on without an operator.
+    fn witnessed(&self) -> Position {
+        let unattended = self.disaster.as_ref().filter(|it| it.given_up_after.is_none());
+        unattended.map(|disaster| disaster.witnessed).unwrap_or_default()
+    }
+
+    /// The end of the log as it was `age` before its head.
+    pub fn position_before(&self, age: Duration) -> Position {
+        let then = self.head().offset.minus(age);
+        self.positions[self.positions.partition_point(|it| it.offset <= then) - 1]
+    }
+
+    /// The offset after which a disaster has taken commits away, if it has.
+    pub fn cut_at(&self) -> Option<Timestamp> {
+        self.disaster.as_ref()?.cut_at
+    }
+
+    pub fn expect_loss(
+        &mut self,
+        victims: Vec<ProcessId>,
+        may_pass_unseen: bool,
+        witnessed: Position,
+    ) {
+        self.disaster =
+            Some(Disaster { victims, may_pass_unseen, witnessed, ..Disaster::default() });
         // Old disks go through old terms again.
         self.named.clear();
     }
@@ -130,7 +157,8 @@ impl TrueLog {
                 disaster.may_pass_unseen
                     || disaster.given_up_after.is_some_and(|it| it <= fork.offset)
             });
-        if is_allowed {
+        if let Some(disaster) = self.disaster.as_mut().filter(|_| is_allowed) {
+            disaster.cut_at = Some(fork.offset.min(disaster.cut_at.unwrap_or(Timestamp::MAX)));
             self.positions.retain(|position| position.offset <= fork.offset);
             self.submissions.retain(|sequenced| sequenced.timestamp <= fork.offset);
             self.tags.retain(|_, at| *at <= fork.offset);
@@ -142,6 +170,10 @@ impl TrueLog {
             }
         }
         is_allowed
+    }
+
+    pub fn last_verdict_at(&self) -> Timestamp {
+        self.verdicts.values().copied().max().unwrap_or_default()
     }
 
     pub fn entry_count(&self) -> usize {
@@ -218,6 +250,11 @@ impl TrueLog {
             "sequencer-{replica} committed {}, which lacks what was committed through {}",
             position.offset,
             head.offset
+        );
+        require!(
+            self.proposed[&key(position)].predates_the_disaster || self.contains(self.witnessed()),
+            "sequencer-{replica} added to a log that lacks {}, of which a witness knows",
+            self.witnessed().offset
         );
 
         // An entry holds its own MAC, so this needs no knowledge of the files' format. A disk

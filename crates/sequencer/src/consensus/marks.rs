@@ -1,0 +1,81 @@
+//! Rollback detection by gossiped high-water marks: the replicas remember how far each other's disks
+//! have reached, so that one which survives can tell an old disk from one that is merely behind.
+//!
+//! **Invariant.** A mark names an entry that was committed and that the disk had synced. Raft never
+//! takes such an entry away, so a log that ends before its mark has been rolled back. Answers carry
+//! all the marks, so a replica learns its own before it rejoins. Only it can compare the two, since to
+//! any other a mark may be newer than the answer.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Consensus;
+use super::message::Body;
+use crate::entry::LogId;
+use crate::{Now, Write};
+
+const GOSSIP_EVERY: Duration = Duration::from_millis(100);
+
+/// The greatest that is known of each replica, in their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks([LogId; 5]);
+
+impl Marks {
+    pub(super) fn of(&self, replica: u8) -> LogId {
+        self.0[usize::from(replica)]
+    }
+
+    pub(super) fn merge(&mut self, heard: Self) {
+        self.0.iter_mut().zip(heard.0).for_each(|(known, heard)| *known = heard.max(*known));
+    }
+}
+
+impl Consensus {
+    pub(super) fn gossip_marks(&mut self, now: Now) {
+        if now.monotonic < self.gossip_marks_at {
+            return;
+        }
+        self.gossip_marks_at = now.monotonic + GOSSIP_EVERY;
+        let log = &self.node.raft.raft_log;
+        let applied = LogId { term: log.term(log.applied).unwrap_or(0), index: log.applied };
+        let own = &mut self.marks.0[usize::from(self.seat.replica)];
+        *own = applied.max(*own);
+        self.seat.others().for_each(|peer| self.send(now, peer, Body::Marks(self.marks)));
+    }
+
+    /// Whether its disk is known to be an old one.
+    pub(super) fn is_behind_its_mark(&self) -> bool {
+        self.synced < self.marks.of(self.seat.replica)
+    }
+
+    /// An old disk must stay suspect until it reaches a floor, though it will pass its mark before that.
+    pub(super) fn suspect_if_old(&mut self, now: Duration) {
+        if self.is_behind_its_mark() && !std::mem::replace(&mut self.is_suspect, true) {
+            self.submit(now, Write { is_suspect: true, ..Write::default() });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::restart::{Answered, Restart};
+    use super::super::survey::Report;
+    use super::*;
+    use crate::Seat;
+
+    #[test]
+    fn a_round_is_repeated_until_an_old_disk_knows_that_it_is_old() {
+        let mut restart = Restart::new(Seat::new(0, 3).unwrap(), Default::default(), 0);
+        let marks = Marks([LogId { term: 1, index: 1 }; 5]);
+        let aware = Report { is_suspect: true, is_restarting: true, marks, ..Report::default() };
+        let unaware = Report { is_restarting: true, ..Report::default() };
+        let survivor = Report { marks, ..Report::default() };
+        let [_, second, third] = [unaware, unaware, aware].map(|other| {
+            let (_, nonce) = restart.questions(Duration::ZERO, false)[0];
+            restart.answer(Duration::ZERO, 1, nonce, other, aware);
+            restart.answer(Duration::ZERO, 2, nonce, survivor, aware)
+        });
+        assert!(second.is_none() && matches!(third, Some(Answered::Halt)));
+    }
+}

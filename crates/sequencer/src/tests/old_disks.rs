@@ -1,0 +1,184 @@
+//! Most of the replicas come back with old disks. Any one witness halts them before anything is
+//! ordered or served, and an ordinary start or failover does not wait for witnesses that it needs not.
+
+use std::time::Duration;
+
+use stream::{Class, MemberId, Policy, Submission, Terms};
+
+use super::disk::FakeDisk;
+use super::lost_disks::{running, stays_halted};
+use super::submission;
+use super::world::World;
+use crate::Retention;
+
+fn copy_disks(world: &World) -> Vec<FakeDisk> {
+    world.machines.iter().map(|machine| machine.disk.copy()).collect()
+}
+
+/// The member that has read nothing since the copies were made, and would gladly go on from them.
+fn join_a_latecomer(world: &mut World) -> usize {
+    let latecomer = world.join_from_the_beginning(3, 0);
+    world.send(latecomer, submission(Class::Starts, "forked", &[3]));
+    latecomer
+}
+
+fn roll_back(world: &mut World, copies: &[FakeDisk], victims: impl Iterator<Item = usize> + Clone) {
+    victims.clone().for_each(|replica| world.lose_power(replica));
+    victims.for_each(|replica| world.restart(replica, |disk, _| *disk = copies[replica].copy()));
+}
+
+fn halts_before_anything_new(world: &mut World, latecomer: usize) {
+    stays_halted(world);
+    let latecomer = &world.members[latecomer];
+    assert!(latecomer.heads.is_empty() && latecomer.read.is_empty(), "it was served");
+    assert!(!latecomer.outbox.is_empty(), "its submission was ordered");
+}
+
+#[test]
+fn a_survivor_that_is_behind_remembers_that_the_old_disks_had_gone_further() {
+    for (count, survivor_restarts) in [(3, false), (3, true), (5, true)] {
+        let (mut world, member) = running(count, Retention::default());
+        let (copies, survivors) = (copy_disks(&world), count / 2 + 1..count);
+        world.store_is_away = true;
+        world.run_ms(1500);
+        survivors.clone().for_each(|replica| world.machines[replica].is_cut_off = true);
+        world.say(member, "lost");
+        world.members[member].is_frozen = true;
+        let whole = world.machines[0].disk.copy();
+        roll_back(&mut world, &copies, 0..survivors.start);
+        for replica in survivors {
+            world.machines[replica].is_cut_off = false;
+            if survivor_restarts {
+                world.restart(replica, |_, _| {});
+            }
+        }
+        let latecomer = join_a_latecomer(&mut world);
+        halts_before_anything_new(&mut world, latecomer);
+
+        world.restart(0, |disk, _| *disk = whole);
+        world.until("nothing is lost", |it| it.members[latecomer].has_read("lost"));
+    }
+}
+
+#[test]
+fn an_old_disk_stays_suspect_until_it_has_caught_up_though_it_has_passed_its_mark() {
+    let (mut world, member) = running(3, Retention::default());
+    let leader = world.leader();
+    let (victim, copies) = ((leader + 1) % 3, copy_disks(&world));
+    world.run_ms(500);
+    world.lose_power(victim);
+    for _ in 0..40 {
+        world.send(member, submission(Class::Starts, vec![0; 200 << 10], &[2]));
+        world.run_ms(20);
+    }
+    world.say(member, "all of it");
+    roll_back(&mut world, &copies, victim..victim + 1);
+    world.until("it has begun", |world| world.machines[victim].disk.bytes() > 500 << 10);
+    world.restart(victim, |_, _| {});
+    world.restart(leader, |disk, _| *disk = FakeDisk::default());
+    stays_halted(&mut world);
+}
+
+#[test]
+fn the_object_store_shows_that_a_quiet_log_had_gone_further_than_any_old_disk() {
+    let (mut world, member) = running(3, Retention::default());
+    let copies = copy_disks(&world);
+    world.say(member, "lost");
+    world.run_ms(1100);
+    world.members[member].is_frozen = true;
+    roll_back(&mut world, &copies, 0..3);
+    let latecomer = join_a_latecomer(&mut world);
+    halts_before_anything_new(&mut world, latecomer);
+
+    world.resume_log();
+    world.all_ready();
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.all_ready();
+}
+
+#[test]
+fn a_log_that_went_on_while_the_object_store_was_away_halts_when_it_is_back() {
+    let (mut world, member) = running(3, Retention::default());
+    let copies = copy_disks(&world);
+    world.run_ms(1100);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &copies, 0..3);
+    world.all_ready();
+    world.store_is_away = false;
+    stays_halted(&mut world);
+}
+
+/// It lists members 2 and 3 for the replicas, which wait only for members that they know.
+fn admission() -> Submission {
+    let terms = [2, 3].map(|member| (MemberId(member), Terms::default())).into();
+    let policy = postcard::to_stdvec(&Policy { terms, ..Policy::default() }).unwrap();
+    let mut admission = submission(Class::Registry, "admission", &[2, 3]);
+    admission.parts.push((MemberId::SEQUENCER, policy.into()));
+    admission
+}
+
+fn running_with_two_members() -> (World, usize) {
+    let (mut world, member) = running(3, Retention::default());
+    let governance = world.join_from_the_beginning(MemberId::GOVERNANCE.0, 0);
+    world.send(governance, admission());
+    world.until("it is ordered", |world| world.members[member].has_read("admission"));
+    world.members[governance].is_frozen = true;
+    (world, member)
+}
+
+#[test]
+fn a_member_that_is_slower_to_connect_than_another_is_heard_first() {
+    // The second is the twin of the first, and is not known to be missing.
+    for (id, late_ms) in [(2, 700), (3, 20)] {
+        let (mut world, member) = running_with_two_members();
+        let (copies, witness) = (copy_disks(&world), world.join_from_the_beginning(id, 0));
+        (world.members[member].is_frozen, world.store_is_away) = (true, true);
+        world.say(witness, "lost");
+        (world.members[witness].is_frozen, world.members[witness].cannot_subscribe) = (true, true);
+        roll_back(&mut world, &copies, 0..3);
+        if id == 3 {
+            world.join_from_the_beginning(2, 0);
+        }
+        let latecomer = join_a_latecomer(&mut world);
+        world.until("one is elected", |it| (0..3).any(|r| it.is_waiting_for(r, "the leader to")));
+        world.run_ms(late_ms);
+        world.members[witness].is_frozen = false;
+        halts_before_anything_new(&mut world, latecomer);
+    }
+}
+
+#[test]
+fn a_leader_that_slept_through_the_lost_history_does_not_carry_on() {
+    let (mut world, member) = running(3, Retention::default());
+    let (sleeper, copies) = (world.leader(), copy_disks(&world));
+    (world.machines[sleeper].is_frozen, world.machines[sleeper].is_cut_off) = (true, true);
+    world.say(member, "lost");
+    world.run_ms(1100);
+    world.members[member].is_frozen = true;
+    roll_back(&mut world, &copies, (0..3).filter(|replica| *replica != sleeper));
+    (world.machines[sleeper].is_frozen, world.machines[sleeper].is_cut_off) = (false, false);
+    let latecomer = join_a_latecomer(&mut world);
+    halts_before_anything_new(&mut world, latecomer);
+}
+
+#[test]
+fn only_the_start_of_a_majority_waits_for_a_dead_member_and_not_for_long() {
+    let (mut world, member) = running_with_two_members();
+    let time_to_order = |world: &mut World, victims: &[usize]| {
+        let began = world.now;
+        victims.iter().for_each(|replica| world.restart(*replica, |_, _| {}));
+        world.say(member, &format!("at {began:?}"));
+        let took = world.now - began;
+        world.all_ready();
+        // Elections that follow one another closely are slowed down on purpose.
+        world.run_ms(5000);
+        took
+    };
+    for _ in 0..4 {
+        let leader = world.leader();
+        assert!(time_to_order(&mut world, &[leader]) < Duration::from_millis(700));
+    }
+    assert!(time_to_order(&mut world, &[0, 1, 2]) < Duration::from_millis(1800));
+    world.join_from_the_beginning(3, 0);
+    assert!(time_to_order(&mut world, &[0, 1, 2]) < Duration::from_millis(1000));
+}

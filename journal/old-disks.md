@@ -1,0 +1,77 @@
+# Old disks, found in time
+
+[docs/recovery.md](../docs/recovery.md#when-most-of-the-sequencers-disks-are-lost) says what an operator sees, and exactly what can still go unnoticed.
+
+## The problem
+
+When most sequencers came back with whole but stale disks, [they halted only once the archive or a member proved it](losing-most-disks.md#old-disks). The archive lacks
+the last 8 MiB, which on a quiet ledger is hours. A member that had read less could connect first and trade on the fork. If the others had crashed before storing
+what they had shown, no proof ever came. We knew from reading our own list of what halts the ledger. The simulator excused any loss to old disks, and did not judge
+the clients' record after a disaster. A replica that had not itself restarted never looked at the archive again, so a surviving leader did not even check that.
+
+## Three witnesses
+
+| option | verdict |
+| --- | --- |
+| a survivor halts if most disks lack an entry that it knows to be committed | argued. One old disk beside one that is merely behind looks the same, and must not halt |
+| **replicas gossip each disk's last committed entry, and keep all of them beside their own mark** | built. Ten small messages a second to each peer, and no further sync. An old disk becomes suspect, and the rule for empty ones does the rest |
+| note every commit in the object store before it is delivered | argued. It alone would close the last second, but puts the store's latency and its outages into every trade |
+| note the head only when an envelope was sequenced | argued. A member's position also moves with the empty entries, so it would halt the log later, after trades on the fork |
+| **the leader notes its head once a second, in an object for each replica** | built. One write and a check of the label, off the commit's path. With one shared object, a survivor could overwrite a proof that nobody had read |
+| wait for every member, or for most | argued. A dead or hostile one holds the ledger, and a commit may have a single honest reader |
+| **wait 0.25 s for all running nodes, and up to 1 s for a missing member** | built. The sequencer does not know how many nodes a member has, hence the quarter, which is longer than a node's pause between two attempts |
+
+A mark is a term and an index. An index alone would make every disk look old after a resumption, which goes on from a shorter log.
+`harbourline up` used to start the members only once the sequencers were ready, which would have silenced the third witness at every start. It now starts all together.
+
+## When to wait
+
+| option | verdict |
+| --- | --- |
+| at every election | argued. A failover would take 0.55 s instead of 0.3, and 1.3 s while any member is down |
+| when the leader has itself just started | argued. It misses a survivor that is elected, and a leader that was paused through the whole lost history |
+| **when a restart finds a majority that has not yet caught up with a leader free of doubt** | built. The doubt is one byte in every message, so whoever leads hears of it before it can commit |
+
+In the sequencer's own tests, with simulated time and a millisecond's delay, the time from a loss of power to the next delivery is 0.30 s for the leader alone,
+0.55 s for all three, and 1.30 s for all three while a member is dead.
+
+## What the model found
+
+`--remembers` adds the marks to [the restart model](restart-rule.md). One disk may be old unawares, or any number if a survivor remembers a mark beyond each.
+
+My first version carried the marks in questions, so that whatever a survivor said in round one was known to all who answered round two. The model broke it in 14 steps:
+the survivor hears the second disk's mark after it has answered round one, and that replica answers round two as if it were whole. The asker cannot simply call it suspect,
+since a mark may be newer than an answer. So it now repeats a round in which a restarting replica was behind a mark and did not say so, and questions carry no marks.
+
+The model then showed what no such rule can do: a survivor that has already given its last answer cannot testify to what it learns afterwards. So the promise
+is about marks that it had before the first old disk started. With that, one term and one entry, no promise is broken in 171,250 states (3,127,736 with two terms), and a single old
+disk never halts the log. Messages are not delayed there, and a resumption is tried only to show that a halt can end.
+
+```sh
+cargo run -p harbourline-models --example explore -- restart --terms 1 --delayed 0 --remembers
+```
+
+The object store, the members and the doubt are not in the model. The simulator has them.
+
+## Each part is needed
+
+Each was taken out of the code in turn. Then the tests in `crates/sequencer/src/tests/old_disks.rs` were run, and
+`harbourline simulate --first-seed 10400000000 --seeds 60`, in which only one kind of witness can tell.
+
+| taken out | how | tests that fail | seeds that fail |
+| --- | --- | --- | --- |
+| the marks | `is_behind_its_mark` is false | a survivor that is behind, an old disk stays suspect | 13 |
+| keeping them on disk | `Log::open` returns none | a survivor that is behind | 13 |
+| suspicion beyond the mark | no `suspect_if_old` | an old disk stays suspect | 0 |
+| repeating a round | `is_outdated` is false | a round is repeated, in `consensus/marks.rs`, and the model | 0 |
+| the leader's notes | `may_note` is false | the object store shows, a log that went on, a leader that slept | 9 |
+| the doubt | `is_doubtful` is false | the object store shows, a member that is slower, a leader that slept | 24 |
+| a peer's doubt | `Doubt::hear` ignores it | a leader that slept | 0 |
+| the wait for members | both bounds are zero | a member that is slower | 5 |
+| either bound alone, or judging an outbox's position | | a member that is slower | 0 |
+| holding readers back | `admit` is always told that the log is assured | the object store shows, a leader that slept | 0 |
+| the marks, the notes and the doubt together | | all but the test of how long a start takes | 45 |
+
+At first only one seed missed the notes, since the simulator's segments are so small that the archive knew as much. Those seeds now have the default size.
+The first version also held every reader back during the wait, the witnesses too, and the sweep showed that no member ever found the log forked any more.
+A reader's position is now judged at once, so a member that reaches only a follower is heard as well.
