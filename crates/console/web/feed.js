@@ -45,9 +45,21 @@ function forgetBefore(seconds, first) {
   for (const second of seconds.keys()) if (second < first) seconds.delete(second);
 }
 
-/** A result whose data is the party's `History`. After any break it starts again from a listing. */
+/** Whoever waits for `nextChange` is woken by `announce`. */
+function changes() {
+  let wake, next;
+  return {
+    nextChange: () => (next ??= new Promise((resolve) => (wake = resolve))),
+    announce: () => (wake?.(), (next = undefined)),
+  };
+}
+
+/**
+ * A result whose data is the party's `History`, and whose `nextChange` waits for news of an instruction.
+ * After any break it starts again from a listing.
+ */
 export function useHistory({ api, party }) {
-  const live = useMemo(() => ({}), [party]);
+  const live = useMemo(changes, [party]);
   const [, redraw] = useState();
   useEffect(() => {
     const stop = new AbortController();
@@ -61,15 +73,19 @@ export function useHistory({ api, party }) {
             stop.signal,
           );
           redraw(Object.assign(live, { data: new History(page), problem: undefined }));
+          // The stream does not bring what changed before it began.
+          live.announce();
           for await (const batch of api.follow(
             "updates",
-            { party, after: page.offset },
+            { party, after: page.offset, allegements: true, instructions: true },
             stop.signal,
           )) {
             live.data.add(batch);
+            if (batch.instructions.length || batch.allegements.length) live.announce();
           }
         } catch (problem) {
           live.problem = problem;
+          live.announce();
         }
         await sleep(1000);
       }

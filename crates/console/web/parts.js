@@ -8,13 +8,19 @@ import { h } from "./vendor/preact.js";
 
 export const html = htm.bind(h);
 
+/** However many changes are pushed, a page loads no more often than this. */
+const CALM_MS = 250;
+/** For what is never pushed: which nodes are silent, and funds that do not yet cover an instruction. */
+const UNPUSHED_MS = 10_000;
+
 export const link = (...path) => `#/${path.map(encodeURIComponent).join("/")}`;
 
 /**
  * Calls `load` now, and again `everyMs` after each answer, while the tab can be seen. The result has
- * the last `data` that came, and the `problem` if the latest call failed.
+ * the last `data` that came, and the `problem` if the latest call failed. If `nextChange` is given, it
+ * also loads soon after the promise that this returns is kept.
  */
-export function usePolled(load, inputs, everyMs = 1000) {
+export function usePolled(load, inputs, everyMs = 1000, nextChange) {
   const key = JSON.stringify(inputs);
   const [result, setResult] = useState({});
   useEffect(() => {
@@ -23,19 +29,24 @@ export function usePolled(load, inputs, everyMs = 1000) {
       let data;
       while (!stop.signal.aborted) {
         let problem;
+        const changed = nextChange ? [Promise.all([nextChange(), sleep(CALM_MS)])] : [];
         try {
           if (!document.hidden || data === undefined) data = await load(stop.signal, data);
         } catch (error) {
           problem = error;
         }
         if (!stop.signal.aborted) setResult({ key, data, problem });
-        await sleep(problem ? 1000 : everyMs);
+        await Promise.race([sleep(problem || document.hidden ? 1000 : everyMs), ...changed]);
       }
     })();
     return () => stop.abort();
   }, [key]);
   return result.key === key ? result : {};
 }
+
+/** As `usePolled`, for what follows from the changes of instructions that the party's stream pushes. */
+export const useFollowed = (load, inputs, history) =>
+  usePolled(load, inputs, UNPUSHED_MS, history.nextChange);
 
 /** Shows a result's data, or that it is loading or has failed. Old data stays, marked as old. */
 export function Loaded({ result: { data, problem }, what, children: show }) {

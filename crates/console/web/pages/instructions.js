@@ -10,11 +10,9 @@ import {
   TradeLink,
   html,
   link,
-  usePolled,
+  useFollowed,
 } from "../parts.js";
 import { useState } from "../vendor/hooks.js";
-
-const EVERY_MS = 2000;
 
 export const isOpen = ({ state }) => /_(ALLEGED|UNMATCHED|MISMATCHED|PENDING)$/.test(state);
 
@@ -88,11 +86,11 @@ async function firstFullPage(api, request, signal) {
 }
 
 /** The overview's short list. */
-export function Open({ api, party, mayAct, limit }) {
-  const result = usePolled(
+export function Open({ api, party, mayAct, history, limit }) {
+  const result = useFollowed(
     (signal) => firstFullPage(api, { party, page_size: limit }, signal),
     [party],
-    EVERY_MS,
+    history,
   );
   const show = ({ instructions }) =>
     instructions.length
@@ -108,10 +106,10 @@ export function Open({ api, party, mayAct, limit }) {
   `;
 }
 
-export function Instructions({ api, party, mayAct }) {
+export function Instructions({ api, party, mayAct, history }) {
   const [request, setRequest] = useState({ party, include_finished: false });
   const { include_finished, page_token } = request;
-  const result = usePolled((signal) => firstFullPage(api, request, signal), [request], EVERY_MS);
+  const result = useFollowed((signal) => firstFullPage(api, request, signal), [request], history);
   const turnTo = (page_token) => () => setRequest({ ...request, page_token });
   const show = ({ instructions, next_page_token }) => html`
     ${

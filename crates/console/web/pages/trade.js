@@ -11,6 +11,7 @@ import {
   Status,
   Table,
   html,
+  useFollowed,
   usePolled,
 } from "../parts.js";
 import { useState } from "../vendor/hooks.js";
@@ -125,6 +126,10 @@ function events({ instruction, trade: { update, in_flight, problem } }) {
         text: "Nothing moved, and nothing will under this id.",
       },
     ];
+  }
+  if (instruction?.problem && !update) {
+    const { code, message } = instruction.problem;
+    return [...past, { tone: "bad", title: "Failed", text: message, code }];
   }
   return past;
 }
@@ -253,11 +258,11 @@ function Cancel({ api, instruction: { party, coordinator, trade_id, offset }, on
   `;
 }
 
-export function Trade({ api, party, mayAct, extras, isInstruction, route: [submitter, id] }) {
-  const result = usePolled(
-    (signal, known) => load({ api, party, submitter, id, isInstruction }, signal, known),
-    [party],
-  );
+export function Trade({ api, party, mayAct, history, extras, isInstruction, route }) {
+  const [submitter, id] = route;
+  const reload = (signal, known) => load({ api, party, submitter, id, isInstruction }, signal, known);
+  // A trade under mandates has nothing pushed until it is decided, so its page keeps asking.
+  const result = isInstruction ? useFollowed(reload, [party], history) : usePolled(reload, [party]);
   const [problem, setProblem] = useState();
   const { instruction, trade } = result.data ?? {};
   const status = instruction?.state ?? trade?.status;

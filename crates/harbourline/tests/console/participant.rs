@@ -167,6 +167,33 @@ async fn a_trade_is_instructed_at_one_console_and_matched_at_another() {
 }
 
 #[tokio::test]
+async fn the_pages_of_instructions_follow_what_is_pushed() {
+    let test = TestCluster::start().await;
+    let browser = signed_in(&test, "bank-b").await;
+    // From now on no timer of a second or more fires, so a page that polls stands still.
+    let no_polling =
+        "const wait = setTimeout; setTimeout = (then, ms) => ms < 1000 && wait(then, ms)";
+    browser.run(no_polling).await;
+    browser.press("All instructions").await;
+    browser.sees("main", &["No open instructions"]).await;
+
+    let run = |command: &str, party: &str, last: &[&str]| {
+        let terms = ["--id", "t1", "--settle-within", "1h", "--as", party, "--dir"];
+        success(harbourline().arg(command).args(terms).arg(test.dir()).args(last));
+    };
+    let side = ["--coordinator", "bank-a", "5 EUR from bank-a to bank-b"];
+    run("instruct", "bank-a", &side);
+    browser.sees("main", &["t1", "Awaits you"]).await;
+    browser.press("t1").await;
+    browser.sees("Timeline", &["bank-a instructed its side"]).await;
+    run("instruct", "bank-b", &side);
+    run("coordinate", "bank-a", &["bank-a", "bank-b"]);
+    browser.sees("Timeline", &["Waiting for the coordinator or another side"]).await;
+    fund(test.cluster(), "bank-a", "EUR", 5).await;
+    browser.sees("main", &["Settled", "Committed"]).await;
+}
+
+#[tokio::test]
 async fn a_counterparty_that_matches_an_instruction_names_the_sides_too() {
     let test = TestCluster::start().await;
     fund(test.cluster(), "bank-a", "EUR", 5).await;
