@@ -51,4 +51,4 @@ and a node that is over its [quota](quotas.md) starts no trades. The hostile par
 - If a thief's keys commit a request that the node had passed over, an instruction that is waiting shows as failed with `ID_CONFLICT`, even if the legs are its own.
   The update and `GetTrade` show the commit, and the alarm is raised. This was read and not run.
 - A counterparty that coordinates, and leaves itself out of the sides without instructing, is told that a side is not ready. It is the one bit that [any coordinator learns](../SECURITY.md).
-- Contributions stay until an expiry that their sender chooses, within its quota, as SECURITY.md says.
+- Contributions stay until an expiry that their sender chooses, within its quota. They have [since been given an allowance](instructions-under-overload.md#contributions-that-nobody-asked-for).

@@ -250,6 +250,26 @@ fn a_trade_with_a_deadline_waits_for_its_funds_or_expires() {
     assert_eq!(results.fate("never"), "refused EXPIRED");
 }
 
+/// The issuer gets a twentieth of a processor, and no trade can do without it. The deadlines are long
+/// enough that only a lasting overload outlasts them, however slow the machine.
+#[test]
+fn under_lasting_overload_instructions_are_turned_away_and_none_is_left_to_expire() {
+    let dir = scratch();
+    let mut lines = [world(&["EUR"]), vec![holding("a", "EUR", 1_000_000, 1)]].concat();
+    let issuer = lines.iter().find(|it| it["name"] == "mint").unwrap()["participant"].clone();
+    lines.push(json!({
+        "type": "fault", "at_ms": 0, "do": "stutter", "node": issuer, "for_ms": 20_000, "runs_percent": 5
+    }));
+    lines.extend((0..15_000).map(|at_ms| {
+        let line = trade(at_ms, &format!("t{at_ms}"), "broker", &[pay("a", "b", "EUR", 1)]);
+        with(with(line, "blind", true), "settle_by_ms", at_ms + 5_000)
+    }));
+    let trace = write_trace(dir.path(), &lines);
+    let Results { report, .. } = Results::of(&mut replay(&trace, dir.path()), dir.path());
+    assert_eq!(report["fundable_expired"], 0, "{}", report["refusals_by_reason"]);
+    assert!(report["trades"]["committed"].as_u64() > Some(0));
+}
+
 #[test]
 fn a_broken_trace_names_its_line_and_starts_nothing() {
     let dir = scratch();

@@ -177,13 +177,17 @@ pub enum InstructionState {
     /// An attempt is sequenced and undecided.
     InFlight,
     Settled,
-    /// Its last attempt aborted with this code and there will be no other, or another trade has its id.
+    /// Its last attempt aborted with this code and there will be no other, or another trade has its id,
+    /// or it is [`Self::OVERLOADED`].
     Failed(Code),
     Cancelled,
     Expired,
 }
 
 impl InstructionState {
+    /// Its time ran out under overload, and its node knows of no other reason why it did not settle.
+    pub const OVERLOADED: Self = Self::Failed(Code::OverloadedUntilDeadline);
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Alleged => "alleged",

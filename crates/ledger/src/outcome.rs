@@ -70,11 +70,13 @@ pub enum TradeState {
     /// The node has read past the trade's expiry without meeting it, or the instruction that the
     /// call gave has expired.
     Refused,
+    /// As [`Self::Refused`], for an instruction whose time ran out under overload.
+    Overloaded,
 }
 
 impl TradeState {
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Decided(_) | Self::Refused)
+        matches!(self, Self::Decided(_) | Self::Refused | Self::Overloaded)
     }
 
     /// Why the trade will never commit, if it never will.
@@ -82,6 +84,7 @@ impl TradeState {
         match self {
             Self::Decided(Update { outcome: Outcome::Aborted(code), .. }) => Some((*code).into()),
             Self::Refused => Some(Code::Expired.into()),
+            Self::Overloaded => Some(Code::OverloadedUntilDeadline.into()),
             _ => None,
         }
     }

@@ -1,6 +1,7 @@
 //! The registry as this node has read it so far.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use commit::Keyring;
 use ledger::{Instrument, Offset, Party, Problem};
@@ -17,8 +18,8 @@ pub struct Context {
     pub(crate) names: Arc<Names>,
     /// As the sequencer last listed them. No vote depends on it.
     pub abandoned: Arc<[Abandoned]>,
-    /// Overload holds back many trades that this node has ready. No vote depends on it either.
-    pub is_backlogged: bool,
+    /// How long overload is holding back the trades that this node has ready. No vote depends on it either.
+    pub backlog: Duration,
 }
 
 impl Context {

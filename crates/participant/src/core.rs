@@ -24,6 +24,7 @@ mod apply;
 mod authority;
 mod cache;
 mod confirm;
+mod contributions;
 mod expiries;
 mod flights;
 mod fronts;
@@ -185,7 +186,7 @@ impl Participant {
                 directory: directory.into(),
                 names: names.into(),
                 abandoned: Arc::default(),
-                is_backlogged: false,
+                backlog: Duration::ZERO,
             },
             position,
             flights,
@@ -364,6 +365,11 @@ impl Participant {
         }
     }
 
+    /// Whether the link now holds any work to a pace. Tell it before each [`Self::follow_up`].
+    pub fn on_pacing(&mut self, is_paced: bool) {
+        self.diary.is_paced = is_paced;
+    }
+
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and
     /// offers it again later if it is turned away. It changes no state: that is left to the log.
     pub fn follow_up<R: CryptoRng>(
@@ -378,7 +384,7 @@ impl Participant {
         {
             self.diary.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;
         }
-        self.context.is_backlogged = self.diary.is_backlogged();
+        self.context.backlog = self.diary.backlog(now);
         Ok(())
     }
 

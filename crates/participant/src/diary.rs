@@ -21,7 +21,7 @@ use stream::{Shut, Submission, Work};
 use self::waitlists::Waitlists;
 use crate::dossier::{Chore, Dossier};
 use crate::schema::{Case, INSTRUCTIONS};
-use crate::{Context, Desk, DeskError};
+use crate::{Context, Desk, DeskError, Word, overload};
 
 const MAX_APPOINTMENTS: usize = 16_384;
 /// Looks are taken on the thread that votes, so one batch is followed by only so many of them, and
@@ -33,28 +33,35 @@ const PERIOD: Duration = Duration::from_millis(50);
 const REFUSALS_PER_PERIOD: u32 = 16;
 /// After a message could not be made.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// With this many attempts held back by overload, the node takes no new coordination.
-const BACKLOG: usize = 64;
+/// With this many attempts held back by overload, the node takes no new coordination at all.
+const MAX_HELD_BACK: usize = 64;
+/// The sides of an attempt that is held back are told so once no more than this is left of its time.
+const WARN_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Diary {
     pub waitlists: Waitlists,
     appointments: BTreeMap<Case, (Offset, Kind)>,
     /// Those that follow from news, which go first, and the repeats.
     by_due: [BTreeSet<(Offset, Case)>; 2],
-    held_back: usize,
+    /// The attempts that overload has turned away, by when it first did.
+    held_back: BTreeSet<(Offset, Case)>,
     /// Where the rescan that is under way goes on, and whether another must begin after it.
     rescan_from: Option<Case>,
     wants_rescan: bool,
     period_ends: Offset,
     refusals: u32,
+    /// Some reader, or this node itself, is held to a pace.
+    pub is_paced: bool,
+    /// The log hears of overload again no sooner than this.
+    report_at: Offset,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     News,
     Repeat,
-    /// The repeat of an attempt that overload has turned away.
-    HeldBack,
+    /// The repeat of an attempt that overload has turned away since then.
+    HeldBack(Offset),
 }
 
 impl Diary {
@@ -63,32 +70,41 @@ impl Diary {
             waitlists: Waitlists::load(db)?,
             appointments: BTreeMap::new(),
             by_due: Default::default(),
-            held_back: 0,
+            held_back: BTreeSet::new(),
             rescan_from: None,
             wants_rescan: true,
             period_ends: Offset::ZERO,
             refusals: 0,
+            is_paced: false,
+            report_at: Offset::ZERO,
         })
     }
 
     /// The case has changed, and next has something to send at that offset, if at all.
     pub fn set(&mut self, case: &Case, due: Option<Offset>) {
-        self.strike(case);
-        due.into_iter().for_each(|due| self.put(case.clone(), due, Kind::News));
+        let kind = self.strike(case).map_or(Kind::News, Kind::HeldBack);
+        due.into_iter().for_each(|due| self.put(case.clone(), due, kind));
     }
 
     pub fn want_rescan(&mut self) {
         self.wants_rescan = true;
     }
 
-    pub fn is_backlogged(&self) -> bool {
-        self.held_back >= BACKLOG
+    /// How long the oldest attempt has been held back, or for ever if there are too many.
+    pub fn backlog(&self, now: Offset) -> Duration {
+        let oldest = self.held_back.first().map_or(now, |(since, _)| *since);
+        if self.held_back.len() < MAX_HELD_BACK { now.since(oldest) } else { Duration::MAX }
     }
 
     pub fn is_due(&self, now: Offset) -> bool {
         self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
             || self.waitlists.is_due(now)
+            || self.owes_report(now)
             || (self.wants_rescan || self.rescan_from.is_some()) && self.period_ends <= now
+    }
+
+    fn owes_report(&self, now: Offset) -> bool {
+        self.report_at <= now && (self.is_paced || self.waitlists.is_behind(now))
     }
 
     pub fn follow_up(
@@ -108,8 +124,15 @@ impl Diary {
             (self.period_ends, self.refusals) = (now.plus(PERIOD), 0);
             self.rescan(db, now)?;
         }
+        if self.owes_report(now)
+            && let Ok(report) = desk.report_overload()
+        {
+            self.report_at = now.plus(overload::REPORT_EVERY);
+            let _ = send(report, Work::Unpaced);
+        }
         for _ in 0..LOOKS_PER_BATCH {
             let Some((case, has_turn)) = self.next_look(db, now)? else { break };
+            let since = self.strike(&case).unwrap_or(now);
             let (submission, work) = match self.look(db, &desk, &case, has_turn, rng) {
                 Ok(Some(message)) => message,
                 Ok(None) => continue,
@@ -121,15 +144,24 @@ impl Diary {
             };
             // Its coming back changes the case. Only its expiry shows that it was lost.
             let lost_at = submission.expires_at;
-            match send(submission, work) {
+            let is_attempt = matches!(work, Work::Promised(_));
+            let sent =
+                send(submission, if is_attempt { Work::Promised(now.since(since)) } else { work });
+            self.refusals += u32::from(sent.is_err());
+            match sent {
                 Ok(()) => self.put(case, lost_at, Kind::Repeat),
-                Err(shut) => {
-                    self.refusals += 1;
-                    let is_held_back =
-                        work == Work::Prepared && matches!(shut, Shut::Overloaded(_));
-                    let kind = if is_held_back { Kind::HeldBack } else { Kind::Repeat };
-                    self.put(case, now.plus(shut.retry_after(rng)), kind);
+                // The time to retry is for those who bring new work, and this goes ahead of theirs.
+                Err(Shut::Overloaded(_)) if is_attempt => {
+                    if lost_at.since(now) <= WARN_WITHIN
+                        && let Some(dossier) = Dossier::read(db, &case)?
+                        && !dossier.life.is_held_back
+                        && let Ok(warning) = desk.word(&dossier, Word::HeldBack)
+                    {
+                        let _ = send(warning, Work::Unpaced);
+                    }
+                    self.put(case, now.plus(PERIOD), Kind::HeldBack(since));
                 }
+                Err(shut) => self.put(case, now.plus(shut.retry_after(rng)), Kind::Repeat),
             }
             sends += 1;
             if sends == SENDS_PER_BATCH {
@@ -154,9 +186,7 @@ impl Diary {
                 repeats.filter(|_| self.refusals < REFUSALS_PER_PERIOD),
             ),
         };
-        let next = turn.map(|case| (case, true)).or_else(|| Some((due?.1.clone(), false)));
-        next.iter().for_each(|(case, _)| self.strike(case));
-        Ok(next)
+        Ok(turn.map(|case| (case, true)).or_else(|| Some((due?.1.clone(), false))))
     }
 
     fn look(
@@ -182,7 +212,7 @@ impl Diary {
             Some((due, chore)) if due <= now => return desk.do_chore(&dossier, chore, rng),
             // The core has yet to hear that the funds have come, or that they have gone.
             _ if has_turn || found.lack.is_some() && dossier.life.lack.is_none() => {
-                return Ok(Some((desk.recount(&dossier)?, Work::Preparing)));
+                return Ok(Some((desk.recount(&dossier)?, Work::Unpaced)));
             }
             Some((due, _)) => self.put(case.clone(), due, Kind::News),
             None => {}
@@ -212,21 +242,25 @@ impl Diary {
     fn put(&mut self, case: Case, due: Offset, kind: Kind) {
         let has_room = match kind {
             Kind::News => self.by_due[0].len() < MAX_APPOINTMENTS / 2,
-            Kind::Repeat | Kind::HeldBack => self.by_due[1].len() < MAX_APPOINTMENTS / 4,
+            Kind::Repeat | Kind::HeldBack(_) => self.by_due[1].len() < MAX_APPOINTMENTS / 4,
         };
         if has_room { self.book(case, due, kind) } else { self.want_rescan() }
     }
 
     fn book(&mut self, case: Case, due: Offset, kind: Kind) {
-        self.held_back += usize::from(kind == Kind::HeldBack);
+        if let Kind::HeldBack(since) = kind {
+            self.held_back.insert((since, case.clone()));
+        }
         self.by_due[usize::from(kind != Kind::News)].insert((due, case.clone()));
         self.appointments.insert(case, (due, kind));
     }
 
-    fn strike(&mut self, case: &Case) {
-        if let Some((case, (due, kind))) = self.appointments.remove_entry(case) {
-            self.held_back -= usize::from(kind == Kind::HeldBack);
-            self.by_due[usize::from(kind != Kind::News)].remove(&(due, case));
-        }
+    /// Returns since when its attempt has been held back, if it has.
+    fn strike(&mut self, case: &Case) -> Option<Offset> {
+        let (case, (due, kind)) = self.appointments.remove_entry(case)?;
+        self.by_due[usize::from(kind != Kind::News)].remove(&(due, case.clone()));
+        let Kind::HeldBack(since) = kind else { return None };
+        self.held_back.remove(&(since, case));
+        Some(since)
     }
 }

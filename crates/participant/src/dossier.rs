@@ -15,7 +15,8 @@ use store::{Read, StoreError};
 use crate::Context;
 use crate::core::{Cache, Resource};
 use crate::schema::{
-    ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, Case, INSTRUCTIONS, LIVES, Lack, Life,
+    ALLEGEMENTS, ALLEGERS, Alleged, CONTRIBUTIONS, CONTRIBUTORS, Case, DROPPED_UNTIL, INSTRUCTIONS,
+    LIVES, Lack, Life,
 };
 
 /// An instruction is alleged only if it is still open after this long: the first if it waits, and
@@ -37,6 +38,8 @@ pub struct Dossier {
 pub enum Chore {
     /// As the coordinator, make the attempt that all sides have released.
     Assemble,
+    /// As the coordinator, ask again for the contributions that the node had no room for.
+    Recall,
     /// Give the coordinator the party's legs for the next attempt.
     Release,
     /// Tell the counterparties and the coordinator of the instruction.
@@ -152,6 +155,7 @@ impl Dossier {
 
         let chores = [
             is_ready.then_some((Offset::ZERO, Chore::Assemble)),
+            self.life.must_recall.then_some((Offset::ZERO, Chore::Recall)),
             (may_release && lacks.is_empty()).then(|| (self.rested_at(), Chore::Release)),
             self.allege_at().map(|at| (at, Chore::Allege)),
         ];
@@ -196,9 +200,9 @@ impl Dossier {
         let mismatch = Some(Outcome::Aborted(Code::InstructionMismatch));
         let has_differed =
             self.life.attempts.iter().any(|it| it.outcome.map(|it| it.0) == mismatch);
+        let is_stale = |edition| self.life.term.retries() && context.has_rekeyed(edition, confirms);
         self.side.is_some()
-            && self.life.term.retries()
-            && self.life.released.is_none_or(|edition| context.has_rekeyed(edition, confirms))
+            && self.life.released.is_none_or(is_stale)
             && !disagreements.iter().any(|it| has_differed || is_objection(it))
     }
 
@@ -287,4 +291,25 @@ pub fn contribution(
 ) -> Result<Option<Contribution>, StoreError> {
     let given = CONTRIBUTIONS.get(db, &(key.clone(), side.clone()))?;
     Ok(given.filter(|it| now < it.expires_at && it.release.is_some() == term.retries()))
+}
+
+/// The sides from which the coordinator's node has no contribution, and whose hosts have sent it one
+/// that it had no room for.
+pub fn may_be_dropped(
+    db: &dyn Read,
+    context: &Context,
+    key: &TradeKey,
+    sides: &BTreeSet<Party>,
+    now: Offset,
+) -> Result<BTreeSet<Party>, StoreError> {
+    let mut found = BTreeSet::new();
+    for side in sides {
+        if let Ok(host) = context.directory.host(side)
+            && DROPPED_UNTIL.get(db, &host)? >= Some(now)
+            && !CONTRIBUTORS.get(db, key)?.is_some_and(|it| it.contains_key(side))
+        {
+            found.insert(side.clone());
+        }
+    }
+    Ok(found)
 }

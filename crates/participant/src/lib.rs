@@ -21,6 +21,7 @@ mod head;
 mod inspect;
 mod node;
 mod notice;
+mod overload;
 mod pool;
 mod reconcile;
 mod schema;
@@ -35,11 +36,11 @@ pub use commands::{
 pub use context::Context;
 pub use desk::{
     Cursor, Desk, DeskError, Errand, Holdings, InstructionQuery, MandateChange, News, Page,
-    Progress, Subscription,
+    Progress, Subscription, outline,
 };
 pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};
-pub use notice::{CommitOffsets, Notice, SharedLegs};
+pub use notice::{CommitOffsets, Notice, SharedLegs, Word};
 pub use reconcile::{Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement};
 pub use state::{HISTORY_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};

@@ -20,7 +20,7 @@ pub enum Notice {
     /// From the grantor's host to an issuer's, and only [with copies](Submission::with_copies_for).
     /// Revocations apply first. `tag` lets the host recognise its own change when it comes back.
     Mandates { grantor: Party, revoke: Vec<Revocation>, grant: Vec<Mandate>, tag: OnceTag },
-    /// From a party's host to itself. It has a release if it waits and can be paid for already.
+    /// From a party's host to itself. It has a release unless it waits and cannot be paid for yet.
     Instruction { instruction: Instruction, term: Term, release: Option<Release> },
     /// From a party's host to itself, when an instruction that waits has had its turn. Without a
     /// release, it only has the node look at the party's funds again.
@@ -29,6 +29,10 @@ pub enum Notice {
     Contribution(Contribution),
     /// From the coordinator's host to itself.
     Coordination { coordination: Coordination, settle_by: Offset },
+    /// From the coordinator's host to the hosts of these sides, and to itself if it keeps a coordination.
+    ToSides { key: TradeKey, to: BTreeSet<Party>, word: Word },
+    /// From a node to itself, each second while it meets overload.
+    Overload,
     /// From a party's host to itself, and to the hosts of its counterparties and its coordinator.
     Allegement { from: Party, key: TradeKey, term: Term, to: BTreeMap<Party, SharedLegs> },
     /// The same, and to the hosts of the issuers, which must reserve nothing on its word any more.
@@ -49,6 +53,15 @@ pub enum Notice {
 pub struct CommitOffsets {
     pub requested_at: Offset,
     pub committed_at: Offset,
+}
+
+/// What a coordinator's node has to tell the sides.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Word {
+    /// It may have had no room for their contributions, and wants them again.
+    Recall,
+    /// All are ready, overload holds the attempt back, and the settle-by time is near.
+    HeldBack,
 }
 
 /// What an allegement says to one party.

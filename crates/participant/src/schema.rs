@@ -7,7 +7,7 @@ mod names;
 mod trades;
 mod updates;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use commit::Roster;
@@ -19,7 +19,7 @@ use seal::{Contribution, Directory, DirectoryKey, Era};
 use stream::{MemberId, OnceTag, Position};
 
 pub use self::accounts::{Account, Holding, Lot, Pooled, Span, Total, Undo};
-pub use self::instructions::{Alleged, Case, Expiry, Lack, Life, Side};
+pub use self::instructions::{Alleged, Case, Expiry, Kept, Lack, Life, Side, Timer};
 pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Names, Number};
 pub use self::trades::{Proof, TradeRecord};
@@ -102,14 +102,20 @@ pub const CHANGE_COUNTS: Table<Party, u64> = Table::new(b'C');
 pub const CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'g');
 /// The open instructions that lack funds, by what they lack and how much of it they need.
 pub const WAITLISTS: Table<(Resource, (u128, TradeKey)), ()> = Table::new(b'q');
-/// The open instructions and the allegements, by their last offset.
+/// The latest spans of time in which the node met overload.
+pub const OVERLOADS: Table<(), VecDeque<(Offset, Offset)>> = Table::new(b'Q');
+/// The open instructions, the allegements and the contributions, by their last offset.
 pub const EXPIRIES: Table<Expiry, ()> = Table::new(b'e');
 /// The leaky bucket that spreads out expiries which fall due together.
 pub const EXPIRY_CLOCK: Table<(), Offset> = Table::new(b'o');
-/// At the coordinator's node, until their trade is sequenced.
+/// At the coordinator's node, until their trade is sequenced or they lapse.
 pub const CONTRIBUTIONS: Table<(TradeKey, Party), Contribution> = Table::new(b'k');
 /// The parties that have a row of [`CONTRIBUTIONS`] for a trade.
-pub const CONTRIBUTORS: Table<TradeKey, BTreeSet<Party>> = Table::new(b'K');
+pub const CONTRIBUTORS: Table<TradeKey, BTreeMap<Party, Kept>> = Table::new(b'K');
+/// How many bytes of those rows are charged to each member.
+pub const CONTRIBUTION_CHARGES: Table<MemberId, u64> = Table::new(b'z');
+/// The last expiry of a member's contributions for which there was no room.
+pub const DROPPED_UNTIL: Table<MemberId, Offset> = Table::new(b'd');
 /// What a party here has heard of another's instruction, by the one and then the other.
 pub const ALLEGEMENTS: Table<(Case, Party), Alleged> = Table::new(b'a');
 /// The others that have a row of [`ALLEGEMENTS`] for a case.

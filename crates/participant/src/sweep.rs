@@ -6,11 +6,9 @@
 //!
 //! **Invariant:** pruning changes no vote and no commit, so replicas may prune at different moments,
 //! or not at all. It holds because the core reads none of what goes: updates, proofs, undo rows, contracts
-//! behind the front of their queue, changes, and the legs of instructions that have ended. It does read
-//! contributions, but takes one that has lapsed for none at all, and the horizon is never later than what it has read.
+//! behind the front of their queue, changes, and the legs of instructions that have ended.
 //!
-//! **Why a sweep may look at an old snapshot:** history up to the horizon never changes. A
-//! contribution can be replaced, so it is looked at again as it is removed.
+//! **Why a sweep may look at an old snapshot:** history up to the horizon never changes.
 //!
 //! **Why no answer is silently incomplete:** each write that removes something also moves the mark
 //! before which the desk refuses to read. A trade's record and outcome are never removed, and nor is
@@ -20,13 +18,13 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::{InstructionChange, InstructionState, Offset, Party, TradeKey};
+use ledger::{InstructionChange, InstructionState, Offset, Party};
 use store::{Read, StoreError, Transaction};
 
 use crate::pool;
 use crate::schema::{
-    Account, CHANGES, CHANGES_PRUNED, CONTRACTS, CONTRIBUTIONS, CONTRIBUTORS, DIRECTORY, HOLDINGS,
-    HORIZON, INSTRUCTIONS, LATEST_UPDATES, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
+    Account, CHANGES, CHANGES_PRUNED, CONTRACTS, DIRECTORY, HOLDINGS, HORIZON, INSTRUCTIONS,
+    LATEST_UPDATES, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
 };
 
 /// About what a row that is deleted takes of a disk.
@@ -51,7 +49,6 @@ enum Stage {
         party: usize,
         number: u64,
     },
-    Contributions(Option<(TradeKey, Party)>),
     Done,
 }
 
@@ -66,7 +63,6 @@ pub struct Pruning {
     undo: Vec<(Account, Offset)>,
     /// Of one party, oldest first.
     changes: Vec<((Party, u64), InstructionChange)>,
-    contributions: Vec<(TradeKey, Party)>,
 }
 
 impl Sweep {
@@ -113,19 +109,12 @@ impl Sweep {
                 }
             }
             &Stage::Changes { party, number } => match self.parties.get(party) {
-                None => Stage::Contributions(None),
+                None => Stage::Done,
                 Some(name) => match found.find_changes(db, name, number, rows)? {
                     Some(number) => Stage::Changes { party, number },
                     None => Stage::Changes { party: party + 1, number: 0 },
                 },
             },
-            Stage::Contributions(from) => {
-                let scan = CONTRIBUTIONS.resume(db, &(), from.as_ref());
-                match sift(scan, rows, &mut found.contributions, |_, it| it.expires_at < horizon)? {
-                    None => Stage::Done,
-                    next => Stage::Contributions(next),
-                }
-            }
             Stage::Done => return Ok(None),
         };
         Ok(Some(found))
@@ -164,8 +153,7 @@ impl Pruning {
 
     /// About how much it deletes row by row.
     pub fn deleted_bytes(&self) -> u64 {
-        let rows =
-            self.contracts.len() + self.undo.len() + self.changes.len() + self.contributions.len();
+        let rows = self.contracts.len() + self.undo.len() + self.changes.len();
         SMALL_ROW_BYTES * rows as u64
     }
 
@@ -261,30 +249,13 @@ impl Pruning {
                 INSTRUCTIONS.delete(db, &(key.0, change.key));
             }
         }
-        self.contributions.iter().try_for_each(|key| drop_contribution(db, key, self.horizon))
+        Ok(())
     }
-}
-
-fn drop_contribution(
-    db: &mut Transaction,
-    key @ (trade, party): &(TradeKey, Party),
-    horizon: Offset,
-) -> Result<(), StoreError> {
-    if CONTRIBUTIONS.get(db, key)?.is_some_and(|it| it.expires_at < horizon) {
-        CONTRIBUTIONS.delete(db, key);
-        let mut contributors = CONTRIBUTORS.get(db, trade)?.unwrap_or_default();
-        contributors.remove(party);
-        match contributors.is_empty() {
-            true => CONTRIBUTORS.delete(db, trade),
-            false => CONTRIBUTORS.put(db, trade, &contributors),
-        }
-    }
-    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
-    use ledger::{Amount, ContractId};
+    use ledger::{Amount, ContractId, TradeKey};
     use store::{MemoryStore, Store};
     use stream::{MemberId, Position};
 

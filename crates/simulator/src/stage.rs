@@ -11,6 +11,7 @@
 //! | `mallory`, whose keys a [`Hostile`] has | `JUNK` |
 
 mod business;
+mod doors;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use store::{MemoryStore, Store};
 use stream::{Batch, Delivery, MemberId, ONCE_WINDOW, Position, Shut, Submission, Timestamp, Work};
 
 pub use self::business::{key, legs, party, trade};
+use self::doors::{Door, Doors};
 use crate::hostile::Hostile;
 
 pub const NODES: [&str; 6] = ["a", "b", "c", "mint", "registrar", "mallory"];
@@ -93,6 +95,7 @@ pub struct Stage {
     seed_files: BTreeMap<MemberId, Keychain>,
     nodes: BTreeMap<MemberId, Node>,
     mediator: Mediator,
+    doors: Doors,
     /// Members that read nothing for now.
     paused: Vec<MemberId>,
     /// What members have sent that is still on its way.
@@ -137,6 +140,7 @@ impl Stage {
             seed_files: BTreeMap::new(),
             nodes: BTreeMap::new(),
             mediator: Mediator::new(keys(MemberId::MEDIATOR), keys(MemberId::GOVERNANCE).public()),
+            doors: Doors::default(),
             paused: Vec::new(),
             delayed: BTreeMap::new(),
             calls: Vec::new(),
@@ -391,7 +395,10 @@ impl Stage {
                 let verdicts = self.mediator.on_batch(&batch(self.mediator.offset()));
                 verdicts.expect("the mediator keeps its keys")
             }
-            Some(node) => node.read(batch, &own_votes(&self.log, reader), &mut self.rng),
+            Some(node) => {
+                let door = self.doors.of(reader, self.now);
+                node.read(batch, &own_votes(&self.log, reader), door, &mut self.rng)
+            }
         };
         if name != "mallory" || self.hostile.is_none() {
             answers.into_iter().for_each(|answer| _ = self.sequence(reader, answer));
@@ -422,16 +429,18 @@ impl Stage {
         command: &mut PendingCommand<C>,
         now: Duration,
     ) -> Result<Poll<C::Answer>, Problem> {
-        let mut host = Host { node: &self.nodes[&member], sent: None };
+        let door = self.doors.of(member, self.now);
+        let mut host = Host { node: &self.nodes[&member], door, sent: None };
         let polled = command.poll(&mut host, now, &mut self.rng);
         host.sent.and_then(|submission| self.sequence(member, submission));
         polled
     }
 }
 
-/// A node as its commands see it. Nobody is silent or overloaded here.
+/// A node as its commands see it. Nobody is silent here.
 struct Host<'a> {
     node: &'a Node,
+    door: Door<'a>,
     sent: Option<Submission>,
 }
 
@@ -443,8 +452,8 @@ impl participant::Node for Host<'_> {
         self.node.ask(question)
     }
 
-    fn admit(&mut self, _: &Submission, _: Work) -> Result<(), Shut> {
-        Ok(())
+    fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
+        self.door.admit(submission, work)
     }
 
     fn hears(&mut self, _: &[MemberId]) -> Result<(), Shut> {
@@ -462,6 +471,7 @@ impl Node {
         &mut self,
         batch_after: impl Fn(Timestamp) -> Batch,
         own_votes: OwnVotes,
+        mut door: Door,
         rng: &mut ChaCha8Rng,
     ) -> Vec<Submission> {
         let Ok(core) = &mut self.core else { return Vec::new() };
@@ -474,9 +484,9 @@ impl Node {
                 core.on_head(batch.through.offset);
                 continue;
             }
-            core.follow_up(rng, |submission, _| {
-                answers.push(submission);
-                Ok(())
+            core.on_pacing(door.is_pacing());
+            core.follow_up(rng, |submission, work| {
+                door.admit(&submission, work).map(|()| answers.push(submission))
             })?;
             return Ok(core.state().flush()?);
         };

@@ -114,11 +114,11 @@ fn an_instruction_settles_by_itself_and_at_most_once_under_every_kind_of_fault()
 #[test]
 fn an_id_has_one_outcome_by_whatever_ways_it_is_handed_in() {
     let tally = passing((FIRST_MIXING_SEED..).take(200), 4).tally;
-    for name in
-        ["ID_CONFLICT", "CANCELLED", "settled by the way that fails at once", "seen to be over"]
-    {
+    for name in ["ID_CONFLICT", "CANCELLED", "seen to be over"] {
         assert!(tally.get(Group::Instructions, name) > 0, "no run exercised: {name}");
     }
+    let at_once = tally.get(Group::Instructions, "settled by the way that fails at once");
+    assert!(at_once > 40, "too few: {tally:?}");
 }
 
 #[test]

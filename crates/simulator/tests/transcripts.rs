@@ -368,7 +368,7 @@ fn describe(answer: Result<TradeState, Problem>) -> String {
         Err(problem) => problem.code.to_string(),
         Ok(TradeState::Unknown) => "unknown".into(),
         Ok(TradeState::Pending) => "pending".into(),
-        Ok(TradeState::Refused) => "refused".into(),
+        Ok(TradeState::Refused | TradeState::Overloaded) => "refused".into(),
         Ok(TradeState::Decided(update)) => match update.outcome {
             Outcome::Committed => "committed".into(),
             Outcome::Aborted(code) => format!("aborted, {code}"),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::wire::Pace;
-use crate::{Attendance, MemberId, OnceTag, Submission};
+use crate::{Attendance, MemberId, OnceTag, Submission, Timestamp};
 
 /// How far ahead of its pace a gate lets work run. Work that was turned away before is late already,
 /// so it gets only the room that the rest leaves. Otherwise, under a lasting overload, nearly all
@@ -16,6 +16,8 @@ use crate::{Attendance, MemberId, OnceTag, Submission};
 const LEAD_OF_REPEATS: Duration = Duration::from_millis(50);
 const LEAD_OF_NEW_WORK: Duration = Duration::from_millis(200);
 const LEAD_OF_PREPARED_WORK: Duration = Duration::from_millis(400);
+/// Under overload, an instruction with less time left than this would be taken only to miss it.
+const TIME_TO_SETTLE: Duration = Duration::from_millis(1500);
 /// The longest time to retry is this fraction of how long the trouble has lasted. What has piled up
 /// then comes back about four times as fast as it first came, whenever the trouble ends.
 const RETRY_WITHIN_ONE_IN: u32 = 3;
@@ -45,6 +47,39 @@ pub enum Work {
     Preparing,
     /// A request whose sides are all in the log.
     Prepared,
+    /// An instruction or a coordination that waits. To take it is to promise its attempts, so it is
+    /// stopped like new work. It may wait for a silent member.
+    Waiting {
+        /// The same at every node that the trade passes. Gates stop the lowest ranks first, so they
+        /// stop the same trades, and not each a different side of every trade.
+        rank: u8,
+        settle_by: Timestamp,
+    },
+    /// An attempt that has been promised, and has been held back for so long. The oldest go first.
+    Promised(Duration),
+    /// What a promised attempt needs beforehand. No pace stops it, and it takes its room from new work.
+    Unpaced,
+}
+
+impl Work {
+    /// How far ahead of its pace a gate lets it run. With a `tag`, a request is ranked by that.
+    fn lead(self, tag: Option<OnceTag>, is_repeat: bool) -> Duration {
+        let ranked = |lead: Duration, rank: u8| lead * (128 + u32::from(rank)) / 256;
+        match self {
+            Self::Promised(held) => LEAD_OF_PREPARED_WORK + LEAD_OF_PREPARED_WORK.min(held / 4),
+            Self::Waiting { rank, .. } if is_repeat => ranked(LEAD_OF_REPEATS, rank),
+            _ if is_repeat => LEAD_OF_REPEATS,
+            Self::Waiting { rank, .. } => ranked(LEAD_OF_NEW_WORK, rank),
+            Self::New => ranked(LEAD_OF_NEW_WORK, tag.map_or(128, |tag| tag.0[15])),
+            Self::Preparing | Self::Unpaced => LEAD_OF_NEW_WORK,
+            Self::Prepared => LEAD_OF_PREPARED_WORK,
+        }
+    }
+
+    /// Whether its recipients must vote on it.
+    fn is_request(self) -> bool {
+        matches!(self, Self::New | Self::Prepared | Self::Promised(_))
+    }
 }
 
 /// Work that has yet to be made into a submission.
@@ -76,6 +111,9 @@ struct Gate {
     leaked_at: Duration,
     /// The first and the last refusal of this overload.
     overload: Option<(Duration, Duration)>,
+    /// It has stopped ranked work in this overload. So it ranks requests too, or the higher ranks
+    /// could shut them all out.
+    is_ranking: bool,
 }
 
 impl Gate {
@@ -84,6 +122,7 @@ impl Gate {
         let leaked = self.per_s.map_or(f64::INFINITY, |per_s| per_s * elapsed.as_secs_f64());
         (self.ahead, self.line) = ((self.ahead - leaked).max(0.0), (self.line - leaked).max(0.0));
         self.overload.take_if(|(_, last)| now >= *last + CALM_AFTER);
+        self.is_ranking &= self.overload.is_some();
     }
 
     fn set(&mut self, now: Duration, per_s: Option<u32>) {
@@ -92,7 +131,7 @@ impl Gate {
     }
 
     fn may_stop(&self, work: Work) -> bool {
-        work != Work::Preparing || self.is_swamped
+        work != Work::Unpaced && (work != Work::Preparing || self.is_swamped)
     }
 
     fn has_room(&self, lead: Duration) -> bool {
@@ -122,6 +161,8 @@ pub(crate) struct Door {
     own_gate: Gate,
     /// The newer generation, and the older.
     refused: [BTreeSet<OnceTag>; 2],
+    /// As the leader last gave it.
+    pub log_time: Timestamp,
 }
 
 impl Door {
@@ -174,16 +215,14 @@ impl Door {
         is_full: bool,
     ) -> Result<(), Shut> {
         let recipients = submission.parts.iter().map(|(member, _)| *member);
-        let answer =
-            self.hears(now, recipients.filter(|_| work != Work::Preparing)).and_then(|()| {
-                let is_recipient = |member| submission.parts.iter().any(|(it, _)| *it == member);
-                let gates = self.find_room(now, is_recipient, submission.once, work, is_full)?;
-                // What a gate may not stop takes room from new work, but not from its own trade's request.
-                let is_charged =
-                    |it: &&mut Gate| it.may_stop(work) || it.has_room(LEAD_OF_NEW_WORK);
-                gates.into_iter().filter(is_charged).for_each(|gate| gate.ahead += 1.0);
-                Ok(())
-            });
+        let answer = self.hears(now, recipients.filter(|_| work.is_request())).and_then(|()| {
+            let is_recipient = |member| submission.parts.iter().any(|(it, _)| *it == member);
+            let gates = self.find_room(now, is_recipient, submission.once, work, is_full)?;
+            // What a gate may not stop takes room from new work, but not from its own trade's request.
+            let is_charged = |it: &&mut Gate| it.may_stop(work) || it.has_room(LEAD_OF_NEW_WORK);
+            gates.into_iter().filter(is_charged).for_each(|gate| gate.ahead += 1.0);
+            Ok(())
+        });
         match (submission.once, answer) {
             (None, _) => {}
             (Some(tag), Ok(())) => self.refused.iter_mut().for_each(|tags| _ = tags.remove(&tag)),
@@ -236,12 +275,9 @@ impl Door {
         work: Work,
         is_full: bool,
     ) -> Result<Vec<&mut Gate>, Shut> {
-        let is_repeat = |tag| self.refused.iter().any(|tags| tags.contains(&tag));
-        let lead = match work {
-            _ if tag.is_some_and(is_repeat) => LEAD_OF_REPEATS,
-            Work::New | Work::Preparing => LEAD_OF_NEW_WORK,
-            Work::Prepared => LEAD_OF_PREPARED_WORK,
-        };
+        let is_repeat = tag.is_some_and(|tag| self.refused.iter().any(|it| it.contains(&tag)));
+        let is_late = matches!(work, Work::Waiting { settle_by, .. }
+            if (self.log_time..self.log_time.plus(TIME_TO_SETTLE)).contains(&settle_by));
         if is_full {
             return Err(Shut::Overloaded(self.own_gate.stop(now)));
         }
@@ -249,8 +285,15 @@ impl Door {
         let mut gates: Vec<_> = gates.map(|(_, gate)| gate).collect();
         gates.extend(self.own_gate.per_s.is_some().then_some(&mut self.own_gate));
         gates.iter_mut().for_each(|gate| gate.leak(now));
-        let shut = gates.iter_mut().filter(|gate| gate.may_stop(work) && !gate.has_room(lead));
-        match shut.map(|gate| gate.stop(now)).max() {
+        let shut = gates.iter_mut().filter(|gate| {
+            let lead = work.lead(tag.filter(|_| gate.is_ranking), is_repeat);
+            gate.may_stop(work) && (!gate.has_room(lead) || is_late && gate.per_s.is_some())
+        });
+        let waits = shut.map(|gate| {
+            gate.is_ranking |= matches!(work, Work::Waiting { .. });
+            gate.stop(now)
+        });
+        match waits.max() {
             Some(longest) => Err(Shut::Overloaded(longest)),
             None => Ok(gates),
         }
@@ -285,7 +328,7 @@ impl Shut {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Class, Timestamp};
+    use crate::Class;
 
     fn submission() -> Submission {
         Submission {
@@ -320,6 +363,27 @@ mod tests {
             shut.hold_for(ms(age_ms), &mut rand::rng()).is_some()
         };
         assert_eq!([is_held(2000, 0), is_held(2000, 1500), is_held(3000, 0)], [true, false, false]);
+    }
+
+    #[test]
+    fn neither_requests_nor_instructions_that_wait_shut_the_others_out() {
+        let (mut door, mut admitted) = (Door::default(), [0, 0]);
+        door.set_own_pace(Duration::ZERO, Some(100));
+        for now_ms in 0..10_000u64 {
+            let hash = now_ms.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let waiting = Work::Waiting { rank: (hash >> 56) as u8, settle_by: Timestamp::MAX };
+            let once =
+                Some(OnceTag(u128::from(hash).to_le_bytes().map(|it| it ^ (hash >> 56) as u8)));
+            let (kind, now) = (now_ms as usize % 2, Duration::from_millis(now_ms));
+            let answer = door.admit(
+                now,
+                &Submission { once, ..submission() },
+                [Work::New, waiting][kind],
+                false,
+            );
+            admitted[kind] += u32::from(answer.is_ok());
+        }
+        assert!(admitted.iter().all(|count| (250..800).contains(count)), "{admitted:?}");
     }
 
     #[test]

@@ -244,6 +244,11 @@ impl Sender {
         self.link.outbox().glance(self.link.now(), outline)
     }
 
+    /// See [`Outbox::is_pacing`].
+    pub fn is_pacing(&self) -> bool {
+        self.link.outbox().is_pacing()
+    }
+
     /// See [`Outbox::admit`].
     pub fn admit(&self, submission: &Submission, work: Work) -> Result<(), Shut> {
         self.link.outbox().admit(self.link.now(), submission, work)

@@ -228,6 +228,11 @@ impl Outbox {
         self.door.hears(now, members.iter().copied())
     }
 
+    /// Whether the leader has found any reader overloaded, or is holding back this member's work.
+    pub fn is_pacing(&self) -> bool {
+        self.door.is_pacing()
+    }
+
     pub(crate) fn door(&self) -> &Door {
         &self.door
     }
@@ -317,6 +322,7 @@ impl Outbox {
 
     fn pace(&mut self, now: Duration, status: &Status) {
         self.door.set_paces(now, &status.paces);
+        self.door.log_time = status.time;
         let queue = &self.queues[Lane::Starts as usize];
         let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
         let waiting = (queue.sent.len() + queue.unsent.len()).saturating_sub(taken as usize);

@@ -6,7 +6,7 @@
 //!
 //! - `streams`: each party's updates are in order, come once, and show its own legs and no others.
 //!   Owner and issuer name the same contracts.
-//! - `outcomes`: each trade has one outcome, and a commit is at one offset at all of its parties.
+//! - `outcomes`: each trade has one outcome, and a commit is in time and at one offset at all of its parties.
 //! - `books`: replayed in offset order, a party's commits spend only what is there, and its
 //!   contracts add up to what the legs say.
 //! - `reads`: each read equals the party's books at the offset that it reported.

@@ -223,6 +223,7 @@ fn note_as_sent(context: &Context, earlier: &[Trade]) {
             trade: index_of_other(&context.trace, place),
             party: trade.submitter,
             request: Request::Submit,
+            until: None,
             call: Call { node: None, began_us: 0, ended_us: 0, offset: None },
             said: Said::Lost,
         }));

@@ -62,6 +62,8 @@ pub struct Report {
     pub committed_per_s: f64,
     pub aborts_by_reason: BTreeMap<&'static str, usize>,
     pub refusals_by_reason: BTreeMap<&'static str, usize>,
+    /// Fundable trades that were left to expire. Overload alone must never do that to one with a deadline.
+    pub fundable_expired: usize,
     /// Of the trades offered, at least once. They may have committed since.
     pub turned_away_share: Option<f64>,
     pub hot: Option<Hot>,

@@ -151,7 +151,7 @@ impl From<TradeStatus> for v1::TradeStatus {
         let (status, update) = match state {
             TradeState::Unknown => (v1::Status::Unknown, None),
             TradeState::Pending => (v1::Status::Pending, None),
-            TradeState::Refused => (v1::Status::Refused, None),
+            TradeState::Refused | TradeState::Overloaded => (v1::Status::Refused, None),
             TradeState::Decided(update) => {
                 let update = v1::Update::from(update);
                 (update.status(), Some(update))
@@ -166,9 +166,12 @@ impl TryFrom<v1::TradeStatus> for TradeStatus {
     type Error = Problem;
 
     fn try_from(answer: v1::TradeStatus) -> Result<Self, Problem> {
+        let is_overloaded =
+            answer.problem.is_some_and(|it| it.code == Code::OverloadedUntilDeadline.as_str());
         let state = match (v1::Status::try_from(answer.status), answer.update) {
             (Ok(v1::Status::Unknown), None) => TradeState::Unknown,
             (Ok(v1::Status::Pending), None) => TradeState::Pending,
+            (Ok(v1::Status::Refused), None) if is_overloaded => TradeState::Overloaded,
             (Ok(v1::Status::Refused), None) => TradeState::Refused,
             (Ok(status), Some(update)) if status == update.status() => {
                 TradeState::Decided(update.try_into()?)
@@ -254,6 +257,7 @@ mod tests {
             TradeState::Unknown,
             TradeState::Pending,
             TradeState::Refused,
+            TradeState::Overloaded,
             decided(Outcome::Committed, LegKind::Issue { contracts: 4 }),
             decided(Outcome::Committed, LegKind::Redeem),
             decided(Outcome::Aborted(Code::NoMandate), LegKind::Transfer),

@@ -25,7 +25,9 @@ pub fn status_text(key: &TradeKey, expires_at: Option<Offset>, status: &TradeSta
             "{trade} is not known here, as of offset {offset}.\n\
              If another party handed it in, give --submitter. For an instruction, see `harbourline instructions`."
         ),
-        (TradeState::Refused, _) => format!("{trade} was refused, as of offset {offset}."),
+        (TradeState::Refused | TradeState::Overloaded, _) => {
+            format!("{trade} was refused, as of offset {offset}.")
+        }
         (TradeState::Pending, None) => format!("{trade} is pending, as of offset {offset}."),
         (TradeState::Pending, Some(expiry)) => {
             format!("{trade} is pending, as of offset {offset}. It expires at {expiry}.")
@@ -77,7 +79,7 @@ pub fn status_json(key: &TradeKey, expires_at: Option<Offset>, status: &TradeSta
     let (name, update) = match &status.state {
         TradeState::Unknown => ("unknown", None),
         TradeState::Pending => ("pending", None),
-        TradeState::Refused => ("refused", None),
+        TradeState::Refused | TradeState::Overloaded => ("refused", None),
         TradeState::Decided(update) => (outcome_name(update.outcome), Some(update_json(update))),
     };
     json!({

@@ -12,7 +12,8 @@ use super::{Step, Topic};
 use crate::dossier::Dossier;
 use crate::notice::SharedLegs;
 use crate::schema::{
-    ALLEGED_AT, ALLEGEMENTS, ALLEGERS, Alleged, CHARGES, Case, LAST_ALLEGED_AT, TRADES, WITHDRAWALS,
+    ALLEGED_AT, ALLEGEMENTS, ALLEGERS, Alleged, CHARGES, Case, LAST_ALLEGED_AT, TRADES, Timer,
+    WITHDRAWALS,
 };
 use crate::table::{self, Table};
 
@@ -50,7 +51,7 @@ impl Step<'_> {
         let bytes = legs.iter().map(|leg| LEG_BYTES + leg.memo.as_str().len() as u32).sum::<u32>();
         let charge = self.charge(case, from, ROW_BYTES + bytes, delivery)?;
         let is_over = TRADES.get(&self.db, key)?.is_some_and(|it| it.is_conclusive());
-        if is_over || !self.has_room(charge, ALLOWANCE_BYTES)? {
+        if is_over || !self.has_room(&CHARGES, charge, ALLOWANCE_BYTES)? {
             return Ok(());
         }
         let (at, mut legs) = (delivery.timestamp, legs.clone());
@@ -75,7 +76,7 @@ impl Step<'_> {
         let earlier = ALLEGEMENTS.get(&self.db, &key)?;
         let charge = self.charge(case, from, ROW_BYTES, delivery)?;
         if earlier.as_ref().is_some_and(|it| it.is_withdrawn)
-            || !self.has_room(charge, 2 * ALLOWANCE_BYTES)?
+            || !self.has_room(&CHARGES, charge, 2 * ALLOWANCE_BYTES)?
         {
             return Ok(());
         }
@@ -126,13 +127,14 @@ impl Step<'_> {
         Ok((sender, if is_asked_for { 0 } else { bytes }))
     }
 
-    fn has_room(
+    pub(super) fn has_room(
         &self,
+        charges: &Table<MemberId, u64>,
         (member, bytes): (MemberId, u32),
         allowance_bytes: u64,
     ) -> Result<bool, StoreError> {
-        let charged = CHARGES.get(&self.db, &member)?.unwrap_or_default();
-        Ok(bytes == 0 || charged + u64::from(bytes) <= allowance_bytes)
+        let charged = || Ok::<_, StoreError>(charges.get(&self.db, &member)?.unwrap_or_default());
+        Ok(bytes == 0 || charged()? + u64::from(bytes) <= allowance_bytes)
     }
 
     fn indexed(&self, key: &Key) -> Result<Alleged, StoreError> {
@@ -149,7 +151,7 @@ impl Step<'_> {
         let mut allegers = ALLEGERS.get(&self.db, case)?.unwrap_or_default();
         allegers.insert(from.clone());
         ALLEGERS.put(&mut self.db, case, &allegers);
-        self.set_expiry((alleged.term.end(), case.clone(), from.clone()));
+        self.set_expiry((alleged.term.end(), case.clone(), Timer::AllegementFrom(from.clone())));
         self.count(key, alleged, 1)?;
         if alleged.is_shown {
             let dated = ((to.clone(), alleged.at), trade.clone(), from.clone());
@@ -173,7 +175,7 @@ impl Step<'_> {
             true => ALLEGERS.delete(&mut self.db, case),
             false => ALLEGERS.put(&mut self.db, case, &allegers),
         }
-        self.clear_expiry(&(alleged.term.end(), case.clone(), from.clone()));
+        self.clear_expiry(&(alleged.term.end(), case.clone(), Timer::AllegementFrom(from.clone())));
         self.count(key, alleged, -1)
     }
 
@@ -194,7 +196,7 @@ impl Step<'_> {
     }
 
     /// A sum of zero has no row.
-    fn add<K: table::Key>(
+    pub(super) fn add<K: table::Key>(
         &mut self,
         sums: &Table<K, u64>,
         key: &K,
@@ -202,7 +204,7 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         if term != 0 {
             match sums.get(&self.db, key)?.unwrap_or_default().checked_add_signed(term) {
-                None => return Err(StoreError::Damaged("an allegement was never counted".into())),
+                None => return Err(StoreError::Damaged("a row was never counted".into())),
                 Some(0) => sums.delete(&mut self.db, key),
                 Some(sum) => sums.put(&mut self.db, key, &sum),
             }

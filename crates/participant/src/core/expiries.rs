@@ -1,4 +1,4 @@
-//! Timers in sequencer time for instructions and allegements, kept on the disk.
+//! Timers in sequencer time for instructions, allegements and contributions, kept on the disk.
 //!
 //! A whole day's may end at one moment. A leaky bucket spreads those out, so that no batch takes long.
 //! It runs on the log's time and is stored, so every replica still ends each at the same offset.
@@ -10,7 +10,7 @@ use store::{Read, StoreError};
 
 use super::Step;
 use crate::head::Head;
-use crate::schema::{EXPIRIES, EXPIRY_CLOCK, Expiry};
+use crate::schema::{EXPIRIES, EXPIRY_CLOCK, Expiry, Timer};
 
 /// 50,000 a second, after the first thousand.
 const SPACING: Duration = Duration::from_micros(20);
@@ -37,7 +37,7 @@ impl Step<'_> {
         loop {
             let scan = |from| EXPIRIES.resume(&self.db, &(), Some(&from)).map(|row| Ok(row?.0));
             let first = self.expiries.first(scan)?.filter(|(end, ..)| has_passed(*end));
-            let Some((end, case, from)) = first.cloned() else { return Ok(()) };
+            let Some((end, case, timer)) = first.cloned() else { return Ok(()) };
             let clock = EXPIRY_CLOCK.get(&self.db, &())?.unwrap_or_default();
             let clock = clock.max(end.minus(BURST)).plus(SPACING);
             let at = clock.max(end);
@@ -45,10 +45,10 @@ impl Step<'_> {
                 return Ok(());
             }
             EXPIRY_CLOCK.put(&mut self.db, &(), &clock);
-            if from == case.0 {
-                self.on_alarm(&case, at)?;
-            } else {
-                self.expire_allegement(&(case, from), at)?;
+            match timer {
+                Timer::Life => self.on_alarm(&case, at)?,
+                Timer::AllegementFrom(from) => self.expire_allegement(&(case, from), at)?,
+                Timer::Contribution => self.forget_contribution(&case)?,
             }
         }
     }

@@ -11,8 +11,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{
-    Attempt, Code, Coordination, Instruction, InstructionChange, InstructionState, Offset, Outcome,
-    Party, Term, TradeKey,
+    Attempt, Code, Coordination, Instruction, InstructionChange, InstructionState, MAX_ATTEMPTS,
+    Offset, Outcome, Party, Term, TradeKey,
 };
 use seal::{Authority, Release, SidesDigest};
 use store::StoreError;
@@ -20,9 +20,10 @@ use stream::Delivery;
 
 use super::flights::LocalTrade;
 use super::{Step, Topic};
-use crate::dossier::{Assessment, Dossier};
-use crate::notice::SharedLegs;
-use crate::schema::{CHANGES, Case, INSTRUCTIONS, LIVES, Life, Side, TRADES, WAITLISTS};
+use crate::dossier::{Assessment, Dossier, lacks, may_be_dropped};
+use crate::notice::{SharedLegs, Word};
+use crate::overload;
+use crate::schema::{CHANGES, Case, INSTRUCTIONS, LIVES, Life, Side, TRADES, Timer, WAITLISTS};
 
 const USURPED: InstructionState = InstructionState::Failed(Code::IdConflict);
 
@@ -70,7 +71,10 @@ impl Step<'_> {
             return Ok(());
         };
         life.coordinates = Some(sides.clone());
+        life.must_recall = !may_be_dropped(&self.db, self.context, key, sides, now)?.is_empty();
+        self.adopt_contributions(key, &life)?;
         if life.side.is_none() {
+            life.filed_at = now;
             INSTRUCTIONS.insert(&mut self.db, &case, &None);
         }
         self.effects.touched.push(Topic::Trade(key.clone()));
@@ -105,6 +109,27 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         self.amend(case, now, |life| note_release(life, release))
+    }
+
+    /// A side answers only so many recalls, or a hostile coordinator could use up its node's quota.
+    pub(super) fn on_word(
+        &mut self,
+        key: &TradeKey,
+        to: &BTreeSet<Party>,
+        word: Word,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        for party in to.iter().take(ledger::MAX_SIDES + 1) {
+            self.amend(&(party.clone(), key.clone()), now, |life| match word {
+                Word::HeldBack => life.is_held_back = true,
+                Word::Recall if *party == key.submitter => life.must_recall = false,
+                Word::Recall if life.recalls < MAX_ATTEMPTS => {
+                    life.recalls += u8::from(life.released.take().is_some());
+                }
+                Word::Recall => {}
+            })?;
+        }
+        Ok(())
     }
 
     pub(super) fn on_allegement(
@@ -145,10 +170,20 @@ impl Step<'_> {
     pub(super) fn on_alarm(&mut self, case: &Case, now: Offset) -> Result<(), StoreError> {
         let life = LIVES.get(&self.db, case)?;
         let life = life.ok_or_else(|| StoreError::Damaged("an instruction is gone".into()))?;
-        match life.fate(now) {
-            Some(state) => self.enter(case, life, state, now),
-            None => self.carry_on(case, life, now),
+        if now < life.term.end() {
+            return self.carry_on(case, life, now);
         }
+        let state = self.out_of_time(case, &life)?;
+        self.enter(case, life, state, now)
+    }
+
+    fn out_of_time(&self, case: &Case, life: &Life) -> Result<InstructionState, StoreError> {
+        if !overload::may_have_stopped(&self.db, life)? {
+            return Ok(InstructionState::Expired);
+        }
+        let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
+        let lacks = side.map(|it| lacks(&self.db, &it)).transpose()?.unwrap_or_default();
+        Ok(if lacks.is_empty() { InstructionState::OVERLOADED } else { InstructionState::Expired })
     }
 
     /// A request has taken the id, and these are its parties here.
@@ -228,6 +263,7 @@ impl Step<'_> {
                 continue;
             };
             attempt.outcome = Some((outcome, now));
+            life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
             self.diary.waitlists.on_outcome(&case, now);
             let state = match outcome {
                 // Only stolen keys commit other legs than the party's own.
@@ -239,7 +275,7 @@ impl Step<'_> {
                 Outcome::Committed => InstructionState::Settled,
                 Outcome::Aborted(_) if life.is_cancelling => InstructionState::Cancelled,
                 Outcome::Aborted(code) if is_final => InstructionState::Failed(code),
-                Outcome::Aborted(_) if life.term.end() < now => InstructionState::Expired,
+                Outcome::Aborted(_) if life.term.end() < now => self.out_of_time(&case, &life)?,
                 Outcome::Aborted(_) => {
                     self.carry_on(&case, life, now)?;
                     continue;
@@ -275,7 +311,12 @@ impl Step<'_> {
     }
 
     /// For one that is open and has no attempt in flight.
-    fn carry_on(&mut self, case: &Case, life: Life, now: Offset) -> Result<(), StoreError> {
+    pub(super) fn carry_on(
+        &mut self,
+        case: &Case,
+        life: Life,
+        now: Offset,
+    ) -> Result<(), StoreError> {
         let side = INSTRUCTIONS.get(&self.db, case)?.flatten();
         self.assess(Dossier::of(&self.db, case.clone(), life, side)?, now)
     }
@@ -320,7 +361,7 @@ impl Step<'_> {
         }
         self.diary.set(case, next.map(|(due, _)| due.max(now)));
         if life.alarm != alarm {
-            let expiry = |at| (at, case.clone(), party.clone());
+            let expiry = |at| (at, case.clone(), Timer::Life);
             life.alarm.into_iter().for_each(|at| self.clear_expiry(&expiry(at)));
             alarm.into_iter().for_each(|at| self.set_expiry(expiry(at)));
         }

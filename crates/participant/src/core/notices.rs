@@ -1,16 +1,13 @@
 //! Files the instructions that come through the log. A member speaks only for the parties that
 //! it hosts.
 
-use ledger::{Offset, TradeKey};
-use seal::Contribution;
 use store::StoreError;
 use stream::Delivery;
 
 use super::retransmit::Question;
 use super::{Step, Topic};
-use crate::Notice;
-use crate::schema::{BARRIERS, CONTRIBUTIONS, CONTRIBUTORS, TRADES, TradeRecord};
-use crate::table::Table;
+use crate::schema::BARRIERS;
+use crate::{Notice, overload};
 
 /// An instruction and its contribution, when one node hosts both the side and the coordinator.
 pub(super) const MAX_NOTICES: usize = 2;
@@ -46,7 +43,13 @@ impl Step<'_> {
                 Notice::Contribution(side)
                     if speaks_for(&side.party) && self.context.hosts(&side.key.submitter) =>
                 {
-                    self.file_contribution(side, delivery.timestamp)?;
+                    self.file_contribution(side, delivery.sender, delivery.timestamp)?;
+                }
+                Notice::ToSides { key, to, word } if speaks_for(&key.submitter) => {
+                    self.on_word(key, to, *word, delivery.timestamp)?;
+                }
+                Notice::Overload if delivery.sender == self.context.me() => {
+                    overload::note(&mut self.db, delivery.timestamp)?;
                 }
                 // One about the future would wait in the reconciler's queue, and hold up the rest.
                 Notice::Statement(statement) if statement.at < delivery.timestamp => {
@@ -62,43 +65,6 @@ impl Step<'_> {
                 Notice::LegsWanted(commit) => self.questions.push(Question::new(*commit, delivery)),
                 _ => {}
             }
-        }
-        Ok(())
-    }
-
-    /// The first stands, unless it has lapsed or the side has made a later release.
-    fn file_contribution(&mut self, side: &Contribution, now: Offset) -> Result<(), StoreError> {
-        let as_of = |side: &Contribution| side.release.map(|it| it.as_of);
-        let is_late = |it: TradeRecord| it.is_taken() || as_of(side) < Some(it.requested_at);
-        if !side.is_plausible() || TRADES.get(&self.db, &side.key)?.is_some_and(is_late) {
-            return Ok(());
-        }
-        let key = (side.key.clone(), side.party.clone());
-        let contributors = CONTRIBUTORS.get(&self.db, &side.key)?;
-        let is_first = contributors.is_none();
-        let mut contributors = contributors.unwrap_or_default();
-        if contributors.insert(side.party.clone()) {
-            CONTRIBUTIONS.insert(&mut self.db, &key, side);
-            let write = if is_first { Table::insert } else { Table::put };
-            write(&CONTRIBUTORS, &mut self.db, &side.key, &contributors);
-        } else if CONTRIBUTIONS
-            .get(&self.db, &key)?
-            .is_none_or(|it| it.expires_at < now || as_of(&it) < as_of(side))
-        {
-            CONTRIBUTIONS.put(&mut self.db, &key, side);
-        }
-        if side.release.is_some() {
-            self.reconsider(&(side.key.submitter.clone(), side.key.clone()), now)?;
-        }
-        self.effects.touched.push(Topic::Trade(key.0));
-        Ok(())
-    }
-
-    pub(super) fn forget_contributions(&mut self, trade: &TradeKey) -> Result<(), StoreError> {
-        let Some(contributors) = CONTRIBUTORS.get(&self.db, trade)? else { return Ok(()) };
-        CONTRIBUTORS.delete(&mut self.db, trade);
-        for party in contributors {
-            CONTRIBUTIONS.delete(&mut self.db, &(trade.clone(), party));
         }
         Ok(())
     }

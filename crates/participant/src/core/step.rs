@@ -5,7 +5,7 @@
 //! | a request | `confirm.rs`, and from there `authority.rs`, `mandates.rs`, `needs.rs` and `reserve.rs` |
 //! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
 //! | a notice that is copied to its sender | `mandates.rs` |
-//! | any other notice | `notices.rs`, and from there `instructions.rs` and `allegements.rs` |
+//! | any other notice | `notices.rs`, and from there `instructions.rs`, `contributions.rs` and `allegements.rs` |
 //! | the end of an instruction's time | `expiries.rs` |
 //! | a roster or a directory | `registry.rs` |
 

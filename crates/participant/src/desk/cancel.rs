@@ -29,9 +29,11 @@ impl Desk<'_> {
         let life = &dossier.life;
         Ok(match life.fate(self.offset) {
             None => Cancelling::Send(self.cancellation(&dossier)?),
-            Some(InstructionState::Cancelled | InstructionState::Expired) => {
-                Cancelling::Done(self.instruction(party, key, &|_| false)?.into())
-            }
+            Some(
+                InstructionState::Cancelled
+                | InstructionState::Expired
+                | InstructionState::OVERLOADED,
+            ) => Cancelling::Done(self.instruction(party, key, &|_| false)?.into()),
             Some(InstructionState::InFlight) if life.is_cancelling || life.term.retries() => {
                 match life.is_cancelling || life.term.end() <= self.offset {
                     true => Cancelling::AwaitsOutcome,

@@ -18,8 +18,9 @@ use stream::{MemberId, Shut, Submission, Work};
 use super::request::{stale, unsound};
 use super::standing::Standing;
 use super::{Answer, Desk, outline};
-use crate::Notice;
+use crate::dossier::may_be_dropped;
 use crate::schema::CONTRIBUTORS;
+use crate::{Notice, Word, overload};
 
 /// The longest time to retry for a coordination that a backlog turns away.
 const AFTER_A_BACKLOG: Duration = Duration::from_millis(1500);
@@ -87,7 +88,9 @@ impl Errand {
     pub(crate) fn work(&self) -> Work {
         match self.task {
             Task::Submit { .. } => Work::New,
-            Task::Instruct(..) | Task::Coordinate(_, Term::SettleBy(_)) => Work::Preparing,
+            Task::Instruct(_, term) | Task::Coordinate(_, term @ Term::SettleBy(_)) => {
+                outline::work_of_notice(&self.key, term)
+            }
             Task::Coordinate(_, Term::Once(_)) => Work::Prepared,
         }
     }
@@ -187,7 +190,13 @@ impl Desk<'_> {
             Standing::Barred(_) | Standing::Absent => {}
         }
         if self.offset >= errand.expires_at {
-            return progress(TradeState::Refused, None, false);
+            let waits = matches!(
+                errand.task,
+                Task::Instruct(_, Term::SettleBy(_)) | Task::Coordinate(_, Term::SettleBy(_))
+            );
+            let was_overloaded = waits && overload::at(self.db, errand.expires_at)?.is_some();
+            let state = if was_overloaded { TradeState::Overloaded } else { TradeState::Refused };
+            return progress(state, None, false);
         }
         if is_on_its_way {
             return progress(TradeState::Pending, None, false);
@@ -198,7 +207,10 @@ impl Desk<'_> {
                 Some(request.clone())
             }
             Task::Instruct(it, term) => Some(self.instruction_notice(it, *term, rng)?),
-            Task::Coordinate(_, Term::SettleBy(_)) if self.context.is_backlogged => {
+            // It would join the queue, and must have time to spare at the end of that.
+            Task::Coordinate(_, Term::SettleBy(settle_by))
+                if self.context.backlog > settle_by.since(self.offset) / 8 =>
+            {
                 return Err(outline::refusal(Shut::Overloaded(AFTER_A_BACKLOG), rng).into());
             }
             &Task::Coordinate(ref it, Term::SettleBy(settle_by)) => {
@@ -208,7 +220,11 @@ impl Desk<'_> {
             Task::Coordinate(it, term) => {
                 let awaited = self.awaited_hosts(it)?;
                 if !awaited.is_empty() {
-                    return progress(TradeState::Pending, None, false)
+                    let lost =
+                        may_be_dropped(self.db, self.context, &it.key, &it.sides, self.offset)?;
+                    let recall =
+                        (!lost.is_empty()).then(|| self.tell_sides(&it.key, &lost, Word::Recall));
+                    return progress(TradeState::Pending, recall.transpose()?, false)
                         .map(|progress| Progress { awaited, ..progress });
                 }
                 self.assemble(it, *term, rng)?
@@ -223,7 +239,7 @@ impl Desk<'_> {
 
     fn awaited_hosts(&self, coordination: &Coordination) -> Answer<Vec<MemberId>> {
         let contributors = CONTRIBUTORS.get(self.db, &coordination.key)?.unwrap_or_default();
-        let missing = coordination.sides.iter().filter(|side| !contributors.contains(side));
+        let missing = coordination.sides.iter().filter(|side| !contributors.contains_key(side));
         Ok(missing.map(|side| self.context.directory.host(side)).collect::<Result<_, _>>()?)
     }
 }

@@ -3,14 +3,15 @@
 //! Twins make the same ones under the same tags, so the sequencer takes only one of each.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use ledger::{Coordination, Instruction, Party};
+use ledger::{Coordination, Instruction, Offset, Party, Term};
 use rand::CryptoRng;
 use stream::{MemberId, Submission, Work};
 
 use super::{Answer, Desk};
-use crate::dossier::{Chore, Dossier};
-use crate::notice::{Notice, SharedLegs};
+use crate::dossier::{Chore, Dossier, may_be_dropped};
+use crate::notice::{Notice, SharedLegs, Word};
 
 impl Desk<'_> {
     /// `None` if the chore cannot be done after all.
@@ -21,14 +22,34 @@ impl Desk<'_> {
         rng: &mut impl CryptoRng,
     ) -> Answer<Option<(Submission, Work)>> {
         Ok(match (chore, &dossier.side) {
-            (Chore::Assemble, _) => self.attempt(dossier, rng)?.map(|it| (it, Work::Prepared)),
-            (Chore::Release, Some(side)) => Some((self.turn(side, dossier, rng)?, Work::Preparing)),
+            (Chore::Assemble, _) => {
+                self.attempt(dossier, rng)?.map(|it| (it, Work::Promised(Duration::ZERO)))
+            }
+            (Chore::Recall, _) => Some((self.word(dossier, Word::Recall)?, Work::Unpaced)),
+            (Chore::Release, Some(side)) => Some((self.turn(side, dossier, rng)?, Work::Unpaced)),
             (Chore::Allege, Some(side)) => {
                 let work = if dossier.life.term.retries() { Work::Preparing } else { Work::New };
                 Some((self.allege(side, dossier)?, work))
             }
             (_, None) => None,
         })
+    }
+
+    /// To the coordinator's own core, and to the sides that it concerns.
+    pub(crate) fn word(
+        &self,
+        Dossier { case, life, .. }: &Dossier,
+        word: Word,
+    ) -> Answer<Submission> {
+        let mut sides = life.coordinates.clone().unwrap_or_default();
+        if let Word::Recall = word {
+            sides = may_be_dropped(self.db, self.context, &case.1, &sides, self.offset)?;
+        }
+        self.tell_sides(&case.1, sides.iter().chain([&case.0]), word)
+    }
+
+    pub(crate) fn report_overload(&self) -> Answer<Submission> {
+        Ok(self.note_to_self(Notice::Overload, &("overload", self.offset), Offset::MAX)?)
     }
 
     /// Has the core look at the party's funds, which have changed since it last did.
@@ -58,9 +79,13 @@ impl Desk<'_> {
     ) -> Answer<Submission> {
         let (Dossier { case, life, .. }, release) = (dossier, Some(self.release()));
         let notice = Notice::Turn { party: case.0.clone(), key: case.1.clone(), release };
-        let notices =
-            [(self.context.me(), notice), self.contribute(side, life.term, release, rng)?];
-        let subject = ("release", case, life.attempts.len(), life.released);
+        // A coordinator's node always has room for a brief one, and knows of no coordination that fails at once.
+        let term = match life.term {
+            Term::Once(end) => Term::Once(end.min(self.default_expiry())),
+            waits => waits,
+        };
+        let notices = [(self.context.me(), notice), self.contribute(side, term, rng)?];
+        let subject = ("release", case, life.attempts.len(), life.released, life.recalls);
         Ok(self.notices(notices, &subject, life.term.end())?)
     }
 

@@ -8,7 +8,7 @@ use store::StoreError;
 
 use super::{Answer, Desk};
 use crate::schema::{
-    FLIGHTS, LATEST_UPDATES, LIVES, Life, Names, PRUNED_THROUGH, StoredUpdate, TRADES, TradeRecord,
+    FLIGHTS, LATEST_UPDATES, LIVES, Names, PRUNED_THROUGH, StoredUpdate, TRADES, TradeRecord,
     UPDATES, UpdatePlace,
 };
 
@@ -39,14 +39,15 @@ impl Desk<'_> {
             }
             _ => {
                 let life = LIVES.get(self.db, &(party.clone(), key.clone()))?;
-                let is_over =
-                    |it: &Life| it.fate(self.offset).is_some_and(InstructionState::is_final);
-                match life.map(|it| (it.term, is_over(&it))) {
-                    Some((Term::SettleBy(_), false)) => TradeState::Pending,
-                    None | Some((_, true))
-                        if has_expired && *party == key.submitter && record.is_none() =>
-                    {
-                        TradeState::Refused
+                let fate = life.as_ref().map(|it| self.fate(it)).transpose()?.flatten();
+                let is_open = life.filter(|_| !fate.is_some_and(InstructionState::is_final));
+                match is_open.map(|it| it.term) {
+                    Some(Term::SettleBy(_)) => TradeState::Pending,
+                    None if has_expired && *party == key.submitter && record.is_none() => {
+                        match fate {
+                            Some(InstructionState::OVERLOADED) => TradeState::Overloaded,
+                            _ => TradeState::Refused,
+                        }
                     }
                     _ => TradeState::Unknown,
                 }

@@ -11,7 +11,8 @@ use stream::MemberId;
 
 use super::{Answer, Desk};
 use crate::dossier::Dossier;
-use crate::schema::{ALLEGEMENTS, ALLEGERS, Alleged, Case, INSTRUCTIONS, LIVES};
+use crate::overload;
+use crate::schema::{ALLEGEMENTS, ALLEGERS, Alleged, Case, INSTRUCTIONS, LIVES, Life};
 
 /// A page ends after this many keys of any table, however few of them it shows.
 const KEYS_PER_PAGE: usize = 4096;
@@ -66,6 +67,14 @@ impl Desk<'_> {
             .ok_or_else(|| unknown(party, key))?)
     }
 
+    /// If its time ended under overload, only the core can say whether it has expired or was held back.
+    pub(super) fn fate(&self, life: &Life) -> Answer<Option<InstructionState>> {
+        let fate = life.fate(self.offset);
+        let is_in_doubt =
+            fate == Some(InstructionState::Expired) && overload::may_have_stopped(self.db, life)?;
+        Ok(fate.filter(|_| !is_in_doubt))
+    }
+
     fn keys_on_page(
         &self,
         query: &InstructionQuery,
@@ -112,7 +121,7 @@ impl Desk<'_> {
         let Some(dossier) = Dossier::read(self.db, &case)? else {
             return Ok(status.allegements.iter().any(|it| !it.is_withdrawn).then_some(status));
         };
-        (status.state, status.waiting_for) = match dossier.life.fate(self.offset) {
+        (status.state, status.waiting_for) = match self.fate(&dossier.life)? {
             Some(state) => (state, Vec::new()),
             None => self.obstacles(&dossier, is_silent)?,
         };

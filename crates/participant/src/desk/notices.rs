@@ -1,13 +1,15 @@
 //! From [`Notice`]s to the submission that carries them.
 
-use ledger::{Code, Instruction, Offset, Problem, Term};
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::{Code, Instruction, Offset, Party, Problem, Term, TradeKey};
 use rand::CryptoRng;
 use seal::{Contribution, Release};
 use stream::{MemberId, Submission};
 
 use super::{Answer, Desk, check_size};
-use crate::Notice;
 use crate::dossier::lacks;
+use crate::{Notice, Word};
 
 impl Desk<'_> {
     /// One that waits holds its legs back while they cannot be paid for, so that no abort gives that away.
@@ -17,11 +19,12 @@ impl Desk<'_> {
         term: Term,
         rng: &mut impl CryptoRng,
     ) -> Answer<Submission> {
-        let release = (term.retries() && lacks(self.db, side)?.is_empty()).then(|| self.release());
+        let is_funded = !term.retries() || lacks(self.db, side)?.is_empty();
+        let release = is_funded.then(|| self.release());
         let notice = Notice::Instruction { instruction: side.clone(), term, release };
         let mut notices = vec![(self.context.me(), notice)];
-        if release.is_some() || !term.retries() {
-            notices.push(self.contribute(side, term, release, rng)?);
+        if is_funded {
+            notices.push(self.contribute(side, term, rng)?);
         }
         // Rival instructions of one party and id have one subject, so that only one is sequenced.
         Ok(self.notices(notices, &("instruction", &side.party, &side.key), term.end())?)
@@ -36,12 +39,30 @@ impl Desk<'_> {
         &self,
         side: &Instruction,
         term: Term,
-        release: Option<Release>,
         rng: &mut impl CryptoRng,
     ) -> Answer<(MemberId, Notice)> {
         let (keyring, directory) = (&self.context.keyring, &self.context.directory);
+        let release = term.retries().then(|| self.release());
         let contribution = Contribution::new(side, term.end(), release, keyring, directory, rng)?;
         Ok((directory.host(&side.key.submitter)?, Notice::Contribution(contribution)))
+    }
+
+    /// The sequencer takes one such word about a trade in a second.
+    pub(super) fn tell_sides<'a>(
+        &self,
+        key: &TradeKey,
+        parties: impl IntoIterator<Item = &'a Party>,
+        word: Word,
+    ) -> Answer<Submission> {
+        let mut by_host = BTreeMap::<MemberId, BTreeSet<Party>>::new();
+        for party in parties {
+            by_host.entry(self.context.directory.host(party)?).or_default().insert(party.clone());
+        }
+        let notices = by_host
+            .into_iter()
+            .map(|(host, to)| (host, Notice::ToSides { key: key.clone(), to, word }));
+        let second = self.offset.since(Offset::ZERO).as_secs();
+        Ok(self.notices(notices, &("word", key, word, second), Offset::MAX)?)
     }
 
     pub(super) fn note_to_self(

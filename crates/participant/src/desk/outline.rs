@@ -4,10 +4,10 @@
 //! gets in, the refusals alone would make the rest late.
 
 use commit::codec::encode;
-use ledger::{Code, Instruction, Problem};
+use ledger::{Code, Coordination, Instruction, Problem, Term, TradeKey};
 use rand::CryptoRng;
 use seal::Sealed;
-use stream::{OnceTag, Outline, Shut, Work};
+use stream::{MemberId, OnceTag, Outline, Shut, Work};
 
 use crate::Context;
 
@@ -18,11 +18,34 @@ pub fn of_sealed(sealed: &Sealed) -> Option<Outline> {
     Some(Outline { recipients: sealed.parts.keys().copied().collect(), mark, work: Work::New })
 }
 
-pub fn of_instruction(instruction: &Instruction, context: &Context) -> Option<Outline> {
-    let coordinator = context.directory.host(&instruction.key.submitter).ok()?;
-    let hash = blake3::hash(&encode(&(&instruction.key, &instruction.party)));
-    let mark = OnceTag(*hash.as_bytes().first_chunk()?);
-    Some(Outline { recipients: vec![context.me(), coordinator], mark, work: Work::Preparing })
+/// One that waits must also find room at the nodes that will confirm its legs. So this node stops taking
+/// instructions for an overloaded issuer while the attempts that it has promised still get through.
+pub fn of_instruction(side: &Instruction, term: Term, context: &Context) -> Option<Outline> {
+    let mut recipients = vec![context.me(), context.directory.host(&side.key.submitter).ok()?];
+    for leg in side.legs.iter().filter(|_| term.retries()) {
+        recipients.extend(context.directory.confirmers(leg).ok()?);
+    }
+    let mark = hash(&(&side.key, &side.party));
+    Some(Outline { recipients, mark, work: work_of_notice(&side.key, term) })
+}
+
+/// Of one that waits. These are the recipients of its attempts that the coordinator knows of.
+pub fn of_coordination(it: &Coordination, term: Term, context: &Context) -> Option<Outline> {
+    let hosts = it.sides.iter().filter_map(|side| context.directory.host(side).ok());
+    let recipients = hosts.chain([context.me(), MemberId::MEDIATOR]).collect();
+    let work = work_of_notice(&it.key, term);
+    term.retries().then(|| Outline { recipients, mark: hash(it), work })
+}
+
+pub(super) fn work_of_notice(key: &TradeKey, term: Term) -> Work {
+    match term {
+        Term::Once(_) => Work::Preparing,
+        Term::SettleBy(settle_by) => Work::Waiting { rank: hash(key).0[0], settle_by },
+    }
+}
+
+fn hash(subject: &impl serde::Serialize) -> OnceTag {
+    OnceTag(*blake3::hash(&encode(subject)).as_bytes().first_chunk().expect("it has 32 bytes"))
 }
 
 /// Which node is to blame is not said: a coordinator's user does not know whom the trade needs.

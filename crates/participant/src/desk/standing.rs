@@ -90,7 +90,7 @@ impl Desk<'_> {
 
     /// `is_same` is `None` if the party has the id only in its other role, as a side or as the coordinator.
     fn standing(&self, case: &Case, life: &Life, is_same: Option<bool>) -> Answer<Standing> {
-        Ok(Standing::Sequenced(match (is_same, life.fate(self.offset)) {
+        Ok(Standing::Sequenced(match (is_same, self.fate(life)?) {
             (Some(false), _)
             | (_, Some(InstructionState::Failed(Code::IdConflict)))
             | (None, Some(InstructionState::Settled)) => return Err(conflict(&case.1).into()),
@@ -98,6 +98,7 @@ impl Desk<'_> {
             (_, None | Some(InstructionState::InFlight)) => TradeState::Pending,
             (_, Some(InstructionState::Cancelled)) => return Err(cancelled().into()),
             (_, Some(InstructionState::Expired)) => TradeState::Refused,
+            (_, Some(InstructionState::OVERLOADED)) => TradeState::Overloaded,
             (_, Some(_)) => self.conclusion(case)?.unwrap_or(TradeState::Refused),
         }))
     }

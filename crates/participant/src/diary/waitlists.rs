@@ -58,6 +58,8 @@ pub struct Waitlists {
     window: f64,
     fastest: Duration,
     review_at: Offset,
+    /// While the window keeps some from their turns: since when it has.
+    full_since: Option<Offset>,
 }
 
 impl Waitlist {
@@ -77,6 +79,7 @@ impl Waitlists {
             window: WINDOW.1,
             fastest: FORGET_AFTER,
             review_at: Offset::ZERO,
+            full_since: None,
         };
         let mut next = None;
         while let Some(row) = WAITLISTS.resume(db, &(), next.as_ref()).next() {
@@ -134,6 +137,10 @@ impl Waitlists {
             || !self.turns.is_empty() && self.review_at <= now
     }
 
+    pub fn is_behind(&self, now: Offset) -> bool {
+        self.full_since.is_some_and(|since| now.since(since) >= PATIENCE)
+    }
+
     pub fn next_turn(&mut self, db: &dyn Read, now: Offset) -> Result<Option<Case>, StoreError> {
         self.review(now);
         while f64::from(self.turns_out) < self.window
@@ -166,6 +173,7 @@ impl Waitlists {
             self.take_back(earlier.and_then(|it| it.promise), |same| same);
             return Ok(Some(case));
         }
+        self.full_since = self.full_since.or(Some(now)).filter(|_| !self.stirred.is_empty());
         Ok(None)
     }
 

@@ -9,13 +9,42 @@ use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
 use crate::core::Resource;
+use crate::table::Key;
 
 /// A party on this node, and the id of a trade.
 pub type Case = (Party, TradeKey);
-/// When it ends, at whose case, and whose instruction it is: the party's own, or an alleged one.
-pub type Expiry = (Offset, Case, Party);
+/// When something ends, and what.
+pub type Expiry = (Offset, Case, Timer);
 /// What an instruction needs more of than its party has, and how much it needs in all.
 pub type Lack = (Resource, u128);
+
+/// What of a case a timer is for.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Timer {
+    Life,
+    AllegementFrom(Party),
+    /// Here the case's party is the side, which may be on any node.
+    Contribution,
+}
+
+impl Key for Timer {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        match self {
+            Self::Life => 0u8.write(bytes),
+            Self::AllegementFrom(party) => (1u8, party.clone()).write(bytes),
+            Self::Contribution => 2u8.write(bytes),
+        }
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        match u8::read(bytes)? {
+            0 => Some(Self::Life),
+            1 => Party::read(bytes).map(Self::AllegementFrom),
+            2 => Some(Self::Contribution),
+            _ => None,
+        }
+    }
+}
 
 /// One party's part in one instructed trade: as a side, as the coordinator, or both.
 #[derive(Serialize, Deserialize)]
@@ -30,7 +59,7 @@ pub struct Life {
     pub state: InstructionState,
     pub waiting_for: Vec<Obstacle>,
     pub attempts: Vec<Attempt>,
-    /// When the side was filed, and when its counterparties were last told of it.
+    /// When the side was filed, or else the coordination, and when its counterparties were last told of it.
     pub filed_at: Offset,
     pub alleged_at: Option<Offset>,
     /// Those that it names and whose own instructions have expired. They are told nothing again.
@@ -43,6 +72,12 @@ pub struct Life {
     pub alarm: Option<Offset>,
     /// A cancellation came during the attempt that is in flight.
     pub is_cancelling: bool,
+    /// The coordinator's node has said that overload holds back the last attempt that there is time for.
+    pub is_held_back: bool,
+    /// As the coordinator: it has yet to recall the contributions that its node had no room for.
+    pub must_recall: bool,
+    /// As a side: how often its contribution has been recalled.
+    pub recalls: u8,
     /// Counts the writes of this row.
     pub revision: u32,
 }
@@ -63,6 +98,9 @@ impl Life {
             lack: None,
             alarm: None,
             is_cancelling: false,
+            is_held_back: false,
+            must_recall: false,
+            recalls: 0,
             revision: 0,
         }
     }
@@ -80,6 +118,14 @@ impl Life {
     pub fn is_waiting(&self, at: Offset) -> bool {
         self.fate(Offset::ZERO).is_none() && at <= self.term.end()
     }
+}
+
+/// The terms on which a coordinator's node keeps a contribution.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Kept {
+    pub until: Offset,
+    /// How many bytes of the allowance of the side's host it uses.
+    pub charge: u32,
 }
 
 #[derive(Serialize, Deserialize)]

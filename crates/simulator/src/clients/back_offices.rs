@@ -160,8 +160,15 @@ impl Clients {
         }
 
         let is_mixed = env.scenario.mixes_ways_in && !is_forbidden && env.dice.chance(70);
-        let mixed = if is_mixed { other_ways(env, &trade, &tasks, now) } else { Vec::new() };
-        let mixed_until = mixed.iter().map(|(after, ..)| now.plus(*after + BRIEFLY)).max();
+        let mut mixed = if is_mixed { other_ways(env, &trade, &tasks, now) } else { Vec::new() };
+        // The first way to be handed in claims the id, so without a head start the others seldom settle.
+        let mut head_start = Duration::ZERO;
+        if is_mixed && env.dice.chance(40) {
+            head_start = env.dice.span(millis(20), millis(1_000));
+            mixed.extend(with_term(env, &tasks, Term::Once(now.plus(BRIEFLY)), Duration::ZERO));
+        }
+        let last = mixed.iter().map(|(after, ..)| head_start.max(*after)).max();
+        let mixed_until = last.map(|after| now.plus(after + BRIEFLY));
 
         narrate!(env, "{} is planned, to settle by {settle_by}: {trade:?}", trade.id);
         let (deal, plan) =
@@ -189,7 +196,7 @@ impl Clients {
                 _ if env.dice.chance(15) => env.dice.up_to(millis(2_000)),
                 _ => env.dice.span(micros(10), millis(2)),
             };
-            Event::Chore(self.back_offices.chores.len()).after(env, delay + after);
+            Event::Chore(self.back_offices.chores.len()).after(env, delay + head_start + after);
             self.back_offices.chores.push(Chore { plan, party, task, is_done: false, call: None });
         }
     }
@@ -386,7 +393,8 @@ impl Clients {
                 // No client handed it in, but the checker wants to see that somebody did.
                 let call = check::Call { node: None, began_us: 0, ended_us: 0, offset: None };
                 let (trade, request, said) = (plan.deal, Request::Submit, Said::Lost);
-                self.answers.push((None, Answer { trade, party, request, call, said }));
+                self.answers
+                    .push((None, Answer { trade, party, request, until: None, call, said }));
             }
         }
         Ok(())
@@ -446,16 +454,27 @@ fn other_ways(
             continue;
         }
         let term = env.dice.pick(&[Term::Once(end), Term::SettleBy(end)]);
-        for (party, task) in tasks {
-            let task = match task.clone() {
-                Task::Instruct(side, _) => Task::Instruct(side, term),
-                Task::Coordinate(sides, _) => Task::Coordinate(sides, term),
-                _ => continue,
-            };
-            mixed.push((after + env.dice.up_to(millis(2)), *party, task));
-        }
+        mixed.extend(with_term(env, tasks, term, after));
     }
     mixed
+}
+
+/// The same instructions and coordination with another term, all at about one time.
+fn with_term(
+    env: &mut Environment,
+    tasks: &[(PartyId, Task)],
+    term: Term,
+    after: Duration,
+) -> Vec<(Duration, PartyId, Task)> {
+    let again = tasks.iter().filter_map(|(party, task)| {
+        let task = match task.clone() {
+            Task::Instruct(side, _) => Task::Instruct(side, term),
+            Task::Coordinate(sides, _) => Task::Coordinate(sides, term),
+            _ => return None,
+        };
+        Some((after + env.dice.up_to(millis(2)), *party, task))
+    });
+    again.collect()
 }
 
 fn answer<T>(

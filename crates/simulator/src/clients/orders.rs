@@ -61,7 +61,7 @@ pub fn said(state: &TradeState) -> Said {
         TradeState::Unknown => Said::Unknown,
         TradeState::Pending => Said::Pending,
         TradeState::Decided(update) => Said::Decided(outcome(update.outcome), update.offset.0),
-        TradeState::Refused => Said::Refused,
+        TradeState::Refused | TradeState::Overloaded => Said::Refused,
     }
 }
 
@@ -174,6 +174,7 @@ impl Clients {
             trade: order.deal,
             party: order.party,
             request: if is_instruction { Request::Instruct } else { Request::Submit },
+            until: None,
             call: check::Call { node: Some(node.node), began_us, ended_us: began_us, offset: None },
             said: Said::Lost,
         };
@@ -323,7 +324,7 @@ impl Clients {
                 let (first, _) = *deal.outcome.get_or_insert(outcome);
                 require!(first == order.terms, "{} has an outcome for two sets of terms", trade.id);
             }
-            Ok(TradeState::Refused) => {}
+            Ok(TradeState::Refused | TradeState::Overloaded) => {}
             Ok(TradeState::Pending | TradeState::Unknown) => return Ok(()),
             Err(problem) if problem.code == Code::NodeSilent => {
                 env.tally.count(Group::Calls, "turned away for a silent node");

@@ -187,6 +187,7 @@ impl Clients {
             trade: *self.by_key.get(&key).ok_or_else(|| format!("{key:?}"))?,
             submitter: ids.party(&key.submitter)?,
             outcome: outcome(update.outcome),
+            requested_at: update.requested_at.0,
             offset: update.offset.0,
             legs: each(update.legs, |leg| Ok(Fingerprint::of(&ids.leg(leg)?)))?,
             consumed: each(update.consumed, |run| ids.run(run))?.into(),
@@ -213,6 +214,7 @@ impl Clients {
                 trade: TradeIndex(index as u32),
                 party,
                 request: Request::GetTrade,
+                until: None,
                 call: call(env, node, status.offset),
                 said: said(&status.state),
             };

@@ -94,6 +94,10 @@ impl Link {
         self.outbox.admit(now, submission, work)
     }
 
+    pub fn is_pacing(&self) -> bool {
+        self.outbox.is_pacing()
+    }
+
     pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), Shut> {
         self.outbox.hears(now, members)
     }

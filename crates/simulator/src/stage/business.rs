@@ -10,11 +10,12 @@ use ledger::{
     TradeState, Update,
 };
 use participant::{
-    Cancellation, ChangeMandates, Desk, DeskError, Errand, HandIn, Holdings, MandateChange,
-    PendingCommand, Poll, Subscription,
+    Cancellation, ChangeMandates, Context, Desk, DeskError, Errand, HandIn, Holdings,
+    MandateChange, PendingCommand, Poll, Subscription, outline,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+use stream::Outline;
 
 use super::{Stage, member};
 
@@ -105,10 +106,12 @@ impl Stage {
         side: Instruction,
         span: Option<Duration>,
     ) -> Result<TradeState, Problem> {
-        self.call(&side.party.clone(), |desk, _| desk.instruct(side, term(span, desk)))
+        let term = self.ask(&side.party, |desk| Ok(term(span, desk)))?;
+        self.instruct_until(side, term)
     }
 
     pub fn instruct_until(&mut self, side: Instruction, term: Term) -> Result<TradeState, Problem> {
+        self.glance(&side.party, |context| outline::of_instruction(&side, term, context))?;
         self.call(&side.party.clone(), |desk, _| desk.instruct(side, term))
     }
 
@@ -120,7 +123,20 @@ impl Stage {
     ) -> Result<TradeState, Problem> {
         let sides = sides.iter().copied().map(party).collect();
         let coordination = Coordination { key: key(name), sides };
-        self.call(&key(name).submitter, |desk, _| desk.coordinate(coordination, term(span, desk)))
+        let coordinator = &key(name).submitter;
+        let term = self.ask(coordinator, |desk| Ok(term(span, desk)))?;
+        self.glance(coordinator, |it| outline::of_coordination(&coordination, term, it))?;
+        self.call(coordinator, |desk, _| desk.coordinate(coordination, term))
+    }
+
+    fn glance(
+        &mut self,
+        party: &Party,
+        outline: impl FnOnce(&Context) -> Option<Outline>,
+    ) -> Result<(), Problem> {
+        let outline = self.ask(party, |desk| Ok(outline(desk.context())))?;
+        let passed = self.doors.of(self.host(party), self.now).glance(outline);
+        passed.map_err(|shut| outline::refusal(shut, &mut self.rng))
     }
 
     /// Whether it is done, rather than on its way or waiting for an outcome.

@@ -19,6 +19,8 @@ pub enum Breach {
     NeverSent,
     /// A trade was sent, and had no outcome at the end.
     Undecided,
+    /// A trade committed that was sequenced after its expiry or settle-by time.
+    TooLate,
     /// A contract or a lot was consumed twice.
     DoubleSpend,
     /// A contract was consumed that no commit had created.

@@ -49,6 +49,7 @@ pub(super) fn check(world: &World, case: Case, histories: &Histories, findings: 
         }
     }
     check_trade(world, case.trade, histories, &fate, findings);
+    check_in_time(case, histories, findings);
     for answer in case.answers {
         check_answer(world, case.trade, histories, answer, &fate, findings);
     }
@@ -111,6 +112,17 @@ fn check_trade(
             let complete_to = histories.complete_to(party);
             partial(party, format_args!("lacks it, having read up to {complete_to}"));
         }
+    }
+}
+
+/// The earliest time that anybody gave counts. It bounds the request, and the verdict may come later.
+fn check_in_time(case: Case, histories: &Histories, findings: &mut Findings) {
+    let commits = histories.updates.iter().filter(|(_, it)| it.outcome == Outcome::Committed);
+    if let Some(until) = case.answers.iter().filter_map(|it| it.until).min()
+        && let Some(at) = commits.map(|(_, it)| it.requested_at).find(|at| *at > until)
+    {
+        let id = &case.trade.id;
+        report!(findings, TooLate, "{id} had until {until}, but committed on a request at {at}");
     }
 }
 

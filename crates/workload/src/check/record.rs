@@ -77,6 +77,8 @@ pub struct Answer {
     /// For whom the call was made.
     pub party: PartyId,
     pub request: Request,
+    /// The expiry or settle-by time, if every such call of this party about the trade gave the same.
+    pub until: Option<u64>,
     pub call: Call,
     pub said: Said,
 }
@@ -131,6 +133,8 @@ pub struct Update {
     pub trade: TradeIndex,
     pub submitter: PartyId,
     pub outcome: Outcome,
+    /// When its request was sequenced.
+    pub requested_at: u64,
     pub offset: u64,
     /// In any order.
     pub legs: Box<[Fingerprint]>,

@@ -144,6 +144,18 @@ fn an_abort_that_moves_contracts_is_caught() {
 }
 
 #[test]
+fn a_commit_after_the_time_that_one_side_gave_is_caught_and_a_late_abort_is_not() {
+    for (trade, before, expected) in
+        [(PAYMENT, 2, &[TooLate][..]), (PAYMENT, 1, &[]), (TOO_DEAR, 2, &[])]
+    {
+        damaged(expected, |record| {
+            record.tell(trade, Instruct, Said::Lost, None);
+            record.answers.last_mut().unwrap().until = Some(offset_of(trade) - before);
+        });
+    }
+}
+
+#[test]
 fn a_second_outcome_of_one_id_is_caught() {
     damaged(&[TwoOutcomes], |record| {
         let retry = Update { offset: offset_of(UNSENT), ..record.update(ALICE, TOO_DEAR).clone() };

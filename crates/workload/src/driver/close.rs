@@ -46,7 +46,7 @@ async fn ask(context: &Context, unknown: Unknown, offset: Offset) -> Result<(), 
     };
     let (began, client) = (Instant::now(), &context.host(submitter).any.client);
     let answer = persist(|| client.trade(&query)).await;
-    send::note(context, index, submitter, Request::GetTrade, began, &answer);
+    send::note(context, index, submitter, (Request::GetTrade, expires_at), began, &answer);
     let status = answer.map_err(|problem| format!("Cannot ask after {}: {problem}", key.id))?;
     status.state.problem().into_iter().for_each(|problem| context.note_reason(index, problem.code));
     Ok(())

@@ -125,6 +125,7 @@ impl Shared {
             trade,
             submitter: key.0,
             outcome: names::outcome(update.outcome),
+            requested_at: update.requested_at.0,
             offset: update.offset.0,
             legs: names::each(update.legs, |leg| Ok(Fingerprint::of(&ids.leg(leg)?)))?,
             consumed: names::each(update.consumed, |run| ids.run(run))?.into(),

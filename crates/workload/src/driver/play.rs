@@ -259,7 +259,9 @@ async fn send(shared: Arc<Shared>, start: Start, due: Arc<Due>, _open: TaskTrack
     let lasts_until =
         trade.settle_by_ms.map_or(since_start(trade.at_ms) + TRADE_LIFETIME, since_start);
     let expires_at = start.offset.plus(lasts_until);
-    let sending = Sending { context, trade: *index, expires_at, until: moment + TRADE_LIFETIME };
+    let deadline = trade.settle_by_ms.map(|_| start.moment + lasts_until);
+    let sending =
+        Sending { context, trade: *index, expires_at, until: moment + TRADE_LIFETIME, deadline };
     let count = match sending.traded(trade).await {
         None => return,
         Some(Sent::Committed) => &shared.committed,

@@ -32,6 +32,8 @@ pub struct Sending<'a> {
     pub expires_at: Offset,
     /// When to stop resending.
     pub until: Instant,
+    /// Its settle-by time, if it has one. A call that overload has turned away until then is given up.
+    pub deadline: Option<Instant>,
 }
 
 impl Sending<'_> {
@@ -60,7 +62,13 @@ impl Sending<'_> {
             let instruction =
                 Instruction { party: names.party(side), key: names.key(trade), legs, sides };
             let send = || client(side).instruct(&instruction, term, Wait::No);
-            self.until_answered(side, Request::Instruct, Wait::No, send).await
+            // Otherwise the coordinator would give the reason, and it knows only that time ran out.
+            if let Sent::Failed(Problem { code: code @ Code::Overloaded, .. }) =
+                self.until_answered(side, Request::Instruct, Wait::No, send).await
+                && term.retries()
+            {
+                self.context.note_reason(self.trade, code);
+            }
         };
         let instructions =
             join_all(sides.iter().filter(|&&it| self.context.acts_for(it)).map(instruct));
@@ -114,7 +122,8 @@ impl Sending<'_> {
             drop(turn);
             let answer = answer.unwrap_or_else(|_| Err(Code::Unavailable.into()));
             may_be_out |=
-                note(self.context, self.trade, party, request, began, &answer) != Said::TurnedAway;
+                note(self.context, self.trade, party, (request, self.expires_at), began, &answer)
+                    != Said::TurnedAway;
             let problem = match answer {
                 Ok(status) if status.state.is_final() => {
                     return status.state.problem().map_or(Sent::Committed, Sent::Failed);
@@ -125,7 +134,9 @@ impl Sending<'_> {
                 Err(problem) => problem,
             };
             let delay = delays.next(problem.retry_after);
-            if !problem.retryable() || Instant::now() + delay >= self.until {
+            let deadline = self.deadline.filter(|_| problem.code == Code::Overloaded);
+            let until = deadline.map_or(self.until, |it| it.min(self.until));
+            if !problem.retryable() || Instant::now() + delay >= until {
                 return gave_up(may_be_out, problem);
             }
             sleep(delay).await;
@@ -142,7 +153,7 @@ pub fn note(
     context: &Context,
     trade: TradeIndex,
     party: PartyId,
-    request: Request,
+    (request, until): (Request, Offset),
     began: Instant,
     answer: &Result<TradeStatus, Problem>,
 ) -> Said {
@@ -154,13 +165,14 @@ pub fn note(
     let said = match answer.as_ref().map(|status| &status.state) {
         Ok(TradeState::Unknown) => Said::Unknown,
         Ok(TradeState::Pending) => Said::Pending,
-        Ok(TradeState::Refused) => Said::Refused,
+        Ok(TradeState::Refused | TradeState::Overloaded) => Said::Refused,
         Ok(TradeState::Decided(update)) => {
             Said::Decided(names::outcome(update.outcome), update.offset.0)
         }
         Err(Problem { code: Code::Unavailable | Code::Internal, .. }) => Said::Lost,
         Err(_) => Said::TurnedAway,
     };
-    context.scribe.note(Note::Answer(Answer { trade, party, request, call, said }));
+    let until = Some(until.0);
+    context.scribe.note(Note::Answer(Answer { trade, party, request, until, call, said }));
     said
 }

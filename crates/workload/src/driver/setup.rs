@@ -107,8 +107,13 @@ async fn issue(
             (index, key)
         };
         let legs = issue.legs.iter().map(|(leg, count)| context.names.leg(leg, *count)).collect();
-        let sending =
-            Sending { context, trade, expires_at, until: Instant::now() + ISSUE_PATIENCE };
+        let sending = Sending {
+            context,
+            trade,
+            expires_at,
+            until: Instant::now() + ISSUE_PATIENCE,
+            deadline: None,
+        };
         match sending.sealed(issue.issuer, ledger::Trade { key, legs }).await {
             Sent::Committed => return Ok(()),
             Sent::Failed(problem)

@@ -118,12 +118,20 @@ mod tests {
         };
         let answers = (0..).zip(answers).map(|(ended_us, &(request, said))| {
             let call = Call { node: None, began_us: 0, ended_us, offset: None };
-            Answer { trade: index, party: submitter, request, call, said }
+            Answer { trade: index, party: submitter, request, until: None, call, said }
         });
         let sightings = (0..).map(PartyId).zip(shown_us).map(|(party, &received_us)| {
             let ((legs, consumed, created), outcome) = (Default::default(), Outcome::Committed);
-            let update =
-                Update { trade: index, submitter, outcome, offset: 1, legs, consumed, created };
+            let update = Update {
+                trade: index,
+                submitter,
+                outcome,
+                requested_at: 0,
+                offset: 1,
+                legs,
+                consumed,
+                created,
+            };
             Sighting { stream: StreamId { party, number: 0 }, received_us, disorder: None, update }
         });
         let (sightings, answers) =

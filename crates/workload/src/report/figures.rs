@@ -65,6 +65,9 @@ pub fn report(run: &Run) -> Report {
         committed_per_s: trades.committed as f64 / seconds,
         aborts_by_reason: by_reason(timeline, Status::Aborted),
         refusals_by_reason: by_reason(timeline, Status::Refused),
+        fundable_expired: count(&|row| {
+            row.is_fundable() && row.reason == Some(ledger::Code::Expired)
+        }),
         turned_away_share: ratio(turned_away as f64, trades.offered),
         bursts: load::bursts(rows.iter()),
         hot: run.gathered.hot.map(|(owner, instrument)| Hot {

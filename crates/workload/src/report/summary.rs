@@ -21,6 +21,9 @@ impl fmt::Display for Report {
         for (reason, count) in self.aborts_by_reason.iter().chain(&self.refusals_by_reason) {
             writeln!(f, "  {count} {reason}")?;
         }
+        if self.refusals_by_reason.contains_key("EXPIRED") {
+            writeln!(f, "  of those that expired, {} were fundable", self.fundable_expired)?;
+        }
         for (name, waits) in [("fundable", self.wait_ms), ("committed", self.committed_wait_ms)] {
             let Percentiles { p50, p99, p999, max, .. } = waits;
             writeln!(

@@ -36,8 +36,9 @@ pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRe
     caller.acting_for(&body.party)?;
     let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
     let instruction = Instruction::try_from(body)?;
-    shared.glance(|context| outline::of_instruction(&instruction, context))?;
-    let errand = shared.ask(|desk| desk.instruct(instruction, term(given, desk)?))?;
+    let term = term(given)?;
+    shared.glance(|context| outline::of_instruction(&instruction, term, context))?;
+    let errand = shared.ask(|desk| desk.instruct(instruction, or_default(term, desk)))?;
     run(shared, caller, errand, waits, given == (0, 0)).await
 }
 
@@ -49,7 +50,9 @@ pub async fn coordinate(
     caller.acting_for(&body.coordinator)?;
     let (waits, given) = (body.wait, (body.expires_at, body.settle_by));
     let coordination = Coordination::try_from(body)?;
-    let errand = shared.ask(|desk| desk.coordinate(coordination, term(given, desk)?))?;
+    let term = term(given)?;
+    shared.glance(|context| outline::of_coordination(&coordination, term, context))?;
+    let errand = shared.ask(|desk| desk.coordinate(coordination, or_default(term, desk)))?;
     run(shared, caller, errand, waits, given == (0, 0)).await
 }
 
@@ -81,9 +84,13 @@ fn expiry(given: u64, desk: &Desk) -> Offset {
     if given == 0 { desk.default_expiry() } else { Offset(given) }
 }
 
-fn term(expiry_and_settle_by: (u64, u64), desk: &Desk) -> Result<Term, Problem> {
+fn or_default(term: Term, desk: &Desk) -> Term {
+    if let Term::Once(given) = term { Term::Once(expiry(given.0, desk)) } else { term }
+}
+
+fn term(expiry_and_settle_by: (u64, u64)) -> Result<Term, Problem> {
     match expiry_and_settle_by {
-        (expires_at, 0) => Ok(Term::Once(expiry(expires_at, desk))),
+        (expires_at, 0) => Ok(Term::Once(Offset(expires_at))),
         (0, settle_by) => Ok(Term::SettleBy(Offset(settle_by))),
         _ => Err(Problem::new(Code::InvalidRequest, "Give `expires_at` or `settle_by`, not both")),
     }

@@ -100,7 +100,16 @@ impl<'a> Honest<'a> {
             let submitter = trade.submitter;
             self.show(
                 party,
-                [Update { trade: index, submitter, outcome, offset, legs, consumed, created }],
+                [Update {
+                    trade: index,
+                    submitter,
+                    outcome,
+                    requested_at: offset - 1,
+                    offset,
+                    legs,
+                    consumed,
+                    created,
+                }],
             );
         }
         let (party, said) = (trade.submitter, Said::Decided(outcome, offset));
@@ -109,6 +118,7 @@ impl<'a> Honest<'a> {
             trade: index,
             party,
             request: Request::Submit,
+            until: None,
             call,
             said,
         });

@@ -129,6 +129,7 @@ impl Record<'_> {
             trade: TradeIndex(trade as u32),
             party: ALICE,
             request,
+            until: None,
             call,
             said,
         });

@@ -1,0 +1,62 @@
+//! Admission control on the stage: each node's real door, behind paces that the test sets.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stream::wire::{Pace, Reply, Status};
+use stream::{MemberId, Outbox, Outline, Route, Shut, Submission, Timestamp, Work};
+
+use super::{NODES, Stage, member};
+
+#[derive(Default)]
+pub struct Doors {
+    /// By sender.
+    paces: BTreeMap<MemberId, Vec<Pace>>,
+    outboxes: BTreeMap<MemberId, Outbox>,
+}
+
+/// One node's, at one moment.
+pub struct Door<'a>(&'a mut Outbox, Duration);
+
+impl Doors {
+    pub fn of(&mut self, member: MemberId, time: Timestamp) -> Door<'_> {
+        let now = time.since(Timestamp::ZERO);
+        let outbox =
+            self.outboxes.entry(member).or_insert_with(|| Outbox::new(Route::new(1, 0), 0));
+        outbox.dial(now);
+        let status = Status {
+            time,
+            paces: self.paces.get(&member).cloned().unwrap_or_default(),
+            ..Status::default()
+        };
+        outbox.receive(now, Reply::Status(status));
+        Door(outbox, now)
+    }
+}
+
+impl Door<'_> {
+    pub fn admit(&mut self, submission: &Submission, work: Work) -> Result<(), Shut> {
+        self.0.admit(self.1, submission, work)
+    }
+
+    pub fn is_pacing(&self) -> bool {
+        self.0.is_pacing()
+    }
+
+    pub fn glance(&mut self, outline: Option<Outline>) -> Result<(), Shut> {
+        self.0.glance(self.1, || outline)
+    }
+}
+
+impl Stage {
+    /// From now on each node may send this one so many envelopes a second, as if it were overloaded.
+    pub fn pace(&mut self, name: &str, per_s: Option<u32>) {
+        NODES.into_iter().for_each(|sender| self.pace_one(sender, name, per_s));
+    }
+
+    /// As when a node's own share of the log is full, which no other is told.
+    pub fn pace_one(&mut self, sender: &str, name: &str, per_s: Option<u32>) {
+        let pace = per_s.map(|per_s| Pace { reader: member(name), per_s, is_swamped: false });
+        self.doors.paces.insert(member(sender), Vec::from_iter(pace));
+    }
+}

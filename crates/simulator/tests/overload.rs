@@ -1,0 +1,151 @@
+//! Instructions under overload: they are turned away or settled, and never left to expire.
+
+use std::time::Duration;
+
+use harbourline_simulator::stage::{Stage, key, legs, party, trade};
+use ledger::{Code, Instruction, InstructionState, Offset, Problem, Term, TradeState};
+
+const DEADLINE: Option<Duration> = Some(Duration::from_secs(3));
+const STEP: Duration = Duration::from_millis(10);
+
+fn pass(stage: &mut Stage, steps: u32) {
+    (0..steps).for_each(|_| stage.pass_to(stage.now().plus(STEP)));
+}
+
+fn funded() -> Stage {
+    let mut stage = Stage::default();
+    stage.fund("a", "1000000 EUR");
+    stage
+}
+
+/// Whether each of the three calls was taken. Any other has been told of the overload.
+fn offer(stage: &mut Stage, name: &str) -> [bool; 3] {
+    let is_taken = |answer: Result<_, Problem>| {
+        answer.inspect_err(|problem| assert_eq!(problem.code, Code::Overloaded)).is_ok()
+    };
+    let coordinated = is_taken(stage.coordinate_within(DEADLINE, name, &["a", "b"]));
+    let [a, b] = ["a", "b"]
+        .map(|side| is_taken(stage.instruct_within(DEADLINE, side, trade(name, "a pays b 1 EUR"))));
+    [coordinated, a, b]
+}
+
+/// Offers 100 trades a second for 8 s. Returns how many were taken whole, all of which have settled.
+fn settled_of_800(stage: &mut Stage, coordinator: &str) -> usize {
+    let mut taken = Vec::from_iter((0..800).map(|number| format!("{coordinator}/t{number}")));
+    taken.retain(|name| {
+        pass(stage, 1);
+        offer(stage, name) == [true; 3]
+    });
+    pass(stage, 310);
+    for name in &taken {
+        assert_eq!(
+            stage.instruction("b", name).expect("it was taken").state,
+            InstructionState::Settled,
+            "{name}"
+        );
+    }
+    taken.len()
+}
+
+#[test]
+fn while_an_issuer_is_overloaded_what_is_taken_settles_and_the_issuer_is_kept_busy() {
+    for coordinator in ["a", "c"] {
+        let mut stage = funded();
+        stage.pace("mint", Some(20));
+        let settled = settled_of_800(&mut stage, coordinator);
+        assert!((140..220).contains(&settled), "{settled} with {coordinator} coordinating");
+    }
+}
+
+/// If each of the three nodes chose by itself, they would seldom all choose the same trade.
+#[test]
+fn nodes_that_are_all_held_to_a_pace_turn_away_the_same_trades() {
+    let mut stage = funded();
+    stage.pace("c", Some(40));
+    let settled = settled_of_800(&mut stage, "c");
+    assert!(settled > 120, "{settled}");
+}
+
+#[test]
+fn under_overload_an_instruction_with_hardly_any_time_left_is_turned_away() {
+    let (mut stage, soon) = (funded(), Some(Duration::from_millis(200)));
+    stage.pace("mint", Some(20));
+    let instruct =
+        |stage: &mut Stage| stage.instruct_within(soon, "a", trade("c/t", "a pays b 1 EUR"));
+    assert_eq!(instruct(&mut stage).map_err(|it| it.code), Err(Code::Overloaded));
+    stage.pace("mint", None);
+    assert_eq!(instruct(&mut stage), Ok(TradeState::Pending));
+}
+
+#[test]
+fn a_coordinator_that_overload_holds_back_says_so_to_every_side() {
+    let mut stage = funded();
+    let names = Vec::from_iter((0..10).map(|number| format!("c/t{number}")));
+    stage.delay("c");
+    names.iter().for_each(|name| assert_eq!(offer(&mut stage, name), [true; 3]));
+    stage.instruct_within(DEADLINE, "a", trade("c/unmatched", "a pays b 1 EUR")).unwrap();
+    stage.pace_one("c", "mint", Some(1));
+    stage.let_through("c");
+    pass(&mut stage, 310);
+
+    let state = |asker, name: &str| stage.instruction(asker, name).unwrap().state;
+    assert_eq!(state("a", "c/unmatched"), InstructionState::Expired);
+    let held =
+        Vec::from_iter(names.iter().filter(|it| state("c", it) != InstructionState::Settled));
+    assert!(held.len() >= 5, "{held:?}");
+    for name in &held {
+        for asker in ["a", "b", "c"] {
+            assert_eq!(state(asker, name), InstructionState::OVERLOADED);
+            let told = stage.changes(asker).into_iter().rfind(|it| it.key == key(name));
+            assert_eq!(told.unwrap().state, InstructionState::OVERLOADED);
+        }
+        let status =
+            stage.ask(&party("c"), |it| it.status(&party("c"), &key(name), Some(Offset(1))));
+        assert_eq!(status.unwrap().state, TradeState::Overloaded);
+    }
+    let again = stage.instruct_within(DEADLINE, "b", trade(held[0], "a pays b 1 EUR"));
+    assert_eq!(again, Ok(TradeState::Overloaded));
+}
+
+#[test]
+fn in_lasting_overload_only_those_expire_that_could_not_have_settled_without_it() {
+    let mut stage = funded();
+    let instruct = |stage: &mut Stage, seconds, side, name, legs| {
+        stage.instruct_within(Some(Duration::from_secs(seconds)), side, trade(name, legs)).unwrap()
+    };
+    instruct(&mut stage, 9, "a", "c/long-unmatched", "a pays b 1 EUR");
+    pass(&mut stage, 600);
+    stage.pace("mint", Some(20));
+    instruct(&mut stage, 3, "a", "c/half-taken", "a pays b 1 EUR");
+    instruct(&mut stage, 3, "a", "c/short", "a pays b 1 BOND");
+    instruct(&mut stage, 3, "a", "c/mismatched", "a pays b 1 EUR");
+    instruct(&mut stage, 3, "b", "c/mismatched", "a pays b 2 EUR");
+    pass(&mut stage, 310);
+    let state = |name| stage.instruction("a", name).unwrap().state;
+    assert_eq!(state("c/half-taken"), InstructionState::OVERLOADED);
+    for name in ["c/long-unmatched", "c/short", "c/mismatched"] {
+        assert_eq!(state(name), InstructionState::Expired, "{name}");
+    }
+    let legs = legs("a pays b 1 EUR");
+    let late = Instruction { party: party("b"), key: key("c/late"), legs, sides: None };
+    let term = Term::SettleBy(stage.now().minus(STEP));
+    assert_eq!(stage.instruct_until(late, term), Ok(TradeState::Overloaded));
+}
+
+/// Nobody coordinates, so no turn ends and the node gives few.
+#[test]
+fn funded_instructions_whose_turn_has_not_come_in_time_say_so_and_those_that_are_short_expire() {
+    let mut stage = Stage::default();
+    let names = Vec::from_iter((0..300).map(|number| format!("c/t{number:03}")));
+    let all = names.iter().map(|it| (it.as_str(), "a pays b 1 EUR"));
+    for (name, legs) in all.chain([("c/short", "a pays b 999 EUR")]) {
+        for side in ["a", "b"] {
+            stage.instruct_within(DEADLINE, side, trade(name, legs)).unwrap();
+        }
+    }
+    pass(&mut stage, 200);
+    stage.fund("a", "300 EUR");
+    pass(&mut stage, 110);
+    assert_eq!(stage.instruction("a", "c/t299").unwrap().state, InstructionState::OVERLOADED);
+    assert_eq!(stage.instruction("a", "c/short").unwrap().state, InstructionState::Expired);
+}

@@ -1,0 +1,56 @@
+# Instructions under overload
+
+**A node stops new instructions at the gates that their attempts will need, all nodes rank trades alike, and a heartbeat in the log tells overload from expiry.**
+
+## The problem
+
+With 12 participants, 2,000 trades a second with 3 s to settle, and the cash issuer's process running a tenth of the time, 17,678 of 29,916 trades ended `EXPIRED` at `25e018a`.
+Only 599 of all could not be paid for. There were three causes.
+
+- An attempt that the door had stopped once counted as a retry. So it came *after* all new work, and was told to wait for up to 16 s.
+- An instruction met only the gates of its own recipients, which are its own node and the coordinator's. The overloaded issuer is neither, so every instruction got in.
+- Each node turned away other trades. With three calls to a trade, few got in whole, and the rest cost allegements.
+
+## Who gets in
+
+| option | | why, or why not |
+| --- | --- | --- |
+| Charge the issuer's gate at the sides, and let every attempt pass | argued | The leader sets a pace by the senders that it sees. With one coordinator for a hundred sides, each side would get the whole of it |
+| Ask all nodes first, and take the trade only if all agree | argued | A further round for every trade, which is most wanted when there is least room |
+| **Look at the gates that the attempt will need, and charge only the attempt** | built | Chosen. A node's own attempts fill the gate, so its new instructions stop first, and only those that need that reader |
+| **Rank trades by a hash of the id**, as DAGOR does with users | built | Chosen. The rank scales how far ahead of its pace a gate lets the call run, so there is no second controller |
+
+We first ranked plain requests too, so that neither kind could shut the other out. That broke a test which holds the first look at a sealed trade to agree with the door.
+A gate now ranks requests only while it is stopping instructions that wait, so the peak meets the door as it did.
+
+## What is said at the end
+
+A final state must follow from the log, and paces are not in it.
+
+| option | | why, or why not |
+| --- | --- | --- |
+| The coordinator tells the sides when it holds an attempt back near its time | built | Kept, as it is exact. But alone it left 2,425 fundable trades of 88,303 expired when the whole machine was short of processors, since the word was as late as all else |
+| Whatever is ready at its time has failed for overload | argued | It would say so of an issuer that is merely down |
+| Wait after the settle-by time for the node's account of it | argued | Every expiry would be late |
+| **Each node tells the log once a second while it meets overload** | built | Chosen. With it the same run left none expired. It costs nothing for each instruction, so it also serves a million that queue for their turns |
+
+The price is that a side whose counterparty was short, or never came, is told of overload if all of its life was spent under one. It cannot be told more without learning of the shortage.
+A member that feigns overload can cause the same. The advice is the same as for an expiry.
+
+## Contributions that nobody asked for
+
+A side sends its sealed legs to the coordinator's node, which cannot know whether a coordination will follow. It kept them until an expiry of the sender's choice.
+
+| option | | why, or why not |
+| --- | --- | --- |
+| Cap the expiry, and have sides renew | argued | A million that wait would never be idle, and the bound would still be the quota times the cap |
+| Keep them for five minutes unless coordinated, and have each coordination announce itself | argued | One more message for every trade that waits |
+| **An allowance for each member, and a recall of what found no room** | built | Chosen. The node notes only that it has dropped something of that member's, so no trade of any other member costs a message |
+
+Those that lapse within a minute are not counted, so a trade that settles at once costs no bookkeeping but its timer. The core's timers now remove contributions,
+which the sweep did a week after their expiry. So the sweep no longer touches anything that the core reads.
+
+```sh
+cargo test --workspace --test overload --test contributions
+cargo test --workspace --test replay lasting_overload
+```
