@@ -40,7 +40,7 @@ beside the sides' and not after them. One that fails at once still saves that me
 - **Turns are counted against the balance.** The first design feared that one absent counterparty would then hold up the rest. So a turn counts for 250 ms at most, and each that runs out doubles how far the balance may be overbooked.
 - **A window replaces the cap.** The door alone lets a reader's line reach 0.3 s before it acts, which is already more than other trades may wait. So the number of turns out grows while they are decided promptly, and shrinks when they are not.
 
-Dates and holds fit the same frame: a date is one more alarm of a life, a hold one more notice that amends it, and a priority goes in front of the need in a waitlist's key.
+Dates and holds fit the same frame: a date is one more timer of a life, a hold one more notice that amends it, and a priority goes in front of the need in a waitlist's key.
 
 ## What it costs
 
@@ -57,7 +57,7 @@ Under a like load the same command then settled all 100,000 in 22 s, and other t
 rightly called that two outcomes. Only the submitter's node can say `REFUSED`, as before.
 
 The simulator now follows every party's changes and compares the last with the status. In its first 500 seeds that found two states that changed with nobody told. A release lapsed at
-the coordinator before its side had alleged (seed 5000000028), so a life now has an alarm for the first release to lapse. And a rotation made releases unusable, which turned a mismatched
+the coordinator before its side had alleged (seed 5000000028), so a release that lapses now has its coordination looked at again. And a rotation made releases unusable, which turned a mismatched
 coordination into a pending one (seed 12000000037), so those now count for the state until they are replaced.
 
 Every instruction now claims its id, so one that has expired cannot be given again. That was the exception to "final", and we chose to drop it. A client that relied on it must take a new id.

@@ -114,11 +114,6 @@ impl Instruction {
         theirs.sort();
         ours == theirs
     }
-
-    /// Whether the two have the same legs, and name the same sides.
-    pub fn has_terms_of(&self, other: &Self) -> bool {
-        self.sides == other.sides && self.matches(other.legs.iter())
-    }
 }
 
 /// All that the coordinator of an instructed trade knows of it.
@@ -223,6 +218,13 @@ pub enum Obstacle {
     Others,
     /// Its turn: the pause after an abort, or room in the log.
     NextAttempt,
+}
+
+impl Obstacle {
+    /// Whether another party has said no, as against having said nothing yet.
+    pub fn is_objection(&self) -> bool {
+        matches!(self, Self::InstructedOtherwise(_) | Self::CancelledBy(_))
+    }
 }
 
 /// To follow "waiting for".

@@ -53,14 +53,12 @@ pub struct Assessment {
     pub lack: Option<Lack>,
     /// With the offset from which it is due.
     pub next: Option<(Offset, Chore)>,
-    /// When it expires, or a side's release does if that is sooner.
-    pub alarm: Option<Offset>,
 }
 
 impl Assessment {
     /// For a state in which an instruction waits for nothing.
     pub fn of(state: InstructionState) -> Self {
-        Self { state, waiting_for: Vec::new(), lack: None, next: None, alarm: None }
+        Self { state, waiting_for: Vec::new(), lack: None, next: None }
     }
 }
 
@@ -125,8 +123,7 @@ impl Dossier {
         let is_ready = !released.is_empty()
             && unready.is_empty()
             && released.iter().all(is_current)
-            && !obstacles.iter().any(is_objection);
-        let alarm = released.iter().map(|it| it.expires_at).fold(self.life.term.end(), Offset::min);
+            && !obstacles.iter().any(Obstacle::is_objection);
         let state = if obstacles.is_empty() {
             InstructionState::Pending
         } else if obstacles.iter().any(|it| matches!(it, Obstacle::InstructedOtherwise(_))) {
@@ -160,7 +157,7 @@ impl Dossier {
             self.allege_at().map(|at| (at, Chore::Allege)),
         ];
         let (lack, next) = (lacks.into_iter().next(), chores.into_iter().flatten().min());
-        Ok(Assessment { state, waiting_for: obstacles, lack, next, alarm: Some(alarm) })
+        Ok(Assessment { state, waiting_for: obstacles, lack, next })
     }
 
     /// Where the counterparties' instructions do not agree with the party's own.
@@ -203,7 +200,7 @@ impl Dossier {
         let is_stale = |edition| self.life.term.retries() && context.has_rekeyed(edition, confirms);
         self.side.is_some()
             && self.life.released.is_none_or(is_stale)
-            && !disagreements.iter().any(|it| has_differed || is_objection(it))
+            && !disagreements.iter().any(|it| has_differed || it.is_objection())
     }
 
     /// If the party coordinates: the sides' releases, and the sides that have made none. It adds where
@@ -222,7 +219,7 @@ impl Dossier {
             let released = contribution(db, key, side, self.life.term, now)?;
             let has_instructed = released.is_some() || side == party && self.side.is_some();
             let obstacle =
-                self.disagreement(side, |_| true).filter(|it| !has_instructed || is_objection(it));
+                self.disagreement(side, |_| true).filter(|it| !has_instructed || it.is_objection());
             obstacles.extend(obstacle.filter(|it| !obstacles.contains(it)));
             match released {
                 Some(contribution) => ready.push(contribution),
@@ -254,11 +251,6 @@ impl Dossier {
         let delay = if term.retries() { ALLEGE_AFTER.0 } else { ALLEGE_AFTER.1 };
         (self.side.is_some() && is_owed).then(|| filed_at.plus(delay))
     }
-}
-
-/// As against a party from which nothing has been heard yet.
-fn is_objection(obstacle: &Obstacle) -> bool {
-    !matches!(obstacle, Obstacle::NotInstructed(_))
 }
 
 /// What the party's committed holdings do not cover of what it is to send.

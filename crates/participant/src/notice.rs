@@ -29,7 +29,7 @@ pub enum Notice {
     Contribution(Contribution),
     /// From the coordinator's host to itself.
     Coordination { coordination: Coordination, settle_by: Offset },
-    /// From the coordinator's host to the hosts of these sides, and to itself if it keeps a coordination.
+    /// From the coordinator's host to itself, and to the hosts of these sides.
     ToSides { key: TradeKey, to: BTreeSet<Party>, word: Word },
     /// From a node to itself, each second while it meets overload.
     Overload,

@@ -38,9 +38,10 @@ pub fn at(db: &dyn Read, offset: Offset) -> Result<Option<Offset>, StoreError> {
 /// that waited for others counts only if the overload lasted all of its life, since they may have been
 /// turned away, or their messages may be late.
 pub fn may_have_stopped(db: &dyn Read, life: &Life) -> Result<bool, StoreError> {
-    let is_objection =
-        |it: &Obstacle| matches!(it, Obstacle::InstructedOtherwise(_) | Obstacle::CancelledBy(_));
-    if life.state.is_final() || !life.term.retries() || life.waiting_for.iter().any(is_objection) {
+    if life.state.is_final()
+        || !life.term.retries()
+        || life.waiting_for.iter().any(Obstacle::is_objection)
+    {
         return Ok(false);
     }
     let awaits_its_turn = life.waiting_for.contains(&Obstacle::NextAttempt)

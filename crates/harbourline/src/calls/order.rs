@@ -61,7 +61,7 @@ impl Instructing {
             Order::Coordination(sides) => client.coordinate(sides, term, Wait::No).await?,
             Order::Sealed(_) | Order::Plain(_) => unreachable!("a whole trade is not instructed"),
         };
-        if taken.state == TradeState::Refused {
+        if matches!(taken.state, TradeState::Refused | TradeState::Overloaded) {
             return show(order.key(), Some(term.end()), &taken, output);
         }
         let status = client.instruction(connection.party()?, order.key()).await?;

@@ -70,7 +70,8 @@ impl Step<'_> {
         }
         CONTRIBUTIONS.insert(&mut self.db, &row, side);
         self.set_terms(&case, Some(kept))?;
-        self.effects.touched.push(Topic::Trade(row.0));
+        // Only the call of a coordination that is to fail at once is waiting for it.
+        self.effects.touched.extend(side.release.is_none().then_some(Topic::Trade(row.0)));
         life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
     }
 
@@ -94,7 +95,19 @@ impl Step<'_> {
         sides.try_for_each(|side| self.forget_contribution(&(side, trade.clone())))
     }
 
-    pub(super) fn forget_contribution(&mut self, case: &Case) -> Result<(), StoreError> {
+    /// A coordination that outlasts it no longer has that side.
+    pub(super) fn expire_contribution(
+        &mut self,
+        case: &Case,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        self.forget_contribution(case)?;
+        let coordinator = (case.1.submitter.clone(), case.1.clone());
+        let life = LIVES.get(&self.db, &coordinator)?.filter(|it| it.fate(now).is_none());
+        life.map_or(Ok(()), |life| self.carry_on(&coordinator, life, now))
+    }
+
+    fn forget_contribution(&mut self, case: &Case) -> Result<(), StoreError> {
         CONTRIBUTIONS.delete(&mut self.db, &(case.1.clone(), case.0.clone()));
         self.set_terms(case, None)
     }

@@ -46,9 +46,9 @@ impl Step<'_> {
             }
             EXPIRY_CLOCK.put(&mut self.db, &(), &clock);
             match timer {
-                Timer::Life => self.on_alarm(&case, at)?,
+                Timer::Life => self.on_time_up(&case, at)?,
                 Timer::AllegementFrom(from) => self.expire_allegement(&(case, from), at)?,
-                Timer::Contribution => self.forget_contribution(&case)?,
+                Timer::Contribution => self.expire_contribution(&case, at)?,
             }
         }
     }

@@ -81,25 +81,33 @@ impl Step<'_> {
         self.carry_on(&case, life, now)
     }
 
-    /// Returns the life to which the party may add a role. The first filing in each role stands.
+    /// Returns the life to which the party may add a role, with its timer set. The first filing in
+    /// each role stands.
     fn claim(
-        &self,
+        &mut self,
         case @ (party, key): &Case,
         term: Term,
         now: Offset,
         has_role: impl Fn(&Life) -> bool,
     ) -> Result<Option<Life>, StoreError> {
-        Ok(match LIVES.get(&self.db, case)? {
-            _ if term.end() < now => None,
-            Some(life) if has_role(&life) || !life.is_waiting(now) => None,
-            Some(life) if life.term.retries() != term.retries() => None,
-            Some(life) if life.term.end() <= term.end() => Some(life),
-            Some(life) => Some(Life { term, ..life }),
+        let life = match LIVES.get(&self.db, case)? {
+            _ if term.end() < now => return Ok(None),
+            Some(life) if has_role(&life) || !life.is_waiting(now) => return Ok(None),
+            Some(life) if life.term.retries() != term.retries() => return Ok(None),
+            Some(life) if life.term.end() <= term.end() => return Ok(Some(life)),
+            Some(life) => {
+                self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
+                Life { term, ..life }
+            }
             None => match TRADES.get(&self.db, key)? {
-                Some(it) if it.is_conclusive() && it.has_party(party, &self.context.names) => None,
-                _ => Some(Life::new(term)),
+                Some(it) if it.is_conclusive() && it.has_party(party, &self.context.names) => {
+                    return Ok(None);
+                }
+                _ => Life::new(term),
             },
-        })
+        };
+        self.set_expiry((term.end(), case.clone(), Timer::Life));
+        Ok(Some(life))
     }
 
     pub(super) fn on_turn(
@@ -166,12 +174,13 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// One that is in flight has no alarm, and expires when its attempt aborts.
-    pub(super) fn on_alarm(&mut self, case: &Case, now: Offset) -> Result<(), StoreError> {
+    /// One that is in flight goes on, and ends with its attempt.
+    pub(super) fn on_time_up(&mut self, case: &Case, now: Offset) -> Result<(), StoreError> {
         let life = LIVES.get(&self.db, case)?;
         let life = life.ok_or_else(|| StoreError::Damaged("an instruction is gone".into()))?;
-        if now < life.term.end() {
-            return self.carry_on(case, life, now);
+        if life.state == InstructionState::InFlight {
+            self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
+            return Ok(());
         }
         let state = self.out_of_time(case, &life)?;
         self.enter(case, life, state, now)
@@ -335,6 +344,7 @@ impl Step<'_> {
         now: Offset,
     ) -> Result<(), StoreError> {
         if state.is_final() {
+            self.clear_expiry(&(life.term.end(), case.clone(), Timer::Life));
             self.effects.touched.push(Topic::Trade(case.1.clone()));
         }
         if state == InstructionState::Settled {
@@ -348,7 +358,7 @@ impl Step<'_> {
         &mut self,
         case @ (party, key): &Case,
         mut life: Life,
-        Assessment { state, waiting_for, lack, next, alarm }: Assessment,
+        Assessment { state, waiting_for, lack, next }: Assessment,
         now: Offset,
     ) -> Result<(), StoreError> {
         if (state, &waiting_for) != (life.state, &life.waiting_for) {
@@ -360,11 +370,6 @@ impl Step<'_> {
             (life.state, life.waiting_for) = (state, change.waiting_for);
         }
         self.diary.set(case, next.map(|(due, _)| due.max(now)));
-        if life.alarm != alarm {
-            let expiry = |at| (at, case.clone(), Timer::Life);
-            life.alarm.into_iter().for_each(|at| self.clear_expiry(&expiry(at)));
-            alarm.into_iter().for_each(|at| self.set_expiry(expiry(at)));
-        }
         if let Some((resource, need)) = life.lack.take() {
             let row = (resource, (need, key.clone()));
             WAITLISTS.delete(&mut self.db, &row);
@@ -375,11 +380,7 @@ impl Step<'_> {
             WAITLISTS.insert(&mut self.db, &row, &());
             self.diary.waitlists.join(row.0, row.1);
         }
-        LIVES.put(
-            &mut self.db,
-            case,
-            &Life { lack, alarm, revision: life.revision.wrapping_add(1), ..life },
-        );
+        LIVES.put(&mut self.db, case, &Life { lack, ..life });
         Ok(())
     }
 }

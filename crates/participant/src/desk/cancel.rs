@@ -1,9 +1,7 @@
 //! Cancelling an instruction. The log's order decides between a cancellation and a request.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use ledger::{Code, InstructionState, InstructionStatus, Offset, Party, Problem, TradeKey};
-use stream::{MemberId, Submission};
+use stream::Submission;
 
 use super::instructions::unknown;
 use super::{Answer, Desk};
@@ -27,21 +25,22 @@ impl Desk<'_> {
         let dossier = Dossier::read(self.db, &(party.clone(), key.clone()))?;
         let dossier = dossier.ok_or_else(|| unknown(party, key))?;
         let life = &dossier.life;
-        Ok(match life.fate(self.offset) {
-            None => Cancelling::Send(self.cancellation(&dossier)?),
+        Ok(match self.fate(life)? {
             Some(
                 InstructionState::Cancelled
                 | InstructionState::Expired
                 | InstructionState::OVERLOADED,
             ) => Cancelling::Done(self.instruction(party, key, &|_| false)?.into()),
-            Some(InstructionState::InFlight) if life.is_cancelling || life.term.retries() => {
+            fate @ (None | Some(InstructionState::InFlight))
+                if fate.is_none() || life.is_cancelling || life.term.retries() =>
+            {
                 match life.is_cancelling || life.term.end() <= self.offset {
                     true => Cancelling::AwaitsOutcome,
                     false => Cancelling::Send(self.cancellation(&dossier)?),
                 }
             }
-            Some(state) => {
-                let what = format!("The instruction is {}", state.as_str());
+            _ => {
+                let what = format!("The instruction is {}", life.state.as_str());
                 return Err(Problem::new(Code::TooLate, what).into());
             }
         })
@@ -62,14 +61,12 @@ impl Desk<'_> {
         for leg in dossier.legs().filter(|leg| leg.sender == *party) {
             told.insert(directory.issuer(&leg.instrument)?);
         }
-        let mut by_host = BTreeMap::<MemberId, BTreeSet<Party>>::new();
-        by_host.entry(self.context.me()).or_default();
-        for other in told {
-            by_host.entry(directory.host(other)?).or_default().insert(other.clone());
-        }
-        let notices = by_host.into_iter().map(|(host, to)| {
-            (host, Notice::Cancellation { from: party.clone(), key: key.clone(), term, to })
-        });
+        let notices = self.to_hosts(told, |to| Notice::Cancellation {
+            from: party.clone(),
+            key: key.clone(),
+            term,
+            to,
+        })?;
         Ok(self.notices(notices, &("cancellation", key, party), term.end())?)
     }
 }

@@ -2,12 +2,11 @@
 //!
 //! Twins make the same ones under the same tags, so the sequencer takes only one of each.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::{Coordination, Instruction, Offset, Party, Term};
 use rand::CryptoRng;
-use stream::{MemberId, Submission, Work};
+use stream::{Submission, Work};
 
 use super::{Answer, Desk};
 use crate::dossier::{Chore, Dossier, may_be_dropped};
@@ -55,7 +54,7 @@ impl Desk<'_> {
     /// Has the core look at the party's funds, which have changed since it last did.
     pub(crate) fn recount(&self, Dossier { case, life, .. }: &Dossier) -> Answer<Submission> {
         let notice = Notice::Turn { party: case.0.clone(), key: case.1.clone(), release: None };
-        Ok(self.note_to_self(notice, &("recount", case, life.revision), life.term.end())?)
+        Ok(self.note_to_self(notice, &("recount", case, self.offset), life.term.end())?)
     }
 
     fn attempt(&self, dossier: &Dossier, rng: &mut impl CryptoRng) -> Answer<Option<Submission>> {
@@ -94,17 +93,15 @@ impl Desk<'_> {
         let (Instruction { party, key, sides, .. }, term) = (side, dossier.life.term);
         let mut others = side.counterparties();
         others.extend(Some(&key.submitter).filter(|coordinator| *coordinator != party));
-        let mut by_host = BTreeMap::<MemberId, BTreeMap<Party, SharedLegs>>::new();
-        by_host.entry(self.context.me()).or_default();
-        for other in others {
-            let legs = side.legs_with(other);
-            let asks = !legs.is_empty() && !dossier.heard.contains_key(other);
-            let share = by_host.entry(self.context.directory.host(other)?).or_default();
-            share.insert(other.clone(), SharedLegs { legs, names_sides: sides.is_some(), asks });
-        }
-        let notices = by_host.into_iter().map(|(host, to)| {
-            (host, Notice::Allegement { from: party.clone(), key: key.clone(), term, to })
-        });
+        let share = |other: Party| {
+            let legs = side.legs_with(&other);
+            let asks = !legs.is_empty() && !dossier.heard.contains_key(&other);
+            (other, SharedLegs { legs, names_sides: sides.is_some(), asks })
+        };
+        let notices = self.to_hosts(others, |to| {
+            let to = to.into_iter().map(share).collect();
+            Notice::Allegement { from: party.clone(), key: key.clone(), term, to }
+        })?;
         let subject = ("allegement", key, party, dossier.life.alleged_at);
         Ok(self.notices(notices, &subject, term.end())?)
     }

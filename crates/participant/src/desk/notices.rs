@@ -54,15 +54,23 @@ impl Desk<'_> {
         parties: impl IntoIterator<Item = &'a Party>,
         word: Word,
     ) -> Answer<Submission> {
-        let mut by_host = BTreeMap::<MemberId, BTreeSet<Party>>::new();
+        let notices =
+            self.to_hosts(parties, |to| Notice::ToSides { key: key.clone(), to, word })?;
+        let second = self.offset.since(Offset::ZERO).as_secs();
+        Ok(self.notices(notices, &("word", key, word, second), Offset::MAX)?)
+    }
+
+    /// A notice for each of these parties' hosts, made from its share of them, and one for this node.
+    pub(super) fn to_hosts<'a>(
+        &self,
+        parties: impl IntoIterator<Item = &'a Party>,
+        notice: impl Fn(BTreeSet<Party>) -> Notice,
+    ) -> Answer<Vec<(MemberId, Notice)>> {
+        let mut by_host = BTreeMap::from([(self.context.me(), BTreeSet::new())]);
         for party in parties {
             by_host.entry(self.context.directory.host(party)?).or_default().insert(party.clone());
         }
-        let notices = by_host
-            .into_iter()
-            .map(|(host, to)| (host, Notice::ToSides { key: key.clone(), to, word }));
-        let second = self.offset.since(Offset::ZERO).as_secs();
-        Ok(self.notices(notices, &("word", key, word, second), Offset::MAX)?)
+        Ok(by_host.into_iter().map(|(host, to)| (host, notice(to))).collect())
     }
 
     pub(super) fn note_to_self(

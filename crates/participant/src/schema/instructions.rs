@@ -68,8 +68,6 @@ pub struct Life {
     pub released: Option<u64>,
     /// Its place in [`WAITLISTS`](super::WAITLISTS).
     pub lack: Option<Lack>,
-    /// Its place in [`EXPIRIES`](super::EXPIRIES): when time alone will next change it.
-    pub alarm: Option<Offset>,
     /// A cancellation came during the attempt that is in flight.
     pub is_cancelling: bool,
     /// The coordinator's node has said that overload holds back the last attempt that there is time for.
@@ -78,8 +76,6 @@ pub struct Life {
     pub must_recall: bool,
     /// As a side: how often its contribution has been recalled.
     pub recalls: u8,
-    /// Counts the writes of this row.
-    pub revision: u32,
 }
 
 impl Life {
@@ -96,12 +92,10 @@ impl Life {
             lapsed: BTreeSet::new(),
             released: None,
             lack: None,
-            alarm: None,
             is_cancelling: false,
             is_held_back: false,
             must_recall: false,
             recalls: 0,
-            revision: 0,
         }
     }
 
