@@ -16,7 +16,7 @@ use nix::unistd::Pid;
 
 pub use self::detached::{NodeStatus, down, restart, status, up};
 pub use self::service::run_machine;
-pub use self::supervisor::Supervisor;
+pub use self::supervisor::{Supervisor, has_running_thread};
 
 /// Enough for a thousand nodes that start at once on a busy machine.
 pub const START_PATIENCE: Duration = Duration::from_secs(180);

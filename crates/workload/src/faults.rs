@@ -26,7 +26,7 @@ use serde::Serialize;
 use tempfile::TempDir;
 use tokio::time::sleep_until;
 
-use self::probes::Probes;
+use self::probes::{Probes, count_freezes};
 use self::relay::{Cable, Relays};
 use self::roles::Roles;
 use crate::audit::Wiretap;
@@ -55,6 +55,11 @@ pub struct Struck {
     pub trades_in_flight: usize,
     /// How many bytes of their data disks the processes lost.
     pub lost_bytes: u64,
+    /// Only for a stutter: how often the kernel was seen to stop and wake each of its processes, at least.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub freezes_seen: Option<usize>,
+    /// How often another sequencer replica took the lead, from its start until its nodes were ready.
+    pub leader_changes: usize,
     /// What every node's health check said while it lasted.
     pub health: Probes,
     /// From the fault's end until all of them were ready, and had read something sequenced
@@ -267,10 +272,15 @@ impl<'a> Faults<'a> {
         let (began_ms, began_at) = (start.elapsed().as_secs_f64() * 1e3, SystemTime::now());
         let is_struck = |node| self.is_struck(node);
         let nodes = self.roles.resolve(fault.target, plan.candidates.clone(), is_struck);
+        let leader_changes = self.roles.leader_changes();
         let lost_bytes = self.strike(fault, &nodes).await?;
         let end = moment(began_ms + fault.for_ms);
-        let (health, ()) =
-            tokio::join!(Probes::until(self.testbed, end), self.stutter(fault, &nodes, end));
+        let stutterers = nodes.iter().filter(|_| fault.action == Action::Stutter);
+        let (health, (), freezes) = tokio::join!(
+            Probes::until(self.testbed, end),
+            self.stutter(fault, &nodes, end),
+            join_all(stutterers.map(|&node| count_freezes(self.testbed.pid(node), end)))
+        );
 
         let (ended, head) = (Instant::now(), self.roles.head());
         nodes.iter().try_for_each(|&node| self.release(fault, node))?;
@@ -287,6 +297,8 @@ impl<'a> Faults<'a> {
             began_at: humantime::format_rfc3339_micros(began_at).to_string(),
             trades_in_flight: 0,
             lost_bytes,
+            freezes_seen: freezes.into_iter().min(),
+            leader_changes: self.roles.leader_changes() - leader_changes,
             health,
             ready_after_ms: given_up.is_empty().then_some(ready_after_ms),
             given_up,

@@ -26,7 +26,7 @@ pub(crate) use self::footprint::Spent;
 pub(crate) use self::gather::{Gathered, LentRemarks, Remarks};
 pub use self::load::{Burst, Member, Second};
 pub use self::plots::curves::{Series, draw_wait_against_load};
-pub use self::recovery::{Dependants, Recovery, Restart, TurnedAway};
+pub use self::recovery::{Coping, Dependants, Recovery, Restart, TurnedAway};
 pub use self::timeline::Bystanders;
 pub use self::waits::{Percentiles, Window};
 use crate::audit::{Count, Source};
@@ -104,6 +104,7 @@ pub struct Impact {
     /// Of the gaps that overlap the fault or the recovery from it.
     pub longest_commit_gap_ms: Option<f64>,
     pub recovery: Recovery,
+    pub coping: Option<Coping>,
     /// This and the rest only for a fault on a participant, or on one of its replicas.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bystanders: Option<Bystanders>,

@@ -233,7 +233,7 @@ impl Drop for Supervisor {
 }
 
 /// Whether Linux shows any thread of the process as neither stopped nor dead.
-fn has_running_thread(pid: u32) -> bool {
+pub fn has_running_thread(pid: u32) -> bool {
     let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let mut stats = threads.filter_map(|it| std::fs::read_to_string(it.path().join("stat")).ok());
     stats.any(|stat| {

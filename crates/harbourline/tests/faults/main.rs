@@ -38,7 +38,7 @@ each_fault!(
     a_twin_takes_over_and_a_replica_recovers_from,
     3,
     "p-twin/0",
-    [pause, kill, cut, wipe, rollback, slow],
+    [pause, kill, cut, wipe, rollback, slow, stutter],
     trading_goes_on
 );
 each_fault!(
@@ -59,7 +59,7 @@ each_fault!(
     trading_goes_on_and_a_mediator_recovers_from,
     3,
     "mediator",
-    [pause, kill, cut, wipe, rollback],
+    [pause, kill, cut, wipe, rollback, stutter],
     trading_goes_on
 );
 each_fault!(

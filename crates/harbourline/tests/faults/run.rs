@@ -20,6 +20,8 @@ use crate::support::scratch;
 const TAIL_MS: u64 = 4000;
 /// Nothing shorter is sure to be noticed by a node that is cut off.
 const NOTICED_MS: f64 = 3000.0;
+/// Of the 30 or more in a stutter. A starved driver misses some.
+const LEAST_FREEZES: usize = 10;
 
 #[derive(Debug, Deserialize)]
 pub struct Struck {
@@ -33,6 +35,7 @@ pub struct Struck {
     pub ready_after_ms: Option<f64>,
     trades_in_flight: usize,
     lost_bytes: u64,
+    freezes_seen: Option<usize>,
     health: Probes,
 }
 
@@ -136,7 +139,11 @@ impl Run {
                 ("cut", Some("sequencer")) => self.check_waited(node, "a majority of replicas"),
                 ("cut", _) => self.check_waited(node, "a sequencer"),
                 ("slow", Some("sequencer")) => assert!(logged("SEQUENCER_SLOW")),
-                ("slow" | "stutter", _) => {}
+                ("slow", _) => {}
+                ("stutter", role) => {
+                    assert!(fault.freezes_seen >= Some(LEAST_FREEZES), "it ran on: {fault:?}");
+                    assert!(role != Some("sequencer") || logged("SEQUENCER_SLOW"));
+                }
                 _ => assert!(fault.health.silent.contains(node), "{node} answered: {fault:?}"),
             }
             match (fault.action.as_str(), node.split('-').next()) {

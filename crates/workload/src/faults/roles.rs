@@ -39,6 +39,7 @@ struct Known {
     leader: NodeIndex,
     /// The furthest that any leader has got. One that is cut off falls behind it.
     head: u64,
+    leader_changes: usize,
     unready: Vec<NodeIndex>,
 }
 
@@ -62,10 +63,16 @@ impl Roles {
     pub fn hear(&self, node: NodeIndex, health: Health) {
         let mut known = self.0.lock();
         if health.leader && health.offset > known.head {
+            known.leader_changes += usize::from(known.leader != node);
             (known.leader, known.head) = (node, health.offset);
         }
         known.unready.retain(|&other| other != node);
         known.unready.extend((!health.ready).then_some(node));
+    }
+
+    /// Only the difference between two of these means anything.
+    pub fn leader_changes(&self) -> usize {
+        self.0.lock().leader_changes
     }
 
     /// How far the log is known to have got.
@@ -109,6 +116,7 @@ mod tests {
         roles.hear(2, health(true, 20));
         roles.hear(1, health(true, 10));
         assert_eq!(roles.resolve(Target::SequencerLeader, vec![0, 1, 2], |_| false), [2]);
+        assert_eq!(roles.leader_changes(), 2);
     }
 
     #[test]

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 
 use super::fates::Status;
-use super::recovery::{self, Dependants, Recovery, Restart};
+use super::recovery::{self, Coping, Dependants, Recovery, Restart};
 use super::rows::{Row, ratio};
 use super::timeline::Timeline;
 use super::waits::{Percentiles, Window};
 use super::{Classes, Counts, Driver, Hot, Impact, Report, Run, footprint, load};
 use crate::check::{Breach, Violation};
 use crate::faults::Struck;
-use crate::trace::{Fault, Funding};
+use crate::trace::{Fault, Funding, ParticipantId, Target};
 
 pub fn report(run: &Run) -> Report {
     let (trace, costs, timeline) = (run.trace, &run.timed.costs, &run.gathered.timeline);
@@ -135,6 +135,10 @@ fn impact(run: &Run, fault: &Fault, struck: &Struck, trades_in_flight: usize) ->
     let timeline = &run.gathered.timeline;
     let (before_ms, lasted_ms) = (recovery::before_ms(struck), struck.lasted_ms());
     let participant = fault.target.participant();
+    let has_twin = |it: ParticipantId| {
+        matches!(fault.target, Target::Replica(..)) && run.trace.world[it].replicas > 1
+    };
+    let needed = participant.filter(|it| !has_twin(*it));
     let restart = || {
         let reads = run.gathered.current_reads.iter();
         Restart::of(timeline, struck, fault.target, reads, |at| run.timed.trace_time_ms(at))
@@ -143,6 +147,7 @@ fn impact(run: &Run, fault: &Fault, struck: &Struck, trades_in_flight: usize) ->
         struck: Struck { trades_in_flight, ..struck.clone() },
         longest_commit_gap_ms: timeline.longest_commit_gap_ms(&struck.until_ready_ms()),
         recovery: Recovery::of(timeline, &before_ms, lasted_ms.end),
+        coping: Coping::of(timeline, struck, &run.timed.faults, needed),
         bystanders: participant.map(|it| timeline.bystanders(&lasted_ms, it)),
         bystanders_before: participant.map(|it| timeline.bystanders(&before_ms, it)),
         dependants: participant.map(|it| Dependants::of(timeline, &lasted_ms, it)),

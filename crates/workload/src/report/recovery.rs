@@ -14,6 +14,7 @@ use crate::trace::{ParticipantId, Target};
 /// One whole swing of the load, so that "before" is neither its top nor its bottom.
 const BEFORE_MS: f64 = 20_000.0;
 const NORMAL_FACTOR: f64 = 2.0;
+const COPE_WITHIN_MS: f64 = 2_000.0;
 const WINDOW_MS: f64 = 1_000.0;
 const WINDOW_STEP_MS: f64 = 250.0;
 /// A lull between two waves of retries is not a recovery.
@@ -30,6 +31,52 @@ pub struct Recovery {
     pub waits_normal_after_ms: Option<f64>,
     /// The later of the two.
     pub normal_after_ms: Option<f64>,
+}
+
+/// How the ledger coped while a fault lasted, once it had had time to. These are the fundable trades that
+/// could do without what was struck: all of them, unless that was the whole of a participant.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Coping {
+    /// Of those due in the 20 s before it, but not during an earlier fault or just after one.
+    pub p99_before_ms: f64,
+    /// Of those due in its first two seconds, and of those due from then until its end.
+    pub p99_at_first_ms: f64,
+    pub p99_later_ms: f64,
+    /// The highest p99 of any one of those later seconds.
+    pub worst_second_p99_ms: f64,
+    /// Of all that were due while it lasted.
+    pub never_committed: usize,
+}
+
+impl Coping {
+    /// `None` if the fault was too short, or no trade was due in calm before it.
+    pub(super) fn of(
+        timeline: &Timeline,
+        struck: &Struck,
+        all: &[Struck],
+        without: Option<ParticipantId>,
+    ) -> Option<Self> {
+        let (lasted_ms, before_ms) = (struck.lasted_ms(), before_ms(struck));
+        let earlier = all.iter().filter(|other| other.began_ms < struck.began_ms);
+        let calm_ms = earlier.map(|it| it.lasted_ms().end + COPE_WITHIN_MS);
+        let before =
+            timeline.waits(&(calm_ms.fold(before_ms.start, f64::max)..before_ms.end), without);
+        let p99_ms = |time_ms: Range<f64>| timeline.waits(&time_ms, without).p99;
+        let later_ms = lasted_ms.start + COPE_WITHIN_MS;
+        let seconds_ms = (0..).map(|second| later_ms + f64::from(second) * WINDOW_MS);
+        let seconds_ms = seconds_ms.take_while(|from_ms| from_ms + WINDOW_MS / 2.0 < lasted_ms.end);
+        let seconds = seconds_ms.map(|it| p99_ms(it..lasted_ms.end.min(it + WINDOW_MS)));
+        Some(Self {
+            worst_second_p99_ms: seconds.reduce(f64::max)?,
+            p99_before_ms: (before.trades > 0).then_some(before.p99)?,
+            p99_at_first_ms: p99_ms(lasted_ms.start..later_ms),
+            p99_later_ms: p99_ms(later_ms..lasted_ms.end),
+            never_committed: timeline
+                .waits_ms(&lasted_ms, without)
+                .filter(|it| it.is_infinite())
+                .count(),
+        })
+    }
 }
 
 /// The trades that needed a participant, and fell due while it was struck.
@@ -172,6 +219,25 @@ mod tests {
     fn recovery(wait_ms: impl Fn(u32) -> f64) -> Recovery {
         let rows = (0..30_000).step_by(100).map(|due| Row::waiting(due.into(), wait_ms(due)));
         Recovery::of(&Timeline::of(rows), &(0.0..5e3), 1e4)
+    }
+
+    #[test]
+    fn coping_is_judged_from_two_seconds_on_against_a_time_without_faults() {
+        let wait_ms = |due| match due {
+            0..7_000 => 500.0,
+            10_000 => f64::INFINITY,
+            10_100..12_000 => 300.0,
+            14_000 => 90.0,
+            _ => 10.0,
+        };
+        let rows = (0..30_000).step_by(20).map(|due| Row::waiting(due.into(), wait_ms(due)));
+        let faults =
+            [0.0, 10e3].map(|began_ms| Struck { began_ms, for_ms: 5e3, ..Struck::default() });
+        let coping = Coping::of(&Timeline::of(rows), &faults[1], &faults, None).unwrap();
+        let Coping { p99_before_ms, p99_later_ms, worst_second_p99_ms, never_committed, .. } =
+            coping;
+        assert_eq!([p99_before_ms, p99_later_ms, worst_second_p99_ms], [10.0, 10.0, 90.0]);
+        assert!(never_committed == 1 && coping.p99_at_first_ms >= 300.0);
     }
 
     #[test]

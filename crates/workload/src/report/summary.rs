@@ -114,6 +114,17 @@ impl fmt::Display for Impact {
             Some(after_ms) => writeln!(f, ", and all normal after {after_ms:.0} ms")?,
             None => writeln!(f, ", and not seen to be normal again")?,
         }
+        if let Some(coping) = self.coping {
+            writeln!(
+                f,
+                "  trades that can do without it: p99 {:.1} ms before and {:.1} from 2 s on, {} lost; \
+                 changes of leader: {}",
+                coping.p99_before_ms,
+                coping.p99_later_ms,
+                coping.never_committed,
+                self.struck.leader_changes
+            )?;
+        }
         if let Some((during, before)) = self.bystanders.zip(self.bystanders_before)
             && let Some(share) = during.committed_share
         {
