@@ -1,7 +1,8 @@
-"""One request to a participant, and the move to its other replica when that fails."""
+"""One request to a participant, and the move to its other replica when that fails or is slow."""
 
 import json
 import ssl
+import time
 from collections.abc import Callable, Generator, Sequence
 from contextlib import closing
 from http.client import HTTPException, HTTPResponse, HTTPSConnection
@@ -9,6 +10,7 @@ from os import PathLike
 from urllib.parse import urlsplit
 
 from .messages import Json, Problem, parse
+from .selection import SLOWEST_SECONDS, Selection
 
 # A node that says nothing for this long is asked again, or its other replica is.
 SILENCE_SECONDS = 10
@@ -28,32 +30,57 @@ class Transport:
         self._hosts = [urlsplit(url).netloc for url in urls]
         self._tls = ssl.create_default_context(cafile=authority)
         self._token = token
-        self._replica = 0
+        # Probes use the last request's, so that `token` is never called from another thread.
+        self._headers: dict[str, str] = {}
+        self._probing = [self._link(host, SLOWEST_SECONDS) for host in self._hosts]
+        self._selection = Selection(len(self._hosts), self._probe, self._stop_probing)
 
     def lines(self, path: str, request: Json) -> Generator[Json, None, None]:
         """Yields each line of the answer. A call has one, and a stream has no last one."""
-        replica, body = self._replica, json.dumps(request).encode()
+        replica, body = self._selection.replica, json.dumps(request).encode()
         host = self._hosts[replica]
         headers = {"authorization": f"Bearer {self._token()}", "content-type": "application/json"}
+        self._headers = headers
         try:
-            with closing(HTTPSConnection(host, timeout=SILENCE_SECONDS, context=self._tls)) as link:
+            with closing(self._link(host, SILENCE_SECONDS)) as link:
                 link.request("POST", path, body, headers)
                 with link.getresponse() as response:
                     while True:
-                        yield _read_line(response)
+                        line = _read_line(response)
+                        self._selection.note_use()
+                        yield line
+                        if self._selection.replica != replica:
+                            raise unavailable(f"The client has left {host}")
         except ssl.SSLCertVerificationError as error:
             what = f"{host} is not vouched for by the authority given ({error.verify_message})."
             raise Problem("INVALID_PROFILE", what) from None
         except (OSError, HTTPException) as error:
-            self._move_on_from(replica)
+            self._selection.move_on_from(replica)
             raise unavailable(f"{host} does not answer ({error})") from None
         except Problem as problem:
             if problem.code in ("NOT_READY", "UNAVAILABLE"):
-                self._move_on_from(replica)
+                self._selection.move_on_from(replica)
             raise
 
-    def _move_on_from(self, replica: int) -> None:
-        self._replica = (replica + 1) % len(self._hosts)
+    def _link(self, host: str, timeout: float) -> HTTPSConnection:
+        return HTTPSConnection(host, timeout=timeout, context=self._tls)
+
+    def _probe(self, replica: int) -> float:
+        """The time that the replica takes to answer, plus how far it is behind the log."""
+        link, began = self._probing[replica], time.monotonic()
+        try:
+            link.request("POST", "/v1/offset", b"{}", self._headers)
+            with link.getresponse() as response:
+                lag_ms = int(_read_line(response).get("lag_ms", 0))
+                response.read()
+        except (OSError, HTTPException, Problem):
+            link.close()
+            return SLOWEST_SECONDS
+        return time.monotonic() - began + lag_ms / 1000
+
+    def _stop_probing(self) -> None:
+        for link in self._probing:
+            link.close()
 
 
 def _read_line(response: HTTPResponse) -> Json:

@@ -1,6 +1,7 @@
 """The client against a real cluster, which crates/harbourline/tests/api/python.rs starts."""
 
 import hmac
+import itertools
 import json
 import os
 import signal
@@ -10,6 +11,7 @@ import tomllib
 import unittest
 from base64 import urlsafe_b64encode
 from collections.abc import Generator, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import fields, is_dataclass
 from datetime import timedelta
 from http.client import HTTPSConnection
@@ -128,6 +130,27 @@ class ClientTest(unittest.TestCase):
             stranger = Client("bank-b", url("bank-b"), authority, profile(holder)["token"])
             self.assert_fails(code, stranger.balances)
             self.assert_fails(code, next, stranger.follow(after=0))
+
+    def test_a_client_and_its_stream_leave_a_replica_that_stutters(self) -> None:
+        issuer, pid = client("central-bank"), int(os.environ["FIRST_REPLICA_PID"])
+        batches, gives_up_at = issuer.follow(after=issuer.offset()), time.monotonic() + 60
+        self.addCleanup(batches.close)
+        self.addCleanup(os.kill, pid, signal.SIGCONT)
+        leg = Leg("central-bank", "central-bank", "EUR", 1, "issue")
+        next(batches)
+        with ThreadPoolExecutor() as pool:
+            # A whole trade within one stall shows that neither calls nor updates pass through it.
+            for number in itertools.count():
+                self.assertLess(time.monotonic(), gives_up_at)
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(0.05)
+                name = f"stutter-{number}"
+                trade = pool.submit(lambda: ids_until(batches, issuer.submit(name, [leg]).offset))
+                has_passed_it_by = bool(wait([trade], timeout=0.7).done)
+                os.kill(pid, signal.SIGCONT)
+                self.assertEqual(trade.result(), [name])
+                if has_passed_it_by:
+                    break
 
     def test_calls_and_a_stream_move_to_the_other_replica_when_one_is_killed(self) -> None:
         issuer = client("central-bank")
