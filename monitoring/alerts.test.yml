@@ -86,6 +86,7 @@ tests:
       - { series: 'harbourline_alarm{instance="a", code="KEYS_STOLEN"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="IDENTITY_PROVIDER_FAILING"}', values: 1x40 }
       - { series: 'harbourline_alarm{instance="a", code="VERSION_MISMATCH"}', values: 1x40 }
+      - { series: 'harbourline_alarm{instance="a", code="NODE_SLOW"}', values: 1x40 }
       - { series: 'harbourline_start_seconds{instance="a"}', values: 0+15x40 }
       - { series: 'harbourline_decision_seconds_bucket{instance="a", le="1.0"}', values: 0+90x40 }
       - { series: 'harbourline_decision_seconds_bucket{instance="a", le="+Inf"}', values: 0+100x40 }
@@ -110,6 +111,7 @@ tests:
           - { labels: '{alertname="BOOKS_DIFFER", instance="a"}', value: 1 }
           - { labels: '{alertname="KEYS_STOLEN", instance="a"}', value: 1 }
           - { labels: '{alertname="VERSION_MISMATCH", instance="a"}', value: 1 }
+          - { labels: '{alertname="NODE_SLOW", instance="a"}', value: 1 }
           - { labels: '{alertname="NODE_RESTARTING", instance="a"}', value: 1 }
           - { labels: '{alertname="TRADES_SLOW", instance="a"}', value: 1 }
           - { labels: '{alertname="CALLS_REFUSED", instance="a"}', value: 1 }

@@ -145,6 +145,14 @@ groups:
           summary: "{{ $labels.instance }} cannot fetch its identity provider's keys."
           runbook: docs/runbook.md#identity_provider_failing
 
+      - alert: NODE_SLOW
+        expr: harbourline_alarm{code="NODE_SLOW"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than most members. Its status says in what."
+          runbook: docs/runbook.md#node_slow
+
       - alert: SEQUENCER_SLOW
         expr: harbourline_alarm{code="SEQUENCER_SLOW"} == 1
         for: 1m

@@ -4,8 +4,8 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use shell::Health;
 use shell::metrics::{self, Counter, Gauge, Labelled};
+use shell::{Alarm, Health};
 use stream::{MemberId, Timestamp};
 
 use crate::Mediator;
@@ -49,6 +49,7 @@ impl Vitals {
         }
         self.due_at = offset.plus(VITALS_EVERY);
         health.lag_ms = Some(link.lag(offset).as_millis() as u64);
+        health.set_alarm(Alarm::NodeSlow, link.limp().map(|limp| limp.to_string()));
         health.in_flight = Some(core.in_flight() as u64);
 
         let counts = core.take_counts();

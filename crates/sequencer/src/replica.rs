@@ -15,6 +15,7 @@ mod audit;
 mod cadence;
 mod clock;
 mod connections;
+mod delays;
 mod fair;
 mod heads;
 mod history;
@@ -242,6 +243,9 @@ impl Replica {
             }
             (Request::HasRead(through), Some(leader)) => {
                 leader.has_read(now.monotonic, connection, self.history.offset(), through);
+            }
+            (Request::Delay(delay), Some(leader)) => {
+                leader.delays.note(now.monotonic, member, delay);
             }
             (Request::BackedUp(through), Some(_)) => {
                 self.archiving.backed_up(member, through.min(self.history.offset()));

@@ -17,6 +17,8 @@ pub enum Alarm {
     KeysStolen,
     /// The sequencer has halted, because its log may lack committed entries.
     LogLost,
+    /// A mediator's or a participant's link, disk or processor is much slower than most members'.
+    NodeSlow,
     NoMediator,
     /// A member's backups have long kept the archive from being pruned.
     PruningHeld,
@@ -29,7 +31,7 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::ArchiveFailing,
         Self::ArchiveGap,
         Self::BackupFailing,
@@ -37,6 +39,7 @@ impl Alarm {
         Self::IdentityProviderFailing,
         Self::KeysStolen,
         Self::LogLost,
+        Self::NodeSlow,
         Self::NoMediator,
         Self::PruningHeld,
         Self::QuotaLow,
@@ -53,6 +56,7 @@ impl Alarm {
             Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",
             Self::KeysStolen => "KEYS_STOLEN",
             Self::LogLost => "LOG_LOST",
+            Self::NodeSlow => "NODE_SLOW",
             Self::NoMediator => "NO_MEDIATOR",
             Self::PruningHeld => "PRUNING_HELD",
             Self::QuotaLow => "QUOTA_LOW",

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use shell::tls::{Connection, Tls};
@@ -11,10 +11,11 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::fail_slow::SAMPLE_AFTER_MS;
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
-    Addresses, Attendance, Batch, Busy, Delivery, Event, MemberId, Outbox, Outline, Pass, Route,
-    Shut, Start, StreamError, Submission, Subscription, TICK, Timestamp, Work,
+    Addresses, Attendance, Batch, Busy, Delivery, Event, Limp, MemberId, Outbox, Outline, Pass,
+    Route, Sample, Shut, Start, StreamError, Submission, Subscription, TICK, Timestamp, Work,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.
@@ -51,7 +52,7 @@ struct Link {
     replica_count: u8,
     /// How each reading connection begins.
     route: Route,
-    home: Option<u8>,
+    home: u8,
     tls: Tls,
     passes: Box<dyn Fn() -> Vec<Pass> + Send + Sync>,
     started: Instant,
@@ -60,6 +61,8 @@ struct Link {
     /// From the reading task to the sending one.
     tick: Notify,
     broken: AtomicBool,
+    /// Since the last sample.
+    disk_wait: Mutex<Duration>,
 }
 
 /// Connects to the replicas at `sequencers`, given in replica order, as the member that `tls`
@@ -91,7 +94,9 @@ pub fn connect_near(
     };
     let relays = home.is_some_and(|home| home.relays);
     let home = home.map(|home| home.replica % replica_count);
-    let route = Route::new(replica_count, home.unwrap_or(rand::random_range(..replica_count)));
+    // A member without a home keeps to the replica that it drew, or every fault would bunch the readers up.
+    let first = home.unwrap_or(rand::random_range(..replica_count));
+    let route = Route::new(replica_count, first);
     let outbox = Outbox::new(route.clone(), rand::random()).at_home(home.filter(|_| relays));
     let outbox = outbox.based_on(start.position());
     let link = Arc::new(Link {
@@ -99,7 +104,7 @@ pub fn connect_near(
         sequencers: Addresses::new(sequencers),
         replica_count,
         route,
-        home,
+        home: first,
         tls,
         passes: Box::new(passes),
         started: Instant::now(),
@@ -107,6 +112,7 @@ pub fn connect_near(
         has_requests: Notify::new(),
         tick: Notify::new(),
         broken: AtomicBool::new(false),
+        disk_wait: Mutex::default(),
     });
     let (events, receiver) = mpsc::channel(EVENT_CAPACITY);
     let alive = Arc::new(());
@@ -114,6 +120,7 @@ pub fn connect_near(
     let abandoned = move |outbox: &Outbox| {
         senders.strong_count() == 0 && (outbox.is_empty() || reader.strong_count() == 0)
     };
+    tokio::spawn(keep_sampling(Arc::downgrade(&link)));
     tokio::spawn(link.clone().keep_sending(abandoned));
     tokio::spawn(link.clone().keep_reading(start, events));
     Ok((Sender { link, _alive: alive }, receiver))
@@ -190,6 +197,16 @@ impl Sender {
         self.link.outbox().lag(offset)
     }
 
+    /// See [`Outbox::limp`].
+    pub fn limp(&self) -> Option<Limp> {
+        self.link.outbox().limp()
+    }
+
+    /// The thread that reads the log has been held up this long by its disk.
+    pub fn waited_for_disk(&self, wait: Duration) {
+        *self.link.disk_wait() += wait;
+    }
+
     /// Promises that this member can be restored up to `through` from a fully stored backup, which
     /// lets the sequencer delete its envelopes up to there. It speaks for all of the member's
     /// replicas, and replaces any earlier promise, so zero withdraws one. A leader forgets promises
@@ -262,6 +279,10 @@ impl Link {
 
     fn outbox(&self) -> MutexGuard<'_, Outbox> {
         self.outbox.lock().expect("the outbox does not panic")
+    }
+
+    fn disk_wait(&self) -> MutexGuard<'_, Duration> {
+        self.disk_wait.lock().expect("adding a time does not panic")
     }
 
     async fn dial(&self, replica: u8) -> io::Result<Connection> {
@@ -352,7 +373,7 @@ impl Link {
     }
 
     async fn keep_reading(self: Arc<Self>, start: Start, events: mpsc::Sender<Event>) {
-        let mut core = Subscription::new(self.route.clone(), start).at_home(self.home);
+        let mut core = Subscription::new(self.route.clone(), start).at_home(Some(self.home));
         while !events.is_closed() && !core.is_broken() {
             if let Some((replica, request)) = core.dial(self.now()) {
                 core.shows(&(self.passes)());
@@ -453,6 +474,17 @@ impl Link {
         }
         // The callers' loops notice a dropped receiver.
         let _ = events.send(event).await;
+    }
+}
+
+/// It shares a thread with the member's core, so its timer is late whenever that is held up.
+async fn keep_sampling(link: Weak<Link>) {
+    loop {
+        let due = Instant::now() + Duration::from_millis(rand::random_range(SAMPLE_AFTER_MS));
+        tokio::time::sleep_until(due.into()).await;
+        let Some(link) = link.upgrade() else { return };
+        let disk_wait = std::mem::take(&mut *link.disk_wait());
+        link.outbox().sample(Sample { stall: due.elapsed(), disk_wait });
     }
 }
 

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::door::Door;
+use crate::fail_slow::{FailSlowDetector, Limp, Sample};
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
@@ -79,6 +80,9 @@ pub struct Outbox {
     unreported_for: Duration,
     door: Door,
     own_pace: OwnPace,
+    detector: FailSlowDetector,
+    typical_delay: Option<Duration>,
+    is_delay_due: bool,
 }
 
 impl Outbox {
@@ -105,6 +109,9 @@ impl Outbox {
             unreported_for: Duration::ZERO,
             door: Door::default(),
             own_pace: OwnPace::default(),
+            detector: FailSlowDetector::default(),
+            typical_delay: None,
+            is_delay_due: false,
         }
     }
 
@@ -166,6 +173,19 @@ impl Outbox {
     /// leader's includes the time on the way in both directions, and so shows a slow link.
     pub fn lag(&self, offset: Timestamp) -> Duration {
         self.log_time.since(offset).max(self.reported_lag)
+    }
+
+    /// Call it a few times a second, at random moments.
+    pub fn sample(&mut self, sample: Sample) {
+        if self.stage == Stage::Welcomed {
+            self.detector.add(sample, self.lag(self.read_through), self.typical_delay);
+            self.is_delay_due = true;
+        }
+    }
+
+    /// In what this node is much slower than most members, if in anything.
+    pub fn limp(&self) -> Option<Limp> {
+        self.detector.limp()
     }
 
     pub fn backed_up(&mut self, through: Timestamp) {
@@ -296,6 +316,14 @@ impl Outbox {
                 Some(Request::BackedUp(self.backed_up))
             }
             Stage::Welcomed if self.synced.is_some() => self.synced.take().map(Request::Synced),
+            // With a report, so that it costs no write of its own.
+            Stage::Welcomed
+                if self.is_report_due()
+                    && std::mem::take(&mut self.is_delay_due)
+                    && let Some(delay) = self.detector.delay() =>
+            {
+                Some(Request::Delay(delay))
+            }
             Stage::Welcomed if self.is_report_due() => {
                 (self.unreported_deliveries, self.unreported_for) = (0, Duration::ZERO);
                 Some(Request::HasRead(self.read_through))
@@ -330,7 +358,10 @@ impl Outbox {
     }
 
     fn settle(&mut self, status: Status) {
-        (self.stage, self.epoch) = (Stage::Welcomed, status.epoch);
+        if std::mem::replace(&mut self.epoch, status.epoch) != status.epoch {
+            self.detector.note_new_leader();
+        }
+        (self.stage, self.typical_delay) = (Stage::Welcomed, status.typical_delay);
         (self.shedding, self.reported_lag) = (status.shedding, status.lag);
         self.log_time = self.log_time.max(status.time);
         self.leaderless_for = Duration::ZERO;

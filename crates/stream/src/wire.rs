@@ -69,6 +69,8 @@ pub enum Request {
     Retire { replica: u8, is_retired: bool },
     /// The member's own disk has everything up to here, so it could do without the object store.
     Synced(Timestamp),
+    /// How much this node's own link or machine delays it, for [`Status::typical_delay`].
+    Delay(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +134,8 @@ pub struct Status {
     pub usage: Option<QuotaUsage>,
     /// How far behind the head this connection's last [`Request::HasRead`] was when it arrived.
     pub lag: Duration,
+    /// The median of the members' [`Request::Delay`]s, once any have come.
+    pub typical_delay: Option<Duration>,
 }
 
 /// How much new work any one sender should give a reader.

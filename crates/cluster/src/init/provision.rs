@@ -165,7 +165,9 @@ impl<'a> Provisioner<'a> {
         {
             let (keys, tls) = self.write_identity(node, member(MemberId::MEDIATOR))?;
             let config = mediator::Config {
-                nearest_sequencer: self.consortium.sequencer_near(node, node.replica),
+                // Twins that read from one replica would both fall silent with it.
+                nearest_sequencer: (self.consortium.sequencer_near(node, node.replica))
+                    .or(u8::try_from(node.replica % self.sequencers.len()).ok()),
                 sequencers: self.sequencers.clone(),
                 tls,
                 seed: keys.secret("seed", &seed.to_hex())?,

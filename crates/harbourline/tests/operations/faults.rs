@@ -1,7 +1,12 @@
 //! Each fault shows in the metrics and in `status`, and stops showing once it is over.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use cluster::{Consortium, Role};
 use serde_json::Value;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use crate::operator::*;
 use crate::support::{TestCluster, eventually};
@@ -42,6 +47,27 @@ async fn a_paused_node_is_named_as_silent_and_as_the_one_whose_vote_was_missed()
 
     test.nodes.resume("registrar").unwrap();
     metric_when(&test, "mediator-0", r#"member_silent{member="registrar"}"#, |it| it == 0.0).await;
+    status_when(&test, 0, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mediator_and_a_participant_that_stutter_are_named_until_they_recover() {
+    let test = Arc::new(market(&consortium()).await);
+    // A task of its own, since asking for the status blocks this one.
+    let (victims, cluster, mut stutter) =
+        (["mediator-1", "registrar"], test.clone(), JoinSet::new());
+    stutter.spawn(async move {
+        loop {
+            victims.iter().for_each(|node| cluster.nodes.pause(node).unwrap());
+            sleep(Duration::from_millis(200)).await;
+            victims.iter().for_each(|node| cluster.nodes.resume(node).unwrap());
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    let text = status_when(&test, 1, &["NODE_SLOW mediator-1", "NODE_SLOW registrar"]).await;
+    stutter.shutdown().await;
+    victims.iter().for_each(|node| test.nodes.resume(node).unwrap());
+    assert!(text.contains("its processor is slow"), "{text}");
     status_when(&test, 0, &[]).await;
 }
 

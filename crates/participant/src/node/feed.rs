@@ -178,6 +178,6 @@ fn apply(
     if had_caught_up {
         METRICS.count_outcomes(&effects.outcomes);
     }
-    serving.flusher.keep_up(&serving.state)?;
+    serving.flusher.keep_up(&serving.state, &serving.link)?;
     Ok(false)
 }

@@ -1,6 +1,6 @@
 //! Decides when staged changes go to the store, and takes them there on a thread of its own.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use store::StoreError;
 use tokio::sync::Notify;
@@ -35,11 +35,15 @@ impl Flusher {
     }
 
     /// For the core's thread, after each batch.
-    pub fn keep_up(&self, state: &State) -> Result<(), StoreError> {
+    pub fn keep_up(&self, state: &State, link: &stream::Sender) -> Result<(), StoreError> {
         match state.unflushed_bytes() {
             ..DUE_BYTES => {}
             DUE_BYTES..MAX_BYTES => self.due.notify_one(),
-            MAX_BYTES.. => state.flush()?,
+            MAX_BYTES.. => {
+                let began = Instant::now();
+                state.flush()?;
+                link.waited_for_disk(began.elapsed());
+            }
         }
         Ok(())
     }

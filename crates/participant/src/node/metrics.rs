@@ -106,6 +106,7 @@ impl Vitals {
         shared.note(|health| {
             health.lag_ms = Some(link.lag(offset).as_millis() as u64);
             health.in_flight = Some(core.in_flight() as u64);
+            health.set_alarm(Alarm::NodeSlow, link.limp().map(|limp| limp.to_string()));
             health.set_alarm(Alarm::KeysStolen, theft);
             // The alarm outlasts this link, so only word of a mediator clears it.
             if alarm.is_some() || is_silent == Some(false) {

@@ -17,6 +17,7 @@ use super::HEARTBEAT;
 use super::archiving::Backlog;
 use super::cadence::Cadence;
 use super::connections::{ConnectionId, Connections};
+use super::delays::Delays;
 use super::fair::{FairQueue, Waiting};
 use super::history::History;
 use super::once::OnceTags;
@@ -79,6 +80,7 @@ struct Proposal {
 
 pub struct Leader {
     pub term: u64,
+    pub delays: Delays,
     roll: Roll,
     inlets: BTreeMap<ConnectionId, Inlet>,
     queue: FairQueue,
@@ -106,6 +108,7 @@ impl Leader {
     pub fn new(term: u64, epoch: u64, history: &History, retention: Retention) -> Self {
         Self {
             term,
+            delays: Delays::default(),
             roll: Roll::default(),
             inlets: BTreeMap::new(),
             queue: FairQueue::default(),
@@ -390,6 +393,7 @@ impl Leader {
             paces: self.paces.clone(),
             usage: self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy),
             lag: inlet.lag,
+            typical_delay: self.delays.median(),
         };
         if status.shedding || !status.paces.is_empty() {
             self.refused_at = Some(now);
