@@ -4,6 +4,7 @@ mod archive;
 mod disk;
 mod failover;
 mod faults;
+mod hedging;
 mod limping;
 mod lost_disks;
 mod old_disks;
