@@ -4,7 +4,6 @@ mod archive;
 mod disk;
 mod failover;
 mod faults;
-mod hedging;
 mod limping;
 mod lost_disks;
 mod old_disks;

@@ -41,7 +41,6 @@ pub struct Machine {
     pub sync_ms: u64,
     /// Added to all that it sends to other replicas.
     pub late_ms: u64,
-    pub late_to_members_ms: u64,
     /// How many bytes a millisecond it can send them, if that is bounded, and when its queue is through.
     pub bytes_per_ms: Option<u32>,
     queue_ends_at: Duration,
@@ -69,19 +68,14 @@ struct Wire {
     replica: usize,
     /// `None` is the end of the connection.
     replies: VecDeque<Option<(Reply, usize)>>,
-    /// Those that have yet to arrive, and when they will.
-    on_their_way: VecDeque<(Duration, Option<(Reply, usize)>)>,
 }
 
 pub struct Member {
     id: MemberId,
     pub outbox: Outbox,
     pub subscription: Subscription,
-    /// The outbox's, the subscription's, and then the hedge's.
-    wires: [Option<Wire>; 3],
-    pub hedge: Option<stream::Hedge>,
-    /// Of reading: bytes, wake-ups and connections.
-    pub costs: [usize; 3],
+    /// The outbox's, then the subscription's.
+    wires: [Option<Wire>; 2],
     pub is_frozen: bool,
     /// Its link runs, but its core applies nothing.
     pub is_digesting: bool,
@@ -236,9 +230,7 @@ impl World {
             id: MemberId(id),
             outbox: Outbox::new(route.clone(), self.rng.random()),
             subscription: Subscription::new(route, start),
-            wires: [None, None, None],
-            hedge: None,
-            costs: [0; 3],
+            wires: [None, None],
             is_frozen: false,
             is_digesting: false,
             is_muted: false,
@@ -455,10 +447,7 @@ impl World {
     fn reply(&mut self, connection: ConnectionId, reply: Option<(Reply, usize)>) {
         let mut wires = self.members.iter_mut().flat_map(|it| it.wires.iter_mut().flatten());
         if let Some(wire) = wires.find(|wire| wire.id == connection) {
-            match self.machines[wire.replica].late_to_members_ms {
-                0 => wire.replies.push_back(reply),
-                ms => wire.on_their_way.push_back((self.now + Duration::from_millis(ms), reply)),
-            }
+            wire.replies.push_back(reply);
         }
     }
 
@@ -466,13 +455,7 @@ impl World {
         self.counter += 1;
         let connection = ConnectionId(self.counter);
         let refused = self.machines[replica].process.is_none().then_some(None);
-        let wire = Wire {
-            id: connection,
-            replica,
-            replies: refused.into_iter().collect(),
-            on_their_way: VecDeque::new(),
-        };
-        self.members[member].costs[2] += usize::from(side > 0);
+        let wire = Wire { id: connection, replica, replies: refused.into_iter().collect() };
         if let Some(old) = self.members[member].wires[side].replace(wire) {
             self.post(old.replica, 0, Input::Disconnected(old.id));
         }
@@ -488,35 +471,18 @@ impl World {
         assert_eq!(member.broken, None, "{}", member.id);
         let (mut inputs, mut events) = (Vec::new(), Vec::new());
         for (side, wire) in member.wires.iter_mut().enumerate() {
-            let Some(Wire { id: connection, replica, replies, on_their_way }) = wire else {
-                continue;
-            };
-            let arrived = on_their_way.partition_point(|(at, _)| *at <= now);
-            replies.extend(on_their_way.drain(..arrived).map(|(_, reply)| reply));
-            member.costs[1] += usize::from(side > 0 && !replies.is_empty());
+            let Some(Wire { id: connection, replica, replies }) = wire else { continue };
             if side == 1 && member.is_starved {
                 continue;
             }
             for reply in replies.drain(..) {
                 let weight = reply.as_ref().map_or(0, |(_, weight)| *weight);
                 inputs.push((*replica, Input::Flushed { connection: *connection, weight }));
-                member.costs[0] += if side > 0 { weight } else { 0 };
-                let subscription = match member.hedge.as_mut().and_then(|it| it.second()) {
-                    Some(second) if side == 2 => second,
-                    _ => &mut member.subscription,
-                };
                 match (side, reply) {
                     (0, Some((reply, _))) => member.outbox.receive(now, reply),
                     (0, None) => member.outbox.route().close(now),
-                    (_, Some((reply, _))) => {
-                        match (subscription.receive(now, reply), &mut member.hedge) {
-                            (Some(Event::Batch(batch)), Some(hedge)) => {
-                                events.extend(hedge.merge(now, side == 2, batch).map(Event::Batch));
-                            }
-                            (event, _) => events.extend(event),
-                        }
-                    }
-                    (_, None) => subscription.route().close(now),
+                    (_, Some((reply, _))) => events.extend(member.subscription.receive(now, reply)),
+                    (_, None) => member.subscription.route().close(now),
                 }
             }
         }
@@ -541,28 +507,14 @@ impl World {
             inputs
                 .extend(requests.map(|request| (replica, Input::Request { connection, request })));
         }
-        let mut hedged = None;
-        if let (Some(hedge), Some(first)) = (&mut member.hedge, &member.wires[1]) {
-            let seat = (first.replica as u8, self.machines.len() as u8);
-            if hedge.tick(now, &mut member.subscription, seat).is_some() {
-                member.wires.swap(1, 2);
-            }
-            if let Some(second) = hedge.second() {
-                second.tick(now);
-                hedged = second.dial(now);
-            } else if let Some(loser) = member.wires[2].take() {
-                inputs.push((loser.replica, Input::Disconnected(loser.id)));
-            }
-        }
         let dials = (member.outbox.dial(now), member.subscription.dial(now));
         inputs.into_iter().for_each(|(replica, input)| self.post(replica, 0, input));
         if let Some(replica) = dials.0 {
             self.dial(index, 0, replica.into());
         }
-        let first = dials.1.filter(|_| !self.members[index].cannot_subscribe);
-        for (side, dial) in [(1, first), (2, hedged)] {
-            let Some((replica, request)) = dial else { continue };
-            let connection = self.dial(index, side, replica.into());
+        if let Some((replica, request)) = dials.1.filter(|_| !self.members[index].cannot_subscribe)
+        {
+            let connection = self.dial(index, 1, replica.into());
             self.post(replica.into(), 0, Input::Request { connection, request });
         }
     }
