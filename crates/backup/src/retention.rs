@@ -11,7 +11,7 @@ use store::lsm::Run;
 use crate::names::{Listing, Name, PartName};
 use crate::{BackupError, Limits, Vault};
 
-/// This many stay whatever they cost, unless the store has shrunk since.
+/// This many stay unless they take more than the newest does, or the store has shrunk since.
 const LEAST_KEPT: usize = 6;
 const MOST_KEPT: usize = 256;
 /// Older backups may add this share to the size of the newest.
@@ -58,7 +58,9 @@ pub async fn tidy(
             let extra = Vec::from_iter(parts.filter(|(part, _)| !wanted.contains(part)));
             extra_bytes += catalog_bytes + extra.iter().map(|(_, bytes)| bytes).sum::<u64>();
             let is_cheap = extra_bytes <= limits.spare_bytes + newest_bytes / SPARE_SHARE;
-            let is_recent = age < LEAST_KEPT && !has_shrunk(bytes(&older), newest_bytes, limits);
+            let is_recent = age < LEAST_KEPT
+                && extra_bytes <= limits.spare_bytes + newest_bytes
+                && !has_shrunk(bytes(&older), newest_bytes, limits);
             is_full = age >= MOST_KEPT || !(is_cheap || is_recent);
             if !is_full {
                 wanted.extend(extra.into_iter().map(|(part, _)| part));

@@ -4,7 +4,7 @@
 //! The merged run takes their place once it has been stored, a little with each backup. A small one
 //! is not worth storing until it replaces many.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use store::lsm::{Run, RunHead, Table, View};
@@ -80,7 +80,7 @@ pub struct Writer {
     is_restoring: bool,
     /// How many objects the scrub has read.
     checked: usize,
-    /// Since the last tidying: how many backups there have been, and the size of the largest.
+    /// Since the last tidying: how many backups there have been, and the size of the parts that they gave up.
     untidied: (usize, u64),
     /// A twin may be restoring from one of them.
     pub(crate) keeps_old_backups: bool,
@@ -204,10 +204,10 @@ impl Writer {
             return Ok(Err(damage));
         }
         let (Some(tip), Some(runs)) = (tip, &self.catalog) else { return Ok(Ok(())) };
-        let (backups, largest) = self.untidied;
+        let ((backups, given_up), bytes) = (self.untidied, retention::bytes(runs));
         let listings = count_parts(runs).div_ceil(self.limits.listed_parts).max(1);
         let is_due = backups >= BACKUPS_PER_TIDYING * listings
-            || retention::has_shrunk(largest, retention::bytes(runs), self.limits);
+            || retention::has_shrunk(bytes + given_up, bytes, self.limits);
         if is_due && !self.keeps_old_backups && self.is_sound(vault, runs) {
             let (local, listing) = (store.synced(), vault.list().await?);
             let is_there = |table| vault.find(&listing, tip.replica, table);
@@ -365,14 +365,18 @@ impl Writer {
         };
         let runs = Vec::from_iter(view.runs().iter().flat_map(stored));
         let before = self.catalog.as_deref().unwrap_or_default();
-        let old = BTreeSet::from_iter(parts(vault, retention::without(before, &runs)));
-        let new = parts(vault, retention::without(&runs, before));
-        let new = new.filter(|part| !old.contains(part)).map(PartName::to_path);
+        let files_only_in = |one, other| {
+            let files = retention::without(one, other).flat_map(Run::files);
+            BTreeMap::from_iter(files.map(|it| (vault.part(vault.replica, it), it.bytes())))
+        };
+        let (old, new) = (files_only_in(before, &runs), files_only_in(&runs, before));
+        let given_up =
+            old.iter().filter(|(part, _)| !new.contains_key(part)).map(|it| it.1).sum::<u64>();
+        let new = new.into_keys().filter(|part| !old.contains_key(part)).map(PartName::to_path);
         let needed = new.chain(last.map(Name::to_path)).collect();
         let tip = vault.put(progress::reach(view)?, &runs, needed).await?;
         store.set_label(&progress::label(Some(tip)))?;
-        let sizes = self.catalog.iter().chain([&runs]).map(|runs| retention::bytes(runs));
-        self.untidied = (self.untidied.0.saturating_add(1), sizes.fold(self.untidied.1, u64::max));
+        self.untidied = (self.untidied.0.saturating_add(1), self.untidied.1 + given_up);
         self.sound_runs = runs.iter().map(Run::head).collect();
         self.catalog = Some(runs);
         Ok(tip)

@@ -58,7 +58,7 @@ pub const LATEST_UPDATES: Table<Party, UpdatePlace> = Table::new(b'U');
 /// The offset of the last of a party's updates that has been pruned. Some of their rows may be left,
 /// and readers pass over those.
 pub const PRUNED_THROUGH: Table<Party, Offset> = Table::new(b'G');
-/// Holdings can be read as of this offset and later ones.
+/// Holdings can be read as of this offset and later ones. What only earlier reads need may be gone.
 pub const HORIZON: Table<(), Offset> = Table::new(b'Z');
 
 pub const HOLDINGS: Table<Account, Holding> = Table::new(b'h');

@@ -1,8 +1,8 @@
-//! Pruning: a sweep finds the history that is older than its *horizon*, a little at a time, and the
-//! core removes it together with a later batch.
+//! Pruning by low-water marks: a sweep finds how much history is older than its *horizon*, and the core
+//! moves the marks together with a later batch. The store then [discards](store::LsmStore::discard)
+//! the files that hold what is [behind them](pruned_keys).
 //!
-//! Updates are most of it, and are not even read. The core only moves each party's mark, and the store
-//! then [discards](store::LsmStore::discard) the files that hold what is [behind it](pruned_keys).
+//! So history leaves no tombstones, and no id or live contract is merged again because it has gone.
 //!
 //! **Invariant:** pruning changes no vote and no commit, so replicas may prune at different moments,
 //! or not at all. It holds because the core reads none of what goes: updates, proofs, undo rows, contracts
@@ -23,12 +23,9 @@ use store::{Read, StoreError, Transaction};
 
 use crate::pool;
 use crate::schema::{
-    Account, CHANGES, CHANGES_PRUNED, CONTRACTS, DIRECTORY, HOLDINGS, HORIZON, INSTRUCTIONS,
-    LATEST_UPDATES, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
+    Account, CHANGES, CHANGES_PRUNED, CONTRACTS, DIRECTORY, HOLDINGS, HORIZON, Holding,
+    INSTRUCTIONS, LATEST_UPDATES, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
 };
-
-/// About what a row that is deleted takes of a disk.
-const SMALL_ROW_BYTES: u64 = 32;
 
 /// One pass over a store.
 pub struct Sweep {
@@ -39,16 +36,8 @@ pub struct Sweep {
 
 /// Each with where it carries on.
 enum Stage {
-    Updates {
-        party: usize,
-    },
-    /// With a place up to which that account's contracts have been dealt with.
-    Contracts(Option<(Account, u64)>),
-    Undo(Option<(Account, Offset)>),
-    Changes {
-        party: usize,
-        number: u64,
-    },
+    Updates { party: usize },
+    Changes { party: usize, number: u64 },
     Done,
 }
 
@@ -59,8 +48,6 @@ pub struct Pruning {
     horizon: Offset,
     /// The offset of the last of a party's updates that is to go.
     updates: Option<(Party, Offset)>,
-    contracts: Vec<(Account, u64)>,
-    undo: Vec<(Account, Offset)>,
     /// Of one party, oldest first.
     changes: Vec<((Party, u64), InstructionChange)>,
 }
@@ -91,23 +78,12 @@ impl Sweep {
         let mut found = Pruning { horizon, ..Pruning::default() };
         self.stage = match &self.stage {
             &Stage::Updates { party } => match self.parties.get(party) {
-                None => Stage::Contracts(None),
+                None => Stage::Changes { party: 0, number: 0 },
                 Some(name) => {
                     found.find_updates(db, name)?;
                     Stage::Updates { party: party + 1 }
                 }
             },
-            Stage::Contracts(from) => match found.find_contracts(db, from.as_ref(), rows)? {
-                None => Stage::Undo(None),
-                next => Stage::Contracts(next),
-            },
-            Stage::Undo(from) => {
-                let scan = UNDO.resume(db, &(), from.as_ref());
-                match sift(scan, rows, &mut found.undo, |(_, at), _| *at <= horizon)? {
-                    None => Stage::Changes { party: 0, number: 0 },
-                    next => Stage::Undo(next),
-                }
-            }
             &Stage::Changes { party, number } => match self.parties.get(party) {
                 None => Stage::Done,
                 Some(name) => match found.find_changes(db, name, number, rows)? {
@@ -121,40 +97,50 @@ impl Sweep {
     }
 }
 
-/// The keys that nobody reads any more, though their rows have not been deleted. They ascend.
-pub fn pruned_keys(db: &dyn Read) -> Result<Vec<Range<Vec<u8>>>, StoreError> {
-    let keys = |(party, through): (Party, Offset)| UPDATES.keys(&party, &(party.clone(), through));
-    PRUNED_THROUGH.with_prefix(db, &()).map(|row| row.map(keys)).collect()
+/// The keys that nobody reads any more, though some of their rows may be left. They ascend.
+pub fn pruned_keys(db: &dyn Read) -> impl Iterator<Item = Result<Range<Vec<u8>>, StoreError>> {
+    let accounts = move || {
+        HORIZON.with_prefix(db, &()).flat_map(move |horizon| {
+            HOLDINGS
+                .with_prefix(db, &())
+                .map(move |row| Ok::<_, StoreError>((row?, horizon.clone()?.1)))
+        })
+    };
+    let undo = accounts().map(|row| {
+        row.map(|((account, _), horizon)| UNDO.keys(&account, &(account.clone(), horizon)))
+    });
+    let contracts = accounts().filter_map(|row| {
+        let keys = |((account, now), horizon)| consumed_keys(db, account, now, horizon);
+        row.and_then(keys).transpose()
+    });
+    let changes = CHANGES_PRUNED.with_prefix(db, &()).map(|row| {
+        row.map(|(party, (count, _))| CHANGES.keys_before(&party, &(party.clone(), count)))
+    });
+    let updates = PRUNED_THROUGH
+        .with_prefix(db, &())
+        .map(|row| row.map(|(party, through)| UPDATES.keys(&party, &(party.clone(), through))));
+    undo.chain(contracts).chain(changes).chain(updates)
 }
 
-/// Collects the keys of the stale among the first `rows`, and returns the key that comes next.
-fn sift<K, V>(
-    scan: impl Iterator<Item = Result<(K, V), StoreError>>,
-    rows: usize,
-    stale: &mut Vec<K>,
-    is_stale: impl Fn(&K, &V) -> bool,
-) -> Result<Option<K>, StoreError> {
-    for (seen, row) in scan.enumerate() {
-        let (key, value) = row?;
-        if seen == rows {
-            return Ok(Some(key));
-        }
-        if is_stale(&key, &value) {
-            stale.push(key);
-        }
+/// Of the contracts that the account had consumed by `horizon`, if it had any.
+fn consumed_keys(
+    db: &dyn Read,
+    account: Account,
+    now: Holding,
+    horizon: Offset,
+) -> Result<Option<Range<Vec<u8>>>, StoreError> {
+    if now.front == 0 {
+        return Ok(None);
     }
-    Ok(None)
+    let front = pool::holding_at(db, &account, now, horizon)?.front;
+    // A span stays until the last of its contracts can go.
+    let end = pool::find(db, &account, front)?.map_or(front, |(start, _)| start);
+    Ok(Some(CONTRACTS.keys_before(&account, &(account.clone(), end))))
 }
 
 impl Pruning {
     pub fn is_empty(&self) -> bool {
-        self.updates.is_none() && self.deleted_bytes() == 0
-    }
-
-    /// About how much it deletes row by row.
-    pub fn deleted_bytes(&self) -> u64 {
-        let rows = self.contracts.len() + self.undo.len() + self.changes.len();
-        SMALL_ROW_BYTES * rows as u64
+        self.updates.is_none() && self.changes.is_empty()
     }
 
     /// Steps back from the first update after the horizon, so that none before it is read.
@@ -194,38 +180,6 @@ impl Pruning {
         Ok((self.changes.len() == rows).then(|| from + rows as u64))
     }
 
-    /// An account's contracts go oldest first, so those that are left are always one range.
-    fn find_contracts(
-        &mut self,
-        db: &dyn Read,
-        from: Option<&(Account, u64)>,
-        rows: usize,
-    ) -> Result<Option<(Account, u64)>, StoreError> {
-        let mut left = rows;
-        for row in HOLDINGS.resume(db, &(), from.map(|(account, _)| account)) {
-            let (account, holding) = row?;
-            let done = from.filter(|(it, _)| *it == account).map_or(0, |(_, place)| *place);
-            let front = pool::holding_at(db, &account, holding, self.horizon)?.front;
-            // A span stays until the last of its contracts can go.
-            let end = pool::find(db, &account, front)?.map_or(front, |(start, _)| start);
-            let is_stored = |place| Ok(pool::find(db, &account, place)?.is_some());
-            let mut place = pool::first_where(done..end, is_stored)?;
-            if place < end {
-                let (first, last) = ((account.clone(), place), (account.clone(), end - 1));
-                let scan = CONTRACTS.between(db, &first, &last);
-                let before = self.contracts.len();
-                place =
-                    sift(scan, left, &mut self.contracts, |_, _| true)?.map_or(end, |key| key.1);
-                left -= self.contracts.len() - before;
-            }
-            if place < end || left == 0 {
-                return Ok(Some((account, place)));
-            }
-            left -= 1;
-        }
-        Ok(None)
-    }
-
     /// For the one writer, whose state may be far ahead of the snapshot that the sweep saw.
     pub fn carry_out(self, db: &mut Transaction) -> Result<(), StoreError> {
         if HORIZON.get(db, &())?.unwrap_or_default() < self.horizon {
@@ -236,17 +190,14 @@ impl Pruning {
         {
             PRUNED_THROUGH.put(db, party, through);
         }
-        self.undo.iter().for_each(|key| UNDO.delete(db, key));
-        self.contracts.iter().for_each(|key| CONTRACTS.delete(db, key));
         if let Some(((party, number), last)) = self.changes.last() {
             let mark =
                 CHANGES_PRUNED.get(db, party)?.unwrap_or_default().max((number + 1, last.offset));
             CHANGES_PRUNED.put(db, party, &mark);
         }
-        for (key, change) in self.changes {
-            CHANGES.delete(db, &key);
+        for ((party, _), change) in self.changes {
             if change.state.is_final() && change.state != InstructionState::Settled {
-                INSTRUCTIONS.delete(db, &(key.0, change.key));
+                INSTRUCTIONS.delete(db, &(party, change.key));
             }
         }
         Ok(())
@@ -255,12 +206,14 @@ impl Pruning {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use ledger::{Amount, ContractId, TradeKey};
-    use store::{MemoryStore, Store};
+    use store::{LsmStore, MemoryDisk, MemoryStore, StagedStore, Store, lsm};
     use stream::{MemberId, Position};
 
     use super::*;
-    use crate::schema::Holding;
+    use crate::schema::{TRADES, TradeRecord};
 
     /// All the steps of a sweep to that horizon, none of which has been carried out.
     fn find(db: &mut Transaction, horizon: Offset, rows: usize) -> Vec<Pruning> {
@@ -292,9 +245,24 @@ mod tests {
     }
 
     #[test]
-    fn consumed_contracts_go_in_bounded_steps_and_those_live_at_the_horizon_stay() {
-        let store = MemoryStore::default();
+    fn consumed_contracts_go_without_a_merge_of_ids_and_those_live_at_the_horizon_stay() {
+        let limits = lsm::Limits { table_bytes: 1 << 10, block_bytes: 128, ..Default::default() };
+        let disk = Arc::new(LsmStore::open(Arc::new(MemoryDisk::default()), limits, None).unwrap());
+        let store = StagedStore::new(disk.clone());
+        let settle = |db: Transaction| {
+            store.stage(db.into_changes());
+            store.flush(|_| {}).and_then(|()| disk.sync()).unwrap();
+        };
+        let add_ids = |db: &mut Transaction, first| {
+            for id in (first..200).step_by(2).map(|it: u32| it.to_string().parse().unwrap()) {
+                let (requested_at, parties) = (Offset(1), Vec::new());
+                let record =
+                    TradeRecord { requested_at, decided: None, parties, terms: None, attempts: 1 };
+                TRADES.put(db, &TradeKey { submitter: "a".parse().unwrap(), id }, &record);
+            }
+        };
         let mut db = Transaction::new(store.snapshot());
+        add_ids(&mut db, 0);
         let account: Account = ("a".parse().unwrap(), "EUR".parse().unwrap());
         let mut holding = Holding::default();
         for (at, paid, received) in [(10, 0, 1_000), (100, 700, 1), (101, 200, 1)] {
@@ -317,13 +285,20 @@ mod tests {
             holding.changed_at = offset;
         }
         HOLDINGS.put(&mut db, &account, &holding);
+        settle(db);
 
-        for pruning in find(&mut db, Offset(100), 64) {
-            assert!(pruning.deleted_bytes() <= 64 * SMALL_ROW_BYTES);
-            pruning.carry_out(&mut db).unwrap();
-        }
-        let left = CONTRACTS.with_prefix(&db, &()).map(|row| row.unwrap().0.1);
-        assert!(left.eq(700..1_002));
+        let mut db = Transaction::new(store.snapshot());
+        add_ids(&mut db, 1);
+        find(&mut db, Offset(100), 64).into_iter().for_each(|it| it.carry_out(&mut db).unwrap());
+        settle(db);
+        let needless = pruned_keys(&disk.synced()).collect::<Result<Vec<_>, _>>().unwrap();
+        assert!(needless.is_sorted_by(|a, b| a.end <= b.start));
+        disk.discard(&needless).unwrap();
+        assert!(!disk.maintain().unwrap() && disk.synced().runs().len() == 2, "ids were merged");
+
+        let db = disk.synced();
+        let left = Vec::from_iter(CONTRACTS.with_prefix(&db, &()).map(|row| row.unwrap().0.1));
+        assert!(left.len() < 320 && left.ends_with(&Vec::from_iter(700..1_002)), "{left:?}");
         let then = pool::holding_at(&db, &account, holding, Offset(100)).unwrap();
         assert_eq!((then.pooled.amount, then.pooled.contracts), (301, 301));
     }

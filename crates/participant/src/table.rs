@@ -74,6 +74,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         self.encode(first)..just_after(self.encode(last))
     }
 
+    /// The same, but only up to the first that begins with `end`.
+    pub fn keys_before(&self, first: &impl Key, end: &impl Key) -> Range<Vec<u8>> {
+        self.encode(first)..self.encode(end)
+    }
+
     /// The rows whose keys begin with `prefix`, from `first` on if it is given.
     pub fn resume<'a, P: Key>(
         &self,

@@ -86,20 +86,13 @@ pub struct LsmStore {
     syncing: Mutex<()>,
     /// Held by whoever changes the manifest.
     retired: Mutex<VecDeque<Retired>>,
-    merging: Mutex<Merging>,
+    merges: Mutex<Vec<Merge>>,
 }
 
 /// What one merge or discarding replaced. A reader may still have the runs.
 struct Retired {
     runs: Vec<Weak<Run>>,
     needless_serials: Vec<u64>,
-}
-
-#[derive(Default)]
-struct Merging {
-    merges: Vec<Merge>,
-    /// The deleted bytes for whose sake the merge of the oldest run was begun.
-    reclaimed_bytes: u64,
 }
 
 impl LsmStore {
@@ -148,8 +141,7 @@ impl LsmStore {
             Run::new(&files, &Limits::default(), (run.from, run.to), tables).map(Arc::new)
         };
         let runs = runs.iter().map(adopt).collect::<Result<_, _>>()?;
-        Manifest { runs, is_partial: true, label: label.into(), deleted_bytes: 0 }
-            .write(&*files.disk)
+        Manifest { runs, is_partial: true, label: label.into() }.write(&*files.disk)
     }
 
     fn load(
@@ -186,13 +178,18 @@ impl LsmStore {
             writing: Mutex::default(),
             syncing: Mutex::default(),
             retired: Mutex::default(),
-            merging: Mutex::default(),
+            merges: Mutex::default(),
         })
     }
 
-    /// The store as of its last sync, which is its runs alone.
+    /// The store as of its last sync, which is its runs alone. Its scans push nothing out of the cache.
     pub fn synced(&self) -> View {
-        View { syncing: Vec::new(), fresh: Vec::new(), ..View::clone(&self.view()) }
+        View {
+            syncing: Vec::new(),
+            fresh: Vec::new(),
+            fills_cache: false,
+            ..View::clone(&self.view())
+        }
     }
 
     /// Whether every table is on the disk.
@@ -234,24 +231,18 @@ impl LsmStore {
         Ok(())
     }
 
-    /// The writes so far have deleted about this much. A deletion itself does not tell how much it hides.
-    pub fn note_deleted(&self, bytes: u64) -> Result<(), StoreError> {
-        self.sync()?;
-        self.commit(|manifest| manifest.deleted_bytes += bytes, None)
-    }
-
     /// Gives back the space of rows that the owner, as of the last sync, will never read or write again.
     /// It may leave some of them. Each key must have been written only once, since a run that is being
     /// merged is passed over. The ranges ascend, and do not overlap.
     pub fn discard(&self, needless: &[Range<Vec<u8>>]) -> Result<(), StoreError> {
         let starts = Vec::from_iter(self.view().runs().iter().map(|run| run.from));
         for from in starts.into_iter().filter(|_| self.is_whole()) {
-            let merging = self.merging.lock();
+            let merges = self.merges.lock();
             let run = self.view().runs().iter().find(|run| run.from == from).cloned();
-            if let Some(run) = run.filter(|run| !merging.merges.iter().any(|it| it.has(run)))
+            if let Some(run) = run.filter(|run| !merges.iter().any(|it| it.has(run)))
                 && let Some(trimmed) = discard::trim(&self.files, &self.limits, &run, needless)?
             {
-                self.replace(&[run], trimmed, 0)?;
+                self.replace(&[run], trimmed)?;
             }
         }
         Ok(())
@@ -263,13 +254,11 @@ impl LsmStore {
             self.sync()?;
         }
         self.remove_needless_tables()?;
-        let Merging { merges, reclaimed_bytes } = &mut *self.merging.lock();
+        let merges = &mut *self.merges.lock();
         let (manifest, files) = (self.view().manifest.clone(), &*self.files);
         let runs = &manifest.runs;
-        if merges.is_empty() && merge::is_bloated(&manifest, self.limits.fan_in) && self.is_whole()
-        {
+        if merges.is_empty() && merge::is_bloated(runs, self.limits.fan_in) && self.is_whole() {
             merges.push(Merge::new(files, runs)?);
-            *reclaimed_bytes = manifest.deleted_bytes;
         }
         let is_busy = |run: &Run| {
             merges.iter().any(|it| it.has(run))
@@ -285,16 +274,12 @@ impl LsmStore {
         let mut merge = merges.remove(smallest);
         match merge.step(files, &self.limits)? {
             None => merges.push(merge),
-            Some(run) => {
-                let reclaimed =
-                    if run.from.syncs == 0 { std::mem::take(reclaimed_bytes) } else { 0 };
-                self.replace(&merge.inputs, run, reclaimed)?;
-            }
+            Some(run) => self.replace(&merge.inputs, run)?,
         }
         Ok(true)
     }
 
-    fn replace(&self, inputs: &[Arc<Run>], run: Run, reclaimed: u64) -> Result<(), StoreError> {
+    fn replace(&self, inputs: &[Arc<Run>], run: Run) -> Result<(), StoreError> {
         let kept = BTreeSet::from_iter(run.tables.iter().map(|table| table.serial));
         let serials = inputs.iter().flat_map(|input| input.files()).map(|table| table.serial);
         let needless_serials = serials.filter(|serial| !kept.contains(serial)).collect();
@@ -304,7 +289,6 @@ impl LsmStore {
             let first = manifest.runs.iter().position(|it| it.from == run.from);
             let first = first.expect("only a merge removes its inputs");
             manifest.runs.splice(first..first + inputs.len(), [run.into()]);
-            manifest.deleted_bytes -= reclaimed;
         };
         self.commit(change, Some(retired))
     }

@@ -146,7 +146,6 @@ proptest! {
             model.write(&changes).unwrap();
             match then {
                 0 => held.push((store.snapshot(), all(&*model.snapshot()))),
-                1 => store.note_deleted(1_000).unwrap(),
                 _ => store.sync().unwrap(),
             }
             states.push((all(&*model.snapshot()).unwrap(), (then > 0).then(|| disk.age())));
@@ -202,7 +201,7 @@ fn a_change_to_any_byte_and_the_loss_of_any_file_is_reported_as_damage() {
 }
 
 #[test]
-fn history_is_written_once_however_often_its_runs_are_merged_and_its_space_comes_back() {
+fn history_is_written_once_however_often_its_runs_are_merged() {
     let disk = Arc::new(MemoryDisk::default());
     let store = open(&disk, SMALL);
     for round in 0..64 {
@@ -213,12 +212,6 @@ fn history_is_written_once_however_often_its_runs_are_merged_and_its_space_comes
     assert_eq!(store.synced().runs().len(), 1);
     let stored = stored_bytes(&disk);
     assert!((disk.all_written().len() as u64) < stored + stored / 10);
-
-    store.write(&history(0..63_000, None)).unwrap();
-    store.note_deleted(6_300_000).unwrap();
-    while store.maintain().unwrap() {}
-    assert!(stored_bytes(&disk) < stored / 50);
-    assert_eq!(all(&*store.snapshot()).unwrap().len(), 1_002);
 }
 
 /// Another store's tables, and how many bytes of them have been asked for.

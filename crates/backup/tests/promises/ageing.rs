@@ -2,9 +2,12 @@
 
 use super::*;
 
+fn key(row: u32) -> Vec<u8> {
+    [&[OWN_ROWS][..], b"history\0", &row.to_be_bytes()].concat()
+}
+
 fn node_with_parts(objects: &Arc<Objects>, parts: u32) -> Node {
     let mut node = Node::new(objects, 0);
-    let key = |row: u32| [&[OWN_ROWS][..], b"history\0", &row.to_be_bytes()].concat();
     node.store.write(&(0..parts).map(|row| (key(row), Some(vec![7; 8 << 10]))).collect()).unwrap();
     node.work(1);
     node
@@ -60,4 +63,18 @@ fn a_damaged_list_of_files_is_never_restored_and_a_running_node_mends_it() {
     assert_eq!(node.restore(0).unwrap().damage, [Damage::Altered(page.into())]);
     assert_eq!((0..30).flat_map(|_| node.back_up()).count(), 1);
     assert_eq!(node.restorable(), Some(3));
+}
+
+#[test]
+fn old_backups_of_a_store_that_keeps_replacing_its_files_hold_two_more_copies_at_most() {
+    let objects = Objects::new();
+    let mut node = Node::new(&objects, 0);
+    for generation in 0..20 {
+        let first = 20 * generation;
+        node.store.discard(&[key(0)..key(first)]).unwrap();
+        let rows = (first..first + 20).map(|row| (key(row), Some(vec![7; 8 << 10])));
+        node.store.write(&rows.collect()).unwrap();
+        node.work(1);
+        assert!(stored_bytes(&objects) < 4 * 20 * (8 << 10), "in generation {generation}");
+    }
 }

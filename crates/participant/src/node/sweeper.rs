@@ -13,6 +13,8 @@ use tokio::sync::Notify;
 use crate::{Pruning, State, Sweep, pruned_keys};
 
 const ROWS_PER_STEP: NonZero<usize> = NonZero::new(1024).unwrap();
+/// There are two for each account, so this bounds the memory of a node that has millions.
+const RANGES_AT_ONCE: usize = 32_768;
 /// History outstays its time by about a quarter of that, or by this if it is less.
 const MAX_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -53,12 +55,12 @@ impl Sweeper {
     ) -> Result<(), StoreError> {
         let now = Offset::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         let mut sweep = Sweep::begin(&*disk.snapshot(), now, history)?;
-        let (mut has_pruned, mut bytes) = (false, 0);
+        let mut has_pruned = false;
         loop {
             // The snapshot is not kept over the wait, or it would keep what is deleted on the disk.
             let Some(found) = sweep.step(&*disk.uncached_snapshot(), ROWS_PER_STEP)? else { break };
             if !found.is_empty() {
-                (has_pruned, bytes) = (true, bytes + found.deleted_bytes());
+                has_pruned = true;
                 self.hand_over(found).await;
             }
             tokio::task::yield_now().await;
@@ -67,10 +69,18 @@ impl Sweeper {
             // The core takes a step only when it has done with the one before.
             self.hand_over(Pruning::default()).await;
             state.flush()?;
-            disk.note_deleted(bytes)?;
+            disk.sync()?;
         }
-        let needless = pruned_keys(&disk.synced())?;
-        disk.discard(&needless)
+        let synced = disk.synced();
+        let mut ranges = pruned_keys(&synced);
+        loop {
+            let needless = ranges.by_ref().take(RANGES_AT_ONCE).collect::<Result<Vec<_>, _>>()?;
+            if needless.is_empty() {
+                return Ok(());
+            }
+            disk.discard(&needless)?;
+            tokio::task::yield_now().await;
+        }
     }
 
     async fn hand_over(&self, found: Pruning) {

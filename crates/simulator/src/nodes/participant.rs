@@ -51,7 +51,6 @@ struct Reading {
     keeper: Option<Keeper>,
     reports: Reports,
     sweep: Option<Sweep>,
-    removed_bytes: u64,
     reconciler: Reconciler,
     reconcile_at: Duration,
 }
@@ -105,16 +104,14 @@ impl Reading {
         while let Some(pruning) = sweep.step(&*disk, rows)? {
             if !pruning.is_empty() {
                 env.tally.count(Group::Recovery, "steps that pruned history");
-                self.removed_bytes += pruning.deleted_bytes();
                 self.core.prune(pruning);
                 self.sweep = Some(sweep);
                 return Ok(());
             }
         }
-        if self.removed_bytes > 0 {
-            self.store.note_deleted(std::mem::take(&mut self.removed_bytes))?;
-        }
-        self.store.discard(&participant::pruned_keys(&self.store.synced())?)
+        let needless =
+            participant::pruned_keys(&self.store.synced()).collect::<Result<Vec<_>, _>>();
+        self.store.discard(&needless?)
     }
 }
 
@@ -296,7 +293,6 @@ impl ParticipantNode {
                 keeper,
                 reports: Reports::default(),
                 sweep: None,
-                removed_bytes: 0,
                 reconciler: Reconciler::new(self.node.replica),
                 reconcile_at: flush_at,
             }

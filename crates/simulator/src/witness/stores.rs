@@ -73,7 +73,7 @@ fn pruned_rows(db: Box<dyn Read + '_>, history: Option<Duration>) -> Result<Vec<
             pruning.carry_out(&mut db)?;
         }
     }
-    let pruned = participant::pruned_keys(&db)?;
+    let pruned = participant::pruned_keys(&db).collect::<Result<Vec<_>, _>>()?;
     let mut rows = db.scan(vec![]..vec![backup::OWN_ROWS]).collect::<Result<Vec<_>, _>>()?;
     rows.retain(|(key, _)| !pruned.iter().any(|keys| keys.contains(key)));
     Ok(rows)

@@ -13,6 +13,10 @@ use crate::StoreError;
 
 /// A table is rewritten once one part in this many of it is needless.
 const NEEDLESS_SHARE: u64 = 4;
+/// About what a row takes beside its value, since most of its key is shared with the one before.
+const ROW_BYTES: usize = 6;
+/// Stepping over this many rows costs about as much as a seek.
+const SEEK_ROWS: usize = 256;
 
 /// `None` if the run is best left as it is. The ranges ascend, and do not overlap.
 pub fn trim(
@@ -43,17 +47,25 @@ fn bytes_within(
     table: &Table,
     ranges: &[Range<Vec<u8>>],
 ) -> Result<u64, StoreError> {
-    let mut bytes = 0;
+    let Some(first) = ranges.first() else { return Ok(0) };
+    let (mut cursor, mut bytes) = (TableCursor::seek(files, table, &first.start, false)?, 0);
     for range in ranges {
-        let mut cursor = TableCursor::seek(files, table, &range.start, false)?;
+        let mut skipped = 0;
         while cursor.rows.key < range.end {
-            bytes += cursor.rows.key.len() + cursor.rows.value().map_or(0, <[u8]>::len);
+            if range.start <= cursor.rows.key {
+                bytes += (ROW_BYTES + cursor.rows.value().map_or(0, <[u8]>::len)) as u64;
+            } else if skipped < SEEK_ROWS {
+                skipped += 1;
+            } else {
+                cursor = TableCursor::seek(files, table, &range.start, false)?;
+                continue;
+            }
             if !cursor.advance(files, table)? {
-                break;
+                return Ok(bytes);
             }
         }
     }
-    Ok(bytes as u64)
+    Ok(bytes)
 }
 
 fn rewrite(

@@ -22,20 +22,17 @@ pub struct Manifest<R = Arc<Run>> {
     /// Whether the disk may still lack tables, which are then in a backup.
     pub is_partial: bool,
     pub label: Vec<u8>,
-    /// About how much of the runs has been deleted since they were last merged into one.
-    pub deleted_bytes: u64,
 }
 
 impl<R> Manifest<R> {
     fn with_runs<S>(&self, runs: Vec<S>) -> Manifest<S> {
-        let Self { is_partial, deleted_bytes, .. } = *self;
-        Manifest { runs, is_partial, label: self.label.clone(), deleted_bytes }
+        Manifest { runs, is_partial: self.is_partial, label: self.label.clone() }
     }
 }
 
 impl Manifest {
     pub fn empty() -> Self {
-        Self { runs: Vec::new(), is_partial: false, label: Vec::new(), deleted_bytes: 0 }
+        Self { runs: Vec::new(), is_partial: false, label: Vec::new() }
     }
 
     pub fn read(disk: &dyn Disk, bytes: u64) -> Result<Self, StoreError> {

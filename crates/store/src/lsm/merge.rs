@@ -9,15 +9,12 @@ use std::sync::Arc;
 use super::Limits;
 use super::cursor::Cursor;
 use super::files::Files;
-use super::manifest::Manifest;
 use super::run::{Run, RunWriter};
 use crate::StoreError;
 
 /// A table is rewritten, though it need not be, if it is under this share of a merge and under half
 /// full. That bounds the number of files.
 const SMALLEST_SHARE: u64 = 1024;
-/// All runs are merged once one part in this many of their bytes has been deleted.
-const DELETED_SHARE: u64 = 4;
 
 pub struct Merge {
     /// Consecutive, oldest first.
@@ -47,10 +44,9 @@ pub fn due(runs: &[Arc<Run>], fan_in: u64, is_busy: impl Fn(&Run) -> bool) -> Op
 
 /// Whether all runs are due to be merged, as much of them has been deleted or overwritten. In a store
 /// that only grows, the oldest run is never outweighed this far.
-pub fn is_bloated(manifest: &Manifest, fan_in: u64) -> bool {
-    let Some(oldest) = manifest.runs.first() else { return false };
-    let bytes = manifest.runs.iter().map(|run| run.bytes()).sum::<u64>();
-    manifest.deleted_bytes > bytes / DELETED_SHARE || bytes > (fan_in + 1) * oldest.bytes()
+pub fn is_bloated(runs: &[Arc<Run>], fan_in: u64) -> bool {
+    let bytes = runs.iter().map(|run| run.bytes()).sum::<u64>();
+    runs.first().is_some_and(|oldest| bytes > (fan_in + 1) * oldest.bytes())
 }
 
 impl Merge {
