@@ -59,6 +59,11 @@ What went wrong on the way:
   and went round for ever. A test on real processes found that, and 3,000 seeds had not. Such a backup is now passed over on the second refusal.
 - A crash between a segment and its checkpoint hid the archive's proof, and the segment then blocked archiving for good (one seed in 3,000). The look now walks on from the checkpoint.
 - Two resumptions from one archive could give two entries the same term, as I took the term from the entry's time. It now comes from the clock.
+- On a busy machine the chosen replica was elected, and took a second to send anything. The others asked again, found their own disks still suspect and nobody chosen any more,
+  and halted until a second order. A restart had the same effect. Keeping the replica chosen for longer would be unsafe, since the others may go on without it and then lose
+  their disks. So a suspect replica that hears of the choice now marks its disk intact at once, as all that it lost has been given up, and gives no vote before that is synced.
+  The chosen one knows that it is from its log and term alone. If its disk is lost before it is copied, the recorded loss halts the others again. Before this, 19 of the 60 seeds from
+  10,300,000,000 failed, and after it none of 300. The model has the older rule, in which a second order ends such a halt.
 
 A member can be left without a backup from before the loss, if it replaced its chain in the lost time and the log has been pruned. It then waits, and says so.
 That was 28 of 2,000 seeds at `af48c45`, whose chains and retention are tiny.

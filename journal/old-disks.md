@@ -1,6 +1,6 @@
 # Old disks, found in time
 
-[docs/recovery.md](../docs/recovery.md#when-most-of-the-sequencers-disks-are-lost) says what an operator sees, and exactly what can still go unnoticed.
+Built at `a691cb0`. [docs/recovery.md](../docs/recovery.md#when-most-of-the-sequencers-disks-are-lost) says what an operator sees, and exactly what can still go unnoticed.
 
 ## The problem
 

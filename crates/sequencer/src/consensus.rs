@@ -106,8 +106,6 @@ pub struct Consensus {
     pub doubt: Doubt,
     /// The latest, even if the log has been resumed since.
     loss: Option<Loss>,
-    /// The entry with which an operator has resumed the log here, until this replica is elected.
-    chosen: Option<LogId>,
     /// Set once it has found that its own log goes on from here into a history that was given up.
     abandoned_after: Option<Timestamp>,
     outputs: Vec<Output>,
@@ -168,7 +166,6 @@ impl Consensus {
             gossip_marks_at: Duration::ZERO,
             doubt: Doubt::new(seat),
             loss,
-            chosen: None,
             abandoned_after: None,
             outputs: Vec::new(),
         }
@@ -336,7 +333,12 @@ impl Consensus {
         let is_welcome = match &call {
             Call::Append { .. } => has_room && self.disk_keeps_up(),
             Call::Snapshot(_) => self.disk_keeps_up(),
-            Call::Canvass { last, .. } => self.restart.is_electable(*last) && self.disk_keeps_up(),
+            // A chosen replica that campaigns is chosen no more, so its voters must not be suspect on disk.
+            Call::Canvass { last, .. } => {
+                self.restart.is_electable(*last)
+                    && self.repaired_by.is_none()
+                    && self.disk_keeps_up()
+            }
             // Raft would panic. The lines should make it impossible.
             Call::Heartbeat { commit, .. } => *commit <= self.last_index(),
             Call::AskHead { .. } => self.leading().is_some(),
@@ -437,7 +439,6 @@ impl Consensus {
     /// One turn of Raft. The caller must apply what it returns before the next call of any method.
     pub fn turn(&mut self, now: Now, base: impl Fn() -> Base) -> Progress {
         self.shortcut.commit(&mut self.node.raft);
-        self.chosen.take_if(|_| self.node.raft.state == StateRole::Leader);
         if !self.node.has_ready() {
             return Progress::default();
         }

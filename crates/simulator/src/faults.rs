@@ -266,7 +266,7 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
     }
 }
 
-fn pause(env: &mut Environment, process: ProcessId, until: Duration) {
+pub fn pause(env: &mut Environment, process: ProcessId, until: Duration) {
     if env.schedule.state(process) == State::Running {
         env.schedule.pause(process);
         env.schedule.at(until, schedule::Event::Fault(Event::Resume(env.schedule.life(process))));

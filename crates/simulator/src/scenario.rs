@@ -48,6 +48,9 @@ pub const FIRST_MIXING_SEED: u64 = 5_000_000_000;
 pub const FIRST_BINDING_SEED: u64 = 12_000_000_000;
 /// In the billion seeds from this one on, restores outlast what the log keeps, and the object store is swapped or lost.
 pub const FIRST_STORAGE_SEED: u64 = 9_000_000_000;
+/// In these of them the disks are wiped, and replicas are paused or lose power just after the operator's
+/// order, which is not given again.
+pub const SLOW_RESUMPTION_SEEDS: Range<u64> = 10_300_000_000..OLD_DISK_SEEDS.start;
 /// In these of them the disks come back old, and one kind of witness alone can tell.
 pub const OLD_DISK_SEEDS: Range<u64> = 10_400_000_000..FIRST_GOVERNED_DISASTER_SEED;
 /// From this one of them on, the store is always lost, and a participant is further behind than whole segments are kept.
@@ -130,6 +133,8 @@ pub struct Scenario {
     pub strands_a_mediator: bool,
     /// Whether most of the sequencers' disks are lost, after the calm.
     pub loses_a_majority: bool,
+    /// Whether faults follow close upon the operator's order to resume the log.
+    pub hinders_the_resumption: bool,
     /// If they come back old, and every other witness is away or has been rolled back too.
     pub sole_witness: Option<SoleWitness>,
     /// How many of the faults that need a victim choose a sequencer.
@@ -181,6 +186,10 @@ impl Scenario {
         if (FIRST_GOVERNED_DISASTER_SEED..DISASTER_SEEDS.end).contains(&seed) {
             let storm = Self::draw(seed - FIRST_GOVERNED_DISASTER_SEED + FIRST_STORAGE_SEED, dice);
             return Self { grows: false, holds_the_archive: false, ..storm.lose_a_majority(dice) };
+        }
+        if SLOW_RESUMPTION_SEEDS.contains(&seed) {
+            let storm = Self::draw(seed - SLOW_RESUMPTION_SEEDS.start, dice).lose_a_majority(dice);
+            return Self { hinders_the_resumption: true, ..storm };
         }
         if OLD_DISK_SEEDS.contains(&seed) {
             let storm = Self::draw(seed - OLD_DISK_SEEDS.start, dice).lose_a_majority(dice);
@@ -264,6 +273,7 @@ impl Scenario {
             fault_count: dice.between(2, 6 + calm_at.as_secs() as usize),
             strands_a_mediator: false,
             loses_a_majority: false,
+            hinders_the_resumption: false,
             sole_witness: None,
             sequencer_percent: dice.pick(&[15, 50, 90]),
             longest_fault: calm_at / dice.pick(&[2, 4, 12]),

@@ -6,7 +6,7 @@ use harbourline_simulator::{
     DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED,
     FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED,
     FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS,
-    OLD_DISK_SEEDS, QUOTA_SEEDS, Sweep, sweep,
+    OLD_DISK_SEEDS, QUOTA_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -227,6 +227,12 @@ fn any_one_witness_halts_old_disks_before_anything_is_ordered_or_served() {
     ] {
         assert!(tally.get(Group::Recovery, name) > 0, "no run exercised: {name}");
     }
+}
+
+#[test]
+fn a_resumed_log_goes_on_through_pauses_and_losses_of_power_without_a_second_order() {
+    let tally = passing(SLOW_RESUMPTION_SEEDS.take(30), 4).tally;
+    assert!(tally.get(Group::Recovery, "resumptions that were hindered") > 20, "{tally:?}");
 }
 
 #[test]

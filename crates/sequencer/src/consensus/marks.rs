@@ -17,17 +17,30 @@ use crate::{Now, Write};
 
 const GOSSIP_EVERY: Duration = Duration::from_millis(100);
 
-/// The greatest that is known of each replica, in their order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks([LogId; 5]);
+pub struct Marks {
+    /// The greatest that is known of each replica, in their order.
+    by_replica: [LogId; 5],
+    /// The term in which the log was last resumed. An operator has given up what earlier marks prove.
+    void_before: u64,
+}
 
 impl Marks {
     pub(super) fn of(&self, replica: u8) -> LogId {
-        self.0[usize::from(replica)]
+        let mark = self.by_replica[usize::from(replica)];
+        if mark.term < self.void_before { LogId::default() } else { mark }
+    }
+
+    pub(super) fn void_before(&mut self, term: u64) {
+        self.void_before = term.max(self.void_before);
     }
 
     pub(super) fn merge(&mut self, heard: Self) {
-        self.0.iter_mut().zip(heard.0).for_each(|(known, heard)| *known = heard.max(*known));
+        self.void_before(heard.void_before);
+        self.by_replica
+            .iter_mut()
+            .zip(heard.by_replica)
+            .for_each(|(known, heard)| *known = heard.max(*known));
     }
 }
 
@@ -39,7 +52,7 @@ impl Consensus {
         self.gossip_marks_at = now.monotonic + GOSSIP_EVERY;
         let log = &self.node.raft.raft_log;
         let applied = LogId { term: log.term(log.applied).unwrap_or(0), index: log.applied };
-        let own = &mut self.marks.0[usize::from(self.seat.replica)];
+        let own = &mut self.marks.by_replica[usize::from(self.seat.replica)];
         *own = applied.max(*own);
         self.seat.others().for_each(|peer| self.send(now, peer, Body::Marks(self.marks)));
     }
@@ -67,7 +80,7 @@ mod tests {
     #[test]
     fn a_round_is_repeated_until_an_old_disk_knows_that_it_is_old() {
         let mut restart = Restart::new(Seat::new(0, 3).unwrap(), Default::default(), 0);
-        let marks = Marks([LogId { term: 1, index: 1 }; 5]);
+        let marks = Marks { by_replica: [LogId { term: 1, index: 1 }; 5], void_before: 0 };
         let aware = Report { is_suspect: true, is_restarting: true, marks, ..Report::default() };
         let unaware = Report { is_restarting: true, ..Report::default() };
         let survivor = Report { marks, ..Report::default() };

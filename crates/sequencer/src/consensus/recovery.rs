@@ -5,6 +5,10 @@
 //! archive that extends it, and only while no other log can change. It holds because the order first
 //! spreads as a [`Loss`], which suspends each replica until it sees a resumed log. That log ends in an
 //! entry of a new term, so it is everybody's floor, and no other replica can be elected.
+//!
+//! The order needs no repeating once it is on the chosen disk. That replica knows that it is chosen from
+//! its log alone, and a suspect one that hears of it is suspect no more, since all that it had lost has
+//! been given up. Should the chosen disk be lost before it is copied, the [`Loss`] stands again.
 
 use std::time::Duration;
 
@@ -36,7 +40,7 @@ impl Consensus {
             loss: self.loss,
             is_settled: self.is_settled(),
             is_retired: false,
-            is_chosen: self.chosen.is_some_and(|entry| self.synced >= entry),
+            is_chosen: self.chosen().is_some_and(|entry| self.synced >= entry),
         }
     }
 
@@ -78,13 +82,19 @@ impl Consensus {
 
     fn rejoin(&mut self, now: Duration, term: u64) {
         self.check_not_abandoned();
-        if self.abandoned_after.is_none() {
-            self.suspect_if_old(now);
+        self.adopt(term);
+        match self.restart.survey().filter(|survey| survey.has_chosen()) {
+            _ if self.abandoned_after.is_some() => {}
+            Some(survey) => {
+                self.marks.void_before(survey.floor().term);
+                self.loss = self.loss.max(survey.latest_loss());
+                self.end_suspicion(now);
+            }
+            None => self.suspect_if_old(now),
         }
         if self.restart.survey().is_some_and(Survey::is_doubtful) {
             self.doubt.raise();
         }
-        self.adopt(term);
     }
 
     /// A replica that had no part in resuming the log, because it was retired or its disk was missing,
@@ -135,12 +145,18 @@ impl Consensus {
 
     /// A suspect disk is repaired once it has reached the floor.
     pub(super) fn check_floor(&mut self, now: Duration) {
-        if self.restart.synced(self.synced) && std::mem::take(&mut self.is_suspect) {
-            // It may have been the term's file that was damaged.
-            let (term, intact_through) = (Some(self.written_term), Some(self.mark()));
-            self.repaired_by =
-                Some(self.submit(now, Write { term, intact_through, ..Write::default() }));
+        if self.restart.synced(self.synced) && self.is_suspect {
+            self.end_suspicion(now);
         }
+    }
+
+    fn end_suspicion(&mut self, now: Duration) {
+        // It may have been the term's file that was damaged.
+        let (term, intact_through, loss) =
+            (Some(self.node.raft.term), Some(self.mark()), self.loss);
+        self.is_suspect = false;
+        self.repaired_by =
+            Some(self.submit(now, Write { term, intact_through, loss, ..Write::default() }));
     }
 
     /// An index that is synced and committed, and so will never be cut off, with the marks
@@ -189,12 +205,18 @@ impl Consensus {
         }
     }
 
-    /// When the log goes on, if this replica has been chosen and has yet to be elected.
+    /// The entry with which an operator has resumed the log here, until this replica campaigns. Any
+    /// other gets that entry from a leader, and so in a later term.
+    fn chosen(&self) -> Option<LogId> {
+        let last =
+            self.node.store().entries.back().filter(|it| it.id.term == self.node.raft.term)?;
+        last.stamp().is_some_and(|it| it.position.offset == it.resumed.at).then_some(last.id)
+    }
+
+    /// When the log goes on, if this replica has been chosen and has yet to campaign.
     pub fn chosen_at(&self) -> Option<Timestamp> {
-        let resumed = self.last_stamp().resumed;
-        self.chosen
-            .is_some_and(|_| self.loss.is_none_or(|it| !self.stands(it)))
-            .then_some(resumed.at)
+        let is_free = self.loss.is_none_or(|it| !self.stands(it));
+        self.chosen().filter(|_| is_free).map(|_| self.last_stamp().resumed.at)
     }
 
     /// Ends this replica's log, or else `archived`, with an entry that gives up whatever was lost.
@@ -224,7 +246,6 @@ impl Consensus {
         let data = Draft::new(previous, resumed.at).finish(false).1.into();
         let entry = Entry { id: LogId { term, index: self.last_index() + 1 }, data };
         self.node.raft.raft_log.append(&[to_raft(&entry)]);
-        self.chosen = Some(entry.id);
         // What has been answered so far speaks of the time before.
         self.restart.suspend();
     }

@@ -39,7 +39,7 @@ pub struct Report {
     pub is_restarting: bool,
     /// It has nothing left to sync.
     pub is_settled: bool,
-    /// An operator has chosen its log to go on from, and it has yet to be elected.
+    /// An operator has chosen its log to go on from, and it has yet to campaign.
     pub is_chosen: bool,
     /// It was not asked. It counts as an empty disk, and as stopped.
     pub is_retired: bool,
@@ -74,9 +74,13 @@ impl Survey {
         self.resumed().at
     }
 
+    pub fn latest_loss(&self) -> Option<Loss> {
+        self.greatest(|report| report.loss)
+    }
+
     /// One that no operator has dealt with.
     pub fn loss(&self) -> Option<Loss> {
-        self.greatest(|report| report.loss).filter(|loss| loss.through >= self.resumed_at())
+        self.latest_loss().filter(|loss| loss.through >= self.resumed_at())
     }
 
     /// The first of the replicas with the greatest log.
@@ -106,9 +110,13 @@ impl Survey {
         2 * self.0.iter().filter(|it| !it.is_confirmed).count() > self.0.len()
     }
 
+    pub fn has_chosen(&self) -> bool {
+        self.0.iter().any(|it| it.is_chosen)
+    }
+
     pub fn must_halt(&self) -> bool {
         let is_majority_suspect = 2 * self.suspects().len() > self.0.len();
-        self.loss().is_some() || (is_majority_suspect && !self.0.iter().any(|it| it.is_chosen))
+        self.loss().is_some() || (is_majority_suspect && !self.has_chosen())
     }
 
     /// Whether every replica is held by a loss, so that no log can change until one is resumed.

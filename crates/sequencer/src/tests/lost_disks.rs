@@ -287,3 +287,45 @@ fn a_log_that_goes_on_from_a_relabelled_archive_does_not_take_it_for_an_older_co
     goes_on(&mut world, 0, 0..3);
     assert_eq!(world.health(0).alarms.get("ARCHIVE_FAILING"), None);
 }
+
+/// It is resumed from replica 0, and the others have heard of that.
+fn just_resumed(count: usize, harm: fn(&mut FakeDisk, FakeDisk)) -> World {
+    let (mut world, member) = running(count, SMALL);
+    let old = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
+    fill_segments(&mut world, member);
+    world.members[member].is_frozen = true;
+    (0..count).for_each(|replica| world.lose_power(replica));
+    (1..count).for_each(|it| harm(&mut world.machines[it].disk, old[it].copy()));
+    (0..count).for_each(|replica| world.start(replica));
+    world.resume_log();
+    world.until("the halt is over", |it| (0..count).all(|r| it.health(r).alarms.is_empty()));
+    world.run_ms(10);
+    world
+}
+
+#[test]
+fn a_resumption_outlasts_any_delay_or_loss_of_power_before_most_disks_are_refilled() {
+    let harms: [fn(&mut FakeDisk, FakeDisk); 2] = [|disk, _| wipe(disk), |disk, old| *disk = old];
+    for (count, harm) in [(3, harms[0]), (3, harms[1]), (5, harms[0])] {
+        for delay_ms in (0..330).step_by(30) {
+            let mut world = just_resumed(count, harm);
+            world.run_ms(delay_ms);
+            (0..count).for_each(|replica| world.restart(replica, |_, _| {}));
+            world.all_ready();
+        }
+        // It is elected, and then stands still before it has sent anything.
+        let mut world = just_resumed(count, harm);
+        world.until("it is elected", |world| !world.is_waiting_for(0, "a majority"));
+        world.machines[0].late_ms = 3000;
+        world.run_ms(5000);
+        world.machines[0].late_ms = 0;
+        world.all_ready();
+    }
+}
+
+#[test]
+fn the_log_halts_again_if_the_disk_that_it_was_resumed_from_is_lost_before_it_is_copied() {
+    let mut world = just_resumed(3, |disk, old| *disk = old);
+    world.restart(0, |disk, _| wipe(disk));
+    stays_halted(&mut world);
+}

@@ -14,6 +14,7 @@ use super::{LOOK_EVERY, Simulation};
 use crate::dice::millis;
 use crate::environment::{Breach, Checked, narrate, require};
 use crate::faults::Event::Start;
+use crate::faults::pause;
 use crate::nodes::Loss;
 use crate::scenario::SoleWitness;
 use crate::schedule::{Event, ProcessId};
@@ -129,6 +130,7 @@ impl Simulation<'_> {
         let draw = |_| survivors.remove(self.env.dice.below(survivors.len()));
         let victims = Vec::from_iter((0..lost).map(draw));
         let mut losses = Vec::from_iter(match self.env.dice.below(4) {
+            _ if self.env.scenario.hinders_the_resumption => vec![Loss::Everything; lost],
             0 | 1 => vec![Loss::Everything; lost],
             2 => vec![Loss::Recent; lost],
             _ => Vec::from_iter(
@@ -238,6 +240,11 @@ impl Simulation<'_> {
                         self.env.tally.count(Group::Recovery, "ledgers lost before any archiving");
                         return Ok(false);
                     }
+                    Some(Reply::Resumption(Resumption::Begun { .. }))
+                        if self.env.scenario.hinders_the_resumption =>
+                    {
+                        self.hinder(replica)?
+                    }
                     Some(Reply::Resumption(Resumption::Waiting(_) | Resumption::Begun { .. })) => {}
                     _ => replica = (replica + 1) % self.nodes.sequencers.len(),
                 }
@@ -254,6 +261,36 @@ impl Simulation<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// Once the `chosen` replica has the order on its disk, the log must go on without another.
+    fn hinder(&mut self, chosen: ProcessId) -> Checked {
+        let (count, deadline) = (self.nodes.sequencers.len(), self.env.now() + TIME_TO_RECOVER);
+        while self.nodes.sequencers[chosen].has_halted(&self.env) {
+            require!(self.env.now() < deadline, "the order to resume the log has no effect");
+            self.run_until(self.env.now() + millis(1))?;
+        }
+        for _ in 0..3 {
+            let (span, outage) =
+                (self.env.dice.up_to(millis(500)), self.env.dice.up_to(millis(2_000)));
+            self.run_until(self.env.now() + span)?;
+            for victim in 0..count {
+                let until = self.env.now() + outage;
+                match self.env.dice.below(3) {
+                    0 => pause(&mut self.env, victim, until),
+                    1 => {
+                        self.nodes.crash(&mut self.env, victim, Loss::Unsynced);
+                        self.env.schedule.at(until, Event::Fault(Start(victim)));
+                    }
+                    _ => {}
+                }
+            }
+            self.run_until(self.env.now() + outage)?;
+        }
+        self.env.tally.count(Group::Recovery, "resumptions that were hindered");
+        self.wait_until(deadline, |it| {
+            (0..count).find_map(|replica| it.nodes.get(replica).health(&it.env).err())
+        })
     }
 
     fn is_all_lost(&self) -> bool {
