@@ -74,6 +74,19 @@ pub(crate) fn create_private_folder(path: &Path) -> Result<(), ClusterError> {
         .map_err(ClusterError::io("create", path))
 }
 
+/// Lays the files of one folder over those of another, with their permissions.
+pub(crate) fn copy_tree(from: &Path, to: &Path) -> Result<(), ClusterError> {
+    if !from.is_dir() {
+        return fs::copy(from, to).map(drop).map_err(ClusterError::io("copy", from));
+    }
+    create_private_folder(to)?;
+    for entry in fs::read_dir(from).map_err(ClusterError::io("list", from))? {
+        let name = entry.map_err(ClusterError::io("list", from))?.file_name();
+        copy_tree(&from.join(&name), &to.join(&name))?;
+    }
+    Ok(())
+}
+
 /// Makes a tree survive a loss of power. Syncing once all is written, and from several threads,
 /// lets the file system share its journal's flushes between thousands of small files.
 pub(crate) fn sync_trees(roots: &[PathBuf]) -> Result<(), ClusterError> {

@@ -1,93 +1,136 @@
 //! Changing a consortium while it runs: first the registry, through the log, and then the files.
 //!
+//! A command first becomes a [`Motion`]. Where one governor is a quorum, it is enacted at once.
+//! Otherwise it goes round as a [`Proposal`], and whoever submits that enacts it in just the same way.
+//!
 //! Any change may be made again after it was cut short. What the log has is not sent twice, and
 //! nothing is recorded in the files that the log does not have.
 
 mod admission;
+mod governors;
 mod moving;
 mod orders;
+mod proposal;
 mod rotation;
 
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use envelope::SecretKeys;
-use ledger::{Instrument, InstrumentKind, Offset, Party};
-use seal::{Change, Governor, Listing, Standing, Unreadable};
+use commit::Roster;
+use ledger::Offset;
+use seal::{Change, Governor, Standing, Unreadable};
+use serde::{Deserialize, Serialize};
 use shell::version::{self, Mismatch};
-use shell::{DataDir, TlsFiles};
-use stream::{Event, Quota};
+use shell::{Authority, DataDir, Fingerprint};
+use stream::{Approval, Council, Event, Home, Quota, StreamError};
 
 pub use self::admission::Application;
-pub use self::orders::{Resumed, resume_log, set_retired};
+pub use self::governors::Candidate;
+use self::governors::{Credentials, not_governance};
+pub use self::orders::{Obeyed, Resumed, order_alone, preview_resumption, retirement};
+pub(crate) use self::proposal::fingerprint;
+pub use self::proposal::{Enacted, Proposal, Review};
 pub use self::rotation::{NewKeys, new_keys};
 use crate::files::{self, Readers};
-use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, NODE_FILE, OWNER_FILE};
+use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, GOVERNANCE_FOLDER, NODE_FILE};
 use crate::processes::POLL_INTERVAL;
-use crate::{Cluster, ClusterError, Consortium, InstrumentPlan};
+use crate::{Cluster, ClusterError, Consortium, InstrumentPlan, Role, ServerPlan};
 
 /// For the log to take a change. It covers two sends that expire, and an election.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// For ready nodes to read a change, so that whatever is tried next finds it in force.
 const READING_PATIENCE: Duration = Duration::from_secs(5);
 
+/// One governor, connected to the log.
 pub struct Governance {
     cluster: Cluster,
-    consortium: Consortium,
-    folder: PathBuf,
-    keys: SecretKeys,
+    credentials: Credentials,
+    /// The folder with the consortium's file and the authority's key. Not every governor has it.
+    records: PathBuf,
     governor: Governor,
     link: stream::Sender,
     events: stream::Receiver,
     _alone: DataDir,
 }
 
+/// A change to the registry, and what its files need beside that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Motion {
+    change: Change,
+    paperwork: Option<Paperwork>,
+}
+
+/// Governors do not sign it, and it has no effect on the registry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+enum Paperwork {
+    Application(Application),
+    Sequencer(ServerPlan),
+    Candidates(Vec<Candidate>),
+}
+
+impl From<Change> for Motion {
+    fn from(change: Change) -> Self {
+        Self { change, paperwork: None }
+    }
+}
+
 /// A change that is in force.
 #[derive(Debug, Default)]
 pub struct Made {
+    /// A sentence without its full stop, which says what now holds.
+    pub what: String,
     pub offset: Offset,
     /// Client profiles that came with it.
     pub profiles: Vec<PathBuf>,
+    /// For each new governor, what it must copy over its own folder.
+    pub governors: Vec<PathBuf>,
     /// The nodes that are new, or must start again to read their changed files.
     pub to_start: Vec<String>,
     /// What the operator must still see to, though the change is in force.
     pub warning: Option<String>,
 }
 
-/// Those in `folder`, if it is this cluster's governance folder.
-fn credentials(cluster: &Cluster, folder: &Path) -> Result<(SecretKeys, TlsFiles), ClusterError> {
-    let keys = commit::read_keys(&folder.join("seed")).map_err(|_| {
-        let message = format!(
-            "there is no governance key in {}. Name the folder that `init` made as governance/.",
-            folder.display()
-        );
-        ClusterError::new("NOT_GOVERNANCE", message)
-    })?;
-    let id = std::fs::read_to_string(folder.join(OWNER_FILE)).unwrap_or_default();
-    if id.trim() != cluster.id {
-        let message =
-            format!("{} belongs to another `init`. Name this cluster's own.", folder.display());
-        return Err(ClusterError::new("NOT_GOVERNANCE", message));
-    }
-    let tls = TlsFiles {
-        authority: folder.join("authority.pem"),
-        certificate: folder.join("member.pem"),
-        key: folder.join("member.key"),
-    };
-    Ok((SecretKeys::clone(keys.first()), tls))
-}
+/// Gives a quorum's signatures on the draft with this digest, or says why there are none.
+type Approve<'a> = &'a dyn Fn(&Governor, Fingerprint) -> Result<Approval, ClusterError>;
 
 impl Governance {
-    /// Reads the registry from the log. `folder` is the one that `init` made as `governance`.
+    /// Reads the registry from the log, as the governor whose `folder` it is.
     pub async fn open(cluster: Cluster, folder: &Path) -> Result<Self, ClusterError> {
-        let (keys, tls) = credentials(&cluster, folder)?;
+        let (sequencers, mut replica) = (sequencer_addresses(&cluster), 0);
+        // A replica that lags may not know a new governor yet, but not all of them lag.
+        loop {
+            match Self::open_at(cluster.clone(), folder, replica).await {
+                Err(error)
+                    if error.code == "NOT_GOVERNANCE"
+                        && usize::from(replica) + 1 < sequencers.len() =>
+                {
+                    replica += 1;
+                }
+                opened => return opened,
+            }
+        }
+    }
+
+    async fn open_at(cluster: Cluster, folder: &Path, replica: u8) -> Result<Self, ClusterError> {
+        let credentials = Credentials::load(&cluster, folder)?;
         let _alone = DataDir::lock(folder)?;
-        let consortium: Consortium = files::read_toml(&folder.join(CONSORTIUM_FILE))?;
-        let (link, events) =
-            stream::connect(consortium.sequencer_addresses(), &tls, Governor::START)?;
-        let (governor, folder) = (Governor::new(keys.clone()), folder.to_owned());
-        let mut this = Self { cluster, consortium, folder, keys, governor, link, events, _alone };
+        let (sequencers, home) = (sequencer_addresses(&cluster), Home { replica, relays: false });
+        let (link, events) = stream::connect_near(
+            sequencers,
+            Some(home),
+            &credentials.tls,
+            Vec::new,
+            Governor::START,
+        )?;
+        let records = match folder.join(CONSORTIUM_FILE).exists() {
+            true => folder.to_owned(),
+            false => cluster.dir().join(GOVERNANCE_FOLDER),
+        };
+        let governor = Governor::new(credentials.keys.clone());
+        let mut this = Self { cluster, credentials, records, governor, link, events, _alone };
         let deadline = Instant::now() + PATIENCE;
         while !this.governor.is_caught_up() {
             this.read(deadline).await?;
@@ -99,12 +142,8 @@ impl Governance {
         &self.cluster
     }
 
-    pub async fn set_decision_timeout(&mut self, timeout: Duration) -> Result<Made, ClusterError> {
-        let decision_timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
-        let next = Consortium { decision_timeout_ms, ..self.consortium.clone() }.checked()?;
-        let timeout = Duration::from_millis(decision_timeout_ms.into());
-        let offset = self.make(&Change::DecisionTimeout(timeout)).await?;
-        self.record(next).map(|()| Made { offset, ..Made::default() })
+    pub fn council(&self) -> &Council {
+        self.governor.council()
     }
 
     /// A participant's name, given either that or its id, such as `member-7`, as alarms have it.
@@ -115,84 +154,143 @@ impl Governance {
         by_id.map_or(member, |(_, listed)| &listed.name).to_owned()
     }
 
-    /// What is not given is as the consortium's default has it. Returns the quota that is then in force.
-    pub async fn set_quota(
-        &mut self,
-        name: &str,
+    pub fn set_decision_timeout(&self, timeout: Duration) -> Result<Motion, ClusterError> {
+        if !Roster::DECISION_TIMEOUTS.contains(&timeout) {
+            return Err(ClusterError::config(
+                "the timeout is out of range. Give from 500ms to 60s.",
+            ));
+        }
+        Ok(Change::DecisionTimeout(Duration::from_millis(timeout.as_millis() as u64)).into())
+    }
+
+    /// What is not given is as the consortium's default has it.
+    pub fn set_quota(
+        &self,
+        member: &str,
         bytes_per_s: Option<NonZero<u64>>,
         burst_bytes: Option<NonZero<u64>>,
-    ) -> Result<(Quota, Made), ClusterError> {
-        let mut next = self.consortium.clone();
+    ) -> Result<Motion, ClusterError> {
+        let default = || self.consortium().map(|it| it.quota);
         let quota = Quota {
-            bytes_per_s: bytes_per_s.unwrap_or(next.quota.bytes_per_s),
-            burst_bytes: burst_bytes.unwrap_or(next.quota.burst_bytes),
+            bytes_per_s: bytes_per_s.map_or_else(|| default().map(|it| it.bytes_per_s), Ok)?,
+            burst_bytes: burst_bytes.map_or_else(|| default().map(|it| it.burst_bytes), Ok)?,
         };
-        next.quotas.remove(name);
-        next.quotas.extend((quota != next.quota).then(|| (name.to_owned(), quota)));
-        let next = next.checked()?;
-        let offset = self.make(&Change::SetQuota { name: name.to_owned(), quota }).await?;
-        self.record(next).map(|()| (quota, Made { offset, ..Made::default() }))
+        Ok(Change::SetQuota { name: self.name_of(member), quota }.into())
     }
 
-    /// While it is released, the archive is pruned without waiting for this participant's backups.
-    pub async fn release_archive(
-        &mut self,
-        name: &str,
-        is_released: bool,
-    ) -> Result<Made, ClusterError> {
-        let change = Change::ReleaseArchive { name: name.to_owned(), is_released };
-        Ok(Made { offset: self.make(&change).await?, ..Made::default() })
+    /// With this governor's signature alone, which must be a quorum.
+    pub async fn enact(&mut self, motion: Motion) -> Result<Made, ClusterError> {
+        let credentials = Credentials::load(&self.cluster, &self.credentials.folder)?;
+        let approve = |governor: &Governor, subject| {
+            let mut approval = Approval::until(governor.offset().plus(PATIENCE));
+            credentials.sign(&mut approval, subject)?;
+            proposal::check_quorum(governor.council(), subject, &approval).map(|()| approval)
+        };
+        self.enact_with(motion, &approve).await
     }
 
-    /// The participant's node stops waiting for legs of that request which it was never sent.
-    pub async fn waive_legs(
-        &mut self,
-        name: &str,
-        requested_at: Offset,
-    ) -> Result<Made, ClusterError> {
-        let change = Change::WaiveLegs { name: name.to_owned(), requested_at };
-        Ok(Made { offset: self.make(&change).await?, ..Made::default() })
-    }
-
-    pub async fn add_instrument(
-        &mut self,
-        instrument: Instrument,
-        kind: InstrumentKind,
-        issuer: Party,
-    ) -> Result<Made, ClusterError> {
-        let plan = InstrumentPlan::new(instrument.as_str(), kind, issuer.as_str());
-        let listing = Listing { kind, issuer };
-        let offset = self.make(&Change::AddInstrument { instrument, listing }).await?;
-        let mut next = self.consortium.clone();
-        if !next.instruments.contains(&plan) {
-            next.instruments.push(plan);
+    /// Fails as an enactment would for want of other signatures. Ask before making a member's keys.
+    pub fn check_is_quorum(&self) -> Result<(), ClusterError> {
+        match self.council().threshold {
+            1 => Ok(()),
+            threshold => Err(proposal::not_approved(threshold, Some(1))),
         }
-        self.record(next).map(|()| Made { offset, ..Made::default() })
     }
 
-    /// It also writes the party's profile, if the host's secrets are in the cluster's folder.
-    pub async fn add_party(&mut self, party: Party, host: &str) -> Result<Made, ClusterError> {
-        let offset =
-            self.make(&Change::AddParty { party: party.clone(), host: host.into() }).await?;
-        let mut next = self.consortium.clone();
-        for plan in next.participants.iter_mut().filter(|plan| plan.name == host) {
-            if !plan.parties.iter().any(|hosted| hosted == party.as_str()) {
-                plan.parties.push(party.to_string());
+    async fn enact_with(
+        &mut self,
+        motion: Motion,
+        approve: Approve<'_>,
+    ) -> Result<Made, ClusterError> {
+        let Motion { change, paperwork } = motion;
+        let is_apart = self.records != self.credentials.folder && self.records.exists();
+        let _alone = is_apart.then(|| DataDir::lock(&self.records)).transpose()?;
+        let made = match (&change, paperwork) {
+            (Change::Admit { .. }, Some(Paperwork::Application(application))) => {
+                self.enact_admission(&change, application, approve).await?
             }
-        }
-        self.record(next)?;
-        let profiles = Vec::from_iter(crate::token::add_profile(&self.cluster, host, party)?);
-        Ok(Made { offset, profiles, ..Made::default() })
+            (Change::MoveSequencer { replica, address }, Some(Paperwork::Sequencer(plan)))
+                if plan.address.advertised.to_string() == *address =>
+            {
+                self.enact_move(&change, *replica, plan, approve).await?
+            }
+            (Change::SetGovernors { add, .. }, Some(Paperwork::Candidates(candidates)))
+                if candidates.iter().map(Candidate::nominee).eq(add.iter().cloned()) =>
+            {
+                let governors = self.equip_governors(&change, &candidates)?;
+                Made { governors, ..self.make(&change, approve).await? }
+            }
+            (
+                Change::Admit { .. } | Change::MoveSequencer { .. } | Change::SetGovernors { .. },
+                _,
+            ) => {
+                return Err(altered());
+            }
+            (Change::RotateKeys { name, .. }, _) => {
+                self.enact_rotation(&change, name, approve).await?
+            }
+            (
+                Change::ReleaseArchive { .. } | Change::WaiveLegs { .. } | Change::Suspend { .. },
+                _,
+            ) => self.make(&change, approve).await?,
+            _ => self.enact_and_record(&change, approve).await?,
+        };
+        Ok(Made { what: outcome_in_words(&change), ..made })
     }
 
-    /// Returns an offset as of which the registry has the change.
-    async fn make(&mut self, change: &Change) -> Result<Offset, ClusterError> {
+    /// For a change that the consortium's file has a line for. A new party also gets a profile, if its
+    /// host's secrets are in the cluster's folder.
+    async fn enact_and_record(
+        &mut self,
+        change: &Change,
+        approve: Approve<'_>,
+    ) -> Result<Made, ClusterError> {
+        let mut next = self.consortium()?;
+        match change {
+            Change::DecisionTimeout(timeout) => {
+                next.decision_timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
+                next = next.checked()?;
+            }
+            Change::SetQuota { name, quota } => {
+                next.quotas.remove(name);
+                next.quotas.extend((*quota != next.quota).then(|| (name.clone(), *quota)));
+                next = next.checked()?;
+            }
+            Change::AddInstrument { instrument, listing } => {
+                let plan =
+                    InstrumentPlan::new(instrument.as_str(), listing.kind, listing.issuer.as_str());
+                if !next.instruments.contains(&plan) {
+                    next.instruments.push(plan);
+                }
+            }
+            Change::AddParty { party, host } => {
+                for plan in next.participants.iter_mut().filter(|plan| plan.name == *host) {
+                    if !plan.parties.iter().any(|hosted| hosted == party.as_str()) {
+                        plan.parties.push(party.to_string());
+                    }
+                }
+            }
+            _ => {}
+        }
+        let mut made = self.make(change, approve).await?;
+        self.record(&next)?;
+        if let Change::AddParty { party, host } = change {
+            made.profiles.extend(crate::token::add_profile(&self.cluster, host, party.clone())?);
+        }
+        Ok(made)
+    }
+
+    /// Returns once the registry has the change.
+    async fn make(&mut self, change: &Change, approve: Approve<'_>) -> Result<Made, ClusterError> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            match self.governor.advance(change, &mut rand::rng())? {
+            match self
+                .governor
+                .advance(change, |governor, draft, _| approve(governor, draft.digest()))?
+            {
                 Standing::Done(offset) => {
                     self.let_participants_catch_up(offset).await?;
-                    return Ok(offset);
+                    return Ok(Made { offset, ..Made::default() });
                 }
                 Standing::Send(submission) => {
                     while self.link.send(submission.clone()).is_err() {
@@ -210,12 +308,17 @@ impl Governance {
             Ok(Some(Event::Batch(batch))) => {
                 self.governor.on_batch(&batch).map_err(|error| match error {
                     Unreadable::Version(mismatch) => shell::NodeError::from(mismatch).into(),
-                    Unreadable::WrongKey => ClusterError::new(
-                        "NOT_GOVERNANCE",
-                        format!("{error}. Use this ledger's own."),
-                    ),
+                    Unreadable::WrongKey => {
+                        not_governance(format!("{error}. Use a governor's own."))
+                    }
                 })?;
                 self.link.has_read(&batch);
+            }
+            Ok(Some(Event::Broken(StreamError::NotPinned))) => {
+                let folder = self.credentials.folder.display();
+                return Err(not_governance(format!(
+                    "{folder} is not that of a present governor. Use the folder of one."
+                )));
             }
             Ok(Some(Event::Broken(error))) => return Err(shell::NodeError::from(error).into()),
             Ok(Some(Event::Abandoned(_) | Event::Disconnected)) if Instant::now() < deadline => {}
@@ -248,14 +351,33 @@ impl Governance {
         tokio::time::timeout(READING_PATIENCE, all_have_read).await.unwrap_or(Ok(()))
     }
 
+    fn consortium(&self) -> Result<Consortium, ClusterError> {
+        files::read_toml(&self.in_records(CONSORTIUM_FILE)?)
+    }
+
+    fn authority(&self) -> Result<Authority, ClusterError> {
+        let key = self.in_records("authority.key")?;
+        Ok(Authority::load(&self.in_records("authority.pem")?, &key)?)
+    }
+
+    fn in_records(&self, file: &str) -> Result<PathBuf, ClusterError> {
+        let path = self.records.join(file);
+        if !path.exists() {
+            return Err(ClusterError::config(format!(
+                "this needs {}. Give the folder that `init` made as --dir, and your own governance/ as --key.",
+                path.display()
+            )));
+        }
+        Ok(path)
+    }
+
     /// The cluster's file goes first, so that a change which the consortium's file has is complete.
-    fn record(&mut self, consortium: Consortium) -> Result<(), ClusterError> {
-        self.consortium = consortium;
-        self.cluster = self.cluster.as_in(&self.consortium);
+    fn record(&mut self, consortium: &Consortium) -> Result<(), ClusterError> {
+        self.cluster = self.cluster.as_in(consortium);
         let cluster_file = self.cluster.dir().join(CLUSTER_FILE);
         files::replace(&cluster_file, &files::to_toml(&self.cluster)?, Readers::Anyone)?;
-        let text = files::to_toml(&self.consortium)?;
-        files::replace(&self.folder.join(CONSORTIUM_FILE), &text, Readers::Anyone)
+        let text = files::to_toml(consortium)?;
+        files::replace(&self.records.join(CONSORTIUM_FILE), &text, Readers::Anyone)
     }
 
     /// For a change that cannot do without a node's file. It holds no secret.
@@ -268,5 +390,47 @@ impl Governance {
             )));
         }
         Ok(file)
+    }
+}
+
+fn sequencer_addresses(cluster: &Cluster) -> Vec<String> {
+    cluster.nodes_with(Role::Sequencer).flat_map(|node| node.address.clone()).collect()
+}
+
+fn altered() -> ClusterError {
+    ClusterError::config("that proposal's paperwork is not for its change. Propose it again.")
+}
+
+fn outcome_in_words(change: &Change) -> String {
+    match change {
+        Change::Admit { name, .. } => format!("{name} is a member"),
+        Change::AddParty { party, host } => format!("{host} hosts {party}"),
+        Change::AddInstrument { instrument, listing } => {
+            format!("{} issues {instrument}", listing.issuer)
+        }
+        Change::RotateKeys { name, .. } => format!("{name} has new keys"),
+        Change::MoveSequencer { replica, address } => {
+            format!("Nodes look for sequencer-{replica} at {address}")
+        }
+        Change::DecisionTimeout(timeout) => format!("The decision timeout is {timeout:?}"),
+        Change::SetQuota { name, quota: Quota { bytes_per_s, burst_bytes } } => {
+            format!(
+                "{name} may send {bytes_per_s} bytes a second, and {burst_bytes} more in a burst"
+            )
+        }
+        Change::ReleaseArchive { name, is_released } => {
+            let waits = if *is_released { "no longer waits" } else { "waits" };
+            format!("Pruning {waits} for the backups of {name}")
+        }
+        Change::WaiveLegs { name, requested_at } => {
+            format!("{name} no longer waits for its legs of the request at {requested_at}")
+        }
+        Change::Suspend { subject, is_suspended } => {
+            let done = if *is_suspended { "suspended" } else { "restored" };
+            format!("Governance has {done} {}", proposal::subject_in_words(subject))
+        }
+        Change::SetGovernors { threshold, .. } => {
+            format!("A change takes {threshold} of the governors")
+        }
     }
 }

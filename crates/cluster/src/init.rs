@@ -1,11 +1,13 @@
 //! Making a cluster's folder: every key, every configuration file and the first entries of the log.
 
+mod founders;
 mod provision;
 pub(crate) mod secrets;
 
 use std::fs;
 use std::path::Path;
 
+pub use self::founders::{Founders, FoundersKeys, holders};
 pub(crate) use self::provision::Provisioner;
 use crate::files::{self, Readers};
 use crate::layout::CLUSTER_FILE;
@@ -13,11 +15,21 @@ use crate::processes::pid_file;
 use crate::{Cluster, ClusterError, Consortium, bundle};
 
 /// All that `init` makes beside the cluster file. Other things may share the folder.
-const FOLDERS: [&str; 6] = ["nodes", "clients", "governance", "objects", "machines", "founding"];
+const FOLDERS: [&str; 7] =
+    ["nodes", "clients", "governance", "governors", "objects", "machines", "founding"];
 
 /// Makes the cluster in `dir`, or changes nothing. It never replaces a cluster, or part of one.
 pub fn init(consortium: &Consortium, dir: &Path) -> Result<Cluster, ClusterError> {
-    create(consortium, dir, false)
+    init_with(consortium, Founders::default(), dir)
+}
+
+/// As [`init`], with the keys that founders and governors have made for themselves.
+pub fn init_with(
+    consortium: &Consortium,
+    founders: Founders,
+    dir: &Path,
+) -> Result<Cluster, ClusterError> {
+    create(consortium, founders, dir, false)
 }
 
 /// As [`init`], for a cluster that the next call of this function may delete to start afresh.
@@ -25,7 +37,7 @@ pub fn init_disposable(consortium: &Consortium, dir: &Path) -> Result<Cluster, C
     if let Some(previous) = Cluster::load(dir).ok().filter(|cluster| cluster.disposable) {
         erase(&previous)?;
     }
-    create(consortium, dir, true)
+    create(consortium, Founders::default(), dir, true)
 }
 
 fn erase(cluster: &Cluster) -> Result<(), ClusterError> {
@@ -46,7 +58,12 @@ fn erase(cluster: &Cluster) -> Result<(), ClusterError> {
     fs::remove_file(&file).map_err(ClusterError::io("delete", &file))
 }
 
-fn create(consortium: &Consortium, dir: &Path, disposable: bool) -> Result<Cluster, ClusterError> {
+fn create(
+    consortium: &Consortium,
+    founders: Founders,
+    dir: &Path,
+    disposable: bool,
+) -> Result<Cluster, ClusterError> {
     let consortium = &consortium.clone().checked()?;
     let dir = files::absolute(dir)?;
     let cluster_file = dir.join(CLUSTER_FILE);
@@ -63,7 +80,7 @@ fn create(consortium: &Consortium, dir: &Path, disposable: bool) -> Result<Clust
     fs::create_dir(&folders[0]).map_err(ClusterError::io("create", &folders[0]))?;
 
     let cluster = Cluster::of(consortium, &dir, disposable);
-    let made = provision::all_nodes(consortium, &cluster)
+    let made = provision::all_nodes(consortium, founders, &cluster)
         .and_then(|()| if cluster.machines.is_empty() { Ok(()) } else { bundle::split(&cluster) })
         .and_then(|()| {
             files::sync_trees(&Vec::from_iter(folders.iter().filter(|it| it.exists()).cloned()))

@@ -5,7 +5,8 @@
 //! nodes/NAME/                     all that one node needs: node.toml, keys/, data/, node.log
 //! clients/PARTY.toml              a client profile for one party
 //! clients/participants/NAME.toml  one for all the parties of a participant
-//! governance/                     the keys that sign the registry and certificates; no node has them
+//! governance/                     the authority's key, and the one governor's unless `init` was given some
+//! governors/NAME/                 for a governor who made its own keys: the rest of its folder
 //! objects/                        backups and archived log, apart from every data disk
 //! ```
 //!
@@ -24,6 +25,9 @@ use serde::{Deserialize, Serialize};
 use crate::{ClusterError, Consortium, InstrumentPlan, Machine, files};
 
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
+pub(crate) const GOVERNANCE_FOLDER: &str = "governance";
+/// In the governance folder: the public half of the key that signed the first entries of the log.
+pub(crate) const FOUNDER_FILE: &str = "founder.toml";
 pub(crate) const NODE_FILE: &str = "node.toml";
 /// In a data folder, or governance's: the id of the cluster whose it is.
 pub(crate) const OWNER_FILE: &str = "cluster.id";

@@ -26,9 +26,10 @@ pub use consortium::{
 };
 pub use error::ClusterError;
 pub use governance::{
-    Application, Governance, Made, NewKeys, Resumed, new_keys, resume_log, set_retired,
+    Application, Candidate, Enacted, Governance, Made, Motion, NewKeys, Obeyed, Proposal, Resumed,
+    Review, new_keys, order_alone, preview_resumption, retirement,
 };
-pub use init::{init, init_disposable};
+pub use init::{Founders, FoundersKeys, holders, init, init_disposable, init_with};
 pub use layout::{Cluster, Node, Participant, Role};
 pub use ledger::InstrumentKind;
 pub use node::{raise_open_files_limit, run_node, stop_signal};
@@ -40,5 +41,5 @@ pub use processes::{
 };
 pub use sequencer::Retention;
 pub use shell::ObjectStoreConfig;
-pub use stream::Quota;
+pub use stream::{Order, Quota};
 pub use token::issue_token;

@@ -39,7 +39,8 @@ pub(crate) fn add_profile(
     }
     let parties = Parties::from_iter([party.clone()]);
     let token = issue_token(&node_file, &Claims::new(parties.clone(), parties, TOKEN_LIFETIME))?;
-    let (authority, party) = ("authority.pem".into(), Some(party));
-    let profile = Profile { authority, token, party, ..Profile::load(hosts)? };
+    let hosts = Profile::load(hosts)?;
+    let authority = hosts.authority.file_name().unwrap_or_default().into();
+    let profile = Profile { authority, token, party: Some(party), ..hosts };
     files::replace(&path, &profile.to_toml()?, Readers::Owner).map(|()| Some(path))
 }

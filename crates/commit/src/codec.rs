@@ -16,6 +16,12 @@ impl From<envelope::CryptoError> for Malformed {
     }
 }
 
+impl From<envelope::BadSignature> for Malformed {
+    fn from(_: envelope::BadSignature) -> Self {
+        Self
+    }
+}
+
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, Vec::with_capacity(128)).expect("our types always encode")
 }

@@ -16,20 +16,19 @@ mod roster;
 mod verdict;
 mod vote;
 
-use bytes::Bytes;
-use envelope::Signature;
 pub use keyring::{Keyring, MissingKey};
 pub use keys::{Announcement, passes, passes_in, read_keys};
 pub use request::{
     BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, MAX_SIDE_LEAVES, Root, TradeSecret,
     Vouched,
 };
-pub use roster::{Member, Retired, Roster, changed};
+pub use roster::{Amended, Body, Member, Retired, Roster, RosterDelta, changed};
 use serde::{Deserialize, Serialize};
 pub use verdict::{Decision, SealedVerdict, Tagged, Verdict};
 pub use vote::{Ballot, Reason, Vote};
 
-/// The common part of every submission. It says how to read each recipient's own part.
+/// The common part of every submission but governance's, which is a [`stream::Amendment`]. It says
+/// how to read each recipient's own part.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Message {
     /// A trade. Each part is [`Vouched`] for by the sender: a view, or the blind tree.
@@ -40,10 +39,4 @@ pub enum Message {
     Verdict(SealedVerdict),
     /// Each part is something that one participant tells another, such as a mandate.
     Notice,
-    /// What has changed in the [`Roster`], signed by governance. The part of each participant that it
-    /// admits is the key to the directory. It gives the log's version, so this variant's place, its
-    /// fields and its kind of signature never change.
-    Roster { roster: Bytes, signature: Signature },
-    /// New parties and instruments, encrypted and signed by governance.
-    Directory { ciphertext: Bytes, signature: Signature },
 }

@@ -1,6 +1,6 @@
 //! The half of the registry that everybody may see: members, their keys, and the timeout.
 //!
-//! A roster also gives the format version of the log from there on, and it is the first thing that
+//! Each change also gives the format version of the log from there on, and one is the first thing that
 //! any member reads. No other message has a version of its own, so only governance can stop a reader
 //! with one: what a member sends in another format is passed over, like anything else that makes no sense.
 //!
@@ -11,15 +11,14 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use envelope::{PublicKeys, Purpose, SecretKeys, Signature};
+use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
 use shell::version::{self, Mismatch};
-use stream::{Class, MemberId, PassHashes, Policy, Submission, Terms, Timestamp};
+use stream::{
+    Amendment, Charter, Council, Delivery, MemberId, PassHashes, Pins, Policy, Terms, Timestamp,
+};
 
-use crate::Message;
-use crate::codec::{decode, encode};
-
-const PURPOSE: Purpose = "harbourline roster";
+use crate::codec::decode;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -55,11 +54,44 @@ pub struct Roster {
     pub moved_sequencers: BTreeMap<u8, String>,
     /// Of the members whose terms are not the default.
     pub terms: BTreeMap<MemberId, Terms>,
+    pub certificates: Pins,
+    /// It moves on with every change to the registry, also one that is only to the directory.
+    pub charter: Charter,
+}
+
+/// What one edition changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RosterDelta {
+    founded_at: Timestamp,
+    decision_timeout: Duration,
+    members: BTreeMap<MemberId, Member>,
+    /// For how long after this change the keys that it replaces still count. Governors may take days
+    /// to sign, so it cannot name the time itself.
+    overlap: Duration,
+    passes: PassHashes,
+    moved_sequencers: BTreeMap<u8, String>,
+    terms: BTreeMap<MemberId, Terms>,
+    certificates: Pins,
+}
+
+/// The body of an [`Amendment`]. Both halves of the registry change at one offset.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Body {
+    pub roster: Option<RosterDelta>,
+    /// Encrypted for participants and governors.
+    pub directory: Option<Bytes>,
+}
+
+/// What follows from a change that counts.
+pub struct Amended {
+    pub roster: Roster,
+    pub directory: Option<Bytes>,
 }
 
 impl Default for Roster {
     fn default() -> Self {
-        let (members, retired, passes, moved_sequencers, terms) = Default::default();
+        let (members, retired, passes, moved_sequencers, terms, certificates, charter) =
+            Default::default();
         let decision_timeout = Self::DEFAULT_DECISION_TIMEOUT;
         Self {
             edition: 0,
@@ -70,6 +102,8 @@ impl Default for Roster {
             passes,
             moved_sequencers,
             terms,
+            certificates,
+            charter,
         }
     }
 }
@@ -111,6 +145,10 @@ impl Roster {
         self.terms.get(&member).copied().unwrap_or_default()
     }
 
+    pub fn is_suspended(&self, member: MemberId) -> bool {
+        self.terms.get(&member).is_some_and(|terms| terms.is_suspended)
+    }
+
     pub fn named(&self, name: &str) -> Option<MemberId> {
         self.members.iter().find(|(_, member)| member.name == name).map(|(id, _)| *id)
     }
@@ -126,61 +164,74 @@ impl Roster {
         requested_at.plus(self.decision_timeout)
     }
 
-    /// The submission that takes a reader from `earlier` to this.
-    pub fn publish_since(&self, earlier: &Self, governance: &SecretKeys) -> Submission {
-        let retired = self.retired.iter().filter(|it| !earlier.retired.contains(it));
-        let delta = Self {
-            edition: self.edition,
+    /// What takes a reader from `earlier` to this, and what the sequencer must know of it.
+    pub fn changes_since(&self, earlier: &Self, overlap: Duration) -> (RosterDelta, Policy) {
+        let delta = RosterDelta {
             founded_at: self.founded_at,
             decision_timeout: self.decision_timeout,
             members: changed(&self.members, &earlier.members),
-            retired: retired.cloned().collect(),
+            overlap,
             passes: changed(&self.passes, &earlier.passes),
             moved_sequencers: changed(&self.moved_sequencers, &earlier.moved_sequencers),
             terms: changed(&self.terms, &earlier.terms),
+            certificates: changed(&self.certificates, &earlier.certificates),
         };
-        let roster = Bytes::from(version::marked(&encode(&delta)));
-        let signature = governance.sign(PURPOSE, &roster);
         let terms = delta.members.keys().chain(delta.terms.keys());
         let terms = terms.map(|member| (*member, self.terms_of(*member))).collect();
-        let policy = Policy { terms, passes: delta.passes };
-        Submission {
-            class: Class::Registry,
-            expires_at: Timestamp::MAX,
-            once: None,
-            common: encode(&Message::Roster { roster, signature }).into(),
-            parts: vec![(MemberId::SEQUENCER, encode(&policy).into())],
-        }
+        let (passes, certificates) = (delta.passes.clone(), delta.certificates.clone());
+        (delta, Policy { terms, passes, certificates, ..Policy::default() })
     }
 
-    /// This roster with a published change made to it. `None` unless governance sent and signed it, and
-    /// it is of a later edition. A reader must stop at an error.
+    /// This roster after a change to the registry. `None` unless governance sent it, a quorum has
+    /// signed it, and it follows the last. The `founder` signs the first. A reader must stop at an error.
     ///
-    /// The sender matters as well as the signature, or any member could show a reader a change early.
+    /// The sender matters as well as the signatures, or any member could show a reader a change early.
     pub fn amended(
         &self,
-        sender: MemberId,
-        delta: &[u8],
-        signature: &Signature,
-        governance: &PublicKeys,
-    ) -> Result<Option<Self>, Mismatch> {
-        if sender != MemberId::GOVERNANCE
-            || governance.verifier().verify(PURPOSE, delta, signature).is_err()
-        {
-            return Ok(None);
-        }
-        let delta = decode::<Self>(version::unmarked(delta, "the log")?).ok();
-        let is_later = |delta: &Self| delta.edition > self.edition || self.members.is_empty();
-        let Some(delta) = delta.filter(is_later) else { return Ok(None) };
+        delivery: &Delivery,
+        founder: &PublicKeys,
+    ) -> Result<Option<Amended>, Mismatch> {
+        let counts = |change: &Amendment| match self.charter.council {
+            Some(_) => self.charter.admits(change, delivery.timestamp),
+            None => Council::of_founder(founder.signing).approves(
+                change.digest(),
+                &change.approval,
+                delivery.timestamp,
+            ),
+        };
+        let common = (delivery.sender == MemberId::GOVERNANCE).then_some(&delivery.common);
+        let change = common.and_then(|common| Amendment::decode(common)).filter(counts);
+        change.map(|change| self.after(&change, delivery.timestamp)).transpose()
+    }
+
+    /// For a change that is known to count. A body that makes no sense changes only the charter, as
+    /// it does at the sequencer.
+    pub fn after(&self, change: &Amendment, at: Timestamp) -> Result<Amended, Mismatch> {
+        let body = decode(version::unmarked(&change.body, "the log")?);
+        let Body { roster: delta, directory } =
+            body.unwrap_or(Body { roster: None, directory: None });
         let mut next = self.clone();
-        (next.edition, next.decision_timeout) = (delta.edition, delta.decision_timeout);
-        next.founded_at = delta.founded_at;
-        next.members.extend(delta.members);
-        next.retired.extend(delta.retired.into_iter().filter(|it| !self.retired.contains(it)));
-        next.passes.extend(delta.passes);
-        next.moved_sequencers.extend(delta.moved_sequencers);
-        next.terms.extend(delta.terms);
-        Ok(Some(next))
+        next.charter.follow(change);
+        if let Some(delta) = delta {
+            next.edition += u64::from(!self.members.is_empty());
+            (next.founded_at, next.decision_timeout) = (delta.founded_at, delta.decision_timeout);
+            for (member, listed) in delta.members {
+                let replaced = self.keys(member).filter(|keys| **keys != listed.keys);
+                let (last_edition, until) = (self.edition, at.plus(delta.overlap));
+                next.retired.extend(replaced.map(|&keys| Retired {
+                    member,
+                    keys,
+                    last_edition,
+                    until,
+                }));
+                next.members.insert(member, listed);
+            }
+            next.passes.extend(delta.passes);
+            next.moved_sequencers.extend(delta.moved_sequencers);
+            next.terms.extend(delta.terms);
+            next.certificates.extend(delta.certificates);
+        }
+        Ok(Amended { roster: next, directory })
     }
 }
 

@@ -33,6 +33,8 @@ pub enum Reason {
     Contended,
     /// An attempt that may be made again cannot have what it needs. It does not say what that is.
     Postponed,
+    /// Governance had suspended a member, a party or an instrument of the trade when it was sequenced.
+    Suspended,
 }
 
 impl From<Malformed> for Reason {

@@ -7,10 +7,10 @@ use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Kem as _, Serializable};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
+use signing::Signer;
 use x25519_dalek::StaticSecret;
 
 use crate::channel::Inbox;
-use crate::signature::Signer;
 use crate::{CryptoError, Purpose, Signature, SymmetricKey, TagKey, Verifier};
 
 /// The one secret that a member must keep safe, and apart from its data disk.

@@ -13,19 +13,15 @@
 mod channel;
 mod keychain;
 mod keys;
-mod signature;
 mod symmetric;
 mod tag;
 
 pub use channel::Channels;
 pub use keychain::Keychain;
 pub use keys::{PairKeys, PublicKeys, SecretKeys, Seed};
-pub use signature::{Signature, Verifier};
+pub use signing::{BadSignature, Purpose, Signature, Verifier};
 pub use symmetric::SymmetricKey;
 pub use tag::{Tag, TagKey};
-
-/// What a signature, tag, ciphertext or derived key is for: a constant that no other use shares.
-pub type Purpose = &'static str;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CryptoError {

@@ -101,10 +101,15 @@ pub mod messages {
     pub fn run(input: &[u8]) -> bool {
         let Ok((common, part)) = decode::<(Vec<u8>, Vec<u8>)>(input) else { return false };
         let (mut stage, is_message) = (stage(), decode::<Message>(&common).is_ok());
+        // Any one governor can send a change that lacks its quorum.
+        let change = stream::Amendment::decode(&common);
+        if let Some(change) = &change {
+            stage.send(MemberId::GOVERNANCE, change.submission(Vec::new(), Offset::MAX));
+        }
         let parts = stage.registry.roster.members.keys().map(|to| (*to, part.clone())).collect();
         send(&mut stage, common, parts);
         assert_survived(stage);
-        is_message
+        is_message || change.is_some()
     }
 
     pub fn samples() -> Vec<Vec<u8>> {

@@ -145,7 +145,10 @@ impl Trio {
         let (leader, connection) = (self.leader(), ConnectionId(connection));
         let replica = &mut self.replicas[leader].0;
         if self.replies.iter().all(|(to, _)| *to != connection) {
-            replica.handle(self.now, Input::Connected { connection, member: MEMBER });
+            replica.handle(
+                self.now,
+                Input::Connected { connection, member: MEMBER, certificate: Default::default() },
+            );
         }
         replica.handle(self.now, Input::Request { connection, request });
         (0..6).for_each(|_| self.tick());

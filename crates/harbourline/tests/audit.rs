@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
 use cluster::{Cluster, Consortium, NodeFile, Retention, RoleConfig};
-use commit::codec::{decode, encode};
+use commit::codec::encode;
 use commit::{Keyring, Message, Roster};
 use ledger::Code;
 use serde_json::{Value, json};
@@ -111,13 +111,14 @@ async fn leak_as(cluster: &Cluster, node: &str, in_clear: &'static str, encrypte
             if delivery.part == in_clear {
                 return;
             }
-            let Ok(Message::Roster { roster, signature }) = decode(&delivery.common) else {
+            let Ok(Some(founding)) = Roster::default().amended(&delivery, &config.governance)
+            else {
                 continue;
             };
-            let roster =
-                Roster::default().amended(delivery.sender, &roster, &signature, &config.governance);
-            let keyring =
-                keyring.with_roster(roster.ok().flatten().expect("a roster")).expect("our keys");
+            if founding.roster.members.is_empty() {
+                continue;
+            }
+            let keyring = keyring.with_roster(founding.roster).expect("our keys");
             let vote =
                 keyring.encrypt_for(MemberId::MEDIATOR, "harbourline vote", encrypted.as_bytes());
             let to_mediator = (MemberId::MEDIATOR, vote.expect("a mediator").into());

@@ -78,6 +78,7 @@ codes! {
     BalanceOverflow "BALANCE_OVERFLOW" false "A receiver's balance would reach 2^63. Move less, under a new id.",
     Contended "CONTENDED" false "Earlier trades that were still undecided had reserved the holdings that this one needs, or what was left of a mandate's total limit. Submit it under a new id.",
     Postponed "POSTPONED" false "This attempt did not settle. Its instruction's status says whether another follows.",
+    Suspended "SUSPENDED" false "Governance has suspended a member, a party or an instrument of this trade. The registry says which. Submit it under a new id once that is restored.",
     TimedOut "TIMED_OUT" false "No verdict came within the decision timeout. Submit it under a new id, once all of its nodes are up.",
     Malformed "MALFORMED" false "A node could not verify its view of the trade. Seal it with a current registry, under a new id.",
 }

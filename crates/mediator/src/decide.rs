@@ -144,12 +144,9 @@ impl Mediator {
                     self.on_vote(delivery.sender, vote);
                 }
             }
-            Ok(Message::Roster { roster, signature }) => {
-                let (sender, governance) = (delivery.sender, &self.governance);
-                if let Some(roster) =
-                    self.roster().amended(sender, &roster, &signature, governance)?
-                {
-                    self.keyring = self.keyring.with_roster(roster)?;
+            _ if delivery.sender == MemberId::GOVERNANCE => {
+                if let Some(amended) = self.roster().amended(delivery, &self.governance)? {
+                    self.keyring = self.keyring.with_roster(amended.roster)?;
                 }
             }
             _ => {}
@@ -178,7 +175,9 @@ impl Mediator {
             && Vouched::split(&delivery.part)
                 .and_then(|part| part.check(root, delivery.sender, &self.keyring))
                 .is_ok();
-        if is_sound {
+        if is_sound && others().any(|member| self.roster().is_suspended(*member)) {
+            self.decide(&request, Decision::Abort(Reason::Suspended));
+        } else if is_sound {
             for (member, leaves) in &mut request.recipients {
                 *leaves = tree.leaves_of(*member);
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use commit::Keyring;
-use ledger::{Instrument, Offset, Party, Problem};
+use ledger::{Instrument, Leg, Offset, Party, Problem};
 use seal::{Directory, Registry};
 use stream::{Abandoned, MemberId};
 
@@ -42,6 +42,20 @@ impl Context {
     /// Whether one of these members has been given other keys since that edition of the roster.
     pub fn has_rekeyed(&self, edition: u64, is_among: impl Fn(MemberId) -> bool) -> bool {
         self.keyring.roster().retired_since(edition).any(|it| is_among(it.member))
+    }
+
+    /// Whether a request with these legs would now be aborted for a suspension, by a confirmer or by
+    /// the mediator.
+    pub fn suspends<'a>(
+        &'a self,
+        submitter: &'a Party,
+        legs: impl Iterator<Item = &'a Leg> + Clone,
+    ) -> bool {
+        let (roster, directory) = (self.keyring.roster(), &self.directory);
+        let parties = legs.clone().flat_map(|leg| directory.stakeholders(leg)).chain([submitter]);
+        let mut hosts = parties.filter_map(|party| directory.parties.get(party));
+        directory.suspends(submitter, legs)
+            || !roster.terms.is_empty() && hosts.any(|host| roster.is_suspended(*host))
     }
 
     pub fn hosts(&self, party: &Party) -> bool {

@@ -93,7 +93,7 @@ impl Dossier {
         Ok(Self::read(db, case)?.filter(is_open))
     }
 
-    pub fn legs(&self) -> impl Iterator<Item = &Leg> {
+    pub fn legs(&self) -> impl Iterator<Item = &Leg> + Clone {
         self.side.iter().flat_map(|it| &it.legs)
     }
 
@@ -200,6 +200,7 @@ impl Dossier {
         let is_stale = |edition| self.life.term.retries() && context.has_rekeyed(edition, confirms);
         self.side.is_some()
             && self.life.released.is_none_or(is_stale)
+            && !(self.life.term.retries() && context.suspends(&self.case.1.submitter, self.legs()))
             && !disagreements.iter().any(|it| has_differed || it.is_objection())
     }
 

@@ -97,8 +97,11 @@ impl World {
             let listing = Listing { kind: InstrumentKind::Bond, issuer: party(it % 20) };
             (format!("XS{it:06}").parse().unwrap(), listing)
         });
-        let directory =
-            Directory { parties: parties.collect(), instruments: instruments.collect() };
+        let directory = Directory {
+            parties: parties.collect(),
+            instruments: instruments.collect(),
+            ..Directory::default()
+        };
         let nodes = secrets.iter().skip(1).map(|(id, secret)| {
             let keyring = Keyring::new(*id, secret.clone()).with_roster(roster.clone()).unwrap();
             (*id, Node { keyring, directory: directory.clone() })
@@ -114,7 +117,7 @@ impl World {
             meter: Meter::default(),
         };
         world.mediator.on_head(world.now);
-        let roster = world.registry.roster.publish_since(&Roster::default(), &governance);
+        let roster = world.registry.publish(&governance).expect("the keys are sound").remove(0);
         world.sequence("roster", MemberId::GOVERNANCE, roster);
         world.mediate();
         world.unread.clear();

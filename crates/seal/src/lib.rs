@@ -9,23 +9,27 @@
 //!
 //! Everything here is a pure function of its arguments.
 
+mod change;
 mod eras;
 mod governor;
 mod indexed;
 mod instructed;
+mod publication;
 mod receipt;
 mod registry;
 mod sealed;
 mod sides;
 mod view;
 
+pub use change::{Change, Nominee, Subject};
 pub use envelope::Channels;
 pub use eras::{ConsortiumKeys, Era};
-pub use governor::{Change, Governor, Standing, Unreadable};
+pub use governor::{Governor, Standing, Unreadable};
 pub use indexed::Indexed;
 pub use instructed::{
     Contribution, Release, Ties, assemble, assemble_with, check_contributions, coordination_terms,
 };
+pub use publication::{Publication, sign};
 pub use receipt::{Excerpt, Finality, Receipt};
 pub use registry::{Directory, DirectoryKey, Listing, Registry};
 pub use sealed::{Draft, Sealed, SealingKey, seal};

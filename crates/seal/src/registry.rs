@@ -1,25 +1,26 @@
-//! Who is who. Only the governance key changes it, and only through the log.
+//! Who is who. Only a quorum of governors changes it, and only through the log.
 //!
 //! The log keeps every change for ever, so a change holds only what is new (delta encoding). Every
 //! reader receives all of them, from the first. Those of the directory are under one
-//! [`DirectoryKey`], which a participant is given as it is admitted.
+//! [`DirectoryKey`], which a participant is given as it is admitted, and a governor as it is appointed.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use commit::codec::{Malformed, decode, encode, require};
-use commit::{Confirmers, Keyring, Message, Roster, changed};
-use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, Signature, SymmetricKey};
+use commit::{Confirmers, Keyring, Roster, changed};
+use envelope::{Channels, CryptoError, PublicKeys, Purpose, SecretKeys, SymmetricKey};
 use ledger::{Code, Instrument, InstrumentKind, Leg, Party, Problem};
-use rand::CryptoRng;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
-use stream::{Class, MemberId, Submission, Timestamp};
+use stream::MemberId;
 
 use crate::Indexed;
 
-const SIGNATURE: Purpose = "harbourline directory";
 const KEY: Purpose = "harbourline directory key";
-/// Keeps one change to the directory far below the size of the largest submission.
+const RANDOMNESS: Purpose = "harbourline directory key's randomness";
+/// Keeps one of a founding's entries far below the size of the largest submission.
 const ENTRIES_PER_CHANGE: usize = 10_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,6 +35,9 @@ pub struct Directory {
     /// Each party's host.
     pub parties: Indexed<Party, MemberId>,
     pub instruments: Indexed<Instrument, Listing>,
+    /// Whether each is suspended now. Those that never were are not listed.
+    pub suspended_parties: BTreeMap<Party, bool>,
+    pub suspended_instruments: BTreeMap<Instrument, bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,13 +46,14 @@ pub struct Listing {
     pub issuer: Party,
 }
 
-/// What the directory's changes are encrypted under. Governance derives it, and it never changes.
+/// What the directory's changes are encrypted under. It comes from the founder's key, and never
+/// changes. It hides names from the sequencer and the mediator, and gives no power.
 #[derive(Serialize, Deserialize)]
 pub struct DirectoryKey([u8; 32]);
 
 impl DirectoryKey {
-    pub(crate) fn of(governance: &SecretKeys) -> Self {
-        Self(governance.own_key(KEY).fingerprint(&[]))
+    pub(crate) fn of(founder: &SecretKeys) -> Self {
+        Self(founder.own_key(KEY).fingerprint(&[]))
     }
 
     /// From a participant's part of the change to the roster that admits it.
@@ -56,92 +61,92 @@ impl DirectoryKey {
         decode(&reader.open(|keys| keys.open(KEY, part))?)
     }
 
+    /// From the governors' part of a change, which has a copy for each one that it appoints.
+    pub(crate) fn open_as_governor(part: &[u8], governor: &SecretKeys) -> Option<Self> {
+        let copies: Vec<Bytes> = decode(part).ok()?;
+        copies.iter().find_map(|copy| decode(&governor.open(KEY, copy).ok()?).ok())
+    }
+
+    /// The encryption is deterministic, so that every governor makes the same bytes of one proposal.
+    /// Its randomness is secret from whoever lacks the very key that it protects.
+    pub(crate) fn seal_for(&self, reader: &PublicKeys) -> Result<Bytes, CryptoError> {
+        let seed = SymmetricKey::derive(RANDOMNESS, &self.0).fingerprint(&encode(reader));
+        let rng = &mut ChaCha20Rng::from_seed(seed);
+        Ok(Channels::default().seal(reader, KEY, &encode(self), rng)?.into())
+    }
+
+    pub(crate) fn encrypt(&self, delta: &Directory) -> Bytes {
+        self.cipher().encrypt(&[], &encode(delta)).into()
+    }
+
     fn cipher(&self) -> SymmetricKey {
         SymmetricKey::derive(KEY, &self.0)
     }
 }
 
-impl Registry {
-    /// The submissions that make this the registry. The first in a log are these.
-    pub fn publish(
-        &self,
-        governance: &SecretKeys,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Vec<Submission>, CryptoError> {
-        let roster = self.publish_roster(&Roster::default(), governance, rng)?;
-        let directory = self.directory.publish_since(&Directory::default(), governance);
-        Ok([roster].into_iter().chain(directory).collect())
-    }
-
-    pub(crate) fn publish_roster(
-        &self,
-        earlier: &Roster,
-        governance: &SecretKeys,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Submission, CryptoError> {
-        let (key, channels) = (encode(&DirectoryKey::of(governance)), Channels::default());
-        let participants = self.roster.members.range(MemberId::FIRST_PARTICIPANT..);
-        let mut parts = participants
-            .filter(|(id, _)| !earlier.members.contains_key(id))
-            .map(|(id, member)| Ok((*id, channels.seal(&member.keys, KEY, &key, rng)?.into())))
-            .collect::<Result<Vec<_>, _>>()?;
-        let mut submission = self.roster.publish_since(earlier, governance);
-        parts.append(&mut submission.parts);
-        Ok(Submission { parts, ..submission })
-    }
-}
-
 impl Directory {
-    /// The submissions that take a reader from `earlier` to this. Parties go before instruments, so
-    /// that nobody meets an instrument without its issuer.
-    pub(crate) fn publish_since(&self, earlier: &Self, governance: &SecretKeys) -> Vec<Submission> {
-        let parties: Vec<_> = changed(&self.parties, &earlier.parties);
-        let instruments: Vec<_> = changed(&self.instruments, &earlier.instruments);
-        let (mut parties, mut instruments) = (parties.into_iter(), instruments.into_iter());
-        let deltas = std::iter::from_fn(|| {
+    /// What takes a reader from `earlier` to this.
+    pub(crate) fn changes_since(&self, earlier: &Self) -> Self {
+        Self {
+            parties: changed(&self.parties, &earlier.parties),
+            instruments: changed(&self.instruments, &earlier.instruments),
+            suspended_parties: changed(&self.suspended_parties, &earlier.suspended_parties),
+            suspended_instruments: changed(
+                &self.suspended_instruments,
+                &earlier.suspended_instruments,
+            ),
+        }
+    }
+
+    /// Its names, in pieces that each fit a submission. Parties go before instruments, so that nobody
+    /// meets an instrument without its issuer.
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = Self> + use<> {
+        let mut parties = (*self.parties).clone().into_iter();
+        let mut instruments = (*self.instruments).clone().into_iter();
+        std::iter::from_fn(move || {
             let parties = Indexed::from_iter(parties.by_ref().take(ENTRIES_PER_CHANGE));
-            let room = ENTRIES_PER_CHANGE - parties.len();
-            let delta = Self { parties, instruments: instruments.by_ref().take(room).collect() };
-            (delta.size() > 0).then_some(delta)
-        });
-        let cipher = DirectoryKey::of(governance).cipher();
-        let submissions = deltas.map(|delta| {
-            let ciphertext = Bytes::from(cipher.encrypt(&[], &encode(&delta)));
-            let signature = governance.sign(SIGNATURE, &ciphertext);
-            Submission {
-                class: Class::Registry,
-                expires_at: Timestamp::MAX,
-                once: None,
-                common: encode(&Message::Directory { ciphertext, signature }).into(),
-                parts: Vec::new(),
-            }
-        });
-        submissions.collect()
+            let instruments =
+                instruments.by_ref().take(ENTRIES_PER_CHANGE - parties.len()).collect();
+            Some(Self { parties, instruments, ..Self::default() }).filter(|it| it.size() > 0)
+        })
     }
 
-    /// Whether governance sent and signed this change. It takes no key to tell.
-    pub fn authenticate(
-        sender: MemberId,
-        ciphertext: &[u8],
-        signature: &Signature,
-        governance: &PublicKeys,
-    ) -> Result<(), Malformed> {
-        require(sender == MemberId::GOVERNANCE)?;
-        Ok(governance.verifier().verify(SIGNATURE, ciphertext, signature)?)
-    }
-
-    /// Makes an authentic change, but only if it alters no answer that the directory has given. So a
-    /// trade's stakeholders and their hosts are the same at its commit as at its request.
+    /// Makes an authentic change, but only if it gives no party another host, and no instrument another
+    /// issuer. So a trade's stakeholders and their hosts are the same at its commit as at its request.
     pub fn amend(&mut self, ciphertext: &[u8], key: &DirectoryKey) -> Result<(), Malformed> {
         let mut delta: Self = decode(&key.cipher().decrypt(&[], ciphertext)?)?;
         require(agree(&self.parties, &delta.parties))?;
         require(agree(&self.instruments, &delta.instruments))?;
         self.parties.extend(std::mem::take(&mut *delta.parties));
         self.instruments.extend(std::mem::take(&mut *delta.instruments));
+        self.suspended_parties.extend(delta.suspended_parties);
+        self.suspended_instruments.extend(delta.suspended_instruments);
         Ok(())
     }
 
-    /// A directory only grows, so of two, the larger is the later.
+    /// Whether the submitter, or a sender, receiver or instrument of these legs, is suspended. It is
+    /// asked once, as of a request's timestamp, so a trade in flight is never touched.
+    pub fn suspends<'a>(&self, submitter: &Party, mut legs: impl Iterator<Item = &'a Leg>) -> bool {
+        if self.suspended_parties.is_empty() && self.suspended_instruments.is_empty() {
+            return false;
+        }
+        self.is_party_suspended(submitter)
+            || legs.any(|leg| {
+                self.is_party_suspended(&leg.sender)
+                    || self.is_party_suspended(&leg.receiver)
+                    || self.is_instrument_suspended(&leg.instrument)
+            })
+    }
+
+    pub fn is_party_suspended(&self, party: &Party) -> bool {
+        self.suspended_parties.get(party) == Some(&true)
+    }
+
+    pub fn is_instrument_suspended(&self, instrument: &Instrument) -> bool {
+        self.suspended_instruments.get(instrument) == Some(&true)
+    }
+
+    /// A directory never loses a name, so of two, the larger knows all that the other does.
     pub fn size(&self) -> usize {
         self.parties.len() + self.instruments.len()
     }

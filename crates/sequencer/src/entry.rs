@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stream::{Class, Delivery, MemberId, OnceTag, Policy, Position, Submission, Timestamp};
+use stream::{Class, Delivery, MemberId, OnceTag, Position, Submission, Timestamp};
 
 use crate::lineage::Epoch;
 use crate::quotas::Quotas;
@@ -61,7 +61,7 @@ pub struct Resumed {
 
 impl Stamp {
     /// What comes before the first entry. The key is a hash of the founding submissions, which no
-    /// participant can know: they include a directory that is encrypted for governance alone.
+    /// member or governor can know: they include a salt that is addressed to the replicas alone.
     pub fn founding(submissions: &[Submission], at: Timestamp) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("harbourline position key");
         postcard::to_io(&(submissions, at), &mut hasher).expect("it serialises");
@@ -245,12 +245,6 @@ impl Boundary {
         last_envelopes.extend(later);
         Self { at, last_envelopes }
     }
-}
-
-/// What a change to the registry has for the replicas themselves.
-pub fn policy_in(change: &Submission) -> Policy {
-    let ours = change.parts.last().filter(|(recipient, _)| *recipient == MemberId::SEQUENCER);
-    ours.and_then(|(_, part)| postcard::from_bytes(part).ok()).unwrap_or_default()
 }
 
 /// A change to the registry, which every replica keeps for ever.

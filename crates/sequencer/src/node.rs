@@ -151,9 +151,9 @@ impl Node {
 
     fn hear_member(&mut self, now: Now, input: FromMember) {
         match input {
-            FromMember::Connected { connection, member, replies } => {
+            FromMember::Connected { connection, member, certificate, replies } => {
                 self.members.insert(connection, replies);
-                self.replica.handle(now, Input::Connected { connection, member });
+                self.replica.handle(now, Input::Connected { connection, member, certificate });
             }
             FromMember::Requests(requests) => {
                 for (connection, request) in requests {

@@ -4,7 +4,8 @@
 //! holds because readers are served from [`History`] alone, which takes only what [`Consensus`]
 //! hands over as committed. Who a connection speaks for is given when it opens, by the shell, and
 //! nothing that arrives on it can change that. Once the log has rotated a member's keys, a
-//! connection without the new [`stream::Pass`] is closed before anything later is served.
+//! connection without the new [`stream::Pass`] is closed before anything later is served. So is
+//! one whose certificate the registry does not pin.
 //!
 //! To drive one: give it each [`Input`] as it happens, then [`Replica::poll`] it and carry out the
 //! [`Output`]s in order. Poll it at least every [`TICK`], and again at once while it
@@ -22,6 +23,7 @@ mod history;
 mod leader;
 mod lobby;
 mod once;
+mod orders;
 mod pacing;
 mod readers;
 mod resends;
@@ -42,7 +44,7 @@ use history::History;
 use leader::Leader;
 use lobby::Lobby;
 use readers::Readers;
-use shell::{Alarm, Health, NodeError};
+use shell::{Alarm, Fingerprint, Health, NodeError};
 use stream::wire::{Refusal, Reply, Request};
 use stream::{MemberId, PassHashes, Position, StreamError, Timestamp};
 
@@ -78,6 +80,8 @@ pub enum Input {
     Connected {
         connection: ConnectionId,
         member: MemberId,
+        /// Its pin.
+        certificate: Fingerprint,
     },
     Request {
         connection: ConnectionId,
@@ -184,8 +188,8 @@ impl Replica {
 
     pub fn handle(&mut self, now: Now, input: Input) {
         match input {
-            Input::Connected { connection, member } => {
-                self.connections.open(connection, member, &self.passes)
+            Input::Connected { connection, member, certificate } => {
+                self.connections.open(connection, member, certificate, &self.history.policy)
             }
             Input::Request { connection, request } => {
                 if let Err(refusal) = self.request(now, connection, request) {
@@ -258,6 +262,30 @@ impl Replica {
             }
             (Request::Show(passes), None) => self.connections.show(connection, &passes),
             (Request::BasedOn(position), None) => self.connections.base_on(connection, position),
+            (Request::Approve(approval), None) if member == MemberId::GOVERNANCE => {
+                self.connections.approve(connection, approval);
+            }
+            (Request::Resume { lost_after }, None) if member == MemberId::GOVERNANCE => {
+                let reply = self.resume(now, lost_after, &self.connections.approval(connection));
+                self.connections.close_with(connection, reply);
+            }
+            (Request::Retire { replica, is_retired }, None) if member == MemberId::GOVERNANCE => {
+                let approval = self.connections.approval(connection);
+                let reply = self.retire(now, (replica, is_retired), &approval);
+                self.connections.close_with(connection, reply);
+            }
+            (Request::Approve(_) | Request::Resume { .. } | Request::Retire { .. }, None) => {
+                return Err(Refusal::NotGovernance);
+            }
+            _ if self.connections.is_pinned(connection, &self.history.policy) == Some(false) => {
+                self.connections.close_with(connection, Reply::Broken(StreamError::NotPinned));
+            }
+            // Whoever is no member yet may read the registry, in which its admission will be.
+            (Request::OpenOutbox { .. } | Request::OpenRelay { .. }, None)
+                if self.connections.is_pinned(connection, &self.history.policy).is_none() =>
+            {
+                self.connections.close(connection);
+            }
             _ if self.connections.lacks_pass(connection, &self.passes) => {
                 self.connections.close_with(connection, Reply::Broken(StreamError::KeysRetired));
             }
@@ -269,17 +297,6 @@ impl Replica {
             }
             (Request::OpenOutbox { outbox }, None) => self.lobby.enter(connection, outbox, false),
             (Request::OpenRelay { outbox }, None) => self.lobby.enter(connection, outbox, true),
-            (Request::Resume { lost_after }, None) if member == MemberId::GOVERNANCE => {
-                let reply = self.resume(now, lost_after);
-                self.connections.close_with(connection, reply);
-            }
-            (Request::Retire { replica, is_retired }, None) if member == MemberId::GOVERNANCE => {
-                self.consensus.set_retired(now.monotonic, replica, is_retired);
-                self.connections.close_with(connection, Reply::Retired(self.consensus.retired()));
-            }
-            (Request::Resume { .. } | Request::Retire { .. }, None) => {
-                return Err(Refusal::NotGovernance);
-            }
             _ => return Err(Refusal::OutOfTurn),
         }
         Ok(())
@@ -385,6 +402,7 @@ impl Replica {
                 self.archiving.backed_up(*member, Timestamp::ZERO);
             }
             self.connections.close_those_without_pass(&self.passes);
+            self.connections.close_those_not_pinned(&self.history.policy);
             self.forget_closed();
             self.readers.wake_all();
         }

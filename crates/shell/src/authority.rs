@@ -13,7 +13,7 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeError, TlsFiles};
+use crate::{Fingerprint, NodeError, TlsFiles};
 
 /// Reserved (RFC 2606), so that no real host's name can be taken for an identity.
 const DOMAIN: &str = ".harbourline.invalid";
@@ -69,7 +69,7 @@ static ALGORITHM: &SignatureAlgorithm = &rcgen::PKCS_ECDSA_P384_SHA384;
 /// The secret key of a certificate. The authority need not see it.
 pub struct TlsKey(KeyPair);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct TlsPublicKey(#[serde(with = "hex")] Vec<u8>);
 
@@ -85,6 +85,17 @@ impl TlsKey {
     pub fn public(&self) -> TlsPublicKey {
         TlsPublicKey(self.0.der_bytes().to_vec())
     }
+}
+
+impl TlsPublicKey {
+    pub fn pin(&self) -> Fingerprint {
+        pin(&self.subject_public_key_info())
+    }
+}
+
+/// Public key pinning (RFC 7469). It covers the key alone, so a certificate can be issued afresh.
+pub(crate) fn pin(subject_public_key_info: &[u8]) -> Fingerprint {
+    Fingerprint::of("harbourline certificate pin", &subject_public_key_info)
 }
 
 impl PublicKeyData for TlsPublicKey {
@@ -126,6 +137,11 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         params
+    }
+
+    /// From now on [its certificate](Self::certificate) has this replica's after it. See [`TlsFiles`].
+    pub fn pin_sequencer(&mut self, certificate: &str) {
+        self.certificate = format!("{}\n{certificate}", self.certificate.trim_end());
     }
 
     /// The certificate (PEM) that every node and client trusts.

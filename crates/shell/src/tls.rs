@@ -1,5 +1,8 @@
 //! Mutual TLS 1.3 between members and sequencer replicas.
 //!
+//! The authority's word is not enough to be anybody. A node pins the sequencers' certificates in its
+//! own files, and a replica holds each member's [pin](pin_of) against the registry.
+//!
 //! Both ends agree on the format version in the handshake, by ALPN, so it costs no round trip. Each
 //! offers `harbourline/N` and then plain `harbourline`. Ends that have only the second in common
 //! write their marks to each other, and hang up. A build from before versions offers neither.
@@ -20,7 +23,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::version::Version;
-use crate::{Identity, NodeError};
+use crate::{Fingerprint, Identity, NodeError};
 
 const ANY_VERSION: &str = "harbourline";
 
@@ -30,6 +33,8 @@ pub type Connection = tokio_rustls::TlsStream<TcpStream>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsFiles {
+    /// The authority's certificate, and after it each sequencer replica's. If there are any of those,
+    /// nobody else passes for a replica.
     pub authority: PathBuf,
     pub certificate: PathBuf,
     pub key: PathBuf,
@@ -40,6 +45,7 @@ pub struct TlsFiles {
 pub struct Tls {
     identity: Identity,
     version: Version,
+    sequencers: Arc<[(Identity, Fingerprint)]>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -53,7 +59,11 @@ impl Tls {
     pub fn load_as(files: &TlsFiles, version: Version) -> Result<Self, NodeError> {
         let TlsFiles { authority, certificate, key } = files;
         let mut roots = RootCertStore::empty();
-        let root = CertificateDer::from_pem_file(authority).map_err(unusable(authority))?;
+        let listed = CertificateDer::pem_file_iter(authority).and_then(Iterator::collect);
+        let mut listed = Vec::into_iter(listed.map_err(unusable(authority))?);
+        let root = listed.next().ok_or("it has no certificate").map_err(unusable(authority))?;
+        let sequencers: Option<_> = listed.map(|it| identity_in(&it).zip(pin_in(&it))).collect();
+        let sequencers = sequencers.ok_or("it pins no node").map_err(unusable(authority))?;
         roots.add(root).map_err(unusable(authority))?;
         let roots = Arc::new(roots);
         let own = CertificateDer::from_pem_file(certificate).map_err(unusable(certificate))?;
@@ -85,7 +95,7 @@ impl Tls {
             server.alpn_protocols = client.alpn_protocols.clone();
         }
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { identity, version, connector, acceptor })
+        Ok(Self { identity, version, sequencers, connector, acceptor })
     }
 
     pub fn identity(&self) -> Identity {
@@ -110,6 +120,11 @@ impl Tls {
 
     /// It comes after the certificates, so that no stranger can raise the alarm.
     async fn agree(&self, peer: Identity, mut connection: Connection) -> io::Result<Connection> {
+        let is_pinned = || self.sequencers.contains(&(peer, pin_of(&connection)));
+        if matches!(peer, Identity::Sequencer(_)) && !self.sequencers.is_empty() && !is_pinned() {
+            let message = format!("this is not the certificate that is pinned for {peer}");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+        }
         let theirs = match connection.get_ref().1.alpn_protocol() {
             None => Version::UNMARKED,
             Some(protocol) if protocol != ANY_VERSION.as_bytes() => return Ok(connection),
@@ -126,6 +141,17 @@ impl Tls {
         }
         Err(io::Error::other("the other end has another format version"))
     }
+}
+
+/// The pin of the certificate that the other end has shown.
+pub fn pin_of(connection: &Connection) -> Fingerprint {
+    let certificate = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    certificate.and_then(pin_in).expect("the handshake has verified a certificate")
+}
+
+fn pin_in(certificate: &CertificateDer<'_>) -> Option<Fingerprint> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    Some(crate::authority::pin(&certificate.subject_public_key_info()))
 }
 
 fn identity_in(certificate: &CertificateDer<'_>) -> Option<Identity> {

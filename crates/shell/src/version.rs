@@ -6,7 +6,7 @@
 //! | a sequencer's files, and the archive | a mark inside each checksummed value |
 //! | a participant's store | a mark in one row, and the name of a file beside the rows |
 //! | a backup | the name of each piece |
-//! | the log's messages | a mark in each roster, which governance signs |
+//! | the log's messages | a mark in each change to the registry, which governors sign |
 //! | a sealed trade | a mark at its start |
 //! | a receipt | its field `version` |
 //!

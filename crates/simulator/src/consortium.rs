@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use commit::{Member, Roster};
 use envelope::{Keychain, SecretKeys, Seed};
-use seal::{Change, Directory, Listing, Registry};
-use stream::{MemberId, Submission, Terms};
+use seal::{Change, Directory, Listing, Nominee, Registry};
+use shell::Fingerprint;
+use stream::{Approval, MemberId, Order, Submission, Terms, Timestamp};
 use workload::driver::names::Names;
 use workload::trace::{self, ParticipantId, PartyId, World};
 
@@ -13,13 +14,18 @@ use crate::dice::Dice;
 use crate::nodes::{HostileNode, ThiefNode};
 use crate::scenario::Scenario;
 
+const LEDGER: Fingerprint = Fingerprint([1; 32]);
+
 pub struct Consortium {
     /// As the checker knows it.
     pub world: World,
     pub names: Names,
     /// As the nodes know it once the `additions` are made, with everybody's first keys.
     pub registry: Registry,
+    /// It founds the ledger, and is the governor who reads the log.
     pub governance: SecretKeys,
+    /// Those who sign. They are a quorum, both before and after any change of governors.
+    pub signers: Vec<SecretKeys>,
     pub founding: Vec<Submission>,
     pub additions: Vec<Change>,
     founders: Registry,
@@ -67,12 +73,33 @@ impl Consortium {
         let registry = Registry { roster, directory };
         let governance = draw_keys();
         let mut founders = registry.clone();
-        let additions = if scenario.grows { hold_back(&mut founders, dice) } else { Vec::new() };
+        let mut additions =
+            if scenario.grows { hold_back(&mut founders, dice) } else { Vec::new() };
         if scenario.has_thieves {
             ThiefNode::list_in(&mut founders.directory);
         }
-        let founding = founders.publish(&governance, &mut dice.0).expect("the keys are sound");
-        Self { world, names, registry, governance, founding, additions, founders, keys }
+        let (mut signers, mut governors) =
+            (vec![governance.clone()], vec![nominee(0, &governance)]);
+        if scenario.has_a_council {
+            signers =
+                Vec::from_iter((0..3).map(|_| SecretKeys::derive(&Seed::random(&mut dice.0))));
+            governors.extend([1, 2].map(|number| nominee(number, &signers[number - 1])));
+            let (add, remove) = (vec![nominee(3, &signers[2])], vec![governors[2].name.clone()]);
+            additions.insert(
+                dice.below(additions.len() + 1),
+                Change::SetGovernors { add, remove, threshold: 2 },
+            );
+        }
+        let founding = founders.found(LEDGER, &governance, &governors, governors.len() / 2 + 1);
+        let founding = founding.expect("the keys are sound");
+        Self { world, names, registry, governance, signers, founding, additions, founders, keys }
+    }
+
+    pub fn approve_resumption(&self, lost_after: Timestamp) -> Approval {
+        let (mut approval, order) =
+            (Approval::until(Timestamp::MAX), Order::ResumeLog { lost_after });
+        self.signers.iter().for_each(|keys| seal::sign(&mut approval, order.digest(LEDGER), keys));
+        approval
     }
 
     pub fn keys(&self, member: MemberId) -> &SecretKeys {
@@ -92,6 +119,14 @@ impl Consortium {
     }
 }
 
+fn nominee(number: usize, keys: &SecretKeys) -> Nominee {
+    Nominee {
+        name: format!("governor-{number}"),
+        certificate: Default::default(),
+        keys: keys.public(),
+    }
+}
+
 /// Takes some of a registry away, and returns the changes that put it back, in order.
 fn hold_back(Registry { roster, directory }: &mut Registry, dice: &mut Dice) -> Vec<Change> {
     let mut changes = Vec::new();
@@ -100,11 +135,17 @@ fn hold_back(Registry { roster, directory }: &mut Registry, dice: &mut Dice) -> 
         let (id, Member { name, keys }) = last.remove_entry();
         let parties = directory.parties.extract_if(.., |_, host| *host == id);
         let parties = parties.map(|it| it.0).collect();
-        changes.push(Change::Admit { name, keys, parties, quota: roster.terms_of(id).quota });
+        changes.push(Change::Admit {
+            name,
+            keys,
+            certificates: Vec::new(),
+            parties,
+            quota: roster.terms_of(id).quota,
+        });
     }
     let late = directory.parties.extract_if(.., |_, _| dice.chance(20));
     changes.extend(late.map(|(party, host)| Change::AddParty { party, host: host.to_string() }));
-    let Directory { parties, instruments } = directory;
+    let Directory { parties, instruments, .. } = directory;
     let late =
         instruments.extract_if(.., |_, it| !parties.contains_key(&it.issuer) || dice.chance(20));
     changes.extend(late.map(|(instrument, listing)| Change::AddInstrument { instrument, listing }));

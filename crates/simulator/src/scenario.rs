@@ -70,6 +70,10 @@ pub const FIRST_GOVERNED_DISASTER_SEED: u64 = 10_500_000_000;
 /// In these seeds quotas are small, and the hostile member floods the log and never reports a backup.
 pub const QUOTA_SEEDS: Range<u64> = 17_000_000_000..18_000_000_000;
 
+/// In these seeds two of three governors sign each change. They replace one of themselves, and suspend
+/// and restore members, parties and instruments.
+pub const COUNCIL_SEEDS: Range<u64> = 31_000_000_000..32_000_000_000;
+
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
 
@@ -88,6 +92,9 @@ pub struct Scenario {
     pub grows: bool,
     /// How often some member's keys are rotated.
     pub rotations: usize,
+    pub has_a_council: bool,
+    /// How often something is suspended for a while.
+    pub suspensions: usize,
     pub retention: Retention,
     pub backup_interval: Duration,
     pub store_limits: lsm::Limits,
@@ -211,6 +218,10 @@ impl Scenario {
         if QUOTA_SEEDS.contains(&seed) {
             return Self::draw(seed - QUOTA_SEEDS.start, dice).tighten_the_quotas(dice);
         }
+        if COUNCIL_SEEDS.contains(&seed) {
+            let storm = Self::draw(seed - COUNCIL_SEEDS.start + FIRST_SETTLE_BY_SEED, dice);
+            return Self { has_a_council: true, suspensions: dice.pick(&[1, 3, 6]), ..storm };
+        }
         let participants = dice.between(2, 5);
         let twin_percent = dice.pick(&[0, 25, 60]);
         let fault_percent = dice.pick(&[15, 35, 70]);
@@ -232,6 +243,8 @@ impl Scenario {
             amendments: dice.pick(&[0, 0, 0, 1, 3]),
             grows: seed >= FIRST_GOVERNED_SEED && dice.chance(50),
             rotations: if seed >= FIRST_GOVERNED_SEED { dice.pick(&[1, 3, 8]) } else { 0 },
+            has_a_council: false,
+            suspensions: 0,
             retention: Retention {
                 segment_bytes,
                 local_bytes: segment_bytes * dice.pick(&[0, 1, 4]),

@@ -55,6 +55,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
             log: TrueLog::new(scenario.sequencers, consortium.governance.public()),
             ballots: Ballots::new(consortium.keys(MemberId::MEDIATOR).clone()),
             promises: Default::default(),
+            suspensions: Default::default(),
         },
         tally: Tally::default(),
     };
@@ -235,6 +236,8 @@ fn count_the_run(env: &mut Environment, nodes: &Nodes) {
     tally.add(Group::Runs, "with a pruned log", u64::from(is_pruned));
     tally.add(Group::Runs, "simulated seconds", env.schedule.now.as_secs());
     tally.add(Group::Runs, "events", env.schedule.scheduled);
+    let overtaken = env.witness.suspensions.commits_overtaken.get();
+    tally.add(Group::Checked, "commits that a suspension overtook", overtaken);
     tally.add(Group::Checked, "committed entries", log.entry_count() as u64);
     tally.add(Group::Checked, "sequenced submissions", log.submissions.len() as u64);
 }

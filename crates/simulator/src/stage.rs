@@ -121,7 +121,11 @@ impl Default for Stage {
         let parties = NODES.into_iter().map(|name| (party(name), member(name))).collect();
         let mut stage = Self::empty(Registry {
             roster: Roster { members: members.collect(), ..Roster::default() },
-            directory: Directory { parties, instruments: instruments.collect() },
+            directory: Directory {
+                parties,
+                instruments: instruments.collect(),
+                ..Directory::default()
+            },
         });
         NODES.into_iter().for_each(|name| stage.start(member(name), MemoryStore::default()));
         stage.restart_mediator();
@@ -163,11 +167,11 @@ impl Stage {
     }
 
     pub fn publish_registry(&mut self) {
-        self.registry.roster.edition += 1;
-        let published = self.registry.publish(&keys(MemberId::GOVERNANCE), &mut self.rng);
+        let published = self.registry.publish(&keys(MemberId::GOVERNANCE));
         for submission in published.expect("the keys are sound") {
             self.send(MemberId::GOVERNANCE, submission);
         }
+        self.registry.roster = self.governor().registry().roster.clone();
     }
 
     /// Governance, once it has read all that the log holds.
@@ -185,8 +189,13 @@ impl Stage {
     }
 
     pub fn govern(&mut self, change: &Change) -> Result<(), Problem> {
-        while let Standing::Send(submission) = self.governor().advance(change, &mut self.rng)? {
-            self.send(MemberId::GOVERNANCE, submission).expect("it has no rival");
+        self.govern_with(change, &[keys(MemberId::GOVERNANCE)])
+    }
+
+    /// The stage's sequencer checks no signatures, so the change is in the log even if they are too few.
+    pub fn govern_with(&mut self, change: &Change, signers: &[SecretKeys]) -> Result<(), Problem> {
+        if let Standing::Send(submission) = self.governor().advance_with(change, signers)? {
+            self.send(MemberId::GOVERNANCE, submission).expect("it has not expired");
         }
         self.registry = self.governor().registry().clone();
         Ok(())

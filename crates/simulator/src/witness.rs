@@ -7,6 +7,7 @@ pub mod mandates;
 mod quotas;
 mod reader;
 pub mod stores;
+mod suspensions;
 
 pub use self::ballots::Ballots;
 pub use self::canaries::search_for_canaries;
@@ -18,4 +19,5 @@ pub struct Witness {
     pub log: TrueLog,
     pub ballots: Ballots,
     pub promises: stores::Promises,
+    pub suspensions: suspensions::Suspensions,
 }

@@ -21,21 +21,22 @@ fn registry_at(stage: &Stage, node: &str) -> Registry {
 }
 
 fn first_step(stage: &mut Stage, change: &Change) -> Submission {
-    let Ok(Standing::Send(submission)) = stage.governor().advance(change, &mut stage.rng) else {
+    let Ok(Standing::Send(submission)) =
+        stage.governor().advance_with(change, &[keys(MemberId::GOVERNANCE)])
+    else {
         panic!("{change:?} needs nothing sent");
     };
     submission
 }
 
 #[test]
-fn of_two_changes_made_from_one_registry_the_log_takes_only_the_first() {
+fn of_two_changes_made_from_one_registry_only_the_first_counts() {
     let mut stage = Stage::default();
     let changes = [add_party("d", "a"), Change::DecisionTimeout(Duration::from_secs(7))];
-    let [first, second] = changes.each_ref().map(|change| first_step(&mut stage, change));
-    assert!(stage.send(MemberId::GOVERNANCE, first).is_some());
-    assert!(stage.send(MemberId::GOVERNANCE, second.clone()).is_none());
-    stage.pass_to(second.expires_at);
-    assert!(stage.send(MemberId::GOVERNANCE, second).is_none());
+    for rival in changes.each_ref().map(|change| first_step(&mut stage, change)) {
+        stage.send(MemberId::GOVERNANCE, rival).unwrap();
+    }
+    assert_eq!(registry_at(&stage, "b").roster.decision_timeout.as_secs(), 2);
 
     stage.govern(&changes[1]).unwrap();
     let Registry { roster, directory } = registry_at(&stage, "b");
@@ -166,7 +167,13 @@ fn what_the_log_keeps_of_a_change_does_not_grow_with_the_registry() {
         ("add-party", add_party("e", "a")),
         (
             "admit",
-            Change::Admit { name: name.clone(), keys: newcomer, parties: vec![party("d")], quota },
+            Change::Admit {
+                name: name.clone(),
+                keys: newcomer,
+                certificates: vec![Default::default()],
+                parties: vec![party("d")],
+                quota,
+            },
         ),
         ("rotate-keys", Change::RotateKeys { name, to, overlap }),
         ("set-timeout", Change::DecisionTimeout(Duration::from_secs(7))),
@@ -197,6 +204,7 @@ fn a_newcomer_learns_a_directory_that_no_one_submission_could_hold() {
         .govern(&Change::Admit {
             name,
             keys: keys(me).public(),
+            certificates: Vec::new(),
             parties,
             quota: Default::default(),
         })

@@ -3,10 +3,10 @@
 use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
-    DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_DISASTER_SEED, FIRST_GOVERNED_SEED,
-    FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED, FIRST_SETTLE_BY_SEED,
-    FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS,
-    OLD_DISK_SEEDS, QUOTA_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
+    COUNCIL_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_DISASTER_SEED,
+    FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED,
+    FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault,
+    Group, HIDING_SEEDS, OLD_DISK_SEEDS, QUOTA_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -76,6 +76,21 @@ fn every_guarantee_holds_while_the_registry_changes() {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
     assert!(tally.get(Group::Outcomes, "committed") > 5 * 200, "too little committed: {tally:?}");
+}
+
+#[test]
+fn no_suspension_splits_a_trade_while_a_quorum_governs() {
+    let tally = passing(COUNCIL_SEEDS.take(120), 4).tally;
+    for (group, name) in [
+        (Group::Calls, "members suspended"),
+        (Group::Calls, "parties suspended"),
+        (Group::Calls, "instruments suspended"),
+        (Group::Outcomes, "SUSPENDED"),
+        (Group::Checked, "commits that a suspension overtook"),
+    ] {
+        assert!(tally.get(group, name) > 0, "no run exercised: {name}");
+    }
+    assert_eq!(tally.get(Group::Calls, "governors replaced"), 120);
 }
 
 #[test]

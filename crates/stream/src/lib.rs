@@ -9,6 +9,7 @@
 
 mod addresses;
 mod attendance;
+mod charter;
 mod copies;
 mod door;
 mod fail_slow;
@@ -25,13 +26,14 @@ pub mod wire;
 
 pub use addresses::Addresses;
 pub use attendance::Attendance;
+pub use charter::{Amendment, Approval, Charter, Council, Order, Seat};
 pub use door::{Outline, Shut, Work};
 pub use fail_slow::{Limp, Sample};
 pub use link::{Home, Receiver, Sender, ask_once, connect, connect_near};
 pub use log::*;
 pub use outbox::{Busy, Outbox};
 pub use pass::{MAX_PASSES, Pass, PassHash, PassHashes};
-pub use policy::{Policy, Terms};
+pub use policy::{Pins, Policy, Terms};
 pub use quota::{LEAST_ENVELOPE_BYTES, LeakyBucket, Quota, QuotaUsage, quota_bytes};
 pub use route::{Route, TICK};
 pub use subscription::{Event, Subscription};

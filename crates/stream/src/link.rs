@@ -126,15 +126,15 @@ pub fn connect_near(
     Ok((Sender { link, _alive: alive }, receiver))
 }
 
-/// Puts one request to one replica, on a connection of its own, and returns the first reply.
+/// Puts requests to one replica, on a connection of its own, and returns the first reply.
 pub async fn ask_once(
     sequencers: &Addresses,
     tls: &Tls,
     replica: u8,
-    request: &Request,
+    requests: &[Request],
 ) -> io::Result<Reply> {
     let (mut connection, mut buffer) = (sequencers.dial(tls, replica).await?, Vec::new());
-    frame::put(&mut buffer, request);
+    requests.iter().for_each(|request| frame::put(&mut buffer, request));
     frame::flush(&mut connection, &mut buffer).await?;
     frame::Reader::new(connection, MAX_REPLY_BYTES).next().await
 }

@@ -3,15 +3,23 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use shell::Fingerprint;
 
-use crate::{MemberId, PassHashes, Quota, Timestamp};
+use crate::{Amendment, Charter, MemberId, PassHashes, Quota, Submission, Timestamp};
 
-/// The part of a change to the registry that is addressed to [`MemberId::SEQUENCER`].
+/// For each member, the pins of its replicas' certificates.
+pub type Pins = BTreeMap<MemberId, Vec<Fingerprint>>;
+
+/// The part of a change to the registry that is addressed to [`MemberId::SEQUENCER`], or their sum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     /// Every member, from when it is admitted.
     pub terms: BTreeMap<MemberId, Terms>,
     pub passes: PassHashes,
+    pub certificates: Pins,
+    /// It is in each change's common part, since every reader needs it.
+    #[serde(skip)]
+    pub charter: Charter,
 }
 
 /// On what terms a member uses the log. They bind participants only.
@@ -23,12 +31,20 @@ pub struct Terms {
     /// The member's node goes on without the legs of this request that no other node has given it.
     /// Only that node reads it.
     pub waived_request: Option<Timestamp>,
+    /// Every request that it would have to confirm is aborted. It still reads, and votes on earlier ones.
+    pub is_suspended: bool,
 }
 
 impl Policy {
-    pub fn amend(&mut self, delta: Self) {
+    /// Adds a change that the leader has admitted to the log.
+    pub fn amend(&mut self, change: &Submission) {
+        let ours = change.parts.last().filter(|(recipient, _)| *recipient == MemberId::SEQUENCER);
+        let delta: Self =
+            ours.and_then(|(_, part)| postcard::from_bytes(part).ok()).unwrap_or_default();
         self.terms.extend(delta.terms);
         self.passes.extend(delta.passes);
+        self.certificates.extend(delta.certificates);
+        Amendment::decode(&change.common).inspect(|it| self.charter.follow(it));
     }
 
     /// Whether an envelope may be addressed to `member`. A log whose founding lists nobody is open to all.
@@ -36,6 +52,18 @@ impl Policy {
         member < MemberId::FIRST_PARTICIPANT
             || self.terms.is_empty()
             || self.terms.contains_key(&member)
+    }
+
+    /// Whether the registry pins this certificate for `member`, or `None` if it has no such member
+    /// yet. A log whose founding pins no certificate takes the authority's word.
+    pub fn pins(&self, member: MemberId, certificate: Fingerprint) -> Option<bool> {
+        match (member, &self.charter.council) {
+            _ if self.certificates.is_empty() => Some(true),
+            (MemberId::GOVERNANCE, Some(council)) => {
+                Some(council.governors.values().any(|seat| seat.certificate == certificate))
+            }
+            _ => self.certificates.get(&member).map(|pins| pins.contains(&certificate)),
+        }
     }
 
     /// The mediator and governance have none.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Abandoned, Attendance, Batch, Class, MAX_SUBMISSION_BYTES, MemberId, Pass, Position,
+    Abandoned, Approval, Attendance, Batch, Class, MAX_SUBMISSION_BYTES, MemberId, Pass, Position,
     QuotaUsage, Submission, Timestamp,
 };
 
@@ -71,6 +71,8 @@ pub enum Request {
     Synced(Timestamp),
     /// How much this node's own link or machine delays it, for [`Status::typical_delay`].
     Delay(Duration),
+    /// Before `Resume` or `Retire`: the governors' signatures on that [order](crate::Order).
+    Approve(Approval),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +101,13 @@ pub enum Reply {
     Resumption(Resumption),
     /// The last word, in answer to [`Request::Retire`]: which replica is retired now.
     Retired(Option<u8>),
+    /// The last word, in answer to an order that a quorum of the governors has not signed.
+    NotApproved {
+        /// `None` from a replica that has none of the log, and so knows no governors.
+        threshold: Option<usize>,
+        /// What an order to retire or reinstate a replica must now name.
+        serial: u64,
+    },
 }
 
 /// How far an operator's order to resume the log has got.
@@ -156,7 +165,9 @@ pub enum Refusal {
         "BAD_RECIPIENTS: name at least one recipient, each once, in ascending order, and copy their parts truly"
     )]
     BadRecipients,
-    #[error("NOT_GOVERNANCE: only governance may change the registry, or give the replicas orders")]
+    #[error(
+        "NOT_GOVERNANCE: only a quorum of governors may change the registry, or give the replicas orders"
+    )]
     NotGovernance,
     #[error("WINDOW_EXCEEDED: wait for earlier submissions to settle before sending more")]
     WindowExceeded,
@@ -189,6 +200,11 @@ pub enum StreamError {
         .0.after
     )]
     Abandoned(Abandoned),
+    #[error(
+        "CERTIFICATE_NOT_PINNED: the registry pins other certificates for this member; \
+         give this node the keys with which it applied"
+    )]
+    NotPinned,
 }
 
 impl From<StreamError> for shell::NodeError {
@@ -204,6 +220,7 @@ impl StreamError {
             Self::Fork { .. } => "LOG_FORKED",
             Self::Pruned { .. } => "LOG_PRUNED",
             Self::KeysRetired => "MISSING_KEY",
+            Self::NotPinned => "CERTIFICATE_NOT_PINNED",
             Self::Abandoned(_) => "LOG_ABANDONED",
         }
     }

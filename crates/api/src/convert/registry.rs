@@ -1,12 +1,13 @@
 //! The members, parties and instruments of the consortium.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use commit::{Member, Retired, Roster};
 use envelope::PublicKeys;
 use ledger::{InstrumentKind, Offset, Problem};
 use seal::{Directory, Listing, Registry};
-use stream::MemberId;
+use stream::{Council, MemberId, Seat};
 
 use super::garbled;
 use crate::v1;
@@ -29,6 +30,11 @@ impl v1::GetRegistryResponse {
             until: it.until.0,
         });
         let (parties, instruments) = write_directory(directory);
+        let council = roster.charter.council.as_ref();
+        let governors = council.into_iter().flat_map(|it| &it.governors).map(|(name, seat)| {
+            v1::Governor { name: name.clone(), signing_key: seat.key.0.to_vec().into() }
+        });
+        let suspended = roster.members.keys().filter(|id| roster.is_suspended(**id));
         Self {
             offset: offset.0,
             decision_timeout_ms: roster.decision_timeout.as_millis().try_into().unwrap_or(u32::MAX),
@@ -38,6 +44,11 @@ impl v1::GetRegistryResponse {
             this_member: this_member.0.into(),
             edition: roster.edition,
             retired_keys: retired.collect(),
+            governors: governors.collect(),
+            threshold: council.map_or(0, |it| it.threshold as u32),
+            suspended_members: suspended.map(|id| id.0.into()).collect(),
+            suspended_parties: names_of(&directory.suspended_parties),
+            suspended_instruments: names_of(&directory.suspended_instruments),
         }
     }
 }
@@ -57,8 +68,32 @@ impl TryFrom<v1::GetRegistryResponse> for Registry {
             let (keys, member) = (keys(&member)?, member_id(member.id)?);
             roster.retired.push(Retired { member, keys, last_edition, until: Offset(until) });
         }
-        Ok(Self { roster, directory: read_directory(answer.parties, answer.instruments)? })
+        for v1::Governor { name, signing_key } in answer.governors {
+            let threshold = answer.threshold as usize;
+            let council = roster
+                .charter
+                .council
+                .get_or_insert(Council { threshold, governors: BTreeMap::new() });
+            let mut seat = Seat::default();
+            seat.key.0 = key(&signing_key)?;
+            council.governors.insert(name, seat);
+        }
+        for id in answer.suspended_members {
+            roster.terms.entry(member_id(id)?).or_default().is_suspended = true;
+        }
+        let mut directory = read_directory(answer.parties, answer.instruments)?;
+        for party in answer.suspended_parties {
+            directory.suspended_parties.insert(party.parse()?, true);
+        }
+        for instrument in answer.suspended_instruments {
+            directory.suspended_instruments.insert(instrument.parse()?, true);
+        }
+        Ok(Self { roster, directory })
     }
+}
+
+fn names_of(suspended: &BTreeMap<impl ToString, bool>) -> Vec<String> {
+    suspended.iter().filter(|(_, is_so)| **is_so).map(|(name, _)| name.to_string()).collect()
 }
 
 pub(super) fn write_directory(directory: &Directory) -> (Vec<v1::Party>, Vec<v1::Instrument>) {

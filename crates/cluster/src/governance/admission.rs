@@ -1,28 +1,27 @@
 //! Admitting a participant. On machines of its own it first applies, and keeps its secrets there.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use envelope::{PublicKeys, SecretKeys, Seed};
+use envelope::Seed;
 use ledger::Party;
 use seal::Change;
 use serde::{Deserialize, Serialize};
-use shell::Authority;
-use stream::MemberId;
+use stream::{MemberId, Quota};
 
-use super::rotation::seed_file;
-use super::{Governance, Made};
+use super::{Approve, Governance, Made, Motion, Paperwork};
 use crate::consortium::Loopback;
 use crate::files::{self, Readers};
 use crate::init::Provisioner;
 use crate::init::secrets::{self, PublicHalf};
+use crate::layout::FOUNDER_FILE;
 use crate::{
     Cluster, ClusterError, Consortium, Machine, NodeFile, ParticipantPlan, ReplicaPlan, RoleConfig,
     bundle,
 };
 
 /// Who would join, and on which machines, written as in the consortium's file.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Applicant {
     #[serde(rename = "machine")]
@@ -31,7 +30,7 @@ struct Applicant {
 }
 
 /// What an applicant sends to governance. It is no secret, but must not be changed on its way.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Application {
     applicant: Applicant,
@@ -40,17 +39,35 @@ pub struct Application {
 
 impl Application {
     /// Makes the secrets of the applicant that `file` describes, in a new folder laid out as `init`'s.
-    pub fn make(file: &Path, dir: &Path) -> Result<Self, ClusterError> {
+    pub fn make(file: &Path, dir: &Path, has_own_authority: bool) -> Result<Self, ClusterError> {
         let applicant: Applicant = files::read_toml(file)?;
         let (machines, participants) = (applicant.machines.clone(), applicant.participant.to_vec());
         let alone = Consortium { machines, participants, ..Consortium::empty() }.checked_apart()?;
         fs::create_dir(dir).map_err(ClusterError::io("create", dir))?;
-        let cluster = Cluster::of(&alone, dir, false);
-        let public =
-            secrets::write(&cluster, &alone.participants[0], &Seed::random(&mut rand::rng()))?;
+        let (cluster, seed) = (Cluster::of(&alone, dir, false), Seed::random(&mut rand::rng()));
+        let public = secrets::write(&cluster, &alone.participants[0], &seed, has_own_authority)?;
         bundle::deal_out(&cluster, &Vec::from_iter(&cluster.nodes))?;
         files::sync_trees(&[dir.to_owned()])?;
         Ok(Self { applicant, public })
+    }
+
+    pub fn fingerprint(&self) -> String {
+        super::fingerprint(&self.public.keys, &self.public.pins())
+    }
+
+    fn plan(&self) -> &ParticipantPlan {
+        &self.applicant.participant[0]
+    }
+
+    fn admission(&self, quota: Quota) -> Result<Change, ClusterError> {
+        let (name, parties) = (self.plan().name.clone(), self.plan().parsed_parties()?);
+        Ok(Change::Admit {
+            name,
+            keys: self.public.keys,
+            certificates: self.public.pins(),
+            parties,
+            quota,
+        })
     }
 
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
@@ -63,104 +80,155 @@ impl Application {
 }
 
 impl Governance {
-    /// Leaves certificates and settings in the bundles of the applicant's machines, for it to lay
-    /// over its secrets.
-    pub async fn admit(
-        &mut self,
-        name: &str,
-        application: Application,
-    ) -> Result<Made, ClusterError> {
-        let Application { applicant: Applicant { machines, participant: [plan] }, public } =
-            application;
-        if plan.name != name || plan.replicas.len() != public.replicas.len() {
+    pub fn admit(&self, name: &str, mut application: Application) -> Result<Motion, ClusterError> {
+        let plan = application.plan();
+        if plan.name != name || plan.replicas.len() != application.public.replicas.len() {
             return Err(ClusterError::config(format!(
                 "that is not an application by {name}. Check the file."
             )));
         }
-        if let Some(plan) = self.abandoned_admission(name)? {
-            return self.admit_again(&plan, public.keys).await;
+        match self.abandoned_admission(name)? {
+            Some(plan) => application.applicant.participant = [plan],
+            None => _ = self.with_participant(&application.applicant)?,
         }
-        let next = self.with_participant(plan, machines)?;
-        let (member, made) = self.announce(&next, public.keys).await?;
-        self.equip(next, member, &public).map(|()| made)
+        let change = application.admission(self.consortium()?.quota_of(name))?;
+        Ok(Motion { change, paperwork: Some(Paperwork::Application(application)) })
     }
 
-    /// For a cluster on one machine. It makes all that `init` would have.
-    pub async fn admit_here(
-        &mut self,
+    /// For a cluster on one machine. It makes all that `init` would have. The secrets wait in the
+    /// governance folder from before the log has their keys until the node has them.
+    pub fn admit_here(
+        &self,
         name: &str,
         parties: &[Party],
         replicas: usize,
-    ) -> Result<Made, ClusterError> {
+    ) -> Result<Motion, ClusterError> {
         if !self.cluster.machines.is_empty() {
             let message = format!(
                 "{name} makes its own keys, with `harbourline apply`. Give what that prints."
             );
             return Err(ClusterError::config(message));
         }
-        if let Some(plan) = self.abandoned_admission(name)? {
-            let node = self.cluster.replicas_of(name).next().expect("a participant has a replica");
-            let (_, seed_file) = seed_file(&self.cluster.node_file(&node.name))?;
-            return self.admit_again(&plan, commit::read_keys(&seed_file)?.first().public()).await;
+        let (waiting, parties) =
+            (self.waiting_room(name), Vec::from_iter(parties.iter().map(Party::to_string)));
+        if self.abandoned_admission(name)?.is_some() {
+            return self.admit(name, Application::load(&application_in(self.cluster.dir(), name))?);
+        }
+        let is_in_the_log = self.governor.registry().roster.named(name).is_some();
+        if let Ok(kept) = Application::load(&application_in(&waiting, name))
+            && (is_in_the_log
+                || (&kept.plan().parties, kept.plan().replicas.len()) == (&parties, replicas))
+        {
+            return self.admit(name, kept);
         }
         let mut loopback = Loopback::draw();
-        let plan = ParticipantPlan {
-            name: name.to_owned(),
-            parties: parties.iter().map(Party::to_string).collect(),
-            replicas: (0..replicas)
-                .map(|_| ReplicaPlan::local(&mut loopback))
-                .collect::<Result<_, _>>()?,
-        };
-        let next = self.with_participant(plan.clone(), Vec::new())?;
+        let replicas =
+            (0..replicas).map(|_| ReplicaPlan::local(&mut loopback)).collect::<Result<_, _>>()?;
+        let participant = [ParticipantPlan { name: name.to_owned(), parties, replicas }];
+        let applicant = Applicant { machines: Vec::new(), participant };
+        let apart = Cluster::of(&self.with_participant(&applicant)?, &waiting, false);
 
-        // The seed is kept from before the log has its keys until the node has it.
-        let seed_file = self.folder.join(format!("admitting-{name}.seed"));
-        let kept = fs::read_to_string(&seed_file).ok().and_then(|text| text.parse().ok());
-        let seed = kept.unwrap_or_else(|| Seed::random(&mut rand::rng()));
-        files::replace(&seed_file, &seed.to_hex(), Readers::Owner)?;
-        let (member, made) = self.announce(&next, SecretKeys::derive(&seed).public()).await?;
+        let _ = fs::remove_dir_all(&waiting);
+        let seed = Seed::random(&mut rand::rng());
+        let public = secrets::write(&apart, &applicant.participant[0], &seed, false)?;
+        let application = Application { applicant, public };
+        files::sync_trees(std::slice::from_ref(&waiting))?;
+        files::replace(&application_in(&waiting, name), &application.to_toml()?, Readers::Anyone)?;
+        self.admit(name, application)
+    }
 
-        let cluster = self.cluster.as_in(&next);
-        let mut profiles = Vec::from_iter(plan.parties.iter().map(|it| cluster.party_profile(it)));
-        profiles.push(cluster.participant_profile(name));
-        profiles.iter().for_each(|profile| drop(fs::remove_file(profile)));
-        let public = secrets::write(&cluster, &plan, &seed)?;
-        files::sync_trees(&profiles)?;
-        self.equip(next, member, &public)?;
-        fs::remove_file(&seed_file).map_err(ClusterError::io("delete", &seed_file))?;
-        Ok(Made { profiles, ..made })
+    /// Leaves certificates and settings in the bundles of the applicant's machines, for it to lay over
+    /// its secrets. The files of one that they list already stay as they are, and its nodes go on by themselves.
+    pub(super) async fn enact_admission(
+        &mut self,
+        change: &Change,
+        application: Application,
+        approve: Approve<'_>,
+    ) -> Result<Made, ClusterError> {
+        let (name, consortium) = (&application.plan().name, self.consortium()?);
+        if application.admission(consortium.quota_of(name))? != *change {
+            return Err(super::altered());
+        }
+        if consortium.participants.iter().any(|plan| plan.name == *name) {
+            return self.make(change, approve).await;
+        }
+        let next = self.with_participant(&application.applicant)?;
+        let member_in =
+            |registry: &seal::Registry| registry.roster.named(name).expect("it is admitted");
+        // Before the log has anything, so that a missing file costs nothing.
+        let (authority, founder) =
+            (self.authority()?, files::read_toml(&self.in_records(FOUNDER_FILE)?)?);
+        object_server(&next, member_in(&change.applied_to(self.governor.registry())?))
+            .map(|it| self.node_file(&it))
+            .transpose()?;
+        let mut made = self.make(change, approve).await?;
+
+        let (member, cluster) = (member_in(self.governor.registry()), self.cluster.as_in(&next));
+        let nodes = Vec::from_iter(cluster.replicas_of(name));
+        made.to_start.extend(object_server(&next, member));
+        for node in &nodes {
+            // Whatever an earlier attempt left. No node has run on it, as none was ever listed.
+            let _ = fs::remove_dir_all(cluster.node_dir(&node.name));
+            let _ = fs::remove_dir_all(cluster.node_dir_anywhere(node));
+            made.to_start.push(node.name.clone());
+        }
+        let (plan, waiting) =
+            (next.participants.last().expect("the newcomer is the last"), self.waiting_room(name));
+        let is_here =
+            Application::load(&application_in(&waiting, name)).is_ok_and(|it| it == application);
+        if is_here {
+            files::copy_tree(&waiting, cluster.dir())?;
+            made.profiles.extend(plan.parties.iter().map(|it| cluster.party_profile(it)));
+            made.profiles.push(cluster.participant_profile(name));
+            files::sync_trees(&made.profiles)?;
+        }
+
+        let provisioner = Provisioner::new(&next, &cluster, authority, founder);
+        provisioner.write_participant(member, plan, &application.public)?;
+        if let Some(server) = object_server(&next, member) {
+            add_tenants(&self.node_file(&server)?, name, provisioner.into_tenants())?;
+        }
+        if !cluster.machines.is_empty() {
+            bundle::deal_out(&cluster, &nodes)?;
+            nodes
+                .iter()
+                .flat_map(|it| &it.machine)
+                .try_for_each(|it| bundle::refresh(&cluster, it))?;
+        }
+        files::sync_trees(&Vec::from_iter(nodes.iter().map(|it| cluster.node_dir_anywhere(it))))?;
+        self.record(&next)?;
+        if is_here {
+            fs::remove_dir_all(&waiting).map_err(ClusterError::io("delete", &waiting))?;
+        }
+        Ok(made)
+    }
+
+    fn waiting_room(&self, name: &str) -> PathBuf {
+        self.records.join(format!("admitting-{name}"))
     }
 
     /// The first participant that the files have and the log has not, because the log was resumed from
     /// before its admission. Its certificates name the next member, so nobody else may become that.
     fn abandoned_admission(&self, name: &str) -> Result<Option<ParticipantPlan>, ClusterError> {
         let roster = &self.governor.registry().roster;
-        match self.consortium.participants.iter().find(|plan| roster.named(&plan.name).is_none()) {
+        match self
+            .consortium()?
+            .participants
+            .into_iter()
+            .find(|plan| roster.named(&plan.name).is_none())
+        {
             Some(plan) if plan.name != name => Err(ClusterError::config(format!(
                 "the admission of {0} was given up when the log was resumed. Admit {0} again first.",
                 plan.name
             ))),
-            plan => Ok(plan.cloned()),
+            plan => Ok(plan),
         }
     }
 
-    /// Its files stay as they are, and its nodes go on by themselves.
-    async fn admit_again(
-        &mut self,
-        plan: &ParticipantPlan,
-        keys: PublicKeys,
-    ) -> Result<Made, ClusterError> {
-        let change = admission(&self.consortium, plan, keys)?;
-        Ok(Made { offset: self.make(&change).await?, ..Made::default() })
-    }
-
     /// The consortium with the newcomer as its last participant.
-    fn with_participant(
-        &self,
-        plan: ParticipantPlan,
-        mut machines: Vec<Machine>,
-    ) -> Result<Consortium, ClusterError> {
-        let mut next = self.consortium.clone();
+    fn with_participant(&self, applicant: &Applicant) -> Result<Consortium, ClusterError> {
+        let (mut next, Applicant { mut machines, participant: [plan] }) =
+            (self.consortium()?, applicant.clone());
         if next.participants.iter().any(|other| other.name == plan.name) {
             return Err(ClusterError::config(format!(
                 "{} is a member already. Choose another name.",
@@ -172,69 +240,11 @@ impl Governance {
         next.participants.push(plan);
         next.checked()
     }
-
-    /// Puts the newcomer in the registry, and clears the way for its nodes' folders.
-    async fn announce(
-        &mut self,
-        next: &Consortium,
-        keys: PublicKeys,
-    ) -> Result<(MemberId, Made), ClusterError> {
-        let plan = next.participants.last().expect("the newcomer is the last");
-        let change = admission(next, plan, keys)?;
-        let member_in =
-            |registry: &seal::Registry| registry.roster.named(&plan.name).expect("it is admitted");
-        // Before the log has anything, so that a missing file costs nothing.
-        object_server(next, member_in(&self.governor.wanted(&change)?))
-            .map(|it| self.node_file(&it))
-            .transpose()?;
-        let offset = self.make(&change).await?;
-
-        let (member, cluster) = (member_in(self.governor.registry()), self.cluster.as_in(next));
-        let mut to_start = Vec::from_iter(object_server(next, member));
-        for node in cluster.replicas_of(&plan.name) {
-            // Whatever an earlier attempt left. No node has run on it, as none was ever listed.
-            let _ = fs::remove_dir_all(cluster.node_dir(&node.name));
-            let _ = fs::remove_dir_all(cluster.node_dir_anywhere(node));
-            to_start.push(node.name.clone());
-        }
-        Ok((member, Made { offset, to_start, ..Made::default() }))
-    }
-
-    fn equip(
-        &mut self,
-        next: Consortium,
-        member: MemberId,
-        public: &PublicHalf,
-    ) -> Result<(), ClusterError> {
-        let (cluster, folder) = (self.cluster.as_in(&next), &self.folder);
-        let plan = next.participants.last().expect("the newcomer is the last");
-        let authority =
-            Authority::load(&folder.join("authority.pem"), &folder.join("authority.key"))?;
-        let provisioner = Provisioner::new(&next, &cluster, authority, self.keys.public());
-        provisioner.write_participant(member, plan, public)?;
-        if let Some(server) = object_server(&next, member) {
-            add_tenants(&self.node_file(&server)?, &plan.name, provisioner.into_tenants())?;
-        }
-        let nodes = Vec::from_iter(cluster.replicas_of(&plan.name));
-        if !cluster.machines.is_empty() {
-            bundle::deal_out(&cluster, &nodes)?;
-            nodes
-                .iter()
-                .flat_map(|it| &it.machine)
-                .try_for_each(|it| bundle::refresh(&cluster, it))?;
-        }
-        files::sync_trees(&Vec::from_iter(nodes.iter().map(|it| cluster.node_dir_anywhere(it))))?;
-        self.record(next)
-    }
 }
 
-fn admission(
-    consortium: &Consortium,
-    plan: &ParticipantPlan,
-    keys: PublicKeys,
-) -> Result<Change, ClusterError> {
-    let (parties, quota) = (plan.parsed_parties()?, consortium.quota_of(&plan.name));
-    Ok(Change::Admit { name: plan.name.clone(), keys, parties, quota })
+/// It stays with a node whose secrets governance has made, in case that must be admitted again.
+fn application_in(dir: &Path, name: &str) -> PathBuf {
+    dir.join("nodes").join(name).join("application.toml")
 }
 
 fn object_server(consortium: &Consortium, member: MemberId) -> Option<String> {

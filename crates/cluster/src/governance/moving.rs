@@ -2,35 +2,44 @@
 
 use seal::Change;
 
-use super::{Governance, Made};
+use super::{Approve, Governance, Made, Motion, Paperwork};
 use crate::layout::NODE_FILE;
-use crate::{ClusterError, Endpoint, NodeFile, Role, RoleConfig, bundle};
+use crate::{ClusterError, Endpoint, NodeFile, Role, RoleConfig, ServerPlan, bundle};
 
 impl Governance {
     /// The replica goes on at its old address until it is started again. Nodes try both meanwhile.
-    pub async fn move_sequencer(
-        &mut self,
+    pub fn move_sequencer(
+        &self,
         name: &str,
         address: Endpoint,
         health: Option<Endpoint>,
-    ) -> Result<Made, ClusterError> {
-        let node = self.cluster.node(name)?.clone();
+    ) -> Result<Motion, ClusterError> {
+        let node = self.cluster.node(name)?;
         if node.role != Role::Sequencer {
             return Err(ClusterError::config(format!(
                 "{name} is no sequencer. Name one, such as sequencer-0."
             )));
         }
-        let own_file = self.node_file(name)?;
-        let mut next = self.consortium.clone();
-        let plan = &mut next.sequencers[node.replica];
-        plan.address = address;
-        plan.health = health.unwrap_or(plan.health.clone());
-        let (plan, next) = (plan.clone(), next.checked()?);
-        self.check_others_are_ready(name).await?;
-
+        let old = self.consortium()?.sequencers.swap_remove(node.replica);
+        let plan = ServerPlan { address, health: health.unwrap_or(old.health), ..old };
         let (replica, address) = (node.replica as u8, plan.address.advertised.to_string());
-        let offset =
-            self.make(&Change::MoveSequencer { replica, address: address.clone() }).await?;
+        let change = Change::MoveSequencer { replica, address };
+        Ok(Motion { change, paperwork: Some(Paperwork::Sequencer(plan)) })
+    }
+
+    pub(super) async fn enact_move(
+        &mut self,
+        change: &Change,
+        replica: u8,
+        plan: ServerPlan,
+        approve: Approve<'_>,
+    ) -> Result<Made, ClusterError> {
+        let node = self.cluster.node(&format!("sequencer-{replica}"))?.clone();
+        let (own_file, mut next) = (self.node_file(&node.name)?, self.consortium()?);
+        next.sequencers[node.replica] = plan.clone();
+        let (next, address) = (next.checked()?, plan.address.advertised.to_string());
+        self.check_others_are_ready(&node.name).await?;
+        let made = self.make(change, approve).await?;
 
         // A node that starts has to find one replica by its file, before it can read of the others.
         let files = self
@@ -51,9 +60,9 @@ impl Governance {
             }
             file.save(&path)?;
         }
-        self.record(next)?;
+        self.record(&next)?;
         node.machine.iter().try_for_each(|machine| bundle::refresh(&self.cluster, machine))?;
-        Ok(Made { offset, to_start: vec![node.name], ..Made::default() })
+        Ok(Made { to_start: vec![node.name], ..made })
     }
 
     /// A replica that starts needs an answer from all the others, and may hold up ordering until then.

@@ -1,4 +1,4 @@
-//! An operator's orders that go straight to the sequencer's replicas, because the log may be halted.
+//! The governors' orders, which go straight to the sequencer's replicas, because the log may be halted.
 //! The replicas decide everything. This only repeats an order until it has taken effect.
 
 use std::collections::BTreeMap;
@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use ledger::Offset;
 use shell::tls::Tls;
 use stream::wire::{Reply, Request, Resumption};
-use stream::{Addresses, ask_once};
+use stream::{Addresses, Approval, Charter, Order, ask_once};
 
-use super::{PATIENCE, credentials};
-use crate::layout::CONSORTIUM_FILE;
+use super::proposal::not_approved;
+use super::{Credentials, PATIENCE, sequencer_addresses};
 use crate::processes::POLL_INTERVAL;
-use crate::{Cluster, ClusterError, Consortium, Role, files};
+use crate::{Cluster, ClusterError, Role};
 
 const REPLY_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -25,52 +25,130 @@ struct Replicas {
 
 impl Replicas {
     fn of(cluster: &Cluster, folder: &Path) -> Result<Self, ClusterError> {
-        let tls = Tls::load(&credentials(cluster, folder)?.1)?;
-        let consortium: Consortium = files::read_toml(&folder.join(CONSORTIUM_FILE))?;
-        let addresses = consortium.sequencer_addresses();
+        let tls = Tls::load(&Credentials::load(cluster, folder)?.tls)?;
+        let addresses = sequencer_addresses(cluster);
         Ok(Self { tls, count: addresses.len() as u8, addresses: Addresses::new(addresses) })
     }
 
     /// `None` if it does not answer.
-    async fn ask(&self, replica: u8, request: &Request) -> Option<Reply> {
-        let asking = ask_once(&self.addresses, &self.tls, replica, request);
+    async fn ask(&self, replica: u8, request: &Request, approval: &Approval) -> Option<Reply> {
+        let requests = [Request::Approve(approval.clone()), request.clone()];
+        let asking = ask_once(&self.addresses, &self.tls, replica, &requests);
         tokio::time::timeout(REPLY_PATIENCE, asking).await.ok()?.ok()
     }
 }
 
-/// Retires the sequencer `node`, or reinstates it, and returns once all the others know.
-pub async fn set_retired(
+/// An order that has been given, and how it ended.
+#[derive(Debug)]
+pub enum Obeyed {
+    Retirement { replica: u8, is_retired: bool },
+    Resumption(Resumed),
+}
+
+/// With the signature of this governor alone, which must be a quorum.
+pub async fn order_alone(
+    cluster: &Cluster,
+    folder: &Path,
+    order: Order,
+) -> Result<Obeyed, ClusterError> {
+    let mut approval = Approval::until(Offset::MAX);
+    let subject = order.digest(Charter::ledger_named(&cluster.id));
+    Credentials::load(cluster, folder)?.sign(&mut approval, subject)?;
+    give(cluster, folder, order, &approval).await
+}
+
+pub(super) async fn give(
+    cluster: &Cluster,
+    folder: &Path,
+    order: Order,
+    approval: &Approval,
+) -> Result<Obeyed, ClusterError> {
+    let replicas = Replicas::of(cluster, folder)?;
+    match order {
+        Order::ResumeLog { lost_after } => {
+            resume_log(&replicas, Some(lost_after), approval).await.map(Obeyed::Resumption)
+        }
+        Order::RetireSequencer { replica, is_retired, serial } => {
+            set_retired(&replicas, (replica, is_retired, serial), approval).await?;
+            Ok(Obeyed::Retirement { replica, is_retired })
+        }
+    }
+}
+
+/// The order that would retire the sequencer `node`, or reinstate it.
+pub async fn retirement(
     cluster: &Cluster,
     folder: &Path,
     node: &str,
     is_retired: bool,
-) -> Result<(), ClusterError> {
+) -> Result<Order, ClusterError> {
     let (replicas, node) = (Replicas::of(cluster, folder)?, cluster.node(node)?);
-    let place = cluster.nodes_with(Role::Sequencer).position(|it| it.name == node.name);
-    let refused = |why: String| Err(ClusterError::new("INVALID_REQUEST", why));
-    let Some(replica) = place.filter(|_| replicas.count == 5).map(|place| place as u8) else {
-        return refused("only one of five sequencers can be retired. Replace it instead.".into());
-    };
-    let (deadline, request) = (Instant::now() + PATIENCE, Request::Retire { replica, is_retired });
-    // Twice, since one that had just lost its disk may have answered before it heard the others.
-    let others = (0..replicas.count).filter(|other| *other != replica);
-    for other in others.clone().chain(others) {
+    if node.role != Role::Sequencer || replicas.count != 5 {
+        let message = "only one of five sequencers can be retired. Replace it instead.";
+        return Err(ClusterError::new("INVALID_REQUEST", message));
+    }
+    let (replica, deadline, mut latest) = (node.replica as u8, Instant::now() + PATIENCE, 0);
+    let (request, unsigned) = (Request::Retire { replica, is_retired }, Approval::default());
+    for other in (0..replicas.count).filter(|other| *other != replica) {
         loop {
-            match replicas.ask(other, &request).await {
-                Some(Reply::Retired(Some(retired))) if retired != replica => {
-                    return refused(format!("sequencer-{retired} is retired. Reinstate it first."));
-                }
-                Some(Reply::Retired(_)) => break,
-                _ if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
-                _ => {
-                    let message = format!(
-                        "sequencer-{other} does not answer. Start it, and give the same command again."
-                    );
-                    return Err(ClusterError::new("NOT_READY", message).retryable());
-                }
+            match replicas.ask(other, &request, &unsigned).await {
+                Some(Reply::NotApproved { serial, .. }) => break latest = latest.max(serial),
+                Some(_) => break,
+                None => pause(deadline, other).await?,
             }
         }
     }
+    Ok(Order::RetireSequencer { replica, is_retired, serial: latest })
+}
+
+/// Returns once all the others know. One replica that takes the order tells the rest, so it is enough
+/// that one knows the governors.
+async fn set_retired(
+    replicas: &Replicas,
+    (replica, is_retired, serial): (u8, bool, u64),
+    approval: &Approval,
+) -> Result<(), ClusterError> {
+    let (deadline, request) = (Instant::now() + PATIENCE, Request::Retire { replica, is_retired });
+    let others = Vec::from_iter((0..replicas.count).filter(|other| *other != replica));
+    // Twice, since one that had just lost its disk may have answered before it heard the others.
+    let mut rounds = 0;
+    while rounds < 2 {
+        let (mut unconvinced, mut refusals) = (None, Vec::new());
+        for &other in &others {
+            match replicas.ask(other, &request, approval).await {
+                Some(Reply::Retired(Some(retired))) if retired != replica => {
+                    let message = format!("sequencer-{retired} is retired. Reinstate it first.");
+                    return Err(ClusterError::new("INVALID_REQUEST", message));
+                }
+                Some(Reply::Retired(_)) => continue,
+                Some(Reply::NotApproved { serial: now, .. }) if now > serial => {
+                    let message = "another such order has been given since. Propose it again, if it is still wanted.";
+                    return Err(ClusterError::new("STALE_PROPOSAL", message));
+                }
+                Some(Reply::NotApproved { threshold, .. }) => refusals.push(threshold),
+                _ => {}
+            }
+            unconvinced = Some(other);
+        }
+        match (unconvinced, refusals.iter().flatten().max()) {
+            (_, Some(&threshold)) if refusals.len() == others.len() => {
+                return Err(not_approved(threshold, None));
+            }
+            (Some(other), _) => pause(deadline, other).await?,
+            (None, _) => rounds += 1,
+        }
+    }
+    Ok(())
+}
+
+async fn pause(deadline: Instant, awaited: u8) -> Result<(), ClusterError> {
+    if Instant::now() >= deadline {
+        let message = format!(
+            "sequencer-{awaited} does not answer. Start it, and give the same command again."
+        );
+        return Err(ClusterError::new("NOT_READY", message).retryable());
+    }
+    tokio::time::sleep(POLL_INTERVAL).await;
     Ok(())
 }
 
@@ -79,25 +157,32 @@ pub enum Resumed {
     /// Nothing has been given up. The log would go on from `source`, which is a node or the archive.
     NotYet { lost_after: Offset, source: String },
     /// A leader has been elected on a log that goes on at this offset.
-    At(Offset),
+    At { offset: Offset, lost_after: Offset },
+}
+
+/// Asks what would be given up. It changes nothing, and so takes no approval.
+pub async fn preview_resumption(cluster: &Cluster, folder: &Path) -> Result<Resumed, ClusterError> {
+    resume_log(&Replicas::of(cluster, folder)?, None, &Approval::default()).await
 }
 
 /// Gives up what followed `lost_after`, if that is just what the replicas propose to give up.
-pub async fn resume_log(
-    cluster: &Cluster,
-    folder: &Path,
+async fn resume_log(
+    replicas: &Replicas,
     lost_after: Option<Offset>,
+    approval: &Approval,
 ) -> Result<Resumed, ClusterError> {
-    let replicas = Replicas::of(cluster, folder)?;
     let count = replicas.count;
     let (deadline, request) = (Instant::now() + PATIENCE, Request::Resume { lost_after });
     let (mut replica, mut begun_at, mut not_halted) = (0, None, 0);
     let mut obstacles = BTreeMap::new();
     loop {
-        let (asked, reply) = (replica, replicas.ask(replica, &request).await);
+        let (asked, reply) = (replica, replicas.ask(replica, &request, approval).await);
         let obstacle = match (reply, begun_at) {
-            (Some(Reply::Resumption(Resumption::NotHalted)), Some(at)) => {
-                return Ok(Resumed::At(at));
+            (Some(Reply::Resumption(Resumption::NotHalted)), Some(offset)) => {
+                return Ok(Resumed::At { offset, lost_after: lost_after.unwrap_or_default() });
+            }
+            (Some(Reply::NotApproved { threshold: Some(threshold), .. }), _) => {
+                return Err(not_approved(threshold, None));
             }
             (Some(Reply::Resumption(Resumption::NotHalted)), None) => {
                 (replica, not_halted) = ((replica + 1) % count, not_halted + 1);

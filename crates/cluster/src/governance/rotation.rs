@@ -9,7 +9,7 @@ use seal::Change;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
 
-use super::{Governance, Made, PATIENCE, READING_PATIENCE};
+use super::{Approve, Governance, Made, Motion, PATIENCE, READING_PATIENCE};
 use crate::files::{self, Readers};
 use crate::processes::POLL_INTERVAL;
 use crate::{ClusterError, NodeFile, Role, RoleConfig};
@@ -25,6 +25,11 @@ pub struct NewKeys {
 impl NewKeys {
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
         files::read_toml(path)
+    }
+
+    pub fn fingerprint(&self) -> String {
+        let Announcement { keys, pass } = &self.announcement;
+        super::fingerprint(keys, &[shell::Fingerprint(pass.0)])
     }
 
     pub fn to_toml(&self) -> Result<String, ClusterError> {
@@ -51,7 +56,7 @@ pub fn new_keys(node_files: &[PathBuf]) -> Result<NewKeys, ClusterError> {
     Ok(NewKeys { member, announcement: Announcement::from(&SecretKeys::derive(&seed)) })
 }
 
-pub(super) fn seed_file(node_file: &Path) -> Result<(MemberId, PathBuf), ClusterError> {
+fn seed_file(node_file: &Path) -> Result<(MemberId, PathBuf), ClusterError> {
     let NodeFile { name, role, .. } = NodeFile::load(node_file)?;
     let (member, seed) = match role {
         RoleConfig::Mediator(config) => (MemberId::MEDIATOR, config.seed),
@@ -68,12 +73,12 @@ pub(super) fn seed_file(node_file: &Path) -> Result<(MemberId, PathBuf), Cluster
 impl Governance {
     /// Without `keys` it makes them, which it can only in a cluster on one machine. The retired keys
     /// count for another `overlap`.
-    pub async fn rotate_keys(
-        &mut self,
+    pub fn rotate_keys(
+        &self,
         name: &str,
         keys: Option<NewKeys>,
         overlap: Duration,
-    ) -> Result<Made, ClusterError> {
+    ) -> Result<Motion, ClusterError> {
         if !Change::OVERLAPS.contains(&overlap) {
             return Err(ClusterError::config(
                 "the overlap is out of range. Give from a minute to 30 days.",
@@ -107,8 +112,17 @@ impl Governance {
             );
             return Err(ClusterError::config(message));
         }
-        let change = Change::RotateKeys { name: name.to_owned(), to: keys.announcement, overlap };
-        let offset = self.make(&change).await?;
+        Ok(Change::RotateKeys { name: name.to_owned(), to: keys.announcement, overlap }.into())
+    }
+
+    pub(super) async fn enact_rotation(
+        &mut self,
+        change: &Change,
+        name: &str,
+        approve: Approve<'_>,
+    ) -> Result<Made, ClusterError> {
+        let made = self.make(change, approve).await?;
+        let member = self.governor.registry().roster.named(name).expect("its keys were rotated");
         let is_safe = member == MemberId::MEDIATOR || self.await_backup(name, member).await;
         let warning = (!is_safe).then(|| {
             format!(
@@ -116,7 +130,7 @@ impl Governance {
                  recover from a lost disk without its operator. Look at `harbourline status`."
             )
         });
-        Ok(Made { offset, warning, ..Made::default() })
+        Ok(Made { warning, ..made })
     }
 
     /// Whether a replica of the participant comes to have a backup under its announced keys.

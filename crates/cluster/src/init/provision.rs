@@ -1,7 +1,7 @@
 //! Each node's keys, certificates and configuration, and which secret goes where.
 //!
 //! A node's folder gets that node's secrets and nobody else's. A participant's sealing key goes to
-//! its clients' profiles and to no node, and the authority's and governance keys to no node either.
+//! its clients' profiles and to no node, and the authority's and governors' keys to no node either.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -13,32 +13,51 @@ use commit::{Member, Roster};
 use envelope::{PublicKeys, SecretKeys, Seed};
 use seal::{Directory, Listing, Registry};
 use shell::objects::{ARCHIVE, BACKUPS, LABEL, Label};
-use shell::{Authority, Credentials, Identity, ObjectStoreConfig, TlsFiles, TlsKey, TlsPublicKey};
-use stream::{MemberId, Terms, Timestamp};
+use shell::{Authority, Credentials, Identity, ObjectStoreConfig, TlsFiles, TlsPublicKey};
+use stream::{Charter, MemberId, Submission, Terms, Timestamp};
 
+use super::founders::{Founders, FoundersKeys};
 use super::secrets::{self, PublicHalf};
 use crate::files::{self, Readers};
-use crate::layout::{CONSORTIUM_FILE, OWNER_FILE};
+use crate::layout::{CONSORTIUM_FILE, FOUNDER_FILE, GOVERNANCE_FOLDER, OWNER_FILE};
 use crate::node_file::{NodeFile, RoleConfig};
-use crate::{Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, Role};
+use crate::{Candidate, Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, Role};
 
 /// Every member's traffic passes through a server, while a thousand members may share a machine.
 const SERVER_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
 const MEMBER_THREADS: NonZero<usize> = NonZero::new(1).unwrap();
 
-pub(super) fn all_nodes(consortium: &Consortium, cluster: &Cluster) -> Result<(), ClusterError> {
-    let governance = Seed::random(&mut rand::rng());
-    let governance_keys = SecretKeys::derive(&governance);
-    let provisioner =
-        Provisioner::new(consortium, cluster, Authority::generate()?, governance_keys.public());
-    provisioner.write_governance(&governance)?;
+pub(super) fn all_nodes(
+    consortium: &Consortium,
+    founders: Founders,
+    cluster: &Cluster,
+) -> Result<(), ClusterError> {
+    let Founders { keys, governors, threshold } = founders;
+    let keys = FoundersKeys::complete(keys, consortium, cluster)?;
+    // It signs the first entries of the log, which hand over to the governors, and is never stored.
+    let founder = SecretKeys::derive(&Seed::random(&mut rand::rng()));
+    let mut authority = Authority::generate()?;
+    PrivateFolder::create(cluster.dir(), "clients")?
+        .public("authority.pem", &authority.certificate())?;
+    for node in cluster.nodes_with(Role::Sequencer) {
+        let identity = Identity::Sequencer(node.replica as u8);
+        authority.pin_sequencer(&authority.certify(identity, &keys.sequencers[&node.name])?);
+    }
+    let provisioner = Provisioner::new(consortium, cluster, authority, founder.public());
 
-    let mut members = BTreeMap::from([(MemberId::MEDIATOR, provisioner.write_mediators()?)]);
+    let mediator = keys.mediator.as_ref().expect("the keys are complete");
+    provisioner.write_mediators(mediator)?;
+    let mut members = BTreeMap::from([(
+        MemberId::MEDIATOR,
+        Member { name: "mediator".to_owned(), keys: mediator.keys },
+    )]);
+    let mut certificates = BTreeMap::from([(MemberId::MEDIATOR, mediator.pins())]);
     let (mut directory, mut terms) = (Directory::default(), BTreeMap::new());
     let ids = (MemberId::FIRST_PARTICIPANT.0..=u16::MAX).map(MemberId);
     for (id, plan) in ids.zip(&consortium.participants) {
-        let public = secrets::write(cluster, plan, &Seed::random(&mut rand::rng()))?;
-        provisioner.write_participant(id, plan, &public)?;
+        let public = &keys.participants[&plan.name];
+        provisioner.write_participant(id, plan, public)?;
+        certificates.insert(id, public.pins());
         members.insert(id, Member { name: plan.name.clone(), keys: public.keys });
         let own = Terms { quota: consortium.quota_of(&plan.name), ..Terms::default() };
         terms.extend((own != Terms::default()).then_some((id, own)));
@@ -50,9 +69,22 @@ pub(super) fn all_nodes(consortium: &Consortium, cluster: &Cluster) -> Result<()
     }
     let decision_timeout = Duration::from_millis(consortium.decision_timeout_ms.into());
     let founded_at = Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-    let roster = Roster { founded_at, decision_timeout, members, terms, ..Roster::default() };
-    let registry = Registry { roster, directory };
-    provisioner.write_sequencers(&registry, &governance_keys)?;
+    let roster =
+        Roster { founded_at, decision_timeout, members, terms, certificates, ..Roster::default() };
+
+    let folder = PrivateFolder::create(cluster.dir(), GOVERNANCE_FOLDER)?;
+    let sole =
+        governors.is_empty().then(|| Candidate::make_in("governor", &folder.path())).transpose()?;
+    let nominees = Vec::from_iter(governors.iter().chain(&sole).map(Candidate::nominee));
+    let threshold = threshold.unwrap_or(nominees.len() / 2 + 1);
+    let ledger = Charter::ledger_named(&cluster.id);
+    let entries = Registry { roster, directory }.found(ledger, &founder, &nominees, threshold)?;
+    provisioner.write_records(&folder)?;
+    sole.map(|it| it.certify_in(&folder.path(), cluster, &provisioner.authority)).transpose()?;
+    for governor in &governors {
+        governor.equip(cluster, &provisioner.authority)?;
+    }
+    provisioner.write_sequencers(&keys, &entries, founded_at)?;
     provisioner.write_object_servers()?;
     provisioner.label_the_share()
 }
@@ -93,16 +125,14 @@ impl<'a> Provisioner<'a> {
         self.tenants.into_inner().concat()
     }
 
-    fn write_governance(&self, seed: &Seed) -> Result<(), ClusterError> {
-        let folder = PrivateFolder::create(self.cluster.dir(), "governance")?;
-        folder.secret("seed", &seed.to_hex())?;
-        folder.credentials("authority", &self.authority.credentials())?;
-        folder.credentials("member", &self.authority.issue(member(MemberId::GOVERNANCE))?)?;
+    fn write_records(&self, folder: &PrivateFolder) -> Result<(), ClusterError> {
+        let Credentials { certificate, key } = self.authority.credentials();
+        folder.public("authority.pem", &certificate)?;
+        folder.secret("authority.key", &key)?;
         folder.public(CONSORTIUM_FILE, &files::to_toml(self.consortium)?)?;
         folder.public(OWNER_FILE, &self.cluster.id)?;
-
-        let clients = PrivateFolder::create(self.cluster.dir(), "clients")?;
-        clients.public("authority.pem", &self.authority.certificate())?;
+        // A newcomer's file must name it, as every other node's does.
+        folder.public(FOUNDER_FILE, &files::to_toml(&self.governance)?)?;
         files::create_private_folder(&self.cluster.objects_dir())
     }
 
@@ -130,17 +160,19 @@ impl<'a> Provisioner<'a> {
 
     fn write_sequencers(
         &self,
-        registry: &Registry,
-        governance: &SecretKeys,
+        founders: &FoundersKeys,
+        entries: &[Submission],
+        founded_at: Timestamp,
     ) -> Result<(), ClusterError> {
-        let entries = registry.publish(governance, &mut rand::rng());
-        let entries = entries.expect("every key in the registry was derived a moment ago");
-        let founded_at = registry.roster.founded_at;
         let count = self.consortium.sequencers.len() as u8;
 
         let nodes = self.cluster.nodes_with(Role::Sequencer).zip(&self.consortium.sequencers);
         for (replica, (node, plan)) in (0..count).zip(nodes) {
-            let (keys, tls) = self.write_identity(node, Identity::Sequencer(replica))?;
+            let (keys, tls) = self.write_certificate(
+                node,
+                Identity::Sequencer(replica),
+                &founders.sequencers[&node.name],
+            )?;
             let config = sequencer::Config {
                 replica,
                 listen: plan.address.listen.to_string(),
@@ -154,28 +186,28 @@ impl<'a> Provisioner<'a> {
             };
             self.write_node_file(node, &plan.health, RoleConfig::Sequencer(config))?;
             let data_dir = self.cluster.data_dir(&node.name);
-            sequencer::found(&data_dir, replica, count, &entries, founded_at)?;
+            sequencer::found(&data_dir, replica, count, entries, founded_at)?;
         }
         Ok(())
     }
 
-    fn write_mediators(&self) -> Result<Member, ClusterError> {
-        let seed = Seed::random(&mut rand::rng());
-        for (node, plan) in self.cluster.nodes_with(Role::Mediator).zip(&self.consortium.mediators)
-        {
-            let (keys, tls) = self.write_identity(node, member(MemberId::MEDIATOR))?;
+    fn write_mediators(&self, public: &PublicHalf) -> Result<(), ClusterError> {
+        let nodes = self.cluster.nodes_with(Role::Mediator).zip(&self.consortium.mediators);
+        for ((node, plan), public) in nodes.zip(&public.replicas) {
+            let (_, tls) =
+                self.write_certificate(node, member(MemberId::MEDIATOR), &public.node)?;
             let config = mediator::Config {
                 // Twins that read from one replica would both fall silent with it.
                 nearest_sequencer: (self.consortium.sequencer_near(node, node.replica))
                     .or(u8::try_from(node.replica % self.sequencers.len()).ok()),
                 sequencers: self.sequencers.clone(),
                 tls,
-                seed: keys.secret("seed", &seed.to_hex())?,
+                seed: secrets::SEED.into(),
                 governance: self.governance,
             };
             self.write_node_file(node, &plan.health, RoleConfig::Mediator(config))?;
         }
-        Ok(Member { name: "mediator".to_owned(), keys: SecretKeys::derive(&seed).public() })
+        Ok(())
     }
 
     /// All of a participant's folders but its [secrets].
@@ -188,8 +220,10 @@ impl<'a> Provisioner<'a> {
         let nodes = self.cluster.replicas_of(&plan.name).zip(&plan.replicas);
         for ((node, replica), public) in nodes.zip(&public.replicas) {
             let (keys, tls) = self.write_certificate(node, member(id), &public.node)?;
-            let certificate =
-                self.authority.certify_for_api(replica.api.advertised.host(), &public.api)?;
+            if let Some(key) = &public.api {
+                let host = replica.api.advertised.host();
+                keys.public("api.pem", &self.authority.certify_for_api(host, key)?)?;
+            }
             let config = participant::Config {
                 member: id,
                 nearest_sequencer: self.consortium.sequencer_near(node, id.0.into()),
@@ -203,7 +237,7 @@ impl<'a> Provisioner<'a> {
                 reconcile_interval_ms: self.consortium.reconcile_interval_ms,
                 api: participant::ApiConfig {
                     listen: replica.api.listen.to_string(),
-                    certificate: keys.public("api.pem", &certificate)?,
+                    certificate: secrets::API_CERTIFICATE.into(),
                     key: secrets::API_KEY.into(),
                     token_key: secrets::TOKEN_KEY.into(),
                     identity_provider: None,
@@ -268,17 +302,6 @@ impl<'a> Provisioner<'a> {
         Ok(())
     }
 
-    fn write_identity(
-        &self,
-        node: &Node,
-        identity: Identity,
-    ) -> Result<(PrivateFolder, TlsFiles), ClusterError> {
-        let key = TlsKey::generate()?;
-        let (keys, tls) = self.write_certificate(node, identity, &key.public())?;
-        keys.secret("node.key", &key.pem())?;
-        Ok((keys, tls))
-    }
-
     fn write_certificate(
         &self,
         node: &Node,
@@ -337,13 +360,8 @@ impl PrivateFolder {
         self.write(file, content, Readers::Anyone)
     }
 
-    fn credentials(
-        &self,
-        stem: &str,
-        Credentials { certificate, key }: &Credentials,
-    ) -> Result<(), ClusterError> {
-        self.public(&format!("{stem}.pem"), certificate)?;
-        self.secret(&format!("{stem}.key"), key).map(drop)
+    fn path(&self) -> PathBuf {
+        self.parent.join(self.name)
     }
 
     fn write(&self, file: &str, content: &str, readers: Readers) -> Result<PathBuf, ClusterError> {

@@ -2,21 +2,27 @@
 
 mod apply;
 mod govern;
+mod new_governor;
 mod new_keys;
+mod report;
 
 use std::process::ExitCode;
+
+use serde_json::json;
 
 use crate::failure::Failure;
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Admit a participant, add a party or an instrument, rotate keys, move a sequencer, or set the timeout
+    /// Change the consortium: its members, parties, instruments, keys, limits and governors
     Govern(govern::Arguments),
-    /// Make a new participant's secrets on its own machine, for governance to admit it
+    /// Make a founder's or a newcomer's secrets on its own machine, for `init` or for its admission
     Apply(apply::Arguments),
     /// Make a member's next keys on its own machine, for governance to announce
     NewKeys(new_keys::Arguments),
+    /// Make a governor's keys on its own machine
+    NewGovernor(new_governor::Arguments),
 }
 
 impl Command {
@@ -25,6 +31,14 @@ impl Command {
             Self::Govern(arguments) => govern::run(arguments, output),
             Self::Apply(arguments) => apply::run(arguments, output),
             Self::NewKeys(arguments) => new_keys::run(arguments, output),
+            Self::NewGovernor(arguments) => new_governor::run(arguments, output),
         }
     }
+}
+
+/// Prints a file of public keys, headed by the fingerprint that governors will be shown for them.
+fn print_file(output: Output, file: &str, fingerprint: &str) -> Result<ExitCode, Failure> {
+    let file = format!("# Fingerprint: {fingerprint}\n{file}");
+    output.print(file.trim_end(), json!({ "file": file, "fingerprint": fingerprint }))?;
+    Ok(ExitCode::SUCCESS)
 }

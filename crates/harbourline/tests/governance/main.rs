@@ -1,6 +1,7 @@
 //! Each change to the consortium is one command, and no trade around it is lost.
 #![allow(clippy::unwrap_used)]
 
+mod council;
 mod forged_backups;
 mod keys;
 mod market;

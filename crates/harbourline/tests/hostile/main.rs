@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod flood;
+mod governors;
 mod heavy;
 mod identity;
 mod quotas;

@@ -303,6 +303,7 @@ fn code(reason: Reason, trade: &LocalTrade) -> Code {
         Reason::InsufficientFunds => Code::InsufficientFunds,
         Reason::UnknownLot => Code::UnknownLot,
         Reason::LotLabelTaken => Code::LotLabelTaken,
+        Reason::Suspended => Code::Suspended,
         Reason::BalanceOverflow => Code::BalanceOverflow,
         Reason::Postponed if trade.waits() => Code::Postponed,
         Reason::Contended | Reason::Postponed => Code::Contended,

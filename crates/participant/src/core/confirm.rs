@@ -82,6 +82,9 @@ impl Step<'_> {
         is_new?;
         let claims = self.take_id(trade, request)?;
 
+        if self.context.directory.suspends(&trade.key.submitter, trade.legs()) {
+            return Err(Reason::Suspended.into());
+        }
         let draws = self.check_authority(trade, &claims, tags.as_ref(), request.timestamp)?;
         let needs = needs(trade, self.context);
         let stance = self.reserve(request.timestamp, &needs)?;

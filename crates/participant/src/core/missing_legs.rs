@@ -126,11 +126,9 @@ impl Hold {
         }
         let keyring = &self.context.keyring;
         match decode(&delivery.common) {
-            Ok(Message::Roster { roster: delta, signature }) => {
-                let next =
-                    keyring.roster().amended(delivery.sender, &delta, &signature, governance);
-                if let Some(roster) = next? {
-                    self.context.keyring = keyring.with_roster(roster)?.into();
+            _ if delivery.sender == MemberId::GOVERNANCE => {
+                if let Some(amended) = keyring.roster().amended(delivery, governance)? {
+                    self.context.keyring = keyring.with_roster(amended.roster)?.into();
                 }
             }
             Ok(Message::Notice) => {

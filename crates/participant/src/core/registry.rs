@@ -1,4 +1,4 @@
-//! Adds up the changes that governance publishes, if governance signed them.
+//! Adds up the changes that governance publishes, if a quorum of governors signed them.
 //!
 //! A node reads the registry from the founding, also if it was admitted later. Until then it is no
 //! member in its own eyes, and sets the directory's changes aside, since it cannot yet read them.
@@ -6,35 +6,32 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use envelope::{PublicKeys, Signature};
-use seal::{Directory, DirectoryKey, Era};
-use store::StoreError;
-use stream::{Delivery, MemberId};
+use commit::Amended;
+use envelope::PublicKeys;
+use seal::{DirectoryKey, Era};
+use stream::Delivery;
 
 use super::{Fault, Step};
 use crate::schema::{DIRECTORY, DIRECTORY_KEY, ERAS, NAMES, ROSTER, SEALED_DIRECTORY};
 
 impl Step<'_> {
-    pub(super) fn on_roster(
+    pub(super) fn on_amendment(
         &mut self,
         delivery: &Delivery,
-        delta: &[u8],
-        signature: &Signature,
-        governance: &PublicKeys,
+        founder: &PublicKeys,
     ) -> Result<(), Fault> {
-        // Any member can send this heading, and must not cost the node a look at its roster.
-        if delivery.sender != MemberId::GOVERNANCE {
-            return Ok(());
-        }
         let earlier = ROSTER.get(&self.db, &())?.unwrap_or_default();
-        let Some(roster) = earlier.amended(delivery.sender, delta, signature, governance)? else {
+        let Some(Amended { roster, directory }) = earlier.amended(delivery, founder)? else {
             return Ok(());
         };
-        ERAS.put(&mut self.db, &delivery.timestamp, &Era::between(&earlier, &roster));
+        if earlier.members.is_empty() || roster.edition != earlier.edition {
+            ERAS.put(&mut self.db, &delivery.timestamp, &Era::between(&earlier, &roster));
+        }
         ROSTER.put(&mut self.db, &(), &roster);
         if roster.members.contains_key(&self.context.me()) {
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
-            // A release must be made again if its parcels are under keys that are now retired.
+            // A release must be made again if its parcels are under keys that are now retired, and
+            // one that a suspension held back may now be due.
             self.diary.want_rescan();
         }
         if let Ok(key) = DirectoryKey::open(&delivery.part, &self.context.keyring) {
@@ -44,21 +41,12 @@ impl Step<'_> {
             offsets.iter().for_each(|offset| SEALED_DIRECTORY.delete(&mut self.db, offset));
             self.amend_directory(&changes, &key);
         }
-        Ok(())
-    }
-
-    pub(super) fn on_directory(
-        &mut self,
-        delivery: &Delivery,
-        ciphertext: Bytes,
-        signature: &Signature,
-        governance: &PublicKeys,
-    ) -> Result<(), StoreError> {
-        if Directory::authenticate(delivery.sender, &ciphertext, signature, governance).is_ok() {
-            match DIRECTORY_KEY.get(&self.db, &())? {
-                Some(key) => self.amend_directory(&[ciphertext], &key),
-                None => SEALED_DIRECTORY.put(&mut self.db, &delivery.timestamp, &ciphertext),
+        match (directory, DIRECTORY_KEY.get(&self.db, &())?) {
+            (Some(change), Some(key)) => self.amend_directory(&[change], &key),
+            (Some(change), None) => {
+                SEALED_DIRECTORY.put(&mut self.db, &delivery.timestamp, &change)
             }
+            (None, _) => {}
         }
         Ok(())
     }

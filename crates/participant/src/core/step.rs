@@ -7,7 +7,7 @@
 //! | a notice that is copied to its sender | `mandates.rs` |
 //! | any other notice | `notices.rs`, and from there `instructions.rs`, `contributions.rs` and `allegements.rs` |
 //! | the end of an instruction's time | `expiries.rs` |
-//! | a roster or a directory | `registry.rs` |
+//! | a change to the registry | `registry.rs` |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +17,7 @@ use envelope::PublicKeys;
 use ledger::Offset;
 use seal::Excerpt;
 use store::{Overlay, Read, StoreError, Transaction};
-use stream::{Batch, Delivery};
+use stream::{Batch, Delivery, MemberId};
 
 use super::cache::Cache;
 use super::expiries::Expiries;
@@ -87,11 +87,8 @@ impl Step<'_> {
             Ok(Message::Verdict(verdict)) => self.on_verdict(delivery, &verdict)?,
             Ok(Message::Notice) if delivery.is_copied() => self.on_mandates(delivery)?,
             Ok(Message::Notice) => self.on_notices(delivery)?,
-            Ok(Message::Roster { roster, signature }) => {
-                self.on_roster(delivery, &roster, &signature, governance)?;
-            }
-            Ok(Message::Directory { ciphertext, signature }) => {
-                self.on_directory(delivery, ciphertext, &signature, governance)?;
+            _ if delivery.sender == MemberId::GOVERNANCE => {
+                self.on_amendment(delivery, governance)?
             }
             Ok(Message::Vote) | Err(_) => {}
         }

@@ -12,8 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backup::{AbandonedHistories, BackupError, Damage, Need, Restored};
-use commit::codec::decode;
-use commit::{Keyring, Message, Roster};
+use commit::{Keyring, Roster};
 use envelope::Keychain;
 use ledger::Offset;
 use shell::Alarm;
@@ -177,16 +176,8 @@ async fn announced_keys(
             Some(Event::Head(confirmed)) => head = confirmed,
             Some(Event::Batch(batch)) => {
                 for delivery in &batch.deliveries {
-                    if let Ok(Message::Roster { roster: delta, signature }) =
-                        decode(&delivery.common)
-                        && let Some(next) = roster.amended(
-                            delivery.sender,
-                            &delta,
-                            &signature,
-                            &config.governance,
-                        )?
-                    {
-                        roster = next;
+                    if let Some(amended) = roster.amended(delivery, &config.governance)? {
+                        roster = amended.roster;
                     }
                 }
                 offset = batch.through.offset;

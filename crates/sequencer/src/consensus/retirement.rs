@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Consensus;
 use super::message::Body;
+use crate::entry::Entry;
 use crate::{Output, Write};
 
 /// The latest of an operator's orders. The greatest spreads to every replica, and is kept on disk.
@@ -32,6 +33,15 @@ impl Retirement {
 impl Consensus {
     pub fn retired(&self) -> Option<u8> {
         self.restart.retirement().retired()
+    }
+
+    pub fn retirement_serial(&self) -> u64 {
+        self.restart.retirement().serial
+    }
+
+    /// Committed or not.
+    pub fn entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.node.store().entries.iter().skip_while(move |entry| entry.id.index <= index)
     }
 
     /// Only one replica is retired at a time, and none of three, which could then lose no other disk.

@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use shell::frame;
-use shell::tls::Connection;
+use shell::tls::{Connection, pin_of};
+use shell::{Fingerprint, frame};
 use stream::MemberId;
 use stream::wire::{MAX_REQUEST_BYTES, Reply, Request};
 use tokio::io::{ReadHalf, WriteHalf};
@@ -22,9 +22,17 @@ const LAST_WORD: Duration = Duration::from_millis(200);
 
 /// For the core, or for the trunk to the leader's.
 pub enum FromMember {
-    Connected { connection: ConnectionId, member: MemberId, replies: ToMember },
+    Connected {
+        connection: ConnectionId,
+        member: MemberId,
+        certificate: Fingerprint,
+        replies: ToMember,
+    },
     Requests(Vec<(ConnectionId, Request)>),
-    Flushed { connection: ConnectionId, weight: usize },
+    Flushed {
+        connection: ConnectionId,
+        weight: usize,
+    },
     Disconnected(ConnectionId),
 }
 
@@ -75,9 +83,10 @@ pub async fn serve(
     socket: Connection,
     inputs: mpsc::Sender<FromMember>,
 ) -> io::Result<()> {
+    let certificate = pin_of(&socket);
     let (reader, writer) = tokio::io::split(socket);
     let requests = frame::Reader::new(reader, MAX_REQUEST_BYTES);
-    let mut caller = Caller { connection, member, requests, writer };
+    let mut caller = Caller { connection, member, certificate, requests, writer };
     if let Some(Relay { trunk, opening }) = caller.talk_to(&inputs, Vec::new()).await? {
         caller.talk_to(&trunk, opening).await?;
     }
@@ -87,6 +96,7 @@ pub async fn serve(
 struct Caller {
     connection: ConnectionId,
     member: MemberId,
+    certificate: Fingerprint,
     requests: frame::Reader<ReadHalf<Connection>>,
     writer: WriteHalf<Connection>,
 }
@@ -98,11 +108,11 @@ impl Caller {
         inputs: &mpsc::Sender<FromMember>,
         opening: Vec<Request>,
     ) -> io::Result<Option<Relay>> {
-        let Self { connection, member, ref mut requests, ref mut writer } = *self;
+        let Self { connection, member, certificate, ref mut requests, ref mut writer } = *self;
         let ((words, mut to_write), (_open, closed)) =
             (mpsc::unbounded_channel(), oneshot::channel());
         let replies = ToMember::Direct { words, _open };
-        tell(inputs, FromMember::Connected { connection, member, replies }).await?;
+        tell(inputs, FromMember::Connected { connection, member, certificate, replies }).await?;
         for request in opening {
             tell(inputs, FromMember::Requests(vec![(connection, request)])).await?;
         }

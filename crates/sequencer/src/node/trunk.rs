@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shell::frame;
 use shell::tls::Connection;
+use shell::{Fingerprint, frame};
 use stream::MemberId;
 use stream::wire::{MAX_REPLY_BYTES, Reply, Request};
 use tokio::io::AsyncRead;
@@ -32,7 +32,7 @@ const REQUESTS_PER_INPUT: usize = 256;
 /// Both ways, a connection goes by the number that the follower gave it.
 #[derive(Serialize, Deserialize)]
 enum Up {
-    Connected(MemberId),
+    Connected(MemberId, Fingerprint),
     Request(Request),
     Flushed(usize),
     Disconnected,
@@ -84,9 +84,9 @@ async fn carry(
 ) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(socket);
     let put = |buffer: &mut Vec<u8>, input| match input {
-        FromMember::Connected { connection, member, replies } => {
+        FromMember::Connected { connection, member, certificate, replies } => {
             lock(members).insert(connection, replies);
-            frame::put(buffer, &(connection, Up::Connected(member)));
+            frame::put(buffer, &(connection, Up::Connected(member, certificate)));
         }
         FromMember::Requests(requests) => {
             for (connection, request) in requests {
@@ -196,10 +196,15 @@ pub async fn listen(
                         input = Some(FromMember::Disconnected(connection));
                         connections.remove(&relayed);
                     }
-                    (Up::Connected(member), None) => {
+                    (Up::Connected(member, certificate), None) => {
                         let connection = *connections.entry(relayed).or_insert(new_connection());
                         let replies = ToMember::Relayed(Strand { relayed, words: words.clone() });
-                        input = Some(FromMember::Connected { connection, member, replies });
+                        input = Some(FromMember::Connected {
+                            connection,
+                            member,
+                            certificate,
+                            replies,
+                        });
                     }
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use shell::Fingerprint;
 use stream::wire::{Reply, Request};
-use stream::{Delivery, MAX_PASSES, MemberId, Pass, PassHashes, Position};
+use stream::{Approval, Delivery, MAX_PASSES, MemberId, Pass, PassHashes, Policy, Position};
 
 use crate::Output;
 
@@ -21,7 +22,9 @@ pub struct ConnectionId(pub u64);
 
 struct Connection {
     member: MemberId,
+    certificate: Fingerprint,
     shown: Vec<Pass>,
+    approval: Approval,
     basis: Position,
     unflushed_weight: usize,
 }
@@ -37,15 +40,27 @@ pub struct Connections {
 }
 
 impl Connections {
-    pub fn open(&mut self, connection: ConnectionId, member: MemberId, wanted: &PassHashes) {
+    pub fn open(
+        &mut self,
+        connection: ConnectionId,
+        member: MemberId,
+        certificate: Fingerprint,
+        policy: &Policy,
+    ) {
         let existing: Vec<_> = self.of(member).collect();
         if existing.len() >= MAX_PER_MEMBER {
-            // Or whoever has a retired certificate could crowd the member out.
-            let stranger = existing.iter().find(|it| self.lacks_pass(**it, wanted));
-            self.close(*stranger.unwrap_or(&existing[0]));
+            // Or whoever has a forged or retired certificate could crowd the member out, and one
+            // governor the others.
+            let claim = |it: &ConnectionId| {
+                let is_another = self.open[it].certificate != certificate;
+                let is_pinned = self.is_pinned(*it, policy) == Some(true);
+                (is_pinned, is_another, !self.lacks_pass(*it, &policy.passes))
+            };
+            self.close(existing.into_iter().min_by_key(claim).expect("there are many"));
         }
-        let (shown, basis, unflushed_weight) = Default::default();
-        self.open.insert(connection, Connection { member, shown, basis, unflushed_weight });
+        let (shown, approval, basis, unflushed_weight) = Default::default();
+        let open = Connection { member, certificate, shown, approval, basis, unflushed_weight };
+        self.open.insert(connection, open);
         self.by_member.insert((member, connection));
     }
 
@@ -61,6 +76,30 @@ impl Connections {
     pub fn show(&mut self, connection: ConnectionId, passes: &[Pass]) {
         if let Some(open) = self.open.get_mut(&connection) {
             open.shown = passes.iter().take(MAX_PASSES).cloned().collect();
+        }
+    }
+
+    pub fn approve(&mut self, connection: ConnectionId, approval: Approval) {
+        if let Some(open) = self.open.get_mut(&connection) {
+            open.approval = approval;
+        }
+    }
+
+    pub fn approval(&self, connection: ConnectionId) -> Approval {
+        self.open.get(&connection).map(|open| open.approval.clone()).unwrap_or_default()
+    }
+
+    /// See [`Policy::pins`].
+    pub fn is_pinned(&self, connection: ConnectionId, policy: &Policy) -> Option<bool> {
+        self.open.get(&connection).and_then(|open| policy.pins(open.member, open.certificate))
+    }
+
+    /// They were let in before this replica had the registry, or their governor has been removed.
+    pub fn close_those_not_pinned(&mut self, policy: &Policy) {
+        let all = self.by_member.iter().map(|(_, connection)| *connection);
+        for connection in Vec::from_iter(all.filter(|it| self.is_pinned(*it, policy) != Some(true)))
+        {
+            self.close(connection);
         }
     }
 
@@ -150,11 +189,27 @@ mod tests {
     #[test]
     fn connections_without_the_pass_do_not_crowd_out_one_that_has_it() {
         let (member, pass) = (MemberId::FIRST_PARTICIPANT, Pass([7; 32]));
-        let (wanted, mut connections) = ([(member, pass.hash())].into(), Connections::default());
-        connections.open(ConnectionId(0), member, &wanted);
+        let policy = Policy { passes: [(member, pass.hash())].into(), ..Policy::default() };
+        let (mut connections, certificate) = (Connections::default(), Fingerprint::default());
+        connections.open(ConnectionId(0), member, certificate, &policy);
         connections.show(ConnectionId(0), &[pass]);
-        (1..100).for_each(|number| connections.open(ConnectionId(number), member, &wanted));
+        (1..100).for_each(|it| connections.open(ConnectionId(it), member, certificate, &policy));
         assert_eq!(connections.of(member).next(), Some(ConnectionId(0)));
         assert_eq!(connections.of(member).count(), MAX_PER_MEMBER);
+    }
+
+    #[test]
+    fn neither_forged_certificates_nor_one_that_is_pinned_crowd_out_another() {
+        let (member, pin) = (MemberId::FIRST_PARTICIPANT, |number| Fingerprint([number; 32]));
+        let policy =
+            Policy { certificates: [(member, vec![pin(0), pin(1)])].into(), ..Policy::default() };
+        for rival in [|_| 1, |number| number + 1] {
+            let mut connections = Connections::default();
+            connections.open(ConnectionId(0), member, pin(0), &policy);
+            for number in 1..100u8 {
+                connections.open(ConnectionId(number.into()), member, pin(rival(number)), &policy);
+            }
+            assert_eq!(connections.of(member).next(), Some(ConnectionId(0)));
+        }
     }
 }

@@ -9,9 +9,7 @@ use stream::{Abandoned, Class, MemberId, ONCE_WINDOW, Policy, Position, Timestam
 
 use super::once::OnceTags;
 use super::resends::Resends;
-use crate::entry::{
-    Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged, policy_in,
-};
+use crate::entry::{Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
 use crate::lineage::{self, Epoch, Placement};
 use crate::quotas::{Charge, Quotas};
 use crate::segment::Segment;
@@ -41,7 +39,7 @@ impl History {
         let mut resends = Resends::default();
         base.outboxes.into_iter().for_each(|reached| resends.insert(reached));
         let mut policy = Policy::default();
-        base.registry.iter().for_each(|change| policy.amend(policy_in(&change.submission)));
+        base.registry.iter().for_each(|change| policy.amend(&change.submission));
         let mut spare = Spare::default();
         // A crash may have left its file ahead of the base, or on a history that has been given up.
         let place = |position| lineage::place(&base.epochs, &base.checkpoint.stamp, position);
@@ -96,7 +94,7 @@ impl History {
             self.quotas.count(&charge, &self.policy);
             if class == Class::Registry {
                 let submission = record.submission();
-                self.policy.amend(policy_in(&submission));
+                self.policy.amend(&submission);
                 self.registry.push(RegistryChange { position: stamp.position, submission });
             }
         }

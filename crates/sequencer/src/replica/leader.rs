@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stream::wire::{Lane, Pace, Refusal, Reply, Status, WINDOW_WEIGHT};
-use stream::{Class, MemberId, Policy, Position, Submission, Timestamp};
+use stream::{Amendment, Class, MemberId, Policy, Position, Submission, Timestamp};
 
 use super::HEARTBEAT;
 use super::archiving::Backlog;
@@ -25,7 +25,7 @@ use super::resends::Resends;
 use super::roll::Roll;
 use super::unread::Unread;
 use crate::Retention;
-use crate::entry::{Draft, Origin, Reached, Stamp, Tagged, policy_in};
+use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
 use crate::quotas::{Charge, Quotas};
 
 /// What arrives while this many entries are uncommitted shares the next one.
@@ -190,6 +190,15 @@ impl Leader {
     ) -> Result<(), Refusal> {
         let inlet = self.inlets.get_mut(&connection).ok_or(Refusal::OutOfTurn)?;
         submission.check(inlet.member)?;
+        // Signatures are dear to check, so a forgery costs its sender the connection. A change that
+        // has been overtaken or has expired is no forgery, and is passed over in its turn.
+        let charter = &self.policy.charter;
+        if inlet.member == MemberId::GOVERNANCE
+            && Amendment::decode(&submission.common).is_none_or(|it| charter.is_followed_by(&it))
+            && !charter.admits_whole(&submission, Timestamp::ZERO)
+        {
+            return Err(Refusal::NotGovernance);
+        }
         let unsettled_weight = &mut inlet.unsettled_weight[Lane::from(submission.class) as usize];
         if *unsettled_weight >= WINDOW_WEIGHT {
             return Err(Refusal::WindowExceeded);
@@ -284,6 +293,8 @@ impl Leader {
             let (room, is_present) = (self.retention.spare_bytes, |it| self.roll.is_present(it));
             if timestamp <= submission.expires_at
                 && is_deliverable
+                && (sender != MemberId::GOVERNANCE
+                    || self.policy.charter.admits_whole(&submission, timestamp))
                 && !history.spare.refuses(room, sender, &submission, is_present)
                 && !self.resends.is_repeat(origin, class)
                 && !tagged.is_some_and(is_second)
@@ -292,7 +303,7 @@ impl Leader {
                 tagged.into_iter().for_each(|tagged| self.tags_in_flight.insert(tagged));
                 self.quotas.count(&charge(timestamp, sender, &submission), &self.policy);
                 if class == Class::Registry {
-                    self.policy.amend(policy_in(&submission));
+                    self.policy.amend(&submission);
                 }
                 draft.push(origin, &submission);
             }

@@ -4,7 +4,7 @@
 //! disk has been lost.
 
 use stream::wire::{Reply, Resumption};
-use stream::{ONCE_WINDOW, Timestamp};
+use stream::{Approval, ONCE_WINDOW, Order, Timestamp};
 
 use super::Replica;
 use crate::Now;
@@ -13,7 +13,12 @@ use crate::lineage::{self, Placement};
 
 impl Replica {
     /// Takes the order one step further. The operator repeats it until it has begun.
-    pub(super) fn resume(&mut self, now: Now, confirmed: Option<Timestamp>) -> Reply {
+    pub(super) fn resume(
+        &mut self,
+        now: Now,
+        confirmed: Option<Timestamp>,
+        approval: &Approval,
+    ) -> Reply {
         let waiting = |what: &str| Reply::Resumption(Resumption::Waiting(what.to_owned()));
         // What it last heard from the others may be out of date, and they would not follow it.
         if self.consensus.retired() == Some(self.consensus.seat().replica) {
@@ -55,6 +60,9 @@ impl Replica {
         if confirmed != Some(lost_after) {
             let from_archive = archived.is_some();
             return Reply::Resumption(Resumption::Proposed { lost_after, from_archive });
+        }
+        if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval) {
+            return refusal;
         }
         let Some(loss) = loss.filter(|_| survey.is_frozen()) else {
             if loss.is_none() {

@@ -260,7 +260,8 @@ fn a_replica_that_was_retired_while_the_log_was_resumed_brings_nothing_lost_back
             world.run_ms(2000);
             assert!(world.is_waiting_for(4, "an operator, as an order to resume"));
         }
-        world.set_retired(0, 4, true);
+        // A replica with an empty disk knows no governors, and takes the order only from its peers.
+        world.set_retired(3, 4, true);
         world.run_ms(500);
         world.resume_log();
         goes_on(&mut world, 0, 0..4);

@@ -288,7 +288,15 @@ impl World {
     pub fn order(&mut self, at: usize, request: Request) {
         self.counter += 1;
         let connection = ConnectionId(self.counter);
-        self.post(at, 0, Input::Connected { connection, member: MemberId::GOVERNANCE });
+        self.post(
+            at,
+            0,
+            Input::Connected {
+                connection,
+                member: MemberId::GOVERNANCE,
+                certificate: Default::default(),
+            },
+        );
         self.post(at, 0, Input::Request { connection, request });
     }
 
@@ -459,7 +467,15 @@ impl World {
         if let Some(old) = self.members[member].wires[side].replace(wire) {
             self.post(old.replica, 0, Input::Disconnected(old.id));
         }
-        self.post(replica, 0, Input::Connected { connection, member: self.members[member].id });
+        self.post(
+            replica,
+            0,
+            Input::Connected {
+                connection,
+                member: self.members[member].id,
+                certificate: Default::default(),
+            },
+        );
         connection
     }
 

@@ -170,6 +170,8 @@ impl Clients {
         let mut updates = Vec::new();
         for update in shown {
             env.witness.log.explains(&update)?;
+            let directory = &env.consortium.registry.directory;
+            env.witness.suspensions.explain(&update, &env.witness.log, directory)?;
             if update.submitter == HostileNode::party() {
                 HostileNode::check(&update)?;
             } else {

@@ -103,10 +103,9 @@ impl Hostile {
     pub(super) fn forged_registry(&mut self) -> Vec<Submission> {
         let (mut registry, keys) = (self.registry.clone(), self.keyring.secret());
         registry.directory.parties.values_mut().for_each(|host| *host = self.keyring.me());
-        let mut forged =
-            registry.publish(keys, &mut self.rng).expect("the members' keys are sound");
+        let mut forged = registry.publish(keys).expect("the members' keys are sound");
         registry.roster.members.values_mut().for_each(|member| member.keys = keys.public());
-        forged.push(registry.roster.publish_since(&Default::default(), keys));
+        forged.push(registry.publish(keys).expect("its own keys are sound").remove(0));
         let parts = Vec::from_iter(self.members().into_iter().map(|it| (it, Bytes::new())));
         let disguised = |it| Submission { class: Class::Finishes, parts: parts.clone(), ..it };
         forged.into_iter().map(disguised).collect()

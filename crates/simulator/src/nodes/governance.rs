@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use commit::Announcement;
 use envelope::{SecretKeys, Seed};
-use seal::{Change, Governor, Standing};
+use seal::{Change, Governor, Standing, Subject};
 use stream::{Event, MemberId, StreamError, Timestamp};
 
 use super::hostile::HostileNode;
@@ -52,6 +52,14 @@ impl GovernanceNode {
         for addition in &consortium.additions {
             time += env.dice.up_to(scenario.calm_at / 2 / consortium.additions.len() as u32);
             plan(time, addition.clone());
+        }
+        for _ in 0..scenario.suspensions {
+            // By then the registry has all of its names.
+            let begins = time + env.dice.up_to(scenario.calm_at - time);
+            let ends = begins + env.dice.up_to(scenario.calm_at - begins);
+            let subject = any_subject(env);
+            plan(begins, Change::Suspend { subject: subject.clone(), is_suspended: true });
+            plan(ends, Change::Suspend { subject, is_suspended: false });
         }
         let members = consortium.world.participant_ids().map(member_of);
         let members = Vec::from_iter(members.chain([MemberId::MEDIATOR; 2]));
@@ -103,10 +111,20 @@ impl GovernanceNode {
                     env.seed_files.insert(*member, longer);
                 }
                 Item::Change(change) => {
-                    match core.advance(change, &mut env.dice.0).map_err(|it| halt(&it))? {
+                    match core
+                        .advance_with(change, &env.consortium.signers)
+                        .map_err(|it| halt(&it))?
+                    {
                         Standing::Done(at) => narrate!(env, "as of {at}: {change:?}"),
                         Standing::Waiting => break,
                         Standing::Send(submission) => {
+                            if let Change::Suspend { subject, is_suspended } = &**change {
+                                env.witness.suspensions.sent(
+                                    &submission,
+                                    subject.clone(),
+                                    *is_suspended,
+                                );
+                            }
                             // If it does not go out, it expires, and is made again.
                             let _ = link.send(env, submission);
                             break;
@@ -119,6 +137,15 @@ impl GovernanceNode {
         }
         Ok(())
     }
+}
+
+fn any_subject(env: &mut Environment) -> Subject {
+    let (world, names) = (&env.consortium.world, &env.consortium.names);
+    let members = world.participant_ids().map(|it| Subject::Member(member_of(it).to_string()));
+    let parties = world.party_ids().map(|it| Subject::Party(names.party(it)));
+    let instruments = world.instrument_ids().map(|it| Subject::Instrument(names.instrument(it)));
+    let mut subjects = Vec::from_iter(members.chain(parties).chain(instruments));
+    subjects.swap_remove(env.dice.below(subjects.len()))
 }
 
 fn rotation(
@@ -144,6 +171,11 @@ fn describe(change: &Change) -> &'static str {
         Change::SetQuota { .. } => "quotas changed",
         Change::ReleaseArchive { .. } => "releases of the archive",
         Change::WaiveLegs { .. } => "waivers of legs",
+        Change::Suspend { is_suspended: false, .. } => "suspensions ended",
+        Change::Suspend { subject: Subject::Member(_), .. } => "members suspended",
+        Change::Suspend { subject: Subject::Party(_), .. } => "parties suspended",
+        Change::Suspend { subject: Subject::Instrument(_), .. } => "instruments suspended",
+        Change::SetGovernors { .. } => "governors replaced",
     }
 }
 

@@ -71,7 +71,7 @@ impl HostileNode {
 
     /// Judges what an honest party shows of one of its trades.
     pub fn check(update: &Update) -> Checked {
-        use Code::{InstructionMismatch, Malformed, NoMandate, TimedOut};
+        use Code::{InstructionMismatch, Malformed, NoMandate, Suspended, TimedOut};
         let (id, outcome) = (&update.trade_id, update.outcome);
         if id.as_str().starts_with(Self::COORDINATED) {
             require!(
@@ -86,7 +86,9 @@ impl HostileNode {
         require!(
             matches!(
                 update.outcome,
-                Outcome::Aborted(NoMandate | InstructionMismatch | Malformed | TimedOut)
+                Outcome::Aborted(
+                    NoMandate | InstructionMismatch | Malformed | Suspended | TimedOut
+                )
             ),
             "the hostile member's {} is {:?}",
             update.trade_id,

@@ -123,9 +123,12 @@ impl SequencerNode {
     ) -> Checked<Option<Reply>> {
         let (now, connection) = (self.now(env), OPERATOR);
         let Some(running) = &mut self.running else { return Ok(None) };
-        running.replica.handle(now, Input::Connected { connection, member: MemberId::GOVERNANCE });
-        let request = Request::Resume { lost_after };
-        running.replica.handle(now, Input::Request { connection, request });
+        let (member, certificate) = (MemberId::GOVERNANCE, Default::default());
+        running.replica.handle(now, Input::Connected { connection, member, certificate });
+        let approval = lost_after.map(|it| Request::Approve(env.consortium.approve_resumption(it)));
+        for request in approval.into_iter().chain([Request::Resume { lost_after }]) {
+            running.replica.handle(now, Input::Request { connection, request });
+        }
         self.poll(env)?;
         Ok(self.running.as_mut().and_then(|running| running.told_operator.take()))
     }
@@ -260,7 +263,7 @@ impl Running {
         match packet {
             Packet::Open(member) => {
                 self.readers.insert(connection, Reader::new(member));
-                Input::Connected { connection, member }
+                Input::Connected { connection, member, certificate: Default::default() }
             }
             Packet::Request(request) => {
                 match (&request, self.readers.get_mut(&connection)) {

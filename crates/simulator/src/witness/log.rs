@@ -296,18 +296,15 @@ impl TrueLog {
                 (MemberId::MEDIATOR, Ok(Message::Verdict(verdict))) => {
                     self.verdicts.entry(verdict.requested_at).or_insert(timestamp);
                 }
-                (MemberId::GOVERNANCE, Ok(Message::Roster { roster, signature })) => {
-                    let roster = self.roster.amended(sender, &roster, &signature, &self.governance);
-                    let roster = roster
-                        .ok()
-                        .flatten()
-                        .ok_or_else(|| Breach(format!("{sequenced:?} is stale")))?;
+                (MemberId::GOVERNANCE, _) => {
+                    let delivery = submission.delivery_to(sender, sender, timestamp);
+                    let amended =
+                        delivery.and_then(|it| self.roster.amended(&it, &self.governance).ok()?);
+                    let roster = amended.map(|it| it.roster).ok_or_else(|| {
+                        Breach(format!("{sequenced:?} lacks a quorum, or was not made from the registry before it"))
+                    })?;
                     self.decision_timeouts.insert(timestamp, roster.decision_timeout);
                     self.passes.insert(timestamp, roster.passes.clone());
-                    require!(
-                        self.roster.members.is_empty() || roster.edition == self.roster.edition + 1,
-                        "{sequenced:?} was not made from the roster before it"
-                    );
                     self.earlier_rosters
                         .push((timestamp, std::mem::replace(&mut self.roster, roster)));
                 }

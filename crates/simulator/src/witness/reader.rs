@@ -96,6 +96,7 @@ impl Reader {
             Reply::Attendance(_)
             | Reply::Abandoned(_)
             | Reply::Resumption(_)
+            | Reply::NotApproved { .. }
             | Reply::Retired(_) => {}
             Reply::Alive | Reply::Redirect(_) | Reply::Refused(_) | Reply::Broken(_) => {}
         }

@@ -4,7 +4,7 @@
 use super::*;
 
 /// The others encode only text files and the API, which name their fields.
-const CRATES: [&str; 10] = [
+const CRATES: [&str; 11] = [
     "backup",
     "commit",
     "envelope",
@@ -12,6 +12,7 @@ const CRATES: [&str; 10] = [
     "participant",
     "seal",
     "sequencer",
+    "signing",
     "store",
     "stream",
     "tree",

@@ -137,7 +137,7 @@ fn a_member_cannot_bring_back_a_registry_that_governance_once_signed() {
     let mut old = scene.stage.registry.clone();
     old.roster.members.get_mut(&member("a")).unwrap().keys = keys(member("c")).public();
     old.directory.parties.clear();
-    for copy in old.publish(&keys(MemberId::GOVERNANCE), &mut scene.stage.rng).unwrap() {
+    for copy in old.publish(&keys(MemberId::GOVERNANCE)).unwrap() {
         let parts = scene.stage.registry.roster.members.keys().map(|it| (*it, Default::default()));
         scene.send(Submission { class: Class::Starts, parts: parts.collect(), ..copy });
     }
@@ -151,7 +151,7 @@ fn a_registry_from_governances_connection_still_needs_its_signature() {
     forged.roster.members.remove(&member("b"));
     forged.roster.members.get_mut(&member("a")).unwrap().keys = keys(member("mallory")).public();
     forged.directory.parties.clear();
-    for forgery in forged.publish(&keys(member("mallory")), &mut scene.stage.rng).unwrap() {
+    for forgery in forged.publish(&keys(member("mallory"))).unwrap() {
         scene.stage.send(MemberId::GOVERNANCE, forgery).unwrap();
     }
     scene.assert_unharmed();

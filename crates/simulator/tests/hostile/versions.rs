@@ -1,28 +1,35 @@
 //! Only governance can tell a reader that the log has another version.
 
-use commit::Message;
-use commit::codec::encode;
 use harbourline_simulator::stage::keys;
 use mediator::Mediator;
 use participant::Fault;
 use seal::{Sealed, Unreadable};
 use shell::version::{Mismatch, Version};
-use stream::{Batch, Class, MemberId, Position};
+use stream::{Amendment, Approval, Batch, Class, MemberId, Position};
 
 use super::*;
 
 const LATER: Version = Version(Version::CURRENT.0 + 1);
 
 /// A roster of a later version for `readers`, in the form that never changes.
-fn later_roster(signer: MemberId, readers: &[MemberId]) -> Submission {
-    let roster = [&LATER.mark()[..], b"what a later build writes"].concat();
-    let signature = keys(signer).sign("harbourline roster", &roster);
-    let common = encode(&Message::Roster { roster: roster.into(), signature });
-    assert_eq!(common[0], 4, "the variant keeps its place");
+fn later_roster(stage: &Stage, signer: MemberId, readers: &[MemberId]) -> Submission {
+    let body = [&LATER.mark()[..], b"what a later build writes"].concat().into();
+    let (previous, mut approval) =
+        (stage.registry.roster.charter.last, Approval::until(Offset::MAX));
+    let change = Amendment {
+        previous,
+        council: None,
+        parts: Default::default(),
+        body,
+        approval: approval.clone(),
+    };
+    seal::sign(&mut approval, change.digest(), &keys(signer));
+    let common = Amendment { approval, ..change }.submission(Vec::new(), Offset::MAX).common;
+    assert_eq!(common[0], b'G', "the heading stays the same");
     let mut parts = Vec::from_iter(readers.iter().map(|reader| (*reader, Default::default())));
     parts.sort();
     let (class, expires_at) = (Class::Starts, Offset::MAX);
-    Submission { class, expires_at, once: None, common: common.into(), parts }
+    Submission { class, expires_at, once: None, common, parts }
 }
 
 #[test]
@@ -31,11 +38,17 @@ fn a_members_message_of_another_version_halts_nobody() {
     let everybody = Vec::from_iter(HONEST.map(member).into_iter().chain([MemberId::MEDIATOR]));
     // Not even with governance's own signature, which it may have seen on a trial of that version.
     for signer in [member("mallory"), MemberId::GOVERNANCE] {
-        scene.send(later_roster(signer, &everybody));
+        scene.send(later_roster(&scene.stage, signer, &everybody));
     }
     let marked = LATER.mark().to_vec().into();
-    scene.send(Submission { common: marked, ..later_roster(member("mallory"), &everybody) });
-    scene.stage.send(MemberId::GOVERNANCE, later_roster(member("mallory"), &everybody)).unwrap();
+    scene.send(Submission {
+        common: marked,
+        ..later_roster(&scene.stage, member("mallory"), &everybody)
+    });
+    scene
+        .stage
+        .send(MemberId::GOVERNANCE, later_roster(&scene.stage, member("mallory"), &everybody))
+        .unwrap();
     assert_eq!(scene.shown(), NOTHING);
     scene.assert_unharmed();
 }
@@ -44,7 +57,7 @@ fn a_members_message_of_another_version_halts_nobody() {
 fn every_reader_stops_where_governance_begins_another_version() {
     let mismatch = Mismatch { what: "the log".into(), found: LATER };
     let (mut stage, governance) = (Stage::default(), MemberId::GOVERNANCE);
-    let roster = later_roster(governance, &[governance, MemberId::MEDIATOR, member("a")]);
+    let roster = later_roster(&stage, governance, &[governance, MemberId::MEDIATOR, member("a")]);
     stage.pause("mediator");
     let mut governor = stage.governor();
     let offset = stage.send(governance, roster.clone()).unwrap();
@@ -57,6 +70,12 @@ fn every_reader_stops_where_governance_begins_another_version() {
         through: Position { offset, ..Position::default() },
     };
     let mut mediator = Mediator::new(keys(MemberId::MEDIATOR), keys(governance).public());
+    let founding = stage.log.iter().filter(|it| it.timestamp < offset);
+    let deliveries = founding
+        .filter_map(|it| it.submission.delivery_to(MemberId::MEDIATOR, it.sender, it.timestamp));
+    mediator
+        .on_batch(&Batch { deliveries: deliveries.collect(), through: Position::default() })
+        .unwrap();
     assert_eq!(mediator.on_batch(&batch(MemberId::MEDIATOR)), Err(mismatch.clone().into()));
     assert_eq!(governor.on_batch(&batch(governance)), Err(Unreadable::Version(mismatch)));
 }

@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 use shell::tls::{Connection, Tls};
 use shell::{NodeError, TlsFiles};
 use stream::wire::Reply;
-use stream::{Delivery, MemberId};
+use stream::{Amendment, Delivery, MemberId};
 use tokio::net::TcpStream;
 
 use super::{Auditor, NOBODY, Source, examine};
@@ -118,11 +118,12 @@ impl Wiretap {
 
 impl MediatorKeys {
     fn learn_roster(&self, delivery: &Delivery) {
-        let Ok(Message::Roster { roster, signature }) = decode(&delivery.common) else { return };
+        if delivery.sender != MemberId::GOVERNANCE {
+            return;
+        }
         let mut keyring = self.keyring.write();
-        if let Ok(Some(roster)) =
-            keyring.roster().amended(delivery.sender, &roster, &signature, &self.governance)
-            && let Ok(next) = keyring.with_roster(roster)
+        if let Ok(Some(amended)) = keyring.roster().amended(delivery, &self.governance)
+            && let Ok(next) = keyring.with_roster(amended.roster)
         {
             *keyring = next;
         }
@@ -130,6 +131,10 @@ impl MediatorKeys {
 
     /// The plaintext as it is, and not as decoded, so that padding hides nothing.
     fn open(&self, delivery: &Delivery) -> Result<Vec<u8>, Malformed> {
+        // The mediator has no key to anything in a change to the registry, and no part of its own.
+        if delivery.part.is_empty() && Amendment::decode(&delivery.common).is_some() {
+            return Ok(Vec::new());
+        }
         match decode(&delivery.common)? {
             Message::Request => {
                 self.keyring.read().open(|keys| BlindTree::decrypt(&delivery.part, keys))

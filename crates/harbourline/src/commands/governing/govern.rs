@@ -1,20 +1,22 @@
 //! `harbourline govern`: changes to the consortium, while trades flow.
 
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use cluster::{
-    Address, Application, ClusterError, Endpoint, Governance, Made, NewKeys, Quota, Resumed,
+    Address, Application, Candidate, Cluster, ClusterError, Enacted, Endpoint, Governance, Motion,
+    NewKeys, Order, Proposal,
 };
 use ledger::{Instrument, InstrumentKind, Offset, Party};
-use serde_json::json;
+use seal::{Change, Listing, Subject};
 
+use super::report;
 use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::Output;
-use crate::process::{block_on, this_binary};
+use crate::process::block_on;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -29,7 +31,15 @@ Examples:
   harbourline govern set-timeout 5s
   harbourline govern set-quota bank-a --bytes-per-s 1000000 --burst-bytes 1000000000
   harbourline govern release-archive bank-c
-  harbourline govern resume-log")]
+  harbourline govern suspend --instrument USD
+  harbourline govern set-governors --add alice.governor bob.governor --threshold 2
+  harbourline govern resume-log
+
+Where a change takes more than one governor:
+  harbourline govern set-timeout 5s --propose timeout.proposal
+  harbourline govern show timeout.proposal
+  harbourline govern sign timeout.proposal
+  harbourline govern submit timeout.proposal")]
 pub struct Arguments {
     #[command(subcommand)]
     action: Action,
@@ -169,6 +179,58 @@ enum Action {
         #[command(flatten)]
         governed: Governed,
     },
+    /// Abort every new trade of a member, a party or an instrument. Trades in flight go on
+    Suspend {
+        #[command(flatten)]
+        subject: Suspended,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// End a suspension
+    Restore {
+        #[command(flatten)]
+        subject: Suspended,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// Appoint and remove governors, and set how many must sign a change
+    SetGovernors {
+        /// What `harbourline new-governor` printed on that governor's machine
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        add: Vec<PathBuf>,
+        #[arg(long, value_name = "NAME", num_args = 1..)]
+        remove: Vec<String>,
+        /// [default: as many as before]
+        #[arg(long, value_name = "COUNT")]
+        threshold: Option<usize>,
+        #[command(flatten)]
+        governed: Governed,
+    },
+    /// List the governors, and say how many must sign a change
+    Governors {
+        #[command(flatten)]
+        governor: Governor,
+    },
+    /// Say in plain words what a proposal would do, and who has signed it
+    Show {
+        proposal: PathBuf,
+        #[command(flatten)]
+        governor: Governor,
+    },
+    /// Add this governor's signature to a proposal's file
+    Sign {
+        proposal: PathBuf,
+        #[command(flatten)]
+        governor: Governor,
+    },
+    /// Carry out a proposal that enough governors have signed
+    Submit {
+        /// The proposal, or copies of it that different governors have signed
+        #[arg(required = true, value_name = "PROPOSAL")]
+        copies: Vec<PathBuf>,
+        #[command(flatten)]
+        governor: Governor,
+    },
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -179,26 +241,49 @@ enum Kind {
 }
 
 #[derive(clap::Args)]
-struct Governed {
+#[group(required = true, multiple = false)]
+struct Suspended {
+    /// A participant, by its name or as an alarm names it
+    #[arg(long)]
+    member: Option<String>,
+    #[arg(long)]
+    party: Option<Party>,
+    #[arg(long)]
+    instrument: Option<Instrument>,
+}
+
+#[derive(clap::Args)]
+struct Governor {
     #[command(flatten)]
     cluster: ClusterDir,
-    /// The folder with the governance key [default: `governance`, in the cluster's folder]
+    /// The folder with this governor's key [default: `governance`, in the cluster's folder]
     #[arg(long, value_name = "DIR")]
     key: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct Governed {
+    #[command(flatten)]
+    governor: Governor,
+    /// Change nothing yet, but write a signed proposal for the other governors to sign
+    #[arg(long, value_name = "FILE")]
+    propose: Option<PathBuf>,
+    /// How long the proposal and its signatures hold
+    #[arg(long, default_value = "7d", value_parser = humantime::parse_duration, value_name = "SPAN", requires = "propose")]
+    valid_for: Duration,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     match arguments.action {
         Action::Admit { name, parties, replicas, application, governed } => {
             let application = application.as_deref().map(Application::load).transpose()?;
-            governed.make(&format!("{name} is a member"), output, async |it| match application {
-                Some(application) => it.admit(&name, application).await,
-                None => it.admit_here(&name, &parties, replicas.into()).await,
+            governed.change(output, |it| match application {
+                Some(application) => it.admit(&name, application),
+                None => it.admit_here(&name, &parties, replicas.into()),
             })
         }
         Action::AddParty { party, host, governed } => {
-            let done = format!("{host} hosts {party}");
-            governed.make(&done, output, async |it| it.add_party(party, &host).await)
+            governed.change(output, |_| Ok(Change::AddParty { party, host }.into()))
         }
         Action::AddInstrument { instrument, kind, issuer, governed } => {
             let kind = match kind {
@@ -206,158 +291,146 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                 Kind::Bond => InstrumentKind::Bond,
                 Kind::Fund => InstrumentKind::Fund,
             };
-            let done = format!("{issuer} issues {instrument}");
-            governed
-                .make(&done, output, async |it| it.add_instrument(instrument, kind, issuer).await)
+            let listing = Listing { kind, issuer };
+            governed.change(output, |_| Ok(Change::AddInstrument { instrument, listing }.into()))
         }
         Action::RotateKeys { member, to, overlap, governed } => {
             let keys = to.as_deref().map(NewKeys::load).transpose()?;
-            let done = format!("{member} has new keys");
-            governed.make(&done, output, async |it| it.rotate_keys(&member, keys, overlap).await)
+            governed.change(output, |it| it.rotate_keys(&member, keys, overlap))
         }
         Action::MoveSequencer { node, address, listen, health_port, governed } => {
-            let done = format!("Nodes look for {node} at {address}");
             let address =
                 Endpoint { listen: listen.unwrap_or(address.clone()), advertised: address };
             let health = health_port.map(|port| address.at_port(port));
-            governed.make(&done, output, async |it| it.move_sequencer(&node, address, health).await)
+            governed.change(output, |it| it.move_sequencer(&node, address, health))
         }
         Action::SetTimeout { timeout, governed } => {
-            let done = format!("The decision timeout is {timeout:?}");
-            governed.make(&done, output, async |it| it.set_decision_timeout(timeout).await)
+            governed.change(output, |it| it.set_decision_timeout(timeout))
         }
-        Action::RetireSequencer { node, governed } => governed.set_retired(&node, true, output),
-        Action::ReinstateSequencer { node, governed } => governed.set_retired(&node, false, output),
         Action::SetQuota { member, bytes_per_s, burst_bytes, governed } => {
-            governed.make_and_describe(output, async |it| {
-                let name = it.name_of(&member);
-                let (quota, made) = it.set_quota(&name, bytes_per_s, burst_bytes).await?;
-                let Quota { bytes_per_s, burst_bytes } = quota;
-                Ok((format!("{name} may send {bytes_per_s} bytes a second, and {burst_bytes} more in a burst"), made))
+            governed.change(output, |it| it.set_quota(&member, bytes_per_s, burst_bytes))
+        }
+        Action::ReleaseArchive { member, undo, governed } => governed.change(output, |it| {
+            Ok(Change::ReleaseArchive { name: it.name_of(&member), is_released: !undo }.into())
+        }),
+        Action::WaiveLegs { member, request, governed } => governed.change(output, |it| {
+            Ok(Change::WaiveLegs { name: it.name_of(&member), requested_at: Offset(request) }
+                .into())
+        }),
+        Action::Suspend { subject, governed } => {
+            governed.change(output, |it| Ok(subject.motion(it, true)))
+        }
+        Action::Restore { subject, governed } => {
+            governed.change(output, |it| Ok(subject.motion(it, false)))
+        }
+        Action::SetGovernors { add, remove, threshold, governed } => {
+            let add = add.iter().map(|it| Candidate::load(it)).collect::<Result<_, _>>()?;
+            governed.change(output, |it| it.set_governors(add, remove, threshold))
+        }
+        Action::RetireSequencer { node, governed } => governed
+            .order(output, async |cluster, key| {
+                cluster::retirement(cluster, key, &node, true).await
+            }),
+        Action::ReinstateSequencer { node, governed } => governed
+            .order(output, async |cluster, key| {
+                cluster::retirement(cluster, key, &node, false).await
+            }),
+        Action::ResumeLog { lost_after: Some(offset), governed } => {
+            governed.order(output, async |_, _| Ok(Order::ResumeLog { lost_after: Offset(offset) }))
+        }
+        Action::ResumeLog { lost_after: None, governed } => {
+            governed.governor.act(async |cluster, key| {
+                report::resumption(cluster::preview_resumption(&cluster, key).await?, output)
             })
         }
-        Action::ReleaseArchive { member, undo, governed } => {
-            governed.make_and_describe(output, async |it| {
-                let name = it.name_of(&member);
-                let waits = if undo { "waits" } else { "no longer waits" };
-                let made = it.release_archive(&name, !undo).await?;
-                Ok((format!("Pruning {waits} for the backups of {name}"), made))
-            })
-        }
-        Action::WaiveLegs { member, request, governed } => {
-            governed.make_and_describe(output, async |it| {
-                let name = it.name_of(&member);
-                let made = it.waive_legs(&name, Offset(request)).await?;
-                Ok((format!("{name} no longer waits for its legs of the request at {request}"), made))
-            })
-        }
-        Action::ResumeLog { lost_after, governed } => {
-            governed.resume_log(lost_after.map(Offset), output)
-        }
+        Action::Governors { governor } => governor.act(async |cluster, key| {
+            report::governors(&Governance::open(cluster, key).await?, output)
+        }),
+        Action::Show { proposal: file, governor } => governor.act(async |cluster, key| {
+            report::review(&Proposal::load(&[&file])?.review(&cluster, key).await?, &file, output)
+        }),
+        Action::Sign { proposal: file, governor } => governor.act(async |cluster, key| {
+            sign(Proposal::load(&[&file])?, &file, &cluster, key, output).await
+        }),
+        Action::Submit { copies, governor } => governor.act(async |cluster, key| {
+            match Proposal::load(&copies)?.submit(cluster, key).await? {
+                Enacted::Change(cluster, made) => report::change(&cluster, made, output).await,
+                Enacted::Order(obeyed) => report::order(obeyed, output),
+            }
+        }),
+    }
+}
+
+impl Suspended {
+    fn motion(self, governance: &Governance, is_suspended: bool) -> Motion {
+        let member = self.member.map(|it| Subject::Member(governance.name_of(&it)));
+        let subject =
+            member.or(self.party.map(Subject::Party)).or(self.instrument.map(Subject::Instrument));
+        Change::Suspend { subject: subject.expect("one of them is required"), is_suspended }.into()
+    }
+}
+
+impl Governor {
+    fn act(
+        &self,
+        action: impl AsyncFnOnce(Cluster, &Path) -> Result<ExitCode, Failure>,
+    ) -> Result<ExitCode, Failure> {
+        let key = self.key.clone().unwrap_or_else(|| self.cluster.dir.join("governance"));
+        block_on(action(self.cluster.load()?, &key))
     }
 }
 
 impl Governed {
-    fn folder(&self) -> PathBuf {
-        self.key.clone().unwrap_or_else(|| self.cluster.dir.join("governance"))
-    }
-
-    fn set_retired(
-        self,
-        node: &str,
-        is_retired: bool,
-        output: Output,
-    ) -> Result<ExitCode, Failure> {
-        let (key, cluster) = (self.folder(), self.cluster.load()?);
-        block_on(async { Ok(cluster::set_retired(&cluster, &key, node, is_retired).await?) })?;
-        let text = match is_retired {
-            true => format!("{node} is retired. The others restart without it."),
-            false => {
-                format!("{node} is reinstated. Wait until it is ready before you restart another.")
-            }
-        };
-        output.print(text, json!({ "node": node, "retired": is_retired }))?;
-        Ok(ExitCode::SUCCESS)
-    }
-
-    fn resume_log(self, lost_after: Option<Offset>, output: Output) -> Result<ExitCode, Failure> {
-        let (key, cluster) = (self.folder(), self.cluster.load()?);
-        match block_on(async { Ok(cluster::resume_log(&cluster, &key, lost_after).await?) })? {
-            Resumed::NotYet { lost_after, source } => {
-                let text = format!(
-                    "The log can go on from {source}. Commits after offset {lost_after} may be lost.\n\
-                     Nothing has been given up. If no lost disk can be put back, run:\n  \
-                     harbourline govern resume-log --lost-after {lost_after}"
-                );
-                let json = json!({ "resumed": false, "lost_after": lost_after, "source": source });
-                output.print(text, json)?;
-                Ok(ExitCode::FAILURE)
-            }
-            Resumed::At(offset) => {
-                let lost_after = lost_after.expect("nothing is resumed without it");
-                let text = format!(
-                    "The log goes on at offset {offset}. Tell every member that commits after offset \
-                     {lost_after} may be lost.\nStart any node that has ended with LOG_FORKED."
-                );
-                let json = json!({ "resumed": true, "lost_after": lost_after, "offset": offset });
-                output.print(text, json)?;
-                Ok(ExitCode::SUCCESS)
-            }
-        }
-    }
-
-    fn make(
-        self,
-        done: &str,
-        output: Output,
-        change: impl AsyncFnOnce(&mut Governance) -> Result<Made, ClusterError>,
-    ) -> Result<ExitCode, Failure> {
-        self.make_and_describe(output, async |it| Ok((done.to_owned(), change(it).await?)))
-    }
-
-    /// For a change whose description depends on the registry.
-    fn make_and_describe(
+    fn change(
         self,
         output: Output,
-        change: impl AsyncFnOnce(&mut Governance) -> Result<(String, Made), ClusterError>,
+        draft: impl FnOnce(&Governance) -> Result<Motion, ClusterError>,
     ) -> Result<ExitCode, Failure> {
-        let (key, cluster) = (self.folder(), self.cluster.load()?);
-        block_on(async {
-            let mut governance = Governance::open(cluster, &key).await?;
-            let (done, Made { offset, profiles, to_start, warning }) =
-                change(&mut governance).await?;
-            let (cluster, mut text) =
-                (governance.cluster(), format!("{done}, as of offset {offset}."));
-            for profile in &profiles {
-                text += &format!("\nA client's profile is in {}.", profile.display());
+        self.governor.act(async |cluster, key| {
+            let mut governance = Governance::open(cluster.clone(), key).await?;
+            if let Some(file) = &self.propose {
+                let motion = draft(&governance)?;
+                let proposal = governance.propose(motion, self.valid_for)?;
+                return sign(proposal, file, &cluster, key, output).await;
             }
-            let (mut started, mut to_copy) = (Vec::new(), Vec::new());
-            for name in to_start {
-                let Some(machine) = &cluster.node(&name)?.machine else {
-                    cluster::restart(&this_binary()?, cluster, &name).await?;
-                    text += &format!("\nStarted {name}, and it is ready.");
-                    started.push(name);
-                    continue;
-                };
-                let bundle = cluster.bundle_dir(machine);
-                text += &format!(
-                    "\nFor {name}: copy {} over the bundle on {machine}, and `run` it afresh.",
-                    bundle.display()
-                );
-                to_copy.push(json!({ "node": name, "machine": machine, "bundle": bundle }));
-            }
-            if let Some(warning) = &warning {
-                text += &format!("\nWarning: {warning}");
-            }
-            let json = json!({
-                "offset": offset,
-                "profiles": profiles,
-                "started": started,
-                "to_copy": to_copy,
-                "warning": warning,
-            });
-            output.print(text, json)?;
-            Ok(ExitCode::SUCCESS)
+            governance.check_is_quorum()?;
+            let made = governance.enact(draft(&governance)?).await?;
+            report::change(governance.cluster(), made, output).await
         })
     }
+
+    fn order(
+        self,
+        output: Output,
+        draft: impl AsyncFnOnce(&Cluster, &Path) -> Result<Order, ClusterError>,
+    ) -> Result<ExitCode, Failure> {
+        self.governor.act(async |cluster, key| {
+            let order = draft(&cluster, key).await?;
+            match &self.propose {
+                Some(file) => {
+                    sign(
+                        Proposal::of_order(&cluster, order, self.valid_for),
+                        file,
+                        &cluster,
+                        key,
+                        output,
+                    )
+                    .await
+                }
+                None => report::order(cluster::order_alone(&cluster, key, order).await?, output),
+            }
+        })
+    }
+}
+
+async fn sign(
+    mut proposal: Proposal,
+    file: &Path,
+    cluster: &Cluster,
+    key: &Path,
+    output: Output,
+) -> Result<ExitCode, Failure> {
+    let review = proposal.sign(cluster, key).await?;
+    proposal.save(file, &review)?;
+    report::review(&review, file, output)
 }

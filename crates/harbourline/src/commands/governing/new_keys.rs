@@ -24,7 +24,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let keys = cluster::new_keys(&arguments.files)?;
-    let text = keys.to_toml()?;
+    let text = format!("# Fingerprint: {}\n{}", keys.fingerprint(), keys.to_toml()?);
     output.print(text.trim_end(), json!({ "file": text, "keys": keys }))?;
     Ok(ExitCode::SUCCESS)
 }

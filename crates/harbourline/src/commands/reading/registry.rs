@@ -12,7 +12,7 @@ use crate::output::{Output, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-With --json, it also shows each member's public keys.
+With --json, it also shows each member's and each governor's public keys.
 
 Example:
   harbourline registry --as bank-a")]
@@ -41,12 +41,27 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             instruments.push(json!({ "name": instrument, "kind": kind, "issuer": listing.issuer }));
         }
         let timeout = roster.decision_timeout;
+        let members = roster.members.iter().filter(|(id, _)| roster.is_suspended(**id));
+        let mut suspended = Vec::from_iter(members.map(|(_, it)| ("member", it.name.as_str())));
+        suspended.extend(directory.suspended_parties.keys().map(|it| ("party", it.as_str())));
+        suspended.extend(directory.suspended_instruments.keys().map(|it| ("instrument", it.as_str())));
+        let council = roster.charter.council.as_ref();
+        let (governors, threshold) =
+            (Vec::from_iter(council.into_iter().flat_map(|it| &it.governors)), council.map_or(0, |it| it.threshold));
+        let mut text = format!(
+            "{party_rows}\n{rows}\nThe decision timeout is {timeout:?}.\nA change takes {threshold} of these governors: {}.",
+            Vec::from_iter(governors.iter().map(|(name, _)| name.as_str())).join(", ")
+        );
+        text.extend(suspended.iter().map(|(kind, name)| format!("\nThe {kind} {name} is suspended.")));
         let json = json!({
+            "governors": Vec::from_iter(governors.iter().map(|(name, seat)| json!({ "name": name, "key": seat.key }))),
+            "threshold": threshold,
+            "suspended": Vec::from_iter(suspended.iter().map(|(kind, name)| json!({ "kind": kind, "name": name }))),
             "decision_timeout_ms": timeout.as_millis(),
             "members": Vec::from_iter(roster.members.values()),
             "parties": parties,
             "instruments": instruments,
         });
-        output.print(format!("{party_rows}\n{rows}\nThe decision timeout is {timeout:?}."), json)
+        output.print(text, json)
     })
 }

@@ -1,7 +1,8 @@
 //! Ed25519, verified strictly: neither the key nor the signature's point may be of small order.
 //!
 //! AWS-LC does the arithmetic, as it is the fastest, but it would accept both. So those two checks
-//! are made here.
+//! are made here. It is a crate of its own because the sequencer checks governors' signatures, and
+//! must link nothing that opens an envelope.
 
 use std::sync::{Arc, LazyLock};
 
@@ -10,7 +11,17 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::{Deserialize, Serialize};
 
-use crate::{CryptoError, Purpose};
+/// What a signature, tag, ciphertext or derived key is for: a constant that no other use shares.
+pub type Purpose = &'static str;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the signature was not made with this key for this purpose")]
+pub struct BadSignature;
+
+/// The bytes that Ed25519 is given, here or in a hardware module.
+pub fn digest(purpose: Purpose, message: &[u8]) -> [u8; 32] {
+    blake3::derive_key(purpose, message)
+}
 
 /// No other encoding of these can pass, because verifying encodes the point and compares bytes.
 static SMALL_ORDER_POINTS: LazyLock<[[u8; 32]; 8]> =
@@ -20,8 +31,19 @@ static SMALL_ORDER_POINTS: LazyLock<[[u8; 32]; 8]> =
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature([u8; 32], [u8; 32]);
 
+impl Signature {
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let ([point, scalar], []) = bytes.as_chunks() else { return None };
+        Some(Self(*point, *scalar))
+    }
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        [self.0, self.1].concat()
+    }
+}
+
 #[derive(Clone)]
-pub(crate) struct Signer(Arc<Ed25519KeyPair>);
+pub struct Signer(Arc<Ed25519KeyPair>);
 
 impl Signer {
     pub fn new(seed: &[u8; 32]) -> Self {
@@ -33,9 +55,8 @@ impl Signer {
     }
 
     pub fn sign(&self, purpose: Purpose, message: &[u8]) -> Signature {
-        let signature = self.0.sign(&blake3::derive_key(purpose, message));
-        let (halves, _) = signature.as_ref().as_chunks();
-        Signature(halves[0], halves[1])
+        let signature = self.0.sign(&digest(purpose, message));
+        Signature::from_bytes(signature.as_ref()).expect("a signature has 64 bytes")
     }
 }
 
@@ -51,19 +72,23 @@ impl Verifier {
         Self { key: ParsedPublicKey::new(&ED25519, key).ok().filter(|_| is_sound) }
     }
 
+    pub fn is_usable(&self) -> bool {
+        self.key.is_some()
+    }
+
     /// Every node accepts exactly the same signatures.
     pub fn verify(
         &self,
         purpose: Purpose,
         message: &[u8],
         signature: &Signature,
-    ) -> Result<(), CryptoError> {
-        let key = self.key.as_ref().ok_or(CryptoError::BadPublicKey)?;
-        let (digest, Signature(point, scalar)) = (blake3::derive_key(purpose, message), *signature);
+    ) -> Result<(), BadSignature> {
+        let key = self.key.as_ref().ok_or(BadSignature)?;
+        let (digest, Signature(point, scalar)) = (digest(purpose, message), *signature);
         if SMALL_ORDER_POINTS.contains(&point)
             || key.verify_sig(&digest, [point, scalar].as_flattened()).is_err()
         {
-            return Err(CryptoError::NotAuthentic);
+            return Err(BadSignature);
         }
         Ok(())
     }

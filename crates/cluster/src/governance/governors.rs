@@ -1,0 +1,187 @@
+//! A governor's own folder, and appointing governors. Each makes its keys, and shows only their public half.
+//!
+//! ```text
+//! governance/seed, member.key       its secrets
+//! governance/member.pem             its certificate, with which it reads the log
+//! governance/authority.pem          the authority's certificate, and the sequencers'
+//! governance/cluster.id
+//! cluster.toml                      where the sequencers are
+//! ```
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use envelope::{PublicKeys, SecretKeys, Seed};
+use seal::{Change, Nominee};
+use serde::{Deserialize, Serialize};
+use shell::{Authority, Fingerprint, Identity, TlsFiles, TlsKey, TlsPublicKey};
+use stream::{Approval, MemberId};
+
+use super::{Governance, Motion, Paperwork};
+use crate::files::{self, Readers};
+use crate::layout::{CLUSTER_FILE, GOVERNANCE_FOLDER, OWNER_FILE};
+use crate::{Cluster, ClusterError};
+
+/// What somebody sends in order to become a governor. It is no secret, but must not be changed on its way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Candidate {
+    name: String,
+    tls: TlsPublicKey,
+    keys: PublicKeys,
+}
+
+impl Candidate {
+    /// Makes a governor's secrets in a new folder.
+    pub fn make(name: &str, dir: &Path) -> Result<Self, ClusterError> {
+        fs::create_dir(dir).map_err(ClusterError::io("create", dir))?;
+        let candidate = Self::make_in(name, &dir.join(GOVERNANCE_FOLDER))?;
+        files::sync_trees(&[dir.to_owned()]).map(|()| candidate)
+    }
+
+    pub(crate) fn make_in(name: &str, folder: &Path) -> Result<Self, ClusterError> {
+        let (seed, tls) = (Seed::random(&mut rand::rng()), TlsKey::generate()?);
+        files::create_private_folder(folder)?;
+        files::create(&folder.join("seed"), &format!("{}\n", seed.to_hex()), Readers::Owner)?;
+        files::create(&folder.join("member.key"), &tls.pem(), Readers::Owner)?;
+        Ok(Self {
+            name: name.to_owned(),
+            tls: tls.public(),
+            keys: SecretKeys::derive(&seed).public(),
+        })
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ClusterError> {
+        files::read_toml(path)
+    }
+
+    pub fn to_toml(&self) -> Result<String, ClusterError> {
+        files::to_toml(self)
+    }
+
+    pub fn fingerprint(&self) -> String {
+        super::fingerprint(&self.keys, &[self.tls.pin()])
+    }
+
+    pub(crate) fn nominee(&self) -> Nominee {
+        Nominee { name: self.name.clone(), certificate: self.tls.pin(), keys: self.keys }
+    }
+
+    /// Writes all of the governor's folder but its secrets, for it to lay over those.
+    pub(crate) fn equip(
+        &self,
+        cluster: &Cluster,
+        authority: &Authority,
+    ) -> Result<PathBuf, ClusterError> {
+        let dir = cluster.dir().join("governors").join(&self.name);
+        self.certify_in(&dir.join(GOVERNANCE_FOLDER), cluster, authority)?;
+        files::replace(&dir.join(CLUSTER_FILE), &files::to_toml(cluster)?, Readers::Anyone)?;
+        Ok(dir)
+    }
+
+    pub(crate) fn certify_in(
+        &self,
+        folder: &Path,
+        cluster: &Cluster,
+        authority: &Authority,
+    ) -> Result<(), ClusterError> {
+        let certificate = authority.certify(Identity::Member(MemberId::GOVERNANCE.0), &self.tls)?;
+        files::create_private_folder(folder)?;
+        let contents = [
+            ("member.pem", certificate),
+            ("authority.pem", authority.certificate()),
+            (OWNER_FILE, cluster.id.clone()),
+        ];
+        contents
+            .iter()
+            .try_for_each(|(file, text)| files::replace(&folder.join(file), text, Readers::Anyone))
+    }
+}
+
+/// What one governor signs and connects with.
+pub struct Credentials {
+    pub(super) folder: PathBuf,
+    pub(super) keys: SecretKeys,
+    pub(super) tls: TlsFiles,
+}
+
+impl Credentials {
+    /// Those in `folder`, if it is a governor's of this cluster.
+    pub fn load(cluster: &Cluster, folder: &Path) -> Result<Self, ClusterError> {
+        if !folder.join("seed").exists() {
+            return Err(not_governance(format!(
+                "there is no governor's key in {}. Name a governor's own governance/ with --key.",
+                folder.display()
+            )));
+        }
+        let id = fs::read_to_string(folder.join(OWNER_FILE)).unwrap_or_default();
+        if id.trim() != cluster.id {
+            return Err(not_governance(format!(
+                "{} has no certificate from this cluster's `init`. Name this cluster's own.",
+                folder.display()
+            )));
+        }
+        let keys = SecretKeys::clone(commit::read_keys(&folder.join("seed"))?.first());
+        let tls = TlsFiles {
+            authority: folder.join("authority.pem"),
+            certificate: folder.join("member.pem"),
+            key: folder.join("member.key"),
+        };
+        Ok(Self { folder: folder.to_owned(), keys, tls })
+    }
+
+    pub(super) fn signing_key(&self) -> Fingerprint {
+        Fingerprint(self.keys.public().signing)
+    }
+
+    pub(super) fn sign(
+        &self,
+        approval: &mut Approval,
+        subject: Fingerprint,
+    ) -> Result<(), ClusterError> {
+        seal::sign(approval, subject, &self.keys);
+        Ok(())
+    }
+}
+
+pub(super) fn not_governance(message: String) -> ClusterError {
+    ClusterError::new("NOT_GOVERNANCE", message)
+}
+
+impl Governance {
+    /// Without a `threshold`, as many must sign as before.
+    pub fn set_governors(
+        &self,
+        add: Vec<Candidate>,
+        remove: Vec<String>,
+        threshold: Option<usize>,
+    ) -> Result<Motion, ClusterError> {
+        let council = self.governor.council();
+        if let Some(name) = remove.iter().find(|name| !council.governors.contains_key(*name)) {
+            let message = format!("there is no governor `{name}`. `govern governors` lists them.");
+            return Err(ClusterError::config(message));
+        }
+        let (nominees, threshold) =
+            (add.iter().map(Candidate::nominee).collect(), threshold.unwrap_or(council.threshold));
+        let change = Change::SetGovernors { add: nominees, remove, threshold };
+        Ok(Motion { change, paperwork: Some(Paperwork::Candidates(add)) })
+    }
+
+    /// Before the log has the change, since a certificate opens nothing until then, and nobody could
+    /// govern if the new governors were needed and had none.
+    pub(super) fn equip_governors(
+        &self,
+        change: &Change,
+        candidates: &[Candidate],
+    ) -> Result<Vec<PathBuf>, ClusterError> {
+        let next = change.applied_to(self.governor.registry())?.roster.charter.council;
+        let own = self.credentials.signing_key();
+        if next.is_none_or(|council| council.name_of(own).is_none()) {
+            return Err(ClusterError::config(
+                "a governor could not read of its own removal. Have one who stays submit it, and \
+                 appoint that one first if need be.",
+            ));
+        }
+        candidates.iter().map(|it| it.equip(&self.cluster, &self.authority()?)).collect()
+    }
+}

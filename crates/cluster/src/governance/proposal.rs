@@ -1,0 +1,349 @@
+//! A proposal: the file that goes from governor to governor, and gathers their signatures.
+//!
+//! It holds the change itself and no bytes to sign. Each governor works those out from the change and
+//! its own reading of the log, and the words that it is shown come from that same change.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use envelope::Signature;
+use seal::{Change, Governor, Subject};
+use serde::{Deserialize, Serialize};
+use shell::Fingerprint;
+use stream::{Approval, Charter, Council, Order, Timestamp};
+
+use super::{Credentials, Governance, Made, Motion, orders};
+use crate::files::{self, Readers};
+use crate::{Cluster, ClusterError};
+
+const PREAMBLE: &str = "\
+# A proposal to Harbourline's governors. Anybody could have changed this comment, so read it with
+# `harbourline govern show THIS_FILE` before you sign it. It said:
+#";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    ledger: String,
+    valid_until: Timestamp,
+    business: Business,
+    /// In hexadecimal, by the key that made each.
+    signatures: BTreeMap<Fingerprint, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+enum Business {
+    Change {
+        /// The last change to the registry when this one was proposed.
+        after: Fingerprint,
+        motion: Box<Motion>,
+    },
+    Order(Order),
+}
+
+/// A proposal, as one governor finds it.
+#[derive(Debug, Serialize)]
+pub struct Review {
+    pub words: String,
+    pub valid_until: String,
+    /// The governors whose signatures hold. For an order these are keys, as the log may be halted.
+    pub signed_by: Vec<String>,
+    /// Not known for an order.
+    pub threshold: Option<usize>,
+    #[serde(skip)]
+    subject: Fingerprint,
+}
+
+/// What a proposal came to.
+pub enum Enacted {
+    Change(Box<Cluster>, Made),
+    Order(orders::Obeyed),
+}
+
+impl Proposal {
+    /// Takes copies of one proposal, which different governors may have signed.
+    pub fn load(paths: &[impl AsRef<Path>]) -> Result<Self, ClusterError> {
+        let mut merged: Self = files::read_toml(paths[0].as_ref())?;
+        for path in paths[1..].iter().map(AsRef::as_ref) {
+            let Self { ledger, valid_until, business, signatures } = files::read_toml(path)?;
+            if (&ledger, valid_until, &business)
+                != (&merged.ledger, merged.valid_until, &merged.business)
+            {
+                let message =
+                    format!("{} is another proposal. Name copies of one.", path.display());
+                return Err(ClusterError::config(message));
+            }
+            merged.signatures.extend(signatures);
+        }
+        Ok(merged)
+    }
+
+    pub fn save(&self, path: &Path, review: &Review) -> Result<(), ClusterError> {
+        let words = String::from_iter(review.words.lines().map(|line| format!("# {line}\n")));
+        let text = format!("{PREAMBLE}\n{words}\n{}", files::to_toml(self)?);
+        files::replace(path, &text, Readers::Anyone)
+    }
+
+    /// Unsigned so far.
+    pub fn of_order(cluster: &Cluster, order: Order, valid_for: Duration) -> Self {
+        let now = Timestamp::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        Self::new(cluster, now.plus(valid_for), Business::Order(order))
+    }
+
+    fn new(cluster: &Cluster, valid_until: Timestamp, business: Business) -> Self {
+        Self { ledger: cluster.id.clone(), valid_until, business, signatures: BTreeMap::new() }
+    }
+
+    /// For a change, it reads the registry from the log.
+    pub async fn review(&self, cluster: &Cluster, folder: &Path) -> Result<Review, ClusterError> {
+        self.check_ledger(cluster)?;
+        let approval = self.approval();
+        let (words, subject, signed_by, threshold) = match &self.business {
+            Business::Order(order) => {
+                let subject = order.digest(Charter::ledger_named(&self.ledger));
+                let keys =
+                    approval.signatures.keys().filter(|it| approval.is_signed_by(**it, subject));
+                (
+                    order_in_words(order),
+                    subject,
+                    keys.map(|it| format!("key {it:.16}")).collect(),
+                    None,
+                )
+            }
+            Business::Change { after, motion } => {
+                let Governance { governor, .. } = Governance::open(cluster.clone(), folder).await?;
+                check_is_current(&governor, *after, self.valid_until)?;
+                let subject = governor.draft(&motion.change)?.ok_or_else(in_force)?.digest();
+                let council = governor.council();
+                let signed_by = council.signers(subject, &approval).map(str::to_owned).collect();
+                (
+                    change_in_words(&motion.change, &governor),
+                    subject,
+                    signed_by,
+                    Some(council.threshold),
+                )
+            }
+        };
+        Ok(Review { words, valid_until: in_utc(self.valid_until), signed_by, threshold, subject })
+    }
+
+    /// Adds the signature of the governor whose `folder` it is.
+    pub async fn sign(&mut self, cluster: &Cluster, folder: &Path) -> Result<Review, ClusterError> {
+        let (credentials, mut own) =
+            (Credentials::load(cluster, folder)?, Approval::until(self.valid_until));
+        credentials.sign(&mut own, self.review(cluster, folder).await?.subject)?;
+        self.signatures
+            .extend(own.signatures.iter().map(|(key, it)| (*key, hex::encode(it.to_bytes()))));
+        self.review(cluster, folder).await
+    }
+
+    /// It may be submitted again if it was cut short.
+    pub async fn submit(self, cluster: Cluster, folder: &Path) -> Result<Enacted, ClusterError> {
+        self.check_ledger(&cluster)?;
+        let approval = self.approval();
+        match self.business {
+            Business::Order(order) => {
+                orders::give(&cluster, folder, order, &approval).await.map(Enacted::Order)
+            }
+            Business::Change { after, motion } => {
+                let mut governance = Governance::open(cluster, folder).await?;
+                let approve = |governor: &Governor, subject| {
+                    check_is_current(governor, after, approval.valid_until)?;
+                    check_quorum(governor.council(), subject, &approval).map(|()| approval.clone())
+                };
+                let made = governance.enact_with(*motion, &approve).await?;
+                Ok(Enacted::Change(governance.cluster.into(), made))
+            }
+        }
+    }
+
+    /// What is no signature at all counts as little as a false one.
+    fn approval(&self) -> Approval {
+        let signatures = self.signatures.iter().filter_map(|(key, text)| {
+            Some((*key, Signature::from_bytes(&hex::decode(text).ok()?)?))
+        });
+        Approval { valid_until: self.valid_until, signatures: signatures.collect() }
+    }
+
+    fn check_ledger(&self, cluster: &Cluster) -> Result<(), ClusterError> {
+        if self.ledger == cluster.id {
+            return Ok(());
+        }
+        Err(ClusterError::config("that proposal is for another ledger. Check --dir."))
+    }
+}
+
+impl Governance {
+    /// Unsigned so far.
+    pub fn propose(self, motion: Motion, valid_for: Duration) -> Result<Proposal, ClusterError> {
+        self.governor.draft(&motion.change)?.ok_or_else(in_force)?;
+        let after = self.governor.registry().roster.charter.last;
+        let business = Business::Change { after, motion: motion.into() };
+        Ok(Proposal::new(&self.cluster, self.governor.offset().plus(valid_for), business))
+    }
+}
+
+fn check_is_current(
+    governor: &Governor,
+    after: Fingerprint,
+    valid_until: Timestamp,
+) -> Result<(), ClusterError> {
+    let why = if governor.registry().roster.charter.last != after {
+        "the registry has changed since this was proposed".to_owned()
+    } else if governor.offset() > valid_until {
+        format!("this proposal lapsed at {}", in_utc(valid_until))
+    } else {
+        return Ok(());
+    };
+    Err(ClusterError::new(
+        "STALE_PROPOSAL",
+        format!("{why}. Propose it again, if it is still wanted."),
+    ))
+}
+
+pub(super) fn check_quorum(
+    council: &Council,
+    subject: Fingerprint,
+    approval: &Approval,
+) -> Result<(), ClusterError> {
+    match council.signers(subject, approval).count() {
+        count if count < council.threshold => Err(not_approved(council.threshold, Some(count))),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn not_approved(threshold: usize, count: Option<usize>) -> ClusterError {
+    let count = count.map_or("fewer".to_owned(), |it| it.to_string());
+    let message = format!(
+        "this takes the signatures of {threshold} of the governors, and has {count}. Write a \
+         proposal with --propose FILE, have them `govern sign` it, and `govern submit` that."
+    );
+    ClusterError::new("NOT_APPROVED", message)
+}
+
+fn in_force() -> ClusterError {
+    ClusterError::new(
+        "STALE_PROPOSAL",
+        "the registry has that already, so there is nothing to sign.",
+    )
+}
+
+fn in_utc(time: Timestamp) -> String {
+    const END_OF_9999: Duration = Duration::from_secs(253_402_300_799);
+    let since_epoch = time.since(Timestamp::ZERO).min(END_OF_9999);
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since_epoch).to_string()
+}
+
+fn order_in_words(order: &Order) -> String {
+    match order {
+        Order::ResumeLog { lost_after } => {
+            format!("Resume the log, and give up every commit after offset {lost_after}.")
+        }
+        Order::RetireSequencer { replica, is_retired: true, .. } => {
+            format!("Retire sequencer-{replica}, so that the others restart without it.")
+        }
+        Order::RetireSequencer { replica, .. } => format!("Reinstate sequencer-{replica}."),
+    }
+}
+
+/// Everything that the signatures cover. Whatever is not printable is escaped, so that no name can
+/// pass for a line of its own, or move the terminal's cursor.
+fn change_in_words(change: &Change, governor: &Governor) -> String {
+    let span = |span| humantime::format_duration(span);
+    let quota_in_words = |quota: &stream::Quota| {
+        format!("{} bytes a second, and {} more in a burst", quota.bytes_per_s, quota.burst_bytes)
+    };
+    let lines = match change {
+        Change::Admit { name, keys, certificates, parties, quota } => vec![
+            format!("Admit {name} as a member."),
+            format!("It hosts these parties for good: {}.", list(parties)),
+            format!("It may send {}.", quota_in_words(quota)),
+            format!(
+                "Check with {name} that its fingerprint is {}.",
+                fingerprint(keys, certificates)
+            ),
+        ],
+        Change::AddParty { party, host } => {
+            vec![format!("Add the party {party}, hosted by {host} for good.")]
+        }
+        Change::AddInstrument { instrument, listing } => {
+            let (kind, issuer) = (format!("{:?}", listing.kind).to_lowercase(), &listing.issuer);
+            vec![format!(
+                "Add the instrument {instrument}, of kind {kind}, issued by {issuer} for good."
+            )]
+        }
+        Change::RotateKeys { name, to, .. } => vec![
+            format!("Give {name} new keys. Whoever has them can act for all of its parties."),
+            format!(
+                "What was made with its old keys counts for another {}.",
+                span(change.overlap())
+            ),
+            format!(
+                "Check with {name} that their fingerprint is {}.",
+                fingerprint(&to.keys, &[Fingerprint(to.pass.0)])
+            ),
+        ],
+        Change::MoveSequencer { replica, address } => {
+            vec![format!("Have nodes look for sequencer-{replica} at {address}.")]
+        }
+        Change::DecisionTimeout(timeout) => {
+            vec![format!("Set the decision timeout to {}.", span(*timeout))]
+        }
+        Change::SetQuota { name, quota } => {
+            vec![format!("Let {name} send {}.", quota_in_words(quota))]
+        }
+        Change::ReleaseArchive { name, is_released: true } => vec![format!(
+            "Prune the archive without waiting for the backups of {name}, whose node may then never serve again."
+        )],
+        Change::ReleaseArchive { name, .. } => {
+            vec![format!("Have pruning wait for the backups of {name} again.")]
+        }
+        Change::WaiveLegs { name, requested_at } => vec![format!(
+            "Have {name} go on without its missing legs of the request at {requested_at}, so that its books may differ for good."
+        )],
+        Change::Suspend { subject, is_suspended: true } => {
+            vec![format!(
+                "Suspend {}, so that no new trade that involves it commits.",
+                subject_in_words(subject)
+            )]
+        }
+        Change::Suspend { subject, .. } => vec![format!("Restore {}.", subject_in_words(subject))],
+        Change::SetGovernors { add, remove, threshold } => {
+            let removed = remove.iter().map(|name| format!("Remove the governor {name}."));
+            let added = add.iter().map(|it| {
+                let (name, print) = (&it.name, fingerprint(&it.keys, &[it.certificate]));
+                format!("Appoint {name} as a governor. Check with {name} that its fingerprint is {print}.")
+            });
+            let council = change
+                .applied_to(governor.registry())
+                .ok()
+                .and_then(|it| it.roster.charter.council);
+            let names = list(council.iter().flat_map(|it| it.governors.keys()));
+            let quorum =
+                format!("From then on a change takes {threshold} of these governors: {names}.");
+            removed.chain(added).chain([quorum]).collect()
+        }
+    };
+    Vec::from_iter(lines.iter().map(|line| line.escape_default().to_string())).join("\n")
+}
+
+pub(super) fn subject_in_words(subject: &Subject) -> String {
+    match subject {
+        Subject::Member(name) => format!("the member {name}"),
+        Subject::Party(party) => format!("the party {party}"),
+        Subject::Instrument(instrument) => format!("the instrument {instrument}"),
+    }
+}
+
+fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
+    let items = Vec::from_iter(items.into_iter().map(|it| it.to_string()));
+    if items.is_empty() { "none".to_owned() } else { items.join(", ") }
+}
+
+/// For two people to compare by telephone. The command that made the keys has printed it too.
+pub(crate) fn fingerprint(keys: &envelope::PublicKeys, rest: &[Fingerprint]) -> String {
+    let digest = Fingerprint::of("harbourline fingerprint", &(keys, rest));
+    Vec::from_iter(digest.0[..16].chunks(2).map(hex::encode)).join("-")
+}

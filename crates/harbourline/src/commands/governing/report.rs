@@ -1,0 +1,118 @@
+//! What `harbourline govern` prints.
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use cluster::{Cluster, Governance, Made, Obeyed, Resumed, Review};
+use serde_json::json;
+
+use crate::failure::Failure;
+use crate::output::{Output, table};
+use crate::process::this_binary;
+
+/// It also starts the nodes that the change has left to be started, if they are on this machine.
+pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<ExitCode, Failure> {
+    let Made { what, offset, profiles, governors, to_start, warning } = made;
+    let mut text = format!("{what}, as of offset {offset}.");
+    for profile in &profiles {
+        text += &format!("\nA client's profile is in {}.", profile.display());
+    }
+    for folder in &governors {
+        text += &format!(
+            "\nCopy {} over the folder in which that governor made its keys.",
+            folder.display()
+        );
+    }
+    let (mut started, mut to_copy) = (Vec::new(), Vec::new());
+    for name in to_start {
+        let Some(machine) = &cluster.node(&name)?.machine else {
+            cluster::restart(&this_binary()?, cluster, &name).await?;
+            text += &format!("\nStarted {name}, and it is ready.");
+            started.push(name);
+            continue;
+        };
+        let bundle = cluster.bundle_dir(machine);
+        text += &format!(
+            "\nFor {name}: copy {} over the bundle on {machine}, and `run` it afresh.",
+            bundle.display()
+        );
+        to_copy.push(json!({ "node": name, "machine": machine, "bundle": bundle }));
+    }
+    if let Some(warning) = &warning {
+        text += &format!("\nWarning: {warning}");
+    }
+    let json = json!({
+        "offset": offset,
+        "profiles": profiles,
+        "governors": governors,
+        "started": started,
+        "to_copy": to_copy,
+        "warning": warning,
+    });
+    output.print(text, json)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn order(obeyed: Obeyed, output: Output) -> Result<ExitCode, Failure> {
+    let (node, is_retired) = match obeyed {
+        Obeyed::Retirement { replica, is_retired } => (format!("sequencer-{replica}"), is_retired),
+        Obeyed::Resumption(resumed) => return resumption(resumed, output),
+    };
+    let text = match is_retired {
+        true => format!("{node} is retired. The others restart without it."),
+        false => {
+            format!("{node} is reinstated. Wait until it is ready before you restart another.")
+        }
+    };
+    output.print(text, json!({ "node": node, "retired": is_retired }))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn resumption(resumed: Resumed, output: Output) -> Result<ExitCode, Failure> {
+    match resumed {
+        Resumed::NotYet { lost_after, source } => {
+            let text = format!(
+                "The log can go on from {source}. Commits after offset {lost_after} may be lost.\n\
+                 Nothing has been given up. If no lost disk can be put back, run:\n  \
+                 harbourline govern resume-log --lost-after {lost_after}"
+            );
+            let json = json!({ "resumed": false, "lost_after": lost_after, "source": source });
+            output.print(text, json)?;
+            Ok(ExitCode::FAILURE)
+        }
+        Resumed::At { offset, lost_after } => {
+            let text = format!(
+                "The log goes on at offset {offset}. Tell every member that commits after offset \
+                 {lost_after} may be lost.\nStart any node that has ended with LOG_FORKED."
+            );
+            let json = json!({ "resumed": true, "lost_after": lost_after, "offset": offset });
+            output.print(text, json)?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+pub fn review(review: &Review, file: &Path, output: Output) -> Result<ExitCode, Failure> {
+    let Review { words, valid_until, signed_by, threshold, .. } = review;
+    let signers = if signed_by.is_empty() { "nobody".to_owned() } else { signed_by.join(", ") };
+    let file = file.display();
+    let next = match threshold.map(|it| it.saturating_sub(signed_by.len())) {
+        Some(0) => format!("That is enough: harbourline govern submit {file}"),
+        Some(more) => format!("It needs {more} more: harbourline govern sign {file}"),
+        None => format!("Once enough governors have signed: harbourline govern submit {file}"),
+    };
+    let text =
+        format!("{words}\n\nIt holds until {valid_until}, and is signed by {signers}.\n{next}");
+    output.print(text, json!(review))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn governors(governance: &Governance, output: Output) -> Result<ExitCode, Failure> {
+    let (council, mut rows) = (governance.council(), table(["governor", "key"]));
+    for (name, seat) in &council.governors {
+        rows.add_row([name, &seat.key.to_string()]);
+    }
+    let (threshold, count) = (council.threshold, council.governors.len());
+    output.print(format!("{rows}\nA change takes {threshold} of {count}."), json!(council))?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,263 @@
+//! The changes that governors can make to the registry, and which of them are refused.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use commit::{Announcement, Member, Roster};
+use envelope::PublicKeys;
+use ledger::{Code, Instrument, Party, Problem};
+use serde::{Deserialize, Serialize};
+use shell::Fingerprint;
+use stream::{Council, MemberId, Quota, Seat, Terms, Timestamp};
+
+use crate::{Directory, Listing, Registry};
+
+/// More would make each change dear for every reader to check.
+const MAX_GOVERNORS: usize = 255;
+
+/// Each only adds to the registry, or sets what is read once for each submission, at its own timestamp.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+pub enum Change {
+    Admit {
+        name: String,
+        keys: PublicKeys,
+        certificates: Vec<Fingerprint>,
+        parties: Vec<Party>,
+        quota: Quota,
+    },
+    AddParty {
+        party: Party,
+        host: String,
+    },
+    AddInstrument {
+        instrument: Instrument,
+        listing: Listing,
+    },
+    RotateKeys {
+        name: String,
+        to: Announcement,
+        overlap: Duration,
+    },
+    MoveSequencer {
+        replica: u8,
+        address: String,
+    },
+    DecisionTimeout(Duration),
+    SetQuota {
+        name: String,
+        quota: Quota,
+    },
+    ReleaseArchive {
+        name: String,
+        is_released: bool,
+    },
+    WaiveLegs {
+        name: String,
+        requested_at: Timestamp,
+    },
+    Suspend {
+        subject: Subject,
+        is_suspended: bool,
+    },
+    /// A name that is both removed and added gets other keys.
+    SetGovernors {
+        add: Vec<Nominee>,
+        remove: Vec<String>,
+        threshold: usize,
+    },
+}
+
+/// What can be suspended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+pub enum Subject {
+    Member(String),
+    Party(Party),
+    Instrument(Instrument),
+}
+
+/// Somebody who is to be a governor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Nominee {
+    pub name: String,
+    pub certificate: Fingerprint,
+    /// The governor signs with one of these, and is given the directory's key under another.
+    pub keys: PublicKeys,
+}
+
+impl Change {
+    /// No vote or verdict can be on its way for longer than the longest decision timeout.
+    pub const OVERLAPS: RangeInclusive<Duration> =
+        *Roster::DECISION_TIMEOUTS.end()..=Duration::from_secs(30 * 24 * 3600);
+
+    /// The registry as the change would leave it, but for what its offset decides, or why it cannot be made.
+    pub fn applied_to(&self, registry: &Registry) -> Result<Registry, Problem> {
+        let mut registry = registry.clone();
+        let Registry { roster, directory } = &mut registry;
+        match self {
+            Self::Admit { name, keys, certificates, parties, quota } => {
+                let member = admit(roster, name, keys, *quota)?;
+                if !certificates.is_empty()
+                    && roster.certificates.entry(member).or_insert(certificates.clone())
+                        != certificates
+                {
+                    return Err(refused(format!("{name} has other certificates")));
+                }
+                parties.iter().try_for_each(|party| add_party(directory, party, member))?;
+            }
+            Self::AddParty { party, host } => add_party(directory, party, named(roster, host)?)?,
+            Self::AddInstrument { instrument, listing } => {
+                directory.host(&listing.issuer)?;
+                let listed = directory.instruments.entry(instrument.clone());
+                if listed.or_insert_with(|| listing.clone()) != listing {
+                    return Err(refused(format!("{instrument} has another kind or issuer")));
+                }
+            }
+            Self::RotateKeys { name, to, .. } => rotate(roster, named(roster, name)?, to)?,
+            Self::MoveSequencer { replica, address } => {
+                roster.moved_sequencers.insert(*replica, address.clone());
+            }
+            Self::DecisionTimeout(timeout) => roster.decision_timeout = *timeout,
+            Self::SetQuota { name, quota } => terms(roster, name)?.quota = *quota,
+            Self::ReleaseArchive { name, is_released } => {
+                terms(roster, name)?.is_archive_released = *is_released;
+            }
+            Self::WaiveLegs { name, requested_at } => {
+                terms(roster, name)?.waived_request = Some(*requested_at);
+            }
+            Self::Suspend { subject: Subject::Member(name), is_suspended } => {
+                terms(roster, name)?.is_suspended = *is_suspended;
+            }
+            Self::Suspend { subject: Subject::Party(party), is_suspended } => {
+                directory.host(party)?;
+                directory.suspended_parties.insert(party.clone(), *is_suspended);
+            }
+            Self::Suspend { subject: Subject::Instrument(instrument), is_suspended } => {
+                directory.issuer(instrument)?;
+                directory.suspended_instruments.insert(instrument.clone(), *is_suspended);
+            }
+            Self::SetGovernors { add, remove, threshold } => {
+                let council = roster.charter.council.take();
+                roster.charter.council = Some(seat(council, add, remove, *threshold)?);
+            }
+        }
+        Ok(registry)
+    }
+
+    /// For how long the keys that it retires still count.
+    pub fn overlap(&self) -> Duration {
+        let Self::RotateKeys { overlap, .. } = self else { return Duration::ZERO };
+        (*overlap).clamp(*Self::OVERLAPS.start(), *Self::OVERLAPS.end())
+    }
+
+    pub(crate) fn nominees(&self) -> &[Nominee] {
+        if let Self::SetGovernors { add, .. } = self { add } else { &[] }
+    }
+}
+
+/// Refuses a council that could never approve anything, or in which one key has two votes.
+pub(crate) fn seat(
+    council: Option<Council>,
+    add: &[Nominee],
+    remove: &[String],
+    threshold: usize,
+) -> Result<Council, Problem> {
+    let mut governors = council.map(|it| it.governors).unwrap_or_default();
+    governors.retain(|name, _| !remove.contains(name));
+    for Nominee { name, certificate, keys } in add {
+        let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_".contains(letter);
+        if name.is_empty() || name.len() > 64 || !name.chars().all(is_plain) {
+            return Err(refused("A governor's name has up to 64 letters, digits, `-` and `_`"));
+        }
+        let seat = Seat { key: Fingerprint(keys.signing), certificate: *certificate };
+        if *governors.entry(name.clone()).or_insert(seat) != seat {
+            return Err(refused(format!("There is already a governor {name}, with other keys")));
+        }
+        if !keys.are_usable() || !keys.verifier().is_usable() {
+            return Err(refused(format!("The keys of {name} are not usable")));
+        }
+    }
+    let count = governors.len();
+    if BTreeSet::from_iter(governors.values().map(|seat| seat.key)).len() < count {
+        return Err(refused("Two governors would have one key"));
+    }
+    if !(1..=count).contains(&threshold) || count > MAX_GOVERNORS {
+        return Err(refused(format!(
+            "There cannot be {count} governors of whom {threshold} must sign"
+        )));
+    }
+    Ok(Council { threshold, governors })
+}
+
+fn admit(
+    roster: &mut Roster,
+    name: &str,
+    keys: &PublicKeys,
+    quota: Quota,
+) -> Result<MemberId, Problem> {
+    if let Some(member) = roster.named(name) {
+        if !roster.keys_ever(member).any(|ever| ever == keys) {
+            return Err(refused(format!("There is already a member {name}, with other keys")));
+        }
+        return Ok(member);
+    }
+    check_new(roster, keys)?;
+    let member = roster.next_member();
+    if member == MemberId::SEQUENCER {
+        return Err(refused("There is no room for another member"));
+    }
+    roster.members.insert(member, Member { name: name.to_owned(), keys: *keys });
+    if quota != Quota::default() {
+        terms(roster, name)?.quota = quota;
+    }
+    Ok(member)
+}
+
+fn terms<'a>(roster: &'a mut Roster, name: &str) -> Result<&'a mut Terms, Problem> {
+    let member = named(roster, name)?;
+    if member < MemberId::FIRST_PARTICIPANT {
+        return Err(refused(
+            "Only a participant has a quota, holds the archive, confirms legs, or can be suspended",
+        ));
+    }
+    Ok(roster.terms.entry(member).or_default())
+}
+
+fn add_party(directory: &mut Directory, party: &Party, host: MemberId) -> Result<(), Problem> {
+    if host < MemberId::FIRST_PARTICIPANT {
+        return Err(refused("Only a participant hosts parties"));
+    }
+    if *directory.parties.entry(party.clone()).or_insert(host) != host {
+        return Err(refused(format!("{party} has another host, which stores its contracts")));
+    }
+    Ok(())
+}
+
+fn rotate(roster: &mut Roster, member: MemberId, to: &Announcement) -> Result<(), Problem> {
+    if roster.keys(member) == Some(&to.keys) {
+        return Ok(());
+    }
+    check_new(roster, &to.keys)?;
+    roster.members.get_mut(&member).expect("it was found by its name").keys = to.keys;
+    roster.passes.insert(member, to.pass);
+    Ok(())
+}
+
+/// Keys that nobody can seal for would leave their member without the directory, and without its views.
+fn check_new(roster: &Roster, keys: &PublicKeys) -> Result<(), Problem> {
+    if roster.members.keys().flat_map(|member| roster.keys_ever(*member)).any(|it| it == keys) {
+        return Err(refused("Those keys have been announced before"));
+    }
+    if keys.are_usable() { Ok(()) } else { Err(refused("Those keys are not usable")) }
+}
+
+fn named(roster: &Roster, name: &str) -> Result<MemberId, Problem> {
+    roster.named(name).ok_or_else(|| refused(format!("There is no member {name}")))
+}
+
+pub(crate) fn refused(why: impl std::fmt::Display) -> Problem {
+    Problem::new(Code::InvalidRequest, why)
+}

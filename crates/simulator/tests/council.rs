@@ -1,0 +1,190 @@
+//! Quorums of governors and suspensions, as the nodes judge them. The [`Stage`]'s sequencer checks no
+//! signature, so whatever holds here holds against a leader that takes anything.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use envelope::SecretKeys;
+use harbourline_simulator::stage::{Stage, keys, party, trade};
+use ledger::{Amount, Code, InstructionState, Outcome};
+use seal::{Change, Nominee, Standing, Subject};
+use stream::{Amendment, MemberId, Submission};
+
+const SUSPENDED: Option<Outcome> = Some(Outcome::Aborted(Code::Suspended));
+
+fn governor(name: &str) -> SecretKeys {
+    keys(MemberId(1000 + u16::from(name.as_bytes()[0])))
+}
+
+fn nominee(name: &str) -> Nominee {
+    Nominee { name: name.into(), certificate: Default::default(), keys: governor(name).public() }
+}
+
+/// Two of `x`, `y` and `z` must sign. The founder still reads, but has no seat.
+fn two_of_three() -> Stage {
+    let (mut stage, add) = (Stage::default(), ["x", "y", "z"].map(nominee).into());
+    stage
+        .govern(&Change::SetGovernors { add, remove: vec!["founder".into()], threshold: 2 })
+        .unwrap();
+    stage
+}
+
+fn timeout(seconds: u64) -> Change {
+    Change::DecisionTimeout(Duration::from_secs(seconds))
+}
+
+fn signed(stage: &Stage, change: &Change, signers: &[&str]) -> Submission {
+    let signers = Vec::from_iter(signers.iter().map(|name| governor(name)));
+    let Ok(Standing::Send(submission)) = stage.governor().advance_with(change, &signers) else {
+        panic!("{change:?} needs nothing sent");
+    };
+    submission
+}
+
+/// Returns the timeout that a participant has afterwards.
+fn send(stage: &mut Stage, submission: Submission) -> u64 {
+    stage
+        .send(MemberId::GOVERNANCE, Submission { expires_at: ledger::Offset::MAX, ..submission })
+        .unwrap();
+    let read = stage.ask(&party("a"), |desk| Ok(desk.context().registry().roster.decision_timeout));
+    read.unwrap().as_secs()
+}
+
+#[test]
+fn a_change_counts_only_with_a_quorum_of_the_present_governors() {
+    let mut stage = two_of_three();
+    stage.govern(&timeout(9)).unwrap();
+    for too_few in [&[][..], &["x"], &["x", "x"], &["x", "stranger"]] {
+        let submission = signed(&stage, &timeout(9), too_few);
+        assert_eq!(send(&mut stage, submission), 2, "{too_few:?}");
+    }
+    let submission = signed(&stage, &timeout(9), &["x", "z"]);
+    assert_eq!(send(&mut stage, submission), 9);
+
+    let replace =
+        Change::SetGovernors { add: vec![nominee("w")], remove: vec!["z".into()], threshold: 2 };
+    stage.govern_with(&replace, &["x", "y"].map(governor)).unwrap();
+    for (signers, seconds) in [(["x", "z"], 9), (["x", "w"], 5)] {
+        let submission = signed(&stage, &timeout(5), &signers);
+        assert_eq!(send(&mut stage, submission), seconds, "{signers:?}");
+    }
+}
+
+#[test]
+fn signatures_hold_for_one_change_once_and_until_their_time() {
+    let mut stage = two_of_three();
+    let genuine = signed(&stage, &timeout(9), &["x", "y"]);
+    let approval = Amendment::decode(&genuine.common).unwrap().approval;
+    let other = signed(&stage, &timeout(60), &[]);
+    let moved = Amendment { approval, ..Amendment::decode(&other.common).unwrap() };
+    assert_eq!(send(&mut stage, moved.submission(other.parts, other.expires_at)), 2);
+
+    assert_eq!(send(&mut stage, genuine.clone()), 9);
+    stage.govern_with(&timeout(2), &["x", "y"].map(governor)).unwrap();
+    assert_eq!(send(&mut stage, genuine), 2, "it has been played once");
+
+    let late = signed(&stage, &timeout(9), &["x", "y"]);
+    stage.pass_to(late.expires_at);
+    assert_eq!(send(&mut stage, late), 2);
+}
+
+#[test]
+fn governors_cannot_lock_themselves_out_or_give_one_key_two_seats() {
+    let mut stage = two_of_three();
+    let twin = Nominee { name: "twin".into(), ..nominee("x") };
+    let rekeyed = Nominee { name: "x".into(), ..nominee("w") };
+    for (add, remove, threshold) in [
+        (vec![], vec![], 0),
+        (vec![], vec![], 4),
+        (vec![], vec!["x".into(), "y".into()], 2),
+        (vec![twin], vec![], 2),
+        (vec![rekeyed], vec![], 2),
+    ] {
+        let change = Change::SetGovernors { add, remove, threshold };
+        assert_eq!(stage.govern(&change).unwrap_err().code, Code::InvalidRequest, "{change:?}");
+    }
+}
+
+/// Every other byte of the founding follows from public keys and the directory's key.
+#[test]
+fn no_participant_can_work_out_the_founding_from_which_the_replicas_derive_their_key() {
+    let stage = Stage::default();
+    let (_, guess) = stage.registry.roster.changes_since(&Default::default(), Duration::ZERO);
+    let (reader, part) = stage.log[0].submission.parts.last().unwrap();
+    assert_eq!(*reader, MemberId::SEQUENCER);
+    assert_eq!(part.strip_prefix(&commit::codec::encode(&guess)[..]).map(<[u8]>::len), Some(32));
+}
+
+fn subjects() -> [Subject; 4] {
+    [
+        Subject::Party(party("b")),
+        Subject::Instrument("BOND".parse().unwrap()),
+        Subject::Member("b".into()),
+        Subject::Member("registrar".into()),
+    ]
+}
+
+fn market() -> Stage {
+    let mut stage = Stage::default();
+    stage.fund("a", "100 EUR");
+    stage.fund("b", "10 BOND");
+    ["b", "c"].iter().for_each(|grantor| stage.trust(grantor, "a", Amount::MAX));
+    stage
+}
+
+fn suspend(stage: &mut Stage, subject: &Subject, is_suspended: bool) {
+    stage.govern(&Change::Suspend { subject: subject.clone(), is_suspended }).unwrap();
+}
+
+#[test]
+fn a_suspension_stops_later_trades_at_every_party_and_splits_none_in_flight() {
+    const LEGS: &str = "a pays b 10 EUR, b pays a 1 BOND";
+    let outcomes =
+        |stage: &Stage, id| ["a", "b", "mint", "registrar"].map(|it| stage.outcome(it, id));
+    for subject in subjects() {
+        for laggard in ["mediator", "b", "registrar"] {
+            let mut stage = market();
+            stage.pause(laggard);
+            stage.submit(&trade("a/before", LEGS)).unwrap();
+            suspend(&mut stage, &subject, true);
+            stage.submit(&trade("a/during", LEGS)).unwrap();
+            stage.submit(&trade("a/unrelated", "a pays c 1 EUR")).unwrap();
+            suspend(&mut stage, &subject, false);
+            stage.submit(&trade("a/after", LEGS)).unwrap();
+            suspend(&mut stage, &subject, true);
+            stage.wake(laggard);
+
+            let (context, committed) =
+                (format!("{subject:?}, {laggard}"), Some(Outcome::Committed));
+            assert_eq!(outcomes(&stage, "a/before"), [committed; 4], "{context}");
+            assert_eq!(outcomes(&stage, "a/during"), [SUSPENDED; 4], "{context}");
+            assert_eq!(outcomes(&stage, "a/after"), [committed; 4], "{context}");
+            assert_eq!(stage.outcome("c", "a/unrelated"), committed, "{context}");
+            assert_eq!(stage.balance("a", "BOND", "registrar"), 2, "{context}");
+        }
+    }
+}
+
+#[test]
+fn an_instruction_waits_out_a_suspension_without_using_up_its_attempts() {
+    for subject in subjects() {
+        let (mut stage, day) = (market(), Some(Duration::from_secs(86_400)));
+        suspend(&mut stage, &subject, true);
+        for side in ["a", "b"] {
+            stage
+                .instruct_within(day, side, trade("a/t1", "a pays b 10 EUR, b pays a 1 BOND"))
+                .unwrap();
+        }
+        stage.coordinate_within(day, "a/t1", &["a", "b"]).unwrap();
+        (0..200).for_each(|_| stage.pass_to(stage.now().plus(Duration::from_secs(31))));
+        assert_eq!(
+            stage.instruction("a", "a/t1").unwrap().state,
+            InstructionState::Pending,
+            "{subject:?}"
+        );
+
+        suspend(&mut stage, &subject, false);
+        stage.pass_to(stage.now().plus(Duration::from_secs(1)));
+        assert_eq!(stage.outcome("b", "a/t1"), Some(Outcome::Committed), "{subject:?}");
+    }
+}
