@@ -123,8 +123,8 @@ async fn a_member_cannot_send_as_governance() {
 #[tokio::test]
 async fn a_member_is_not_heard_as_a_replica() {
     let market = market().await;
-    // Two passes, no retirement and two times, then Raft's heartbeat from a leader of the last term.
-    let header = ([u64::MAX; 2], (0u64, 0u8, false), [u64::MAX; 2]);
+    // Two passes, no retirement, no doubt and two times, then Raft's heartbeat from a leader of the last term.
+    let header = ([u64::MAX; 2], (0u64, 0u8, false), 0u8, [u64::MAX; 2]);
     let heartbeat = framed(&(header, 3u8, u64::MAX, 4u8, u64::MAX, ""));
     // A call opens with a byte for its purpose. To a member's reader that is part of a length, which
     // the padding makes too long, so that no member is answered even as itself.
