@@ -34,5 +34,6 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [old disks, found in time](old-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
 | **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md) |
 | **The store, attacked** | [six faults in backups and restores, and what held](attacking-the-store.md) |
+| **What a trade writes** | [the bytes that the log writes](bytes-of-the-log.md), [what the archive must keep, and how fast](what-the-archive-must-keep.md) |
 | **Long runs** | [a driver that streams](a-driver-that-streams.md) |
 | **A back office** | [the SQL feed](the-sql-feed.md) |

@@ -11,10 +11,10 @@ side by side behind a directory, and a reader makes three ranged reads a segment
 replica that is far behind gets a snapshot (the registry and the live tags) and serves old readers from the archive.
 
 Regrouping copies a submission's common part for each recipient, so 4 MB sent to 1,000 members would become 4 GB. One
-that would grow more than eightfold is stored once, and fetched separately.
+that would grow more than eightfold is stored once, and fetched separately. [Verdicts now are too](bytes-of-the-log.md).
 
 Objects are a function of the committed log, so replicas need not agree on who uploads. The leader does it at once. A
-follower looks only when it needs the room, and uploads if the object is missing. None takes another's word for it.
+follower looks only when it needs the room, and uploads if the object is missing. None takes another's word for it. [It now waits for the leader first](what-the-archive-must-keep.md).
 
 ## Pruning
 

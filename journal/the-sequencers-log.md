@@ -61,4 +61,4 @@ three entries in flight could not be told apart in the noise.
 
 **Left on the table.** Writing 6 KB and syncing takes 0.30-0.34 ms as an append, 0.26-0.35 ms into `fallocate`d space, and
 0.13-0.20 ms over blocks that were written before. Recycling segment files would save about 0.5 ms a trade here, but old
-records must then be made impossible to mistake for new ones.
+records must then be made impossible to mistake for new ones. [That was built later](bytes-of-the-log.md).

@@ -37,7 +37,8 @@ pub struct Retention {
     /// holds this or the last [`stream::ONCE_WINDOW`], whichever is more.
     pub local_bytes: usize,
     /// How much more it keeps of what is archived but not yet covered by every member's backup, in
-    /// case the object store is lost. It never counts for more than half of `backlog_bytes`.
+    /// case the object store is lost. It never counts for more than half of `backlog_bytes`, and the
+    /// segments of the last [`stream::ONCE_WINDOW`] may take up eight times as much.
     /// Of older segments it keeps just the envelopes that their recipients' disks lack, and refuses
     /// more of those once they take up this much again. With zero it keeps neither.
     pub spare_bytes: usize,

@@ -2,7 +2,7 @@
 //!
 //! **Invariant.** After a crash at any point, recovery yields a state that this replica really was
 //! in, and unless the disk was damaged, one that includes every [`Write`] reported as done. It holds
-//! because entries are only appended or cut from the end, each cut is synced before anything is
+//! because entries are only added or cut at the end, each cut is synced before anything is
 //! written over it, and recovery keeps only an unbroken run of entries from a whole base.
 //!
 //! A torn tail looks like damage, so a high-water mark is kept in a file of its own. A log that ends

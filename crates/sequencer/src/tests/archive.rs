@@ -272,3 +272,17 @@ fn a_segment_proves_how_far_the_log_went_though_the_upload_of_the_one_before_it_
     let Outcome::End(Ok(end)) = perform(Task::FindEnd) else { panic!("the store is there") };
     assert_eq!(end.position, second.through());
 }
+
+/// If the log is resumed from the archive, members go back to earlier backups and read on from there.
+#[test]
+fn the_archive_has_the_envelopes_that_a_backup_covered_before_their_segment_had_ended() {
+    let retention = Retention { segment_bytes: 64 << 10, archive_ms: 60_000, ..SMALL };
+    let mut world = World::new(3, retention, 0);
+    let [active, covered] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(covered, "covered");
+    let position = world.members[covered].position;
+    world.members[covered].outbox.backed_up(position.offset);
+    trade(&mut world, active, 8);
+    let restored = world.join_from_the_beginning(3, 0);
+    world.until("it is read", |world| world.members[restored].has_read("covered"));
+}
