@@ -135,6 +135,13 @@ impl Governance {
         while !this.governor.is_caught_up() {
             this.read(deadline).await?;
         }
+        if this.council().name_of(this.credentials.signing_key()).is_none() {
+            let message = format!(
+                "no present governor signs with the key in {}. Use one's own folder.",
+                folder.display()
+            );
+            return Err(not_governance(message));
+        }
         Ok(this)
     }
 
@@ -203,7 +210,8 @@ impl Governance {
         approve: Approve<'_>,
     ) -> Result<Made, ClusterError> {
         let Motion { change, paperwork } = motion;
-        let is_apart = self.records != self.credentials.folder && self.records.exists();
+        let is_apart =
+            self.records != self.credentials.folder && self.records.join(CONSORTIUM_FILE).exists();
         let _alone = is_apart.then(|| DataDir::lock(&self.records)).transpose()?;
         let made = match (&change, paperwork) {
             (Change::Admit { .. }, Some(Paperwork::Application(application))) => {
