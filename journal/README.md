@@ -21,7 +21,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Running it** | [local clusters](local-clusters.md), [many machines](many-machines.md), [what they uncovered](what-machines-uncovered.md), [sparing the leader](sparing-the-leader.md), [what operators are shown](what-operators-are-shown.md), [whom a trade waits for](whom-a-trade-waits-for.md) |
 | **Versions and times** | [one format version](format-versions.md), [times that cannot be meant](times-that-cannot-be-meant.md), [silence outlasts a connection](silence-outlasts-a-connection.md) |
 | **Governing it** | [changing the registry](changing-the-registry.md), [the size of the registry](the-size-of-the-registry.md), [shutting out old keys](shutting-out-old-keys.md), [a thief who votes](a-thief-who-votes.md), [forged backups](forged-backups.md) |
-| **No single key** | [a quorum of governors](a-quorum-of-governors.md), [suspending without splitting a trade](suspensions.md) |
+| **No single key** | [a quorum of governors](a-quorum-of-governors.md), [suspending without splitting a trade](suspensions.md), [keys in hardware](keys-in-hardware.md) |
 | **Reading it** | [one trade, with fresh eyes](reading-one-trade.md), [one node](reading-one-node.md) |
 | **Bounds on members** | [quotas](quotas.md), [releasing the archive](releasing-the-archive.md) |
 | **Speed** | [hot contracts](hot-contracts.md), [dust as ranges](dust-as-ranges.md), [the memory of a bulk issue](memory-of-a-bulk-issue.md), [a paused node](a-paused-node.md), [overload](overload.md), [delivering keys](delivering-keys.md), [CPU per trade](cpu-per-trade.md), [the cost of a call](the-cost-of-a-call.md), [tags for signatures](tags-for-signatures.md), [staging writes](staging-writes.md), [how often to wake whom](cadence.md), [toward 12,000 a second](capacity.md) |

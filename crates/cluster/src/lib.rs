@@ -17,6 +17,7 @@ mod node;
 mod node_file;
 mod processes;
 mod token;
+mod wrapping;
 
 pub use api::token::{Claims, Parties};
 pub use bundle::Bundle;
@@ -43,3 +44,4 @@ pub use sequencer::Retention;
 pub use shell::ObjectStoreConfig;
 pub use stream::{Order, Quota};
 pub use token::issue_token;
+pub use wrapping::{unwrap_keys, wrap_keys};

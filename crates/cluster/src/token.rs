@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use api::token::{Claims, Parties, TokenKey};
 use client::Profile;
 use ledger::Party;
+use shell::secret::Secret;
 
 use crate::files::{self, Readers};
 use crate::init::secrets::TOKEN_LIFETIME;
@@ -19,7 +20,7 @@ pub fn issue_token(node_file: &Path, claims: &Claims) -> Result<String, ClusterE
         return Err(ClusterError::config(message));
     };
     let path = node_file.with_file_name("").join(config.api.token_key);
-    let text = std::fs::read_to_string(&path).map_err(ClusterError::io("read", &path))?;
+    let text = Secret::read(&path)?.text;
     let key: TokenKey = text.parse().map_err(|error| {
         ClusterError::config(format!("{}: {error}. Restore the file.", path.display()))
     })?;

@@ -5,6 +5,7 @@ use std::path::Path;
 use envelope::{Keychain, PublicKeys, SecretKeys};
 use serde::{Deserialize, Serialize};
 use shell::NodeError;
+use shell::secret::Secret;
 use stream::{MAX_PASSES, Pass, PassHash};
 
 /// All that governance needs of a member's next keys. None of it is secret.
@@ -23,12 +24,7 @@ impl From<&SecretKeys> for Announcement {
 
 /// For a node's shell: the keys that its seed file stands for.
 pub fn read_keys(seed_file: &Path) -> Result<Keychain, NodeError> {
-    let unusable = |error: &dyn std::error::Error| {
-        let message = format!("cannot use {} ({error}); restore it", seed_file.display());
-        NodeError::permanent("BAD_KEY_FILE", message)
-    };
-    let text = std::fs::read_to_string(seed_file).map_err(|error| unusable(&error))?;
-    text.parse().map_err(|error| unusable(&error))
+    Secret::read(seed_file)?.text.parse().map_err(|error| NodeError::bad_key_file(seed_file, error))
 }
 
 /// A node that has yet to read the log does not know which is wanted, so it shows them all.

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use crate::secret::Secret;
 use crate::{Connection, NodeError, Reception};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,7 +31,7 @@ impl ApiTls {
     pub fn load(certificate: &Path, key: &Path) -> Result<Self, NodeError> {
         let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
         let chain = chain.map_err(|error| NodeError::bad_key_file(certificate, error))?;
-        let secret = PrivateKeyDer::from_pem_file(key);
+        let secret = PrivateKeyDer::from_pem_slice(Secret::read(key)?.text.as_bytes());
         let secret = secret.map_err(|error| NodeError::bad_key_file(key, error))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let mut config = ServerConfig::builder_with_provider(provider)

@@ -124,8 +124,9 @@ impl Authority {
     /// From the files that hold its [credentials](Self::credentials).
     pub fn load(certificate: &Path, key: &Path) -> Result<Self, NodeError> {
         let read = |path: &Path| {
-            std::fs::read_to_string(path)
-                .map_err(|error| cannot_issue(format_args!("{}: {error}", path.display())))
+            crate::secret::read_or(path, |error| {
+                cannot_issue(format_args!("{}: {error}", path.display()))
+            })
         };
         let key = KeyPair::from_pem(&read(key)?).map_err(cannot_issue)?;
         Ok(Self { certificate: read(certificate)?, issuer: Issuer::new(Self::params(), key) })

@@ -27,7 +27,7 @@ impl NodeError {
     }
 
     pub fn bad_key_file(path: &Path, error: impl Display) -> Self {
-        let message = format!("cannot use {} ({error}); restore it from `init`'s", path.display());
+        let message = format!("cannot use {} ({error}); restore it", path.display());
         Self::permanent("BAD_KEY_FILE", message)
     }
 }

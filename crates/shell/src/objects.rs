@@ -53,7 +53,7 @@ impl S3Credentials {
             let message = format!("cannot use {} ({why}); restore the file", path.display());
             NodeError::permanent("OBJECT_STORE_UNUSABLE", message)
         };
-        let text = std::fs::read_to_string(path).map_err(|error| unusable(&error))?;
+        let text = crate::secret::read_or(path, |error| unusable(&error))?;
         let parts = text.trim().split_once(':');
         let (key_id, secret) = parts.ok_or_else(|| unusable(&"it is not KEY_ID:SECRET"))?;
         Ok(Self { key_id: key_id.to_owned(), secret: secret.to_owned() })

@@ -69,7 +69,8 @@ impl Tls {
         let own = CertificateDer::from_pem_file(certificate).map_err(unusable(certificate))?;
         let identity =
             identity_in(&own).ok_or("it names no node").map_err(unusable(certificate))?;
-        let secret = PrivateKeyDer::from_pem_file(key).map_err(unusable(key))?;
+        let secret = crate::secret::read_or(key, unusable(key))?;
+        let secret = PrivateKeyDer::from_pem_slice(secret.as_bytes()).map_err(unusable(key))?;
 
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! governance/seed, member.key       its secrets
+//! governance/signing.toml           if it signs in a PKCS#11 token, the public half of that key
 //! governance/member.pem             its certificate, with which it reads the log
 //! governance/authority.pem          the authority's certificate, and the sequencers'
 //! governance/cluster.id
@@ -11,9 +12,11 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use envelope::{PublicKeys, SecretKeys, Seed};
+use envelope::{PublicKeys, SecretKeys, Seed, Signature};
 use seal::{Change, Nominee};
 use serde::{Deserialize, Serialize};
+use shell::hardware::Token;
+use shell::secret::token_of;
 use shell::{Authority, Fingerprint, Identity, TlsFiles, TlsKey, TlsPublicKey};
 use stream::{Approval, MemberId};
 
@@ -21,6 +24,15 @@ use super::{Governance, Motion, Paperwork};
 use crate::files::{self, Readers};
 use crate::layout::{CLUSTER_FILE, GOVERNANCE_FOLDER, OWNER_FILE};
 use crate::{Cluster, ClusterError};
+
+const SIGNING_FILE: &str = "signing.toml";
+
+/// It stands in for the signing key that the seed gives, which is then never used.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyInToken {
+    key: Fingerprint,
+}
 
 /// What somebody sends in order to become a governor. It is no secret, but must not be changed on its way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,11 +44,26 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    /// Makes a governor's secrets in a new folder.
-    pub fn make(name: &str, dir: &Path) -> Result<Self, ClusterError> {
+    /// Makes a governor's secrets in a new folder. With a `token`, the signing key is made in that,
+    /// and it wraps the rest.
+    pub fn make(name: &str, dir: &Path, token: Option<&Token>) -> Result<Self, ClusterError> {
         fs::create_dir(dir).map_err(ClusterError::io("create", dir))?;
-        let candidate = Self::make_in(name, &dir.join(GOVERNANCE_FOLDER))?;
-        files::sync_trees(&[dir.to_owned()]).map(|()| candidate)
+        let folder = dir.join(GOVERNANCE_FOLDER);
+        let make = || {
+            let mut candidate = Self::make_in(name, &folder)?;
+            if let Some(token) = token {
+                crate::wrap_keys(&folder, Some(token))?;
+                let key = token.make_signing_key(&format!("harbourline governor {name}"))?;
+                files::create(
+                    &folder.join(SIGNING_FILE),
+                    &files::to_toml(&KeyInToken { key })?,
+                    Readers::Anyone,
+                )?;
+                candidate.keys.signing = key.0;
+            }
+            files::sync_trees(&[dir.to_owned()]).map(|()| candidate)
+        };
+        make().inspect_err(|_| drop(fs::remove_dir_all(dir)))
     }
 
     pub(crate) fn make_in(name: &str, folder: &Path) -> Result<Self, ClusterError> {
@@ -103,6 +130,7 @@ pub struct Credentials {
     pub(super) folder: PathBuf,
     pub(super) keys: SecretKeys,
     pub(super) tls: TlsFiles,
+    in_token: Option<KeyInToken>,
 }
 
 impl Credentials {
@@ -127,11 +155,13 @@ impl Credentials {
             certificate: folder.join("member.pem"),
             key: folder.join("member.key"),
         };
-        Ok(Self { folder: folder.to_owned(), keys, tls })
+        let signing_file = Some(folder.join(SIGNING_FILE)).filter(|it| it.exists());
+        let in_token = signing_file.map(|it| files::read_toml(&it)).transpose()?;
+        Ok(Self { folder: folder.to_owned(), keys, tls, in_token })
     }
 
     pub(super) fn signing_key(&self) -> Fingerprint {
-        Fingerprint(self.keys.public().signing)
+        self.in_token.as_ref().map_or(Fingerprint(self.keys.public().signing), |it| it.key)
     }
 
     pub(super) fn sign(
@@ -139,7 +169,19 @@ impl Credentials {
         approval: &mut Approval,
         subject: Fingerprint,
     ) -> Result<(), ClusterError> {
-        seal::sign(approval, subject, &self.keys);
+        let Some(KeyInToken { key }) = self.in_token else {
+            seal::sign(approval, subject, &self.keys);
+            return Ok(());
+        };
+        let digest = signing::digest(Approval::PURPOSE, &approval.statement(subject));
+        let signature = Signature::from_bytes(&token_of(&self.folder)?.sign(key, &digest)?);
+        approval.signatures.extend(signature.map(|it| (key, it)));
+        if !approval.is_signed_by(key, subject) {
+            return Err(ClusterError::new(
+                "PKCS11_FAILED",
+                "the token's signature does not verify. Use another token.",
+            ));
+        }
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ use commit::Announcement;
 use envelope::{SecretKeys, Seed};
 use seal::Change;
 use serde::{Deserialize, Serialize};
+use shell::secret::Secret;
 use stream::MemberId;
 
 use super::{Approve, Governance, Made, Motion, PATIENCE, READING_PATIENCE};
@@ -46,12 +47,10 @@ pub fn new_keys(node_files: &[PathBuf]) -> Result<NewKeys, ClusterError> {
     let member = member.ok_or_else(|| ClusterError::config("name the replicas of one member."))?;
     let seed = Seed::random(&mut rand::rng());
     for (_, path) in &seed_files {
-        let older = std::fs::read_to_string(path).map_err(ClusterError::io("read", path))?;
-        files::replace(
-            path,
-            &format!("{}\n{}\n", older.trim_end(), seed.to_hex()),
-            Readers::Owner,
-        )?;
+        let older = Secret::read(path)?;
+        let longer =
+            Secret { text: format!("{}\n{}\n", older.text.trim_end(), seed.to_hex()), ..older };
+        files::replace(path, &longer.to_file(), Readers::Owner)?;
     }
     Ok(NewKeys { member, announcement: Announcement::from(&SecretKeys::derive(&seed)) })
 }

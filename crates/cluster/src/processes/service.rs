@@ -46,6 +46,9 @@ async fn keep_running(supervisor: &Supervisor, node: &str) {
             }
             Err(error) => error,
         };
+        if error.code == shell::hardware::WRONG_PIN {
+            return tracing::error!(node, %error, "ended, and stays down so as not to lock its token");
+        }
         if started.elapsed() > LONGEST_DELAY {
             delay = FIRST_DELAY;
         }

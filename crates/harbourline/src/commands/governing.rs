@@ -5,6 +5,7 @@ mod govern;
 mod new_governor;
 mod new_keys;
 mod report;
+mod wrap_keys;
 
 use std::process::ExitCode;
 
@@ -23,6 +24,10 @@ pub enum Command {
     NewKeys(new_keys::Arguments),
     /// Make a governor's keys on its own machine
     NewGovernor(new_governor::Arguments),
+    /// Put a node's secrets under the key of a PKCS#11 token
+    WrapKeys(wrap_keys::Wrap),
+    /// Turn wrapped secrets back into plain files
+    UnwrapKeys(wrap_keys::Unwrap),
 }
 
 impl Command {
@@ -32,6 +37,8 @@ impl Command {
             Self::Apply(arguments) => apply::run(arguments, output),
             Self::NewKeys(arguments) => new_keys::run(arguments, output),
             Self::NewGovernor(arguments) => new_governor::run(arguments, output),
+            Self::WrapKeys(arguments) => wrap_keys::wrap(arguments, output),
+            Self::UnwrapKeys(arguments) => wrap_keys::unwrap(arguments, output),
         }
     }
 }

@@ -3,6 +3,7 @@
 
 mod council;
 mod forged_backups;
+mod hardware;
 mod keys;
 mod market;
 #[path = "../support/mod.rs"]

@@ -58,7 +58,7 @@ async fn read_the_log(addresses: &[String], tls: &TlsFiles, keys: &SecretKeys) -
 async fn the_leader_takes_nothing_from_one_governor_of_two() {
     let dir = scratch();
     let governors =
-        ["alice", "bob"].map(|name| Candidate::make(name, &dir.path().join(name)).unwrap());
+        ["alice", "bob"].map(|name| Candidate::make(name, &dir.path().join(name), None).unwrap());
     let founders = Founders { governors: governors.into(), ..Founders::default() };
     let cluster =
         cluster::init_with(&support::consortium(3), founders, &dir.path().join("estate")).unwrap();

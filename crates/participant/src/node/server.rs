@@ -1,13 +1,12 @@
 //! The API's one port: gRPC, and the same calls as JSON, and the console, over TLS.
 
-use std::fmt::Display;
-use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
 use access::{Accounts, Guard, Identify, Issuers, Provider};
 use api::token::TokenKey;
 use api::v1::ledger_server::LedgerServer;
+use shell::secret::Secret;
 use shell::{Alarm, ApiTls, Health, NodeError};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -39,9 +38,8 @@ pub async fn serve(
     listener: TcpListener,
     shared: Arc<Shared>,
 ) -> Result<(), NodeError> {
-    let unusable = |error: &dyn Display| NodeError::bad_key_file(&config.token_key, error);
-    let tokens = fs::read_to_string(&config.token_key).map_err(|error| unusable(&error))?;
-    let tokens: TokenKey = tokens.parse().map_err(|error| unusable(&error))?;
+    let tokens = Secret::read(&config.token_key)?.text.parse::<TokenKey>();
+    let tokens = tokens.map_err(|error| NodeError::bad_key_file(&config.token_key, error))?;
     let provider = config.identity_provider.clone().map(|config| Provider::new(*config));
     let provider = provider.transpose()?.map(Arc::new);
     if let Some(provider) = provider.clone() {

@@ -1,0 +1,129 @@
+//! Envelope encryption of secret files. Every secret is read through here, plain or wrapped.
+//!
+//! A wrapped file holds a data key that a [`Token`] has encrypted, and the secret under that data key.
+//! `hardware.toml` in the same folder names the token. A process keeps each data key that it has
+//! opened, and a folder's files share one. So a node calls the module once, as it starts, and can read
+//! its seed file again without it, also after a rotation has added to that file.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use parking_lot::Mutex;
+
+use crate::NodeError;
+use crate::hardware::Token;
+
+pub const HARDWARE_FILE: &str = "hardware.toml";
+const HEADING: &str = "harbourline wrapped secret 1";
+
+/// By their wrapped form. A failure is kept too, so that no process tries a wrong PIN twice.
+static OPENED: Mutex<BTreeMap<Vec<u8>, Result<DataKey, NodeError>>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone)]
+pub struct DataKey {
+    plain: Vec<u8>,
+    wrapped: Vec<u8>,
+}
+
+/// What a secret file says, and how it was kept.
+pub struct Secret {
+    pub text: String,
+    /// `None` if the file is plain.
+    pub key: Option<DataKey>,
+}
+
+impl Secret {
+    pub fn read(path: &Path) -> Result<Self, NodeError> {
+        let text =
+            fs::read_to_string(path).map_err(|error| NodeError::bad_key_file(path, error))?;
+        let Some(lines) = text.strip_prefix(HEADING) else { return Ok(Self { text, key: None }) };
+        let damaged = || NodeError::bad_key_file(path, "it is wrapped, and damaged");
+        let lines: Vec<_> = lines
+            .split_whitespace()
+            .map(hex::decode)
+            .collect::<Result<_, _>>()
+            .map_err(|_| damaged())?;
+        let [wrapped, ciphertext] = lines.try_into().map_err(|_| damaged())?;
+        let open = || {
+            let plain = token_of(&path.with_file_name(""))?.unwrap(&wrapped)?;
+            Ok(DataKey { plain, wrapped: wrapped.clone() })
+        };
+        let key = OPENED.lock().entry(wrapped.clone()).or_insert_with(open).clone();
+        let key = key.map_err(|error: NodeError| NodeError {
+            message: format!("cannot open {}: {}", path.display(), error.message),
+            ..error
+        })?;
+        Ok(Self { text: key.decrypt(&ciphertext).ok_or_else(damaged)?, key: Some(key) })
+    }
+
+    /// What its file should hold.
+    pub fn to_file(&self) -> String {
+        let Some(key) = &self.key else { return self.text.clone() };
+        let (nonce, mut bytes) = (random::<NONCE_LEN>(), self.text.clone().into_bytes());
+        let cipher = key.cipher().expect("it has been made here, or has opened a file");
+        let sealed = cipher.seal_in_place_append_tag(
+            Nonce::assume_unique_for_key(nonce),
+            Aad::empty(),
+            &mut bytes,
+        );
+        sealed.expect("a secret is short");
+        format!(
+            "{HEADING}\n{}\n{}{}\n",
+            hex::encode(&key.wrapped),
+            hex::encode(nonce),
+            hex::encode(bytes)
+        )
+    }
+}
+
+impl DataKey {
+    pub fn generate(token: &Token) -> Result<Self, NodeError> {
+        let plain = random::<32>().to_vec();
+        let wrapped = token.wrap(&plain, random())?;
+        // Before the only plain copy of any secret is replaced.
+        if token.unwrap(&wrapped)? != plain {
+            return Err(NodeError::permanent(
+                "PKCS11_FAILED",
+                "the token does not give back what it wrapped; use another",
+            ));
+        }
+        Ok(Self { plain, wrapped })
+    }
+
+    fn cipher(&self) -> Option<LessSafeKey> {
+        UnboundKey::new(&AES_256_GCM, &self.plain).ok().map(LessSafeKey::new)
+    }
+
+    fn decrypt(&self, bytes: &[u8]) -> Option<String> {
+        let (nonce, ciphertext) = bytes.split_first_chunk()?;
+        let (nonce, mut ciphertext) = (Nonce::assume_unique_for_key(*nonce), ciphertext.to_vec());
+        String::from_utf8(
+            self.cipher()?.open_in_place(nonce, Aad::empty(), &mut ciphertext).ok()?.to_vec(),
+        )
+        .ok()
+    }
+}
+
+/// The token that a folder of secrets names.
+pub fn token_of(folder: &Path) -> Result<Token, NodeError> {
+    let path = folder.join(HARDWARE_FILE);
+    let text = fs::read_to_string(&path).map_err(|error| NodeError::bad_key_file(&path, error))?;
+    toml::from_str(&text).map_err(|error| NodeError::bad_key_file(&path, error.message()))
+}
+
+/// For a caller that has its own words for a file that is missing or unreadable. The token's errors stay as they are.
+pub(crate) fn read_or(
+    path: &Path,
+    unusable: impl FnOnce(std::io::Error) -> NodeError,
+) -> Result<String, NodeError> {
+    fs::File::open(path).map_err(unusable)?;
+    Secret::read(path).map(|secret| secret.text)
+}
+
+fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
+    bytes
+}
