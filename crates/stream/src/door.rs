@@ -19,15 +19,17 @@ const LEAD_OF_PREPARED_WORK: Duration = Duration::from_millis(400);
 /// Under overload, an instruction with less time left than this would be taken only to miss it.
 const TIME_TO_SETTLE: Duration = Duration::from_millis(1500);
 /// The longest time to retry is this fraction of how long the trouble has lasted. What has piled up
-/// then comes back about four times as fast as it first came, whenever the trouble ends.
-const RETRY_WITHIN_ONE_IN: u32 = 3;
+/// then comes back about three times as fast as it first came, whenever the trouble ends.
+const RETRY_WITHIN_SHARE: f64 = 0.4;
 const SHORTEST_RETRY: Duration = Duration::from_millis(100);
 const LONGEST_AFTER_SILENCE: Duration = Duration::from_secs(3);
-/// Under a lasting overload the time grows with the square of its age, up to this. Retries are work
+/// Under a lasting overload the time grows with the cube of its age, up to this. Retries are work
 /// too, and ten for each trade would leave little for anything else.
 const LONGEST_AFTER_OVERLOAD: Duration = Duration::from_secs(16);
+/// A silence that has ended makes an overload seem this old at most. Its backlog does not last.
+const LONGEST_CARRIED_OVER: Duration = Duration::from_secs(2);
 /// While the time to retry is no longer than this, the node waits it out and its client is not told.
-const BRIEF: Duration = Duration::from_millis(500);
+const BRIEF: Duration = Duration::from_millis(600);
 /// But no call is held past this age.
 const LONGEST_HOLD: Duration = Duration::from_millis(1500);
 /// Governance may raise a quota at any time, so nobody is sent away for longer.
@@ -145,7 +147,7 @@ impl Gate {
         let lasted_s = now.saturating_sub(began).as_secs_f64();
         let per_s = self.per_s.unwrap_or(1.0);
         self.line = (self.line + 1.0).min(per_s * LONGEST_AFTER_OVERLOAD.as_secs_f64());
-        let longest_s = (lasted_s / f64::from(RETRY_WITHIN_ONE_IN)).max(lasted_s * lasted_s / 6.0);
+        let longest_s = (lasted_s * RETRY_WITHIN_SHARE).max(lasted_s.powi(3) / 40.0);
         Duration::from_secs_f64(longest_s.min(self.line / per_s)).max(SHORTEST_RETRY)
     }
 }
@@ -181,12 +183,21 @@ impl Door {
         self.gates.iter().filter(|(_, gate)| gate.per_s.is_some()).map(|(it, _)| *it).collect()
     }
 
+    /// A stall can show first as an overload and then as a silence, or the other way round. It is one
+    /// trouble with one backlog, so its age carries over. Otherwise all of that would be told to try
+    /// again at once, and would come in together.
     pub fn set_attendance(&mut self, now: Duration, attendance: Attendance) {
-        self.missed_since.retain(|member, _| !attendance.has(*member));
+        for (member, since) in self.missed_since.extract_if(.., |it, _| attendance.has(*it)) {
+            let began = since.max(now.saturating_sub(LONGEST_CARRIED_OVER));
+            self.gates.entry(member).or_default().overload = Some((began, now));
+        }
         let earlier = self.attendance.take();
         self.attendance = attendance.after(earlier.clone());
         if let (Some(earlier), Some(present)) = (earlier, &self.attendance) {
-            self.missed_since.extend(earlier.missing_from(present).map(|member| (member, now)));
+            for member in earlier.missing_from(present) {
+                let overload = self.gates.get(&member).and_then(|gate| gate.overload);
+                self.missed_since.insert(member, overload.map_or(now, |(began, _)| began));
+            }
         }
     }
 
@@ -261,7 +272,7 @@ impl Door {
         let silent = members.filter(|member| !attendance.has(*member));
         let since = silent.map(|member| *self.missed_since.entry(member).or_insert(now)).min();
         since.map_or(Ok(()), |since| {
-            let longest = now.saturating_sub(since) / RETRY_WITHIN_ONE_IN;
+            let longest = now.saturating_sub(since).mul_f64(RETRY_WITHIN_SHARE);
             Err(Shut::Silent(longest.clamp(SHORTEST_RETRY, LONGEST_AFTER_SILENCE)))
         })
     }
@@ -349,7 +360,7 @@ mod tests {
         });
         let delays = Vec::from_iter(refusals.map(|shut| shut.retry_after(&mut rand::rng())));
         let longest = |delays: &[Duration]| delays.iter().max().unwrap().as_millis();
-        assert!((500..800).contains(&longest(&delays[..2_000])));
+        assert!((600..1000).contains(&longest(&delays[..2_000])));
         assert!((15_000..16_000).contains(&longest(&delays)));
     }
 

@@ -269,12 +269,12 @@ impl FailSlowDetector {
     }
 
     /// A link that has filled is not given [`SLOW_ROUNDS`], since its queue grows with every one. It is
-    /// enough that the queue has doubled over three, and is well past the margin.
+    /// enough that the queue has grown in each of three, by the margin in all, and is well past that.
     fn is_link_filling(&mut self, slowness: Option<Limp>) -> bool {
         self.slow_link.rotate_left(1);
         self.slow_link[2] = slowness.filter(|it| it.cause == Cause::Link).map(|it| it.own);
         let [Some(first), Some(second), Some(last)] = self.slow_link else { return false };
-        first < second && second < last && last >= 2 * first && last >= 3 * self.margin()
+        first < second && second < last && last >= (first + self.margin()).max(3 * self.margin())
     }
 
     fn margin(&self) -> Duration {

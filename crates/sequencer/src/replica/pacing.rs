@@ -26,8 +26,10 @@ const IDLE_BELOW: Duration = Duration::from_millis(50);
 /// A reader that stops for a moment has not become a slow one.
 const SMOOTH_OVER: Duration = Duration::from_millis(400);
 const RELEASE_AFTER: Duration = Duration::from_secs(1);
-/// Readers go in lumps, so one must have been this much faster than its work to be taken as recovered.
-const RECOVERED_BY: f64 = 1.5;
+/// A reader has recovered once it has read this much faster than work was coming when its pace began.
+/// A short line gives it no chance to show that, so it is also enough to read much faster than it did then.
+const FASTER_THAN_WORK: f64 = 1.2;
+const FASTER_THAN_BEFORE: f64 = 3.0;
 /// For a reader whose stream had stopped to get through what piled up meanwhile.
 const CATCH_UP_WITHIN: Duration = Duration::from_millis(250);
 
@@ -45,8 +47,8 @@ pub struct Gauge {
     busy_at: Duration,
     per_sender_per_s: Option<f64>,
     is_swamped: bool,
-    /// What it was being sent when its pace began, and the fastest that it has read since.
-    offered_per_s: f64,
+    /// The speed that would show it to have recovered, and its fastest since its pace began.
+    recovered_per_s: f64,
     fastest_per_s: f64,
 }
 
@@ -96,15 +98,18 @@ impl Gauge {
             && now >= self.excused_until
             && lag >= 2 * IDLE_BELOW
             && wait_s >= PACE_FROM.as_secs_f64();
+        let speed_per_s = read as f64 / elapsed.as_secs_f64();
+        self.fastest_per_s = self.fastest_per_s.max(speed_per_s);
         if self.per_sender_per_s.is_none() {
-            (self.offered_per_s, self.fastest_per_s) = (sent_per_s, 0.0);
+            self.recovered_per_s =
+                (FASTER_THAN_WORK * sent_per_s).min(FASTER_THAN_BEFORE * speed_per_s);
+            self.fastest_per_s = speed_per_s;
         }
-        self.fastest_per_s = self.fastest_per_s.max(read as f64 / elapsed.as_secs_f64());
-        // A reader that has emptied its line faster than work was coming had stalled, and was not
+        // A reader that has emptied its line at such a speed had stalled, and was not
         // overloaded. Its pace is that of the stall, and would take a second to grow out of it.
-        let has_recovered = is_idle && self.fastest_per_s >= RECOVERED_BY * self.offered_per_s;
+        let has_recovered = is_idle && self.fastest_per_s >= self.recovered_per_s;
         if has_recovered && self.per_sender_per_s.take().is_some() {
-            self.read_per_s = self.fastest_per_s;
+            self.read_per_s = self.read_per_s.max(self.fastest_per_s);
         } else if now >= self.busy_at + RELEASE_AFTER {
             self.per_sender_per_s = None;
         } else if is_overloaded || self.per_sender_per_s.is_some() {

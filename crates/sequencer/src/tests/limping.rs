@@ -151,6 +151,8 @@ fn a_leader_that_is_slow_only_while_the_log_carries_all_that_it_can_keeps_the_le
 fn loaded() -> World {
     let retention = Retention { spare_bytes: 0, local_bytes: 1 << 20, ..Retention::default() };
     let mut world = World::new(3, retention, 0);
+    // As on TCP, no message overtakes another. Raft would send all that was in flight again.
+    world.max_delay_ms = 0;
     (2..6).for_each(|id| _ = world.join_from_the_beginning(id, 1));
     world.all_ready();
     world
@@ -208,14 +210,19 @@ fn a_lasting_overload_excuses_the_leader_through_a_lull() {
 
 #[test]
 fn a_leader_whose_link_fills_gives_way_before_its_queue_is_long() {
-    let mut world = loaded();
-    let leader = world.leader();
-    carry(&mut world, 1000, |_| 2_000);
-    // The load rises by a quarter of what the link carries each second, as the peak's swing does.
-    world.machines[leader].bytes_per_ms = Some(2 * 2_500);
-    let longest = carry(&mut world, 4000, |now_ms| 2_000 + now_ms as usize * 625 / 1000);
-    println!("the longest wait was {longest:?}");
-    assert!(world.leader() != leader && longest < Duration::from_millis(130));
+    let waits = (0..100).step_by(12).map(|phase_ms| {
+        let mut world = loaded();
+        let leader = world.leader();
+        carry(&mut world, 1000 + phase_ms, |_| 2_000);
+        // The load rises by a quarter of what the link carries each second, as the peak's swing does.
+        world.machines[leader].bytes_per_ms = Some(2 * 2_500);
+        let longest = carry(&mut world, 4000, |now_ms| 2_000 + now_ms as usize * 625 / 1000);
+        assert_ne!(world.leader(), leader);
+        longest
+    });
+    let waits = Vec::from_iter(waits);
+    println!("the longest waits were {waits:?}");
+    assert!(waits.iter().all(|longest| *longest < Duration::from_millis(75)));
 }
 
 #[test]
