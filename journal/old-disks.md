@@ -75,3 +75,6 @@ Each was taken out of the code in turn. Then the tests in `crates/sequencer/src/
 At first only one seed missed the notes, since the simulator's segments are so small that the archive knew as much. Those seeds now have the default size.
 The first version also held every reader back during the wait, the witnesses too, and the sweep showed that no member ever found the log forked any more.
 A reader's position is now judged at once, so a member that reaches only a follower is heard as well.
+
+Seed 10400000266 then found a false `ARCHIVE_GAP`. Every witness was away, the log went on, and when the store came back the replicas archived the fork before they had looked at it.
+That segment was never compared with the history that the operator gave up. A replica now archives and prunes only after its look, and not while the look shows a fork.

@@ -353,8 +353,10 @@ impl Replica {
             }
         }
         outputs.append(&mut self.connections.outputs);
+        let may_archive = self.may_archive();
         let (history, is_leader) = (&mut self.history, self.leader.is_some());
-        if let Some(start) = self.archiving.advance(now.monotonic, is_leader, history, &mut outputs)
+        if let Some(start) =
+            self.archiving.advance(now.monotonic, is_leader, may_archive, history, &mut outputs)
         {
             self.consensus.forget_through(start);
         }

@@ -232,7 +232,7 @@ fn after_most_disks_are_lost_the_ledger_stops_loudly_and_an_operator_brings_all_
 
 #[test]
 fn any_one_witness_halts_old_disks_before_anything_is_ordered_or_served() {
-    let tally = passing(OLD_DISK_SEEDS.take(45), 4).tally;
+    let tally = passing(OLD_DISK_SEEDS.take(45).chain([OLD_DISK_SEEDS.start + 266]), 4).tally;
     for name in [
         "halts for old disks, on a survivor's word",
         "halts for old disks, on the object store's word",

@@ -124,6 +124,10 @@ impl Archiving {
         self.absence.as_deref().or(self.store_problem.as_deref())
     }
 
+    pub fn is_store_present(&self) -> bool {
+        self.serial.is_some() && self.absence.is_none()
+    }
+
     pub fn alarms(&self) -> impl Iterator<Item = (Alarm, String)> {
         let failing = match (self.problem(), &self.findings) {
             (Some(problem), _) => Some(format!("old segments are not being archived ({problem})")),
@@ -194,6 +198,7 @@ impl Archiving {
         &mut self,
         now: Duration,
         is_leader: bool,
+        may_archive: bool,
         history: &mut History,
         outputs: &mut Vec<Output>,
     ) -> Option<Checkpoint> {
@@ -220,7 +225,10 @@ impl Archiving {
             }));
         }
 
-        let tasks = [self.store(now, is_leader, history), self.review(now, is_leader, history)];
+        let tasks = [
+            may_archive.then(|| self.store(now, is_leader, history)).flatten(),
+            self.review(now, is_leader && may_archive, history),
+        ];
         for task in tasks.into_iter().flatten() {
             outputs.push(Output::Archive(Job { local: history.boundary().clone(), task }));
         }

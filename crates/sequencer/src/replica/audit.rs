@@ -46,6 +46,10 @@ pub struct Audit {
     is_look_stale: bool,
     /// `None` until the first answer.
     found: Option<Result<Box<End>, String>>,
+    /// Whether the latest look began while the store was there, so that waiting for another is no use.
+    was_store_present: bool,
+    /// Whether the log has held all that a look found, since the start or the last hearing.
+    has_passed: bool,
     /// Once this question of [`Heads`] is reached, the log must hold what was found.
     check_at: Option<u64>,
     /// A member's position that the log lacks, and the question at which that becomes a proof.
@@ -61,6 +65,8 @@ impl Audit {
             look_at: Some(Duration::ZERO),
             is_look_stale: false,
             found: None,
+            was_store_present: false,
+            has_passed: false,
             check_at: None,
             claim: None,
             note_at: Some(Duration::ZERO),
@@ -94,6 +100,7 @@ impl Replica {
         let (audit, leading) = (&mut self.audit, self.consensus.leading());
         if self.consensus.doubt.review(leading) {
             audit.hearing = Some(Hearing { began: now, shown: BTreeSet::new() });
+            audit.has_passed = false;
             audit.is_look_stale = audit.look_at.is_none();
             (audit.look_at, audit.found) = (audit.look_at.and(Some(now)), None);
         }
@@ -110,16 +117,30 @@ impl Replica {
         {
             // A note from before the log was resumed has been dealt with.
             let resumed_at = self.history.head.resumed.at;
+            audit.has_passed = true;
             due.push(found.position);
             due.extend(found.heads.iter().filter(|head| head.offset > resumed_at));
         }
         for position in due {
             if let Placement::Missing { after } = self.history.place(position) {
+                self.audit.has_passed = false;
                 self.consensus.declare_loss(now, position.offset, Some(after));
             }
         }
         if self.history.applied_index == self.consensus.last_index() {
             self.hear_the_members(now);
+        }
+    }
+
+    /// A log that has forked must not be archived among the segments of the history that it lacks,
+    /// until an operator has given that up. One that is merely behind may be, or it could not catch up.
+    pub(super) fn may_archive(&self) -> bool {
+        let has_forked = |position| matches!(self.history.place(position), Placement::Missing { after } if after < self.history.offset());
+        match &self.audit.found {
+            _ if self.audit.has_passed => true,
+            Some(Ok(found)) => !found.positions().any(has_forked),
+            Some(Err(_)) => self.audit.was_store_present && self.audit.look_at.is_some(),
+            None => false,
         }
     }
 
@@ -130,6 +151,7 @@ impl Replica {
             !is_found || self.consensus.halt().is_some() || self.archiving.problem().is_some();
         let may_note = is_found && audit.check_at.is_none() && self.leader.is_some();
         let task = if must_look && audit.look_at.take_if(|at| now >= *at).is_some() {
+            audit.was_store_present = self.archiving.is_store_present();
             Task::FindEnd
         } else if may_note && audit.note_at.take_if(|at| now >= *at).is_some() {
             let replica = self.consensus.seat().replica;
