@@ -24,6 +24,11 @@ never names a library to load. They are not in `node.toml`, since governance rew
 `harbourline run` starts a node again for ever, at first within 0.1 s. With a wrong PIN that would lock a real token in seconds, which SoftHSM never does. So `run` leaves a node down after `WRONG_PIN`, and a
 process remembers a failure as it does a success.
 
+## What we got wrong
+
+The test passed, and we landed it at `51aa368`. Run again, it failed 3 times in 8, and 3 in 3 on two starved cores: a node was told that there was no such token. Ten nodes had
+started at once on one SoftHSM token. We take it that a login rewrites the token's file while another process reads it, but did not trace that. A machine's processes now take turns at a module, and it passed 12 times in 12, and 5 in 5 starved.
+
 ```sh
 scripts/setup --hardware
 cargo test --workspace --test governance hardware

@@ -3,7 +3,9 @@
 //! Each use loads the module, logs in, and unloads it again. Uses are rare, and none is on a trade's path.
 
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::error::{Error, RvError};
@@ -21,6 +23,7 @@ use crate::{Fingerprint, NodeError};
 /// The token counts wrong PINs, and locks itself after a few. So nothing may try again by itself.
 pub const WRONG_PIN: &str = "WRONG_PIN";
 const PIN_VARIABLE: &str = "HARBOURLINE_PIN";
+const TURN_PATIENCE: Duration = Duration::from_secs(30);
 const NONCE_BYTES: usize = 12;
 const TAG_BITS: u32 = 128;
 /// The object identifier of Ed25519 (RFC 8410), in DER.
@@ -140,7 +143,7 @@ impl Token {
             );
             NodeError::permanent("PKCS11_MODULE_MISSING", message)
         })?;
-        let pin = self.pin()?;
+        let (pin, _turn) = (self.pin()?, take_turn(&self.module));
         let log_in_and_work = || {
             module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))?;
             let is_ours =
@@ -214,6 +217,19 @@ impl Token {
         let message = format!("the token `{}` lacks {what}; use the token that has it", self.token);
         NodeError::permanent("PKCS11_KEY_MISSING", message)
     }
+}
+
+/// A machine's nodes start together, and not every module bears that: while one process logs in to
+/// SoftHSM, another may find no such token. So they take turns, by a lock on the module's
+/// file. One that cannot have the lock goes ahead, or a process that hangs would keep all others down.
+fn take_turn(module: &Path) -> Option<File> {
+    let (file, began) = (File::open(module).ok()?, Instant::now());
+    while matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+        && began.elapsed() < TURN_PATIENCE
+    {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    Some(file)
 }
 
 fn kept_inside(label: Vec<u8>) -> [Attribute; 5] {
