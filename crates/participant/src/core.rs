@@ -100,6 +100,8 @@ pub enum Topic {
     Mandates(Party),
     /// A read barrier that is about no trade.
     Barrier,
+    /// It is time for every stream to say how far the node has read. The shell raises it.
+    Heartbeat,
 }
 
 /// What a batch leaves for the shell to do.

@@ -2,7 +2,7 @@
 //!
 //! | thread | what it does | start at |
 //! | --- | --- | --- |
-//! | `core` | has the link and the core: reads, votes and applies | `reader.rs`, `feed.rs` |
+//! | `core` | has the link and the core: reads, votes and applies. While the node is quiet, the API's thread does that too, and this one sleeps | `reader.rs`, `feed.rs`, `placement.rs` |
 //! | the API's | takes clients' calls to the desk, and waits for the log | `server.rs`, `service.rs`, `calls.rs` |
 //! | `flusher` | sorts the latest changes into the store's write buffers | `flusher.rs` |
 //! | `merger` | merges the store's files | `merger.rs` |
@@ -20,6 +20,7 @@ mod fetcher;
 mod flusher;
 mod merger;
 mod metrics;
+mod placement;
 mod places;
 mod reader;
 mod reconciliation;
@@ -110,6 +111,7 @@ pub async fn run(
     config.backup.store.remove_unfinished_uploads(&config.member.to_string());
     LazyLock::force(&metrics::METRICS);
     let shared = Arc::new(Shared::new(health));
+    tokio::spawn(shared.signals.clone().keep_beating());
     tokio::select! {
         // A node whose API is badly configured ends before it has touched its store.
         biased;

@@ -36,7 +36,7 @@ impl State {
     }
 
     /// As of the last whole batch.
-    pub fn snapshot(&self) -> Box<dyn Read> {
+    pub fn snapshot(&self) -> Box<dyn Read + Send> {
         self.store.snapshot()
     }
 

@@ -22,10 +22,14 @@ pub fn put<T: Serialize>(buffer: &mut Vec<u8>, message: &T) {
 /// Writes and empties `buffer`.
 pub async fn flush(writer: &mut (impl AsyncWrite + Unpin), buffer: &mut Vec<u8>) -> io::Result<()> {
     writer.write_all(buffer).await?;
-    buffer.clear();
-    // One large message must not cost an idle connection its size for ever.
-    buffer.shrink_to(16 * READ_BYTES);
+    empty(buffer);
     writer.flush().await
+}
+
+/// One large message must not cost an idle connection its size for ever.
+pub fn empty(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    buffer.shrink_to(16 * READ_BYTES);
 }
 
 pub struct Reader<R> {
@@ -37,6 +41,10 @@ pub struct Reader<R> {
 impl<R: AsyncRead + Unpin> Reader<R> {
     pub fn new(source: R, max_frame_bytes: usize) -> Self {
         Self { source, buffer: BytesMut::new(), max_frame_bytes }
+    }
+
+    pub fn source(&mut self) -> &mut R {
+        &mut self.source
     }
 
     /// The next message. Safe to cancel.

@@ -245,7 +245,7 @@ impl Clients {
                     self.advance_calls(env, nodes, |call| call.waits_for(process, deal))?;
                 }
                 Topic::Mandates(_) => self.mandates.advance(env, nodes)?,
-                Topic::Updates(_) | Topic::Instructions(_) | Topic::Barrier => {}
+                Topic::Updates(_) | Topic::Instructions(_) | Topic::Barrier | Topic::Heartbeat => {}
             }
         }
         Ok(())

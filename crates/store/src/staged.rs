@@ -49,7 +49,7 @@ impl StagedStore {
     }
 
     /// A point read is cheap. A scan also costs a look at all that is staged.
-    pub fn snapshot(&self) -> Box<dyn Read> {
+    pub fn snapshot(&self) -> Box<dyn Read + Send> {
         Box::new(lock(&self.current).clone())
     }
 

@@ -7,12 +7,12 @@ use std::ops::Range;
 use crate::{Overlay, Read, Rows, StoreError};
 
 pub struct Transaction<'a> {
-    base: Box<dyn Read + 'a>,
+    base: Box<dyn Read + Send + 'a>,
     changes: Overlay,
 }
 
 impl<'a> Transaction<'a> {
-    pub fn new(base: Box<dyn Read + 'a>) -> Self {
+    pub fn new(base: Box<dyn Read + Send + 'a>) -> Self {
         Self { base, changes: Overlay::small() }
     }
 

@@ -29,7 +29,7 @@ pub use attendance::Attendance;
 pub use charter::{Amendment, Approval, Charter, Council, Order, Seat};
 pub use door::{Outline, Shut, Work};
 pub use fail_slow::{Limp, Sample};
-pub use link::{Home, Receiver, Sender, ask_once, connect, connect_near};
+pub use link::{Driver, Home, Receiver, Sender, ask_once, connect, connect_near, open};
 pub use log::*;
 pub use outbox::{Busy, Outbox};
 pub use pass::{MAX_PASSES, Pass, PassHash, PassHashes};

@@ -1,31 +1,34 @@
 //! The shell that puts an [`Outbox`] and a [`Subscription`] on sockets.
 
+mod driver;
+mod socket;
+
+use std::future::poll_fn;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures::task::AtomicWaker;
 use shell::tls::{Connection, Tls};
 use shell::{Identity, NodeError, TlsFiles, frame};
-use tokio::sync::{Notify, mpsc};
-use tokio::task::JoinSet;
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::PollSender;
 
-use crate::fail_slow::SAMPLE_AFTER_MS;
+pub use self::driver::Driver;
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
-    Addresses, Attendance, Batch, Busy, Delivery, Event, Limp, MemberId, Outbox, Outline, Pass,
-    Route, Sample, Shut, Start, StreamError, Submission, Subscription, TICK, Timestamp, Work,
+    Addresses, Attendance, Batch, Busy, Delivery, Event, Limp, MemberId, Outbox, Outline, Pass, Route,
+    Shut, Start, StreamError, Submission, Subscription, Timestamp, Work,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.
 const EVENT_CAPACITY: usize = 64;
-/// Most of what an idle member costs is waking up. So while batches keep coming, they are its clock:
-/// the first one after this long is a tick, and a timer goes off only when one is overdue.
-const TICK_ON_ARRIVAL_AFTER: Duration = Duration::from_millis(75);
-const OVERDUE_AFTER: Duration = Duration::from_millis(100);
 /// A replica that works says something several times a second.
 const READ_SENT_PATIENCE: Duration = Duration::from_secs(2);
+const READ_SENT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Dropping it ends the reading connection. Not reading it holds up nobody else.
 pub type Receiver = mpsc::Receiver<Event>;
@@ -42,8 +45,8 @@ pub struct Home {
 #[derive(Clone)]
 pub struct Sender {
     link: Arc<Link>,
-    /// Lets the sending task see that the last sender has gone.
-    _alive: Arc<()>,
+    /// Lets the link's task see that the last sender has gone.
+    alive: Arc<()>,
 }
 
 struct Link {
@@ -57,9 +60,8 @@ struct Link {
     passes: Box<dyn Fn() -> Vec<Pass> + Send + Sync>,
     started: Instant,
     outbox: Mutex<Outbox>,
-    has_requests: Notify,
-    /// From the reading task to the sending one.
-    tick: Notify,
+    /// Asks for a turn of the [`Driver`], unless it is in one.
+    driver: AtomicWaker,
     broken: AtomicBool,
     /// Since the last sample.
     disk_wait: Mutex<Duration>,
@@ -83,6 +85,44 @@ pub fn connect_near(
     passes: impl Fn() -> Vec<Pass> + Send + Sync + 'static,
     start: Start,
 ) -> Result<(Sender, Receiver), NodeError> {
+    let (sender, driver) = open(sequencers, home, tls, passes, start)?;
+    let (events, receiver) = mpsc::channel(EVENT_CAPACITY);
+    tokio::spawn(drive(driver, PollSender::new(events), Arc::downgrade(&sender.alive)));
+    Ok((sender, receiver))
+}
+
+/// Takes the driver's turns until the link breaks, or both of its ends have been dropped.
+async fn drive(mut driver: Driver, mut events: PollSender<Event>, senders: Weak<()>) {
+    poll_fn(|context| {
+        while let Poll::Ready(Ok(())) = events.poll_reserve(context)
+            && let Poll::Ready(event) = driver.poll_event(context)
+        {
+            let is_last = matches!(event, Event::Broken(_));
+            let _ = events.send_item(event);
+            if is_last {
+                return Poll::Ready(());
+            }
+        }
+        if events.get_ref().is_none_or(mpsc::Sender::is_closed) {
+            driver.stop_reading();
+            if senders.strong_count() == 0 {
+                return Poll::Ready(());
+            }
+        }
+        driver.flush(context);
+        Poll::Pending
+    })
+    .await;
+}
+
+/// As [`connect_near`], for an owner that takes the link's turns itself, and so needs no task for it.
+pub fn open(
+    sequencers: Vec<String>,
+    home: Option<Home>,
+    tls: &TlsFiles,
+    passes: impl Fn() -> Vec<Pass> + Send + Sync + 'static,
+    start: Start,
+) -> Result<(Sender, Driver), NodeError> {
     let tls = Tls::load(tls)?;
     let Identity::Member(member) = tls.identity() else {
         let message = format!("{} is not a member; give a member's certificate", tls.identity());
@@ -109,21 +149,11 @@ pub fn connect_near(
         passes: Box::new(passes),
         started: Instant::now(),
         outbox: Mutex::new(outbox),
-        has_requests: Notify::new(),
-        tick: Notify::new(),
+        driver: AtomicWaker::new(),
         broken: AtomicBool::new(false),
         disk_wait: Mutex::default(),
     });
-    let (events, receiver) = mpsc::channel(EVENT_CAPACITY);
-    let alive = Arc::new(());
-    let (senders, reader) = (Arc::downgrade(&alive), events.downgrade());
-    let abandoned = move |outbox: &Outbox| {
-        senders.strong_count() == 0 && (outbox.is_empty() || reader.strong_count() == 0)
-    };
-    tokio::spawn(keep_sampling(Arc::downgrade(&link)));
-    tokio::spawn(link.clone().keep_sending(abandoned));
-    tokio::spawn(link.clone().keep_reading(start, events));
-    Ok((Sender { link, _alive: alive }, receiver))
+    Ok((Sender { link: link.clone(), alive: Arc::default() }, Driver::new(link, start)))
 }
 
 /// Puts requests to one replica, on a connection of its own, and returns the first reply.
@@ -153,15 +183,8 @@ impl Sender {
             return Err(Busy::UNREACHABLE);
         }
         self.link.outbox().send(submission)?;
-        self.link.has_requests.notify_one();
+        self.link.driver.wake();
         Ok(())
-    }
-
-    /// Reads the member's stream again, on the current tokio runtime.
-    pub fn subscribe(&self, start: Start) -> Receiver {
-        let (events, receiver) = mpsc::channel(EVENT_CAPACITY);
-        tokio::spawn(self.link.clone().keep_reading(start, events));
-        receiver
     }
 
     /// Call it once a batch has been dealt with. The sequencer lets no sender get far ahead of a
@@ -169,11 +192,8 @@ impl Sender {
     /// and is announced as silent.
     pub fn has_read(&self, batch: &Batch) {
         let mut outbox = self.link.outbox();
-        if outbox.has_read(batch) {
-            self.link.has_requests.notify_one();
-        }
-        if !outbox.route().is_open() {
-            self.link.tick.notify_one();
+        if outbox.has_read(batch) || !outbox.route().is_open() {
+            self.link.driver.wake();
         }
     }
 
@@ -213,14 +233,14 @@ impl Sender {
     /// whenever it doubts the object store, so say it again each time that the backup is checked.
     pub fn backed_up(&self, through: Timestamp) {
         self.link.outbox().backed_up(through);
-        self.link.has_requests.notify_one();
+        self.link.driver.wake();
     }
 
     /// Says that this replica's disk has synced everything up to `through`. Until one of a member's
     /// replicas says so, the sequencers keep a copy of its envelopes outside the object store.
     pub fn synced(&self, through: Timestamp) {
         self.link.outbox().synced(through);
-        self.link.has_requests.notify_one();
+        self.link.driver.wake();
     }
 
     /// What the log has from this member to the mediator, later than `after` and not than `through`,
@@ -237,7 +257,7 @@ impl Sender {
                     Err(error) => tracing::debug!(replica, %error, "cannot read what was sent"),
                 }
             }
-            sleep(OVERDUE_AFTER).await;
+            sleep(READ_SENT_AGAIN_AFTER).await;
         }
     }
 
@@ -285,7 +305,11 @@ impl Link {
         self.disk_wait.lock().expect("adding a time does not panic")
     }
 
-    async fn dial(&self, replica: u8) -> io::Result<Connection> {
+    fn subscription(&self, start: Start) -> Subscription {
+        Subscription::new(self.route.clone(), start).at_home(Some(self.home))
+    }
+
+    async fn dial(self: Arc<Self>, replica: u8) -> io::Result<Connection> {
         let mut connection = self.sequencers.dial(&self.tls, replica).await?;
         let (passes, mut buffer) = ((self.passes)(), Vec::new());
         if !passes.is_empty() {
@@ -295,117 +319,26 @@ impl Link {
         Ok(connection)
     }
 
-    async fn keep_sending(self: Arc<Self>, abandoned: impl Fn(&Outbox) -> bool) {
-        let stopped = || self.broken.load(Ordering::Relaxed) || abandoned(&self.outbox());
-        while !stopped() {
-            let Some(replica) = self.outbox().dial(self.now()) else {
-                sleep(TICK).await;
-                self.outbox().tick(self.now());
-                continue;
-            };
-            let watch = async {
-                let (mut patience, mut scouts) = (TICK, JoinSet::new());
-                while !stopped() && self.outbox().route().is_open() {
-                    patience = next_patience(timeout(patience, self.tick.notified()).await.is_ok());
-                    let (mut outbox, now) = (self.outbox(), self.now());
-                    outbox.tick(now);
-                    if let Some(Ok(Ok(reply))) = scouts.try_join_next() {
-                        outbox.scouted(now, &reply);
-                    }
-                    if let Some((home, request)) = outbox.scout(now) {
-                        scouts.abort_all();
-                        scouts.spawn(self.clone().first_reply(home, request));
-                    }
-                    self.has_requests.notify_one();
-                }
-                Ok(())
-            };
-            let ended = tokio::select! {
-                biased;
-                ended = self.send_to(replica) => ended,
-                ended = watch => ended,
-            };
-            tracing::debug!(replica, ?ended, "stopped sending");
-            self.outbox().route().close(self.now());
-        }
-    }
-
-    async fn send_to(&self, replica: u8) -> io::Result<()> {
-        let (reader, mut writer) = tokio::io::split(self.dial(replica).await?);
-        let read = async {
-            let mut replies = frame::Reader::new(reader, MAX_REPLY_BYTES);
-            while self.outbox().route().is_open() {
-                let reply = replies.next().await?;
-                if let Reply::Refused(refusal) = reply {
-                    tracing::error!(%refusal, "the sequencer hung up");
-                }
-                let (mut outbox, now) = (self.outbox(), self.now());
-                // Or the time since the last tick would count towards the next silence.
-                outbox.tick(now);
-                outbox.receive(now, reply);
-                self.has_requests.notify_one();
-            }
-            Ok(())
-        };
-        let write = async {
-            let mut buffer = Vec::new();
-            loop {
-                while let Some(request) = self.next_request() {
-                    frame::put(&mut buffer, &request);
-                }
-                if buffer.is_empty() {
-                    self.has_requests.notified().await;
-                } else {
-                    frame::flush(&mut writer, &mut buffer).await?;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            ended = write => ended,
-            ended = read => ended,
-        }
-    }
-
-    /// The lock is not held while the request is encoded.
-    fn next_request(&self) -> Option<Request> {
-        self.outbox().next_request()
-    }
-
-    async fn keep_reading(self: Arc<Self>, start: Start, events: mpsc::Sender<Event>) {
-        let mut core = Subscription::new(self.route.clone(), start).at_home(Some(self.home));
-        while !events.is_closed() && !core.is_broken() {
-            if let Some((replica, request)) = core.dial(self.now()) {
-                core.shows(&(self.passes)());
-                let ended = self.read_from(replica, request, &mut core, &events).await;
-                tracing::debug!(replica, ?ended, "stopped reading");
-                core.route().close(self.now());
-            } else {
-                sleep(TICK).await;
-            }
-            self.hand_on(core.tick(self.now()), &events).await;
-        }
-    }
-
-    async fn ask(&self, replica: u8, request: Request) -> io::Result<frame::Reader<Connection>> {
+    async fn ask(self: Arc<Self>, replica: u8, request: Request) -> io::Result<Connection> {
         let (mut connection, mut buffer) = (self.dial(replica).await?, Vec::new());
         frame::put(&mut buffer, &request);
         frame::flush(&mut connection, &mut buffer).await?;
-        Ok(frame::Reader::new(connection, MAX_REPLY_BYTES))
+        Ok(connection)
     }
 
     async fn first_reply(self: Arc<Self>, replica: u8, request: Request) -> io::Result<Reply> {
-        self.ask(replica, request).await?.next().await
+        frame::Reader::new(self.ask(replica, request).await?, MAX_REPLY_BYTES).next().await
     }
 
     async fn read_sent_from(
-        &self,
+        self: &Arc<Self>,
         replica: u8,
         after: Timestamp,
         through: Timestamp,
     ) -> io::Result<Result<Vec<Delivery>, StreamError>> {
-        let asked = self.ask(replica, Request::ReadSent { after });
-        let (mut replies, mut sent) = (timeout(READ_SENT_PATIENCE, asked).await??, Vec::new());
+        let asked = self.clone().ask(replica, Request::ReadSent { after });
+        let connection = timeout(READ_SENT_PATIENCE, asked).await??;
+        let (mut replies, mut sent) = (frame::Reader::new(connection, MAX_REPLY_BYTES), Vec::new());
         loop {
             match timeout(READ_SENT_PATIENCE, replies.next()).await?? {
                 Reply::Batch { batch, .. } => {
@@ -419,75 +352,4 @@ impl Link {
             }
         }
     }
-
-    async fn read_from(
-        self: &Arc<Self>,
-        replica: u8,
-        request: Request,
-        core: &mut Subscription,
-        events: &mpsc::Sender<Event>,
-    ) -> io::Result<()> {
-        let mut subscribe = std::pin::pin!(self.ask(replica, request));
-        let mut replies = loop {
-            tokio::select! {
-                biased;
-                replies = &mut subscribe => break replies?,
-                () = sleep(TICK) => self.hand_on(core.tick(self.now()), events).await,
-            }
-            if !core.route().is_open() {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-        };
-        let (mut patience, mut ticked_at, mut scouts) = (TICK, self.now(), JoinSet::new());
-        while core.route().is_open() && !events.is_closed() {
-            let filled = timeout(patience, replies.fill()).await.ok().transpose()?;
-            let now = self.now();
-            let event = core.tick(now);
-            patience = next_patience(filled.is_some());
-            if filled.is_some() {
-                core.route().heard();
-                if now >= ticked_at + TICK_ON_ARRIVAL_AFTER {
-                    ticked_at = now;
-                    self.tick.notify_one();
-                }
-            }
-            self.hand_on(event, events).await;
-            while let Some(reply) = replies.buffered()? {
-                self.hand_on(core.receive(self.now(), reply), events).await;
-            }
-            if let Some(Ok(Ok(reply))) = scouts.try_join_next() {
-                core.scouted(now, &reply);
-            }
-            if let Some((home, request)) = core.scout(now) {
-                scouts.abort_all();
-                scouts.spawn(self.clone().first_reply(home, request));
-            }
-        }
-        Ok(())
-    }
-
-    /// While the receiver is full nothing is read, which is how the replica learns to wait.
-    async fn hand_on(&self, event: Option<Event>, events: &mpsc::Sender<Event>) {
-        let Some(event) = event else { return };
-        if matches!(event, Event::Broken(_)) {
-            self.broken.store(true, Ordering::Relaxed);
-        }
-        // The callers' loops notice a dropped receiver.
-        let _ = events.send(event).await;
-    }
-}
-
-/// It shares a thread with the member's core, so its timer is late whenever that is held up.
-async fn keep_sampling(link: Weak<Link>) {
-    loop {
-        let due = Instant::now() + Duration::from_millis(rand::random_range(SAMPLE_AFTER_MS));
-        tokio::time::sleep_until(due.into()).await;
-        let Some(link) = link.upgrade() else { return };
-        let disk_wait = std::mem::take(&mut *link.disk_wait());
-        link.outbox().sample(Sample { stall: due.elapsed(), disk_wait });
-    }
-}
-
-fn next_patience(has_arrived: bool) -> Duration {
-    if has_arrived { OVERDUE_AFTER } else { TICK }
 }

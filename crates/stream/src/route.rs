@@ -6,14 +6,14 @@
 
 use std::time::Duration;
 
-/// How often the cores that follow a [`Route`] should be ticked. While replies come, half as often will do.
+/// How often the cores that follow a [`Route`] should be ticked. While replies come, a third as often will do.
 pub const TICK: Duration = Duration::from_millis(50);
 
 /// Five missed heartbeats, or nearly three of a leader that has nothing to report.
 const PATIENCE: Duration = Duration::from_millis(400);
 const MAX_DOUBLINGS: u32 = 3;
 /// A longer gap between ticks means that we were the slow one, which is not the replica's fault.
-const MAX_TICK: Duration = Duration::from_millis(100);
+pub(crate) const MAX_TICK: Duration = Duration::from_millis(150);
 const FORGIVE_AFTER: Duration = Duration::from_secs(2);
 const PAUSE_PER_ROUND: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(200);

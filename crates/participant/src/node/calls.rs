@@ -1,23 +1,15 @@
 //! The shell of the calls that wait for the log: it supplies the clock, the link and the waiting.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use access::Account;
-use api::token::Claims;
-use api::{ReadAt, convert_all, v1};
-use ledger::{Code, Offset, Party, Problem};
+use api::ReadAt;
+use ledger::{Code, Offset, Problem};
 use stream::{MemberId, Shut, Submission, Work};
-use tokio::sync::mpsc;
 
 use super::metrics::count_stop;
 use super::shared::{Shared, not_ready};
-use crate::{
-    Command, Desk, DeskError, Node, PendingCommand, Poll, ReadBarrier, Subscription, Topic,
-};
-
-/// How often a party without updates is told how far its node has read.
-const QUIET_STREAM_PERIOD: Duration = Duration::from_millis(500);
+use crate::{Command, Desk, DeskError, Node, PendingCommand, Poll, ReadBarrier};
 
 /// The node as one caller's command sees it. What the command sends counts against that caller's quota.
 struct Metered<'a> {
@@ -63,14 +55,14 @@ impl Shared {
         command: &mut PendingCommand<C>,
     ) -> Result<C::Answer, Problem> {
         let mut node = Metered { shared: self, account };
-        let mut listener = self.signals.listen(command.topic());
+        let listener = self.signals.listen(vec![command.topic()]);
         loop {
             let now = self.uptime();
             let patience = match command.poll(&mut node, now, &mut rand::rng())? {
                 Poll::Ready(answer) => return Ok(answer),
                 Poll::Pending(patience) => patience,
             };
-            listener.wait(patience).await;
+            let _ = tokio::time::timeout(patience, listener.wait()).await;
         }
     }
 
@@ -127,56 +119,6 @@ impl Shared {
             })
         });
         reading.await.map_err(|_| stopping())?
-    }
-
-    /// Sends a party's updates until the receiver goes away. The store is the only queue, so a slow
-    /// client costs no memory.
-    pub async fn follow(
-        &self,
-        claims: &Claims,
-        party: &Party,
-        mut after: Offset,
-        subscription: Subscription,
-        batches: &mpsc::Sender<Result<v1::UpdateBatch, tonic::Status>>,
-    ) -> Result<(), Problem> {
-        let mut listener = self.signals.listen(Topic::Updates(party.clone()));
-        let mut changes = subscription
-            .instructions
-            .then(|| self.signals.listen(Topic::Instructions(party.clone())));
-        self.reach(after).await?;
-        let mut abandoned = None;
-        loop {
-            claims.may_read(party)?;
-            let (news, offset) = self.ask(|desk| {
-                // The stream of a slow client may outlast the history that it was showing.
-                let known = &desk.context().abandoned;
-                if abandoned.replace(known.clone()).as_ref() != Some(known) {
-                    desk.context().check_not_abandoned(after)?;
-                }
-                Ok((desk.news(party, after, subscription)?, desk.offset()))
-            })?;
-            let through = news.through;
-            let batch = v1::UpdateBatch {
-                updates: convert_all(news.updates),
-                offset: through.0,
-                allegements: convert_all(news.allegements),
-                instructions: convert_all(news.instructions),
-            };
-            if batches.send(Ok(batch)).await.is_err() {
-                return Ok(());
-            }
-            after = through;
-            if through == offset {
-                let changed = async {
-                    changes.as_mut()?.wait(QUIET_STREAM_PERIOD).await;
-                    Some(())
-                };
-                tokio::select! {
-                    () = listener.wait(QUIET_STREAM_PERIOD) => {}
-                    Some(()) = changed => {}
-                }
-            }
-        }
     }
 }
 

@@ -4,63 +4,73 @@
 //! than the places that it holds. When the stream breaks, its calls are dropped.
 
 use std::collections::HashMap;
-use std::pin::pin;
+use std::pin::Pin;
 
 use api::v1::exchange_request::Call;
 use api::v1::exchange_response::Answer;
 use api::v1::{ExchangeRequest, ExchangeResponse};
+use futures::stream::{BoxStream, StreamExt, try_unfold};
 use ledger::{Code, Problem, TradeState, TradeStatus};
 use prost::Message;
-use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Sleep, sleep};
 use tonic::{Status, Streaming};
 
 use super::metrics::refused;
 use super::service::{Caller, Service};
 
-/// Enough for the answers that one batch of the log brings to go out in one write.
-pub const MAX_UNSENT_ANSWERS: usize = 64;
+pub type Answers = BoxStream<'static, Result<ExchangeResponse, Status>>;
 
-/// Returns once the client has gone, or no more calls can come and all have been answered.
-pub async fn serve(
-    service: &Service,
-    opener: &Caller,
-    mut requests: Streaming<ExchangeRequest>,
-    answers: &mpsc::Sender<Result<ExchangeResponse, Status>>,
-) -> Result<(), Status> {
-    let (claims, mut calls) = (&opener.claims, Calls::default());
-    let (mut expiry, mut gone) =
-        (pin!(tokio::time::sleep(claims.time_left())), pin!(answers.closed()));
-    let mut end = None;
-    loop {
-        if let Some(end) = end.take_if(|_| calls.tasks.is_empty()) {
-            return end;
-        }
-        let answer = tokio::select! {
-            biased;
-            Some(done) = calls.tasks.join_next() => done.ok().inspect(|answer| {
-                calls.unanswered.remove(&answer.number);
-            }),
-            request = requests.message(), if end.is_none() => {
-                match request {
-                    Ok(Some(request)) => calls.start(service, opener, request)?,
-                    Ok(None) => {
-                        end = Some(Ok(()));
-                        None
+/// The answers end once no more calls can come and all have been answered.
+pub fn serve(service: Service, opener: Caller, requests: Streaming<ExchangeRequest>) -> Answers {
+    let expiry = Box::pin(sleep(opener.claims.time_left()));
+    let exchange =
+        Exchange { service, opener, requests, expiry, calls: Calls::default(), end: None };
+    let answers = try_unfold(Box::new(exchange), async |mut exchange| {
+        Ok(exchange.next_answer().await?.map(|answer| (answer, exchange)))
+    });
+    answers.boxed()
+}
+
+struct Exchange {
+    service: Service,
+    opener: Caller,
+    requests: Streaming<ExchangeRequest>,
+    expiry: Pin<Box<Sleep>>,
+    calls: Calls,
+    /// Set once no more calls are read.
+    end: Option<Result<(), Status>>,
+}
+
+impl Exchange {
+    async fn next_answer(&mut self) -> Result<Option<ExchangeResponse>, Status> {
+        let Self { service, opener, requests, expiry, calls, end } = self;
+        loop {
+            if let Some(end) = end.take_if(|_| calls.tasks.is_empty()) {
+                return end.map(|()| None);
+            }
+            let answer = tokio::select! {
+                biased;
+                Some(done) = calls.tasks.join_next() => done.ok().inspect(|answer| {
+                    calls.unanswered.remove(&answer.number);
+                }),
+                request = requests.message(), if end.is_none() => {
+                    match request.map_err(api::explain_status)? {
+                        Some(request) => calls.start(service, opener, request)?,
+                        None => {
+                            *end = Some(Ok(()));
+                            None
+                        }
                     }
-                    Err(status) => return Err(api::explain_status(status)),
                 }
+                () = &mut *expiry, if end.is_none() => {
+                    *end = Some(opener.claims.check_live().map_err(api::to_status));
+                    None
+                }
+            };
+            if answer.is_some() {
+                return Ok(answer);
             }
-            () = &mut expiry, if end.is_none() => {
-                end = Some(claims.check_live().map_err(api::to_status));
-                None
-            }
-            () = &mut gone => return Ok(()),
-        };
-        if let Some(answer) = answer
-            && answers.send(Ok(answer)).await.is_err()
-        {
-            return Ok(());
         }
     }
 }

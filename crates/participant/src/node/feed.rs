@@ -1,93 +1,171 @@
-//! Gives the core each batch of the stream, and carries out its effects: votes go to the link, and
-//! waiting calls are woken.
+//! The core's event loop. In one turn it gives the core what has arrived of the stream, writes the
+//! votes, and wakes the calls and streams that have news.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use backup::Need;
 use ledger::Offset;
 use shell::Alarm;
 use store::Store;
-use stream::{Batch, Delivery, Event, Shut, Start, StreamError};
-use tokio::runtime::Handle;
+use stream::{Batch, Delivery, Driver, Event, Shut, Start, StreamError};
+use tokio::runtime::Builder;
 
 use super::Config;
 use super::metrics::{METRICS, Vitals};
+use super::placement::{Loop, Place};
 use super::reader::Stop;
 use super::shared::{Serving, Shared};
 use crate::{CommitOffsets, Fault, OwnVotes, Participant, Theft, VotesUnread};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
 const MAX_MERGED_DELIVERIES: usize = 64;
+/// How often a party without updates is told how far its node has read.
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
+/// For the sequencer to tell the node its own votes, while clients wait too. After that the node
+/// begins again, on the core's own thread.
+const PATIENCE_ON_API_THREAD: Duration = Duration::from_secs(2);
 
-pub async fn feed(
-    config: &Config,
-    mut core: Participant,
-    mut events: stream::Receiver,
-    serving: &Arc<Serving>,
-    shared: &Shared,
-    elsewhere: &Handle,
-) -> Result<(), Stop> {
-    let own_votes = |after, through| read_own_votes(after, through, serving, elsewhere);
-    let (mut is_connected, mut next, mut vitals) = (false, None, Vitals::default());
-    loop {
+pub struct Feed {
+    config: Config,
+    core: Participant,
+    driver: Driver,
+    serving: Arc<Serving>,
+    shared: Arc<Shared>,
+    place: Place,
+    is_connected: bool,
+    vitals: Vitals,
+    heartbeat_at: Instant,
+}
+
+impl Loop for Feed {
+    type Output = Stop;
+
+    fn move_to(&mut self, place: Place) {
+        self.place = place;
+        self.driver.move_here();
+        METRICS.core_has_own_thread.set((place == Place::OwnThread).into());
+    }
+
+    fn turn(&mut self, context: &mut Context, now: Instant) -> Poll<Stop> {
+        if let Err(stop) = self.read(context) {
+            return Poll::Ready(stop);
+        }
+        self.driver.flush(context);
+        if now >= self.heartbeat_at {
+            self.heartbeat_at = now + HEARTBEAT_EVERY;
+            self.shared.signals.beat();
+        }
+        self.report().map_or_else(Poll::Ready, |()| Poll::Pending)
+    }
+
+    fn is_light(&self) -> bool {
+        self.core.has_caught_up()
+            && self.serving.store.is_whole()
+            && self.serving.flusher.is_keeping_up(&self.serving.state)
+    }
+}
+
+impl Feed {
+    pub fn new(
+        config: Config,
+        core: Participant,
+        driver: Driver,
+        serving: Arc<Serving>,
+        shared: Arc<Shared>,
+    ) -> Self {
+        let (place, vitals, heartbeat_at) = (Place::OwnThread, Vitals::default(), Instant::now());
+        let is_connected = false;
+        Self { config, core, driver, serving, shared, place, is_connected, vitals, heartbeat_at }
+    }
+
+    /// Applies the batches that have arrived as one. Any other event ends the turn.
+    fn read(&mut self, context: &mut Context) -> Result<(), Stop> {
+        let (mut merged, mut other) = (None::<Batch>, None);
+        let has_more = loop {
+            match (self.driver.poll_event(context), &mut merged) {
+                (Poll::Pending, _) => break false,
+                (Poll::Ready(Event::Batch(batch)), None) => merged = Some(batch),
+                (Poll::Ready(Event::Batch(more)), Some(batch)) => {
+                    batch.deliveries.extend(more.deliveries);
+                    batch.through = more.through;
+                }
+                (Poll::Ready(event), _) => other = Some(event),
+            }
+            let deliveries = merged.as_ref().map_or(0, |batch| batch.deliveries.len());
+            if other.is_some() || deliveries >= MAX_MERGED_DELIVERIES {
+                break true;
+            }
+        };
+        let rewinds = merged.map_or(Ok(false), |batch| self.on_batch(&batch))?;
+        if rewinds {
+            self.driver.subscribe(Start::After(self.core.position()));
+        } else if let Some(event) = other {
+            self.on_event(event)?;
+        }
+        if has_more || rewinds {
+            // This asks for the next turn, but only after the runtime has looked at its sockets.
+            let _ = pin!(tokio::task::yield_now()).poll(context);
+        }
+        Ok(())
+    }
+
+    fn on_event(&mut self, event: Event) -> Result<(), Stop> {
+        match event {
+            Event::Head(head) => {
+                self.is_connected = true;
+                self.core.on_head(head);
+            }
+            Event::Abandoned(ranges) => {
+                self.core.on_abandoned(ranges);
+                *self.serving.context.write() = self.core.context().clone();
+            }
+            Event::Batch(_) => unreachable!("batches are merged"),
+            Event::Disconnected => self.is_connected = false,
+            Event::Broken(StreamError::Pruned { through }) => return Err(Stop::Pruned(through)),
+            Event::Broken(StreamError::Abandoned(range)) => return Err(Stop::Abandoned(range)),
+            Event::Broken(error) => return Err(Stop::Node(error.into())),
+        }
+        Ok(())
+    }
+
+    /// Returns whether the stream must begin again at the core's position.
+    fn on_batch(&mut self, batch: &Batch) -> Result<bool, Stop> {
+        let Self { core, serving, place, .. } = self;
+        let is_governed = batch.is_governed();
+        let key_epoch = is_governed.then(|| core.context().keyring.key_epoch());
+        if is_governed {
+            core.on_keys(commit::read_keys(&self.config.seed)?)?;
+        }
+        let own_votes = |after, through| read_own_votes(after, through, serving, *place);
+        let rewinds = apply(core, batch, &own_votes, serving, &self.shared)?;
+        if is_governed {
+            serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
+            if key_epoch != Some(core.context().keyring.key_epoch()) {
+                serving.has_rotated.notify_one();
+            }
+        }
+        Ok(rewinds)
+    }
+
+    fn report(&mut self) -> Result<(), Stop> {
+        let Self { core, serving, shared, .. } = self;
         let legs = core.missing_legs().map(|CommitOffsets { requested_at, .. }| {
             format!("other nodes to give it its legs of the request at {requested_at}")
         });
-        let waiting_for = match (is_connected, core.has_caught_up()) {
+        let waiting_for = match (self.is_connected, core.has_caught_up()) {
             (false, _) => Some("a sequencer"),
             (true, _) if legs.is_some() => legs.as_deref(),
             (true, false) => Some("the head of the log"),
             (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
             (true, true) => None,
         };
-        shared.report(core.position().offset, waiting_for);
         let (position, head) = (core.position().offset, serving.link.log_time());
+        shared.report(position, waiting_for);
         shared.set_need(Need::of_reader(&serving.store, core.has_caught_up(), position, head));
-        vitals.take_if_due(&core, &serving.link, shared)?;
-        if next.is_some() || !events.is_empty() {
-            // Or the last batch's votes would wait for the whole backlog.
-            tokio::task::yield_now().await;
-        }
-        let event = match next.take() {
-            None => serving.stop.run_until_cancelled(events.recv()).await.flatten(),
-            event => event,
-        };
-        match event {
-            None => return serving.failure.get().map_or(Ok(()), |error| Err(error.clone().into())),
-            Some(Event::Head(head)) => {
-                is_connected = true;
-                core.on_head(head);
-            }
-            Some(Event::Abandoned(ranges)) => {
-                core.on_abandoned(ranges);
-                *serving.context.write() = core.context().clone();
-            }
-            Some(Event::Batch(mut batch)) => {
-                next = merge_waiting(&mut batch, &mut events);
-                let is_governed = batch.is_governed();
-                let key_epoch = is_governed.then(|| core.context().keyring.key_epoch());
-                if is_governed {
-                    core.on_keys(commit::read_keys(&config.seed)?)?;
-                }
-                if apply(&mut core, &batch, &own_votes, serving, shared)? {
-                    (events, next) = (serving.link.subscribe(Start::After(core.position())), None);
-                }
-                if is_governed {
-                    serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
-                    if key_epoch != Some(core.context().keyring.key_epoch()) {
-                        serving.has_rotated.notify_one();
-                    }
-                }
-            }
-            Some(Event::Disconnected) => is_connected = false,
-            Some(Event::Broken(StreamError::Pruned { through })) => {
-                return Err(Stop::Pruned(through));
-            }
-            Some(Event::Broken(StreamError::Abandoned(range))) => {
-                return Err(Stop::Abandoned(range));
-            }
-            Some(Event::Broken(error)) => return Err(Stop::Node(error.into())),
-        }
+        Ok(self.vitals.take_if_due(core, &serving.link, shared)?)
     }
 }
 
@@ -96,32 +174,21 @@ fn read_own_votes(
     after: Offset,
     through: Offset,
     serving: &Serving,
-    elsewhere: &Handle,
+    place: Place,
 ) -> Result<Vec<Delivery>, VotesUnread> {
-    let (link, stop) = (serving.link.clone(), serving.stop.clone());
-    let (answer, answered) = std::sync::mpsc::channel();
-    elsewhere.spawn(async move {
-        answer.send(stop.run_until_cancelled(link.read_sent(after, through)).await)
-    });
-    match answered.recv().ok().flatten() {
+    let patience = if place == Place::ApiThread { PATIENCE_ON_API_THREAD } else { Duration::MAX };
+    let ask = || {
+        let runtime = Builder::new_current_thread().enable_all().build().ok()?;
+        let asking = serving.stop.run_until_cancelled(serving.link.read_sent(after, through));
+        let answer = runtime.block_on(async { tokio::time::timeout(patience, asking).await });
+        runtime.shutdown_background();
+        answer.ok()?
+    };
+    match std::thread::scope(|threads| threads.spawn(ask).join().ok()?) {
         Some(Ok(sent)) => Ok(sent),
         Some(Err(StreamError::Pruned { .. })) => Err(VotesUnread::Pruned(through)),
         _ => Err(VotesUnread::Interrupted),
     }
-}
-
-/// Returns the event that ended the run of batches, if one did.
-fn merge_waiting(batch: &mut Batch, events: &mut stream::Receiver) -> Option<Event> {
-    while batch.deliveries.len() < MAX_MERGED_DELIVERIES {
-        match events.try_recv().ok()? {
-            Event::Batch(more) => {
-                batch.deliveries.extend(more.deliveries);
-                batch.through = more.through;
-            }
-            other => return Some(other),
-        }
-    }
-    None
 }
 
 /// Returns whether the stream must begin again at the core's position.

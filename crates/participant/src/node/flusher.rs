@@ -34,6 +34,11 @@ impl Flusher {
         }
     }
 
+    /// Whether the core is far from having to do the flushing itself.
+    pub fn is_keeping_up(&self, state: &State) -> bool {
+        state.unflushed_bytes() < MAX_BYTES / 2
+    }
+
     /// For the core's thread, after each batch.
     pub fn keep_up(&self, state: &State, link: &stream::Sender) -> Result<(), StoreError> {
         match state.unflushed_bytes() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledger::{Code, Offset, Outcome, Problem};
 use shell::Alarm;
-use shell::metrics::{self, Counter, Histogram, Labelled};
+use shell::metrics::{self, Counter, Gauge, Histogram, Labelled};
 use store::StoreError;
 use stream::{MemberId, Shut};
 
@@ -28,6 +28,7 @@ pub struct Metrics {
     stopped: Labelled<Counter>,
     pub backup: Histogram,
     pub quota_bytes: Counter,
+    pub core_has_own_thread: Gauge,
 }
 
 impl Metrics {
@@ -40,6 +41,7 @@ impl Metrics {
             stopped: Labelled::new("admission_stops", "Calls held or refused, at each try", "code"),
             quota_bytes: metrics::counter("quota_bytes", "What it has sent against its quota"),
             backup: metrics::histogram("backup_step_seconds", "To store one part of a backup"),
+            core_has_own_thread: metrics::gauge("core_has_own_thread", "1 while it is busy"),
         };
         // A rate misses the first count of a series that was not there before.
         for code in [Code::TimedOut, Code::Contended, Code::Malformed] {

@@ -1,8 +1,5 @@
-//! The core's thread: it opens the store, starts the threads that work beside it, [`feed`]s the core,
-//! and begins again if the store fails.
-//!
-//! The link to the sequencer runs on that thread too, between batches. So a request is read, checked
-//! and voted on without waking another thread, and no number of clients can hold up a vote.
+//! The core's thread: it opens the store, starts the threads that work beside it, runs the [`Feed`] or
+//! lends it to the API's thread, and begins again if the store fails.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -18,9 +15,8 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use super::Config;
 use super::backups::keep_backing_up;
-use super::feed::feed;
+use super::feed::Feed;
 use super::flusher::Flusher;
 use super::merger::keep_merging;
 use super::reconciliation::Reconciliation;
@@ -28,6 +24,7 @@ use super::recovery::{self, Finding, Findings};
 use super::shared::{Serving, Shared};
 use super::sweeper::Sweeper;
 use super::threads::{block_until, named};
+use super::{Config, placement};
 use crate::{Fault, Participant, VotesUnread};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -69,7 +66,11 @@ pub async fn keep_reading(
     ending.await.expect("a panic ends the process")
 }
 
-fn read_until(stop: &CancellationToken, config: &Config, shared: &Shared) -> Result<(), NodeError> {
+fn read_until(
+    stop: &CancellationToken,
+    config: &Config,
+    shared: &Arc<Shared>,
+) -> Result<(), NodeError> {
     let (mut findings, mut asked_at) = (Findings::default(), Instant::now());
     shared.report(Offset::ZERO, Some("its store to open"));
     while !stop.is_cancelled() {
@@ -118,7 +119,7 @@ fn open_and_read(
     config: &Config,
     keys: &Keychain,
     findings: &mut Findings,
-    shared: &Shared,
+    shared: &Arc<Shared>,
     stop: &CancellationToken,
 ) -> Result<(), Stop> {
     let Some(store) = recovery::open_store(config, keys, findings, shared, stop)? else {
@@ -139,7 +140,7 @@ fn run_threads(
     config: &Config,
     keys: &Keychain,
     store: Arc<LsmStore>,
-    shared: &Shared,
+    shared: &Arc<Shared>,
     stop: CancellationToken,
 ) -> Result<(), Stop> {
     let core = Participant::open(config.member, keys.clone(), config.governance, store.clone())?;
@@ -147,15 +148,13 @@ fn run_threads(
     let this_thread = Builder::new_current_thread().enable_all().build().map_err(|error| {
         Stop::Wait(format!("the process's limit on open files to be raised ({error})"))
     })?;
-    let (link, events) = this_thread.block_on(async {
-        stream::connect_near(
-            config.sequencers.clone(),
-            config.nearest_sequencer.map(|replica| Home { replica, relays: config.relay }),
-            &config.tls,
-            commit::passes_in(&config.seed),
-            start,
-        )
-    })?;
+    let (link, driver) = stream::open(
+        config.sequencers.clone(),
+        config.nearest_sequencer.map(|replica| Home { replica, relays: config.relay }),
+        &config.tls,
+        commit::passes_in(&config.seed),
+        start,
+    )?;
     link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
     let context = RwLock::new(core.context().clone());
     let (state, flusher, failure) = (core.state().clone(), Flusher::default(), OnceLock::new());
@@ -198,7 +197,10 @@ fn run_threads(
                 });
             })
             .expect("a node can have a few threads");
-        let result = this_thread.block_on(feed(config, core, events, &serving, shared, &runtime));
+        let feed = Feed::new(config.clone(), core, driver, serving.clone(), shared.clone());
+        let turns = serving.stop.run_until_cancelled(placement::run(feed, runtime.clone()));
+        let failure = || serving.failure.get().cloned().map(Stop::from);
+        let result = this_thread.block_on(turns).or_else(failure).map_or(Ok(()), Err);
         shared.set_serving(None);
         serving.stop.cancel();
         // It may be looking up a name, which cannot be interrupted.

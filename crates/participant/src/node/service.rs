@@ -10,6 +10,7 @@ mod holdings;
 mod instructions;
 mod mandates;
 mod paging;
+mod updates;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -22,9 +23,8 @@ use api::v1::ledger_server::Ledger;
 use api::{to_status, v1};
 use ledger::{Code, Offset, Party, Problem, TradeStatus};
 use prost::Message;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::exchange;
@@ -169,22 +169,14 @@ impl Ledger for Service {
         self.answer(request, hand_in::coordinate).await
     }
 
-    type ExchangeStream = ReceiverStream<Result<v1::ExchangeResponse, Status>>;
+    type ExchangeStream = exchange::Answers;
 
     async fn exchange(
         &self,
         mut request: Request<Streaming<v1::ExchangeRequest>>,
     ) -> Reply<Self::ExchangeStream> {
         let (caller, calls) = (self.admit(&mut request, |_| 0)?, request.into_inner());
-        let (answers, receiver) = mpsc::channel(exchange::MAX_UNSENT_ANSWERS);
-        let service = self.clone();
-        tokio::spawn(async move {
-            let served = exchange::serve(&service, &caller, calls, &answers).await;
-            if let Err(status) = served {
-                let _ = answers.send(Err(status)).await;
-            }
-        });
-        Ok(Response::new(ReceiverStream::new(receiver)))
+        Ok(Response::new(exchange::serve(self.clone(), caller, calls)))
     }
 
     async fn get_trade(&self, request: Request<v1::GetTradeRequest>) -> Reply<v1::TradeStatus> {
@@ -209,13 +201,13 @@ impl Ledger for Service {
         self.answer(request, history::list_updates).await
     }
 
-    type FollowUpdatesStream = history::UpdateStream;
+    type FollowUpdatesStream = updates::UpdateStream;
 
     async fn follow_updates(
         &self,
         request: Request<v1::FollowUpdatesRequest>,
     ) -> Reply<Self::FollowUpdatesStream> {
-        self.answer(request, history::follow_updates).await
+        self.answer(request, updates::follow_updates).await
     }
 
     async fn list_instructions(

@@ -34,7 +34,7 @@ pub struct Shared {
     holder: tokio::sync::Mutex<Holder>,
     /// So that its hold is released at once.
     pub has_caught_up: Notify,
-    pub signals: Signals,
+    pub signals: Arc<Signals>,
     /// When the last read barrier that calls share was begun, and how it ended.
     pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
     started: Instant,
@@ -86,7 +86,7 @@ impl Serving {
 
 impl Shared {
     pub fn new(health: watch::Sender<Health>) -> Self {
-        let (offset, signals) = (watch::Sender::default(), Signals::default());
+        let (offset, signals) = (watch::Sender::default(), Arc::default());
         Self {
             serving: RwLock::default(),
             health,
@@ -145,7 +145,10 @@ impl Shared {
     }
 
     pub fn set_serving(&self, serving: Option<Arc<Serving>>) {
-        *self.serving.write() = serving;
+        if std::mem::replace(&mut *self.serving.write(), serving).is_some() {
+            // So that the streams end at once.
+            self.signals.beat();
+        }
     }
 
     /// Asks a desk that reflects everything the node has read so far.

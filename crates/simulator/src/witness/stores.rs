@@ -57,7 +57,7 @@ pub fn check_state(
     at: Position,
 ) -> Checked {
     let fresh = replay(env, member, at)?;
-    let [held, due] = [store.snapshot(), fresh.state().snapshot()].map(|db| {
+    let [held, due] = [store.snapshot() as _, fresh.state().snapshot()].map(|db| {
         pruned_rows(db, env.scenario.history)
             .map_err(|error| Breach(format!("{member} cannot be pruned: {error}")))
     });
@@ -65,7 +65,10 @@ pub fn check_state(
     Ok(())
 }
 
-fn pruned_rows(db: Box<dyn Read + '_>, history: Option<Duration>) -> Result<Vec<Row>, StoreError> {
+fn pruned_rows(
+    db: Box<dyn Read + Send + '_>,
+    history: Option<Duration>,
+) -> Result<Vec<Row>, StoreError> {
     let mut db = Transaction::new(db);
     if let Some(history) = history {
         let mut sweep = Sweep::begin(&db, Timestamp(u64::MAX), history)?;

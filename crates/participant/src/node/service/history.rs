@@ -2,21 +2,16 @@
 
 use std::sync::Arc;
 
-use api::{ReadAt, convert_all, optional, to_status, v1};
+use api::{ReadAt, convert_all, optional, v1};
 use ledger::{InFlight, Offset, Party, Problem, TradeKey, TradeStatus};
 use seal::Receipt;
-use tokio::sync::mpsc;
-use tokio_stream::wrappers::ReceiverStream;
-use tonic::Status;
 
 use super::paging::{PageSizes, page_start, page_token};
 use super::{Caller, reach};
+use crate::Desk;
 use crate::node::shared::Shared;
-use crate::{Desk, Subscription};
 
 const PAGE_SIZES: PageSizes = PageSizes { default: 100, most: 1000 };
-
-pub type UpdateStream = ReceiverStream<Result<v1::UpdateBatch, Status>>;
 
 pub async fn get_trade(
     shared: &Arc<Shared>,
@@ -80,31 +75,6 @@ pub async fn list_updates(
         updates: convert_all(updates),
         next_page_token: page_token(next).into(),
     })
-}
-
-pub async fn follow_updates(
-    shared: &Arc<Shared>,
-    caller: Caller,
-    body: v1::FollowUpdatesRequest,
-) -> Result<UpdateStream, Problem> {
-    let party = caller.reading(&body.party)?;
-    let after = shared.timeline()?.lower_bound("`after`", Offset(body.after))?;
-    shared.ask(|desk| Ok(desk.check_hosts(&party)?))?;
-    let subscription =
-        Subscription { allegements: body.allegements, instructions: body.instructions };
-    let (batches, receiver) = mpsc::channel(1);
-    let shared = shared.clone();
-    tokio::spawn(async move {
-        let following = shared.follow(&caller.claims, &party, after, subscription, &batches);
-        tokio::select! {
-            Err(problem) = caller.while_live(following) => {
-                let _ = batches.send(Err(to_status(problem))).await;
-            }
-            () = batches.closed() => {}
-        }
-        drop(caller);
-    });
-    Ok(ReceiverStream::new(receiver))
 }
 
 /// Without a submitter, the trade is the party's own.

@@ -1,0 +1,79 @@
+//! A party's stream of updates. The connection pulls each batch when it has room, so the store is the
+//! only queue, a slow client costs no memory, and no task stands between the core and the socket.
+
+use std::sync::Arc;
+
+use api::{convert_all, to_status, v1};
+use futures::stream::{BoxStream, StreamExt, try_unfold};
+use ledger::{Offset, Party, Problem};
+use stream::Abandoned;
+use tonic::Status;
+
+use super::Caller;
+use crate::node::shared::Shared;
+use crate::node::signals::Listener;
+use crate::{Subscription, Topic};
+
+pub type UpdateStream = BoxStream<'static, Result<v1::UpdateBatch, Status>>;
+
+pub async fn follow_updates(
+    shared: &Arc<Shared>,
+    caller: Caller,
+    body: v1::FollowUpdatesRequest,
+) -> Result<UpdateStream, Problem> {
+    let party = caller.reading(&body.party)?;
+    let after = shared.timeline()?.lower_bound("`after`", Offset(body.after))?;
+    shared.ask(|desk| Ok(desk.check_hosts(&party)?))?;
+    let wanted = Subscription { allegements: body.allegements, instructions: body.instructions };
+    let mut topics = vec![Topic::Updates(party.clone()), Topic::Heartbeat];
+    topics.extend(wanted.instructions.then(|| Topic::Instructions(party.clone())));
+    let (shared, listener) = (shared.clone(), shared.signals.listen(topics));
+    let (abandoned, is_behind) = (None, true);
+    let follower =
+        Follower { shared, caller, party, wanted, listener, after, abandoned, is_behind };
+    let batches = try_unfold(Box::new(follower), async |mut follower| {
+        Ok(Some((follower.next().await.map_err(to_status)?, follower)))
+    });
+    Ok(batches.boxed())
+}
+
+struct Follower {
+    shared: Arc<Shared>,
+    caller: Caller,
+    party: Party,
+    wanted: Subscription,
+    listener: Listener,
+    after: Offset,
+    /// As the node knew them at the last batch, if there has been one.
+    abandoned: Option<Arc<[Abandoned]>>,
+    is_behind: bool,
+}
+
+impl Follower {
+    async fn next(&mut self) -> Result<v1::UpdateBatch, Problem> {
+        if self.abandoned.is_none() {
+            Box::pin(self.caller.while_live(self.shared.reach(self.after))).await?;
+        } else if self.is_behind {
+            // Or a long history would keep the thread to itself.
+            tokio::task::yield_now().await;
+        } else {
+            self.listener.wait().await;
+        }
+        self.caller.claims.may_read(&self.party)?;
+        let (news, offset) = self.shared.ask(|desk| {
+            // The stream of a slow client may outlast the history that it was showing.
+            let known = &desk.context().abandoned;
+            if self.abandoned.replace(known.clone()).as_ref() != Some(known) {
+                desk.context().check_not_abandoned(self.after)?;
+            }
+            Ok((desk.news(&self.party, self.after, self.wanted)?, desk.offset()))
+        })?;
+        (self.after, self.is_behind) = (news.through, news.through != offset);
+        Ok(v1::UpdateBatch {
+            updates: convert_all(news.updates),
+            offset: news.through.0,
+            allegements: convert_all(news.allegements),
+            instructions: convert_all(news.instructions),
+        })
+    }
+}

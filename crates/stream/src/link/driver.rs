@@ -1,0 +1,207 @@
+//! An event loop for both of a member's connections, with one timer between them.
+//!
+//! Most of what a member costs is waking up. So its owner reads, acts and writes in one turn, and
+//! whatever arrives is the clock: the timer goes off only when a batch is overdue.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::future::poll_fn;
+use tokio::task::{JoinSet, coop};
+use tokio::time::{Sleep, sleep_until};
+
+use super::Link;
+use super::socket::Socket;
+use crate::fail_slow::SAMPLE_AFTER_MS;
+use crate::route::MAX_TICK;
+use crate::wire::Reply;
+use crate::{Event, Sample, Start, Subscription, TICK};
+
+/// While batches keep coming, the timer is put off at most this often.
+const PUT_OFF_EVERY: Duration = Duration::from_millis(10);
+
+/// Nothing is read or sent unless its owner takes turns. A turn is [`Self::poll_event`] for as long as
+/// the owner likes, and then always [`Self::flush`].
+pub struct Driver {
+    link: Arc<Link>,
+    subscription: Subscription,
+    reading: Socket,
+    sending: Socket,
+    /// By connection, the question that is being put to the member's home replica.
+    reading_scout: JoinSet<io::Result<Reply>>,
+    sending_scout: JoinSet<io::Result<Reply>>,
+    heard_at: Duration,
+    sample_at: Duration,
+    timer: Option<(Duration, Pin<Box<Sleep>>)>,
+}
+
+impl Driver {
+    pub(super) fn new(link: Arc<Link>, start: Start) -> Self {
+        Self {
+            subscription: link.subscription(start),
+            link,
+            reading: Socket::Closed,
+            sending: Socket::Closed,
+            reading_scout: JoinSet::new(),
+            sending_scout: JoinSet::new(),
+            heard_at: Duration::ZERO,
+            sample_at: Duration::ZERO,
+            timer: None,
+        }
+    }
+
+    /// Reads the member's stream again, from here.
+    pub fn subscribe(&mut self, start: Start) {
+        self.subscription = self.link.subscription(start);
+        self.stop_reading();
+    }
+
+    /// Hangs up on the replica that it reads from. The next [`Self::poll_event`] dials again.
+    pub(super) fn stop_reading(&mut self) {
+        (self.reading, self.reading_scout) = Default::default();
+    }
+
+    /// Call it before the first turn on another runtime. It then needs nothing of the last one.
+    pub fn move_here(&mut self) {
+        self.reading.move_here();
+        self.sending.move_here();
+        self.timer = None;
+    }
+
+    /// While it is not called nothing is read, which is how the replica learns to wait.
+    pub fn poll_event(&mut self, context: &mut Context) -> Poll<Event> {
+        // What is sent during the turn goes out at its end, and need not ask for another.
+        self.link.driver.take();
+        let now = self.link.now();
+        loop {
+            if let Some(event) = self.subscription.tick(now) {
+                return Poll::Ready(event);
+            }
+            if !self.subscription.route().is_open() {
+                self.stop_reading();
+                let Some((replica, request)) = self.subscription.dial(now) else {
+                    return Poll::Pending;
+                };
+                self.subscription.shows(&(self.link.passes)());
+                self.reading = Socket::Dialling(Box::pin(self.link.clone().ask(replica, request)));
+            }
+            match ready!(self.read(context, now)) {
+                Ok(None) => {}
+                Ok(Some(event)) => {
+                    if matches!(event, Event::Broken(_)) {
+                        self.link.broken.store(true, Ordering::Relaxed);
+                    }
+                    return Poll::Ready(event);
+                }
+                Err(error) => {
+                    tracing::debug!(%error, "stopped reading");
+                    self.subscription.route().close(now);
+                }
+            }
+        }
+    }
+
+    fn read(&mut self, context: &mut Context, now: Duration) -> Poll<io::Result<Option<Event>>> {
+        if let Some(Ok(Ok(reply))) = self.reading_scout.try_join_next() {
+            self.subscription.scouted(now, &reply);
+            return Poll::Ready(Ok(None));
+        }
+        if let Some((home, request)) = self.subscription.scout(now) {
+            self.reading_scout.abort_all();
+            self.reading_scout.spawn(self.link.clone().first_reply(home, request));
+        }
+        let reply = ready!(ready!(self.reading.poll_open(context))?.poll_reply(context, || {
+            self.heard_at = now;
+            self.subscription.route().heard();
+        }))?;
+        Poll::Ready(Ok(self.subscription.receive(now, reply)))
+    }
+
+    /// Ends a turn. It hears what the leader has to say, and sends all that is waiting in one write.
+    pub fn flush(&mut self, context: &mut Context) {
+        self.link.driver.register(context.waker());
+        let now = self.link.now();
+        self.sample_if_due(now);
+        // Reading a backlog may have used up the task's budget, which must not keep votes back.
+        let send = poll_fn(|context| {
+            self.send(context, now);
+            Poll::Ready(())
+        });
+        let _ = pin!(coop::unconstrained(send)).poll(context);
+        self.set_timer(context, now);
+    }
+
+    /// The driver shares a thread with the member's core, so it is late whenever that is held up.
+    fn sample_if_due(&mut self, now: Duration) {
+        if let Some(stall) = now.checked_sub(self.sample_at) {
+            let disk_wait = std::mem::take(&mut *self.link.disk_wait());
+            self.link.outbox().sample(Sample { stall, disk_wait });
+            self.sample_at = now + Duration::from_millis(rand::random_range(SAMPLE_AFTER_MS));
+        }
+    }
+
+    fn send(&mut self, context: &mut Context, now: Duration) {
+        if self.link.broken.load(Ordering::Relaxed) {
+            self.sending = Socket::Closed;
+            return;
+        }
+        loop {
+            let mut outbox = self.link.outbox();
+            outbox.tick(now);
+            if let Some(Ok(Ok(reply))) = self.sending_scout.try_join_next() {
+                outbox.scouted(now, &reply);
+            }
+            if let Some((home, request)) = outbox.scout(now) {
+                self.sending_scout.abort_all();
+                self.sending_scout.spawn(self.link.clone().first_reply(home, request));
+            }
+            if !outbox.route().is_open() {
+                (self.sending, self.sending_scout) = Default::default();
+                let Some(replica) = outbox.dial(now) else { return };
+                self.sending = Socket::Dialling(Box::pin(self.link.clone().dial(replica)));
+            }
+            drop(outbox);
+            let Poll::Ready(Err(error)) = self.converse(context, now) else { return };
+            tracing::debug!(%error, "stopped sending");
+            self.link.outbox().route().close(now);
+        }
+    }
+
+    fn converse(&mut self, context: &mut Context, now: Duration) -> Poll<io::Result<Infallible>> {
+        let socket = ready!(self.sending.poll_open(context))?;
+        while let Poll::Ready(reply) = socket.poll_reply(context, || ())? {
+            if let Reply::Refused(refusal) = reply {
+                tracing::error!(%refusal, "the sequencer hung up");
+            }
+            let mut outbox = self.link.outbox();
+            outbox.receive(now, reply);
+            if !outbox.route().is_open() {
+                return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+            }
+        }
+        // The lock is not held while a request is encoded.
+        ready!(socket.poll_send(context, || self.link.outbox().next_request()))?;
+        Poll::Pending
+    }
+
+    /// A timer is replaced and not reset, since tokio would still wake up at its old time.
+    fn set_timer(&mut self, context: &mut Context, now: Duration) {
+        let is_connected = !self.reading.is_closed() && !self.sending.is_closed();
+        let overdue_at = self.heard_at + MAX_TICK;
+        let due = if is_connected && now < overdue_at { overdue_at } else { now + TICK };
+        let due = due.min(self.sample_at);
+        self.timer.take_if(|(at, _)| *at <= now || due < *at || due >= *at + PUT_OFF_EVERY);
+        let (_, timer) = self
+            .timer
+            .get_or_insert_with(|| (due, Box::pin(sleep_until((self.link.started + due).into()))));
+        if timer.as_mut().poll(context).is_ready() {
+            self.timer = None;
+            context.waker().wake_by_ref();
+        }
+    }
+}
