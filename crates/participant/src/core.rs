@@ -330,7 +330,7 @@ impl Participant {
         }
         let (changes, effects) = step.finish(batch);
         let undecided = self.flights.iter().next().map(|it| Offset(it.requested_at.0 - 1));
-        self.state.stage(changes, undecided.unwrap_or(batch.through.offset));
+        self.state.stage(changes, batch.through.offset, undecided.unwrap_or(batch.through.offset));
         self.position = batch.through;
         self.recovered.retain(|committed_at, _| *committed_at > batch.through.offset);
         Ok(Effects { votes: self.votes_due(), ..effects })

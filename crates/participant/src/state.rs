@@ -17,14 +17,18 @@ pub const HISTORY_TABLES: &[u8] = &[UPDATES.tag(), UNDO.tag(), CHANGES.tag()];
 pub struct State {
     store: StagedStore,
     decided_through: AtomicU64,
+    changed_at: AtomicU64,
 }
 
 impl State {
     pub(crate) fn new(disk: Arc<dyn Store>) -> Self {
-        Self { store: StagedStore::new(disk), decided_through: 0.into() }
+        Self { store: StagedStore::new(disk), decided_through: 0.into(), changed_at: 0.into() }
     }
 
-    pub(crate) fn stage(&self, changes: Overlay, decided_through: Offset) {
+    pub(crate) fn stage(&self, changes: Overlay, through: Offset, decided_through: Offset) {
+        if changes.count() > 1 {
+            self.changed_at.store(through.0, Ordering::Relaxed);
+        }
         self.store.stage(changes);
         self.decided_through.store(decided_through.0, Ordering::Release);
     }
@@ -33,6 +37,11 @@ impl State {
     /// pruned this far and no further, since a later request may yet need its votes read back.
     pub fn decided_through(&self) -> Offset {
         Offset(self.decided_through.load(Ordering::Acquire))
+    }
+
+    /// The end of the last batch that changed more than the position, since the store was opened.
+    pub fn changed_at(&self) -> Offset {
+        Offset(self.changed_at.load(Ordering::Relaxed))
     }
 
     /// As of the last whole batch.

@@ -63,6 +63,11 @@ impl Overlay {
         self.bytes.len() + 2 * size_of::<Change>() * self.changes.len()
     }
 
+    /// How many keys it changes.
+    pub fn count(&self) -> usize {
+        self.changes.len()
+    }
+
     pub(crate) fn set(&mut self, key: &[u8], value: Option<&[u8]>, is_new: bool) {
         self.set_hashed(hash(key), key, value, is_new);
     }

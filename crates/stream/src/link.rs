@@ -20,8 +20,8 @@ use tokio_util::sync::PollSender;
 pub use self::driver::Driver;
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
-    Addresses, Attendance, Batch, Busy, Delivery, Event, Limp, MemberId, Outbox, Outline, Pass, Route,
-    Shut, Start, StreamError, Submission, Subscription, Timestamp, Work,
+    Addresses, Attendance, Batch, Busy, Delivery, Event, Limp, MemberId, Outbox, Outline, Pass,
+    Route, Shut, Start, StreamError, Submission, Subscription, Timestamp, Work,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.

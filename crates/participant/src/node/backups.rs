@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::num::NonZero;
 use std::time::{Duration, Instant};
 
-use backup::{HOLD_LAPSES_AFTER, Keeper, Limits, RENEW_EVERY, Turn, Vault};
+use backup::{HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn, Vault};
 use commit::Keyring;
 use envelope::Keychain;
 use serde::{Deserialize, Serialize};
@@ -67,18 +67,23 @@ pub fn with_keys(vault: Vault, keyring: &Keyring) -> Vault {
 /// Renews the replica's hold for as long as it needs one. It is a task of its own, since a restore
 /// or a replay can keep the other threads busy for longer than a hold lasts.
 pub async fn keep_holding(config: &Config, shared: &Shared) -> Infallible {
-    let mut vault = None;
+    let (mut vault, mut is_released) = (None, false);
     loop {
-        let _ = tokio::time::timeout(RENEW_EVERY, shared.has_caught_up.notified()).await;
+        let change = shared.need_has_changed.notified();
+        match is_released {
+            true => change.await,
+            false => _ = tokio::time::timeout(RENEW_EVERY, change).await,
+        }
         if vault.is_none() {
             let keys = commit::read_keys(&config.seed).ok();
             vault = keys.and_then(|keys| open_vault(config, &keys).ok());
         }
         // The restore and the backups report an object store that is away.
-        if let Some(vault) = &vault
-            && let Err(error) = shared.renew_hold(vault).await
-        {
-            tracing::debug!(%error, "cannot renew the hold");
+        if let Some(vault) = &vault {
+            let renewed = shared.renew_hold(vault).await;
+            let renewed =
+                renewed.inspect_err(|error| tracing::debug!(%error, "cannot renew the hold"));
+            is_released = matches!(renewed, Ok(Need::Nothing));
         }
     }
 }

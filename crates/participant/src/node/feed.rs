@@ -57,6 +57,8 @@ impl Loop for Feed {
         if now >= self.heartbeat_at {
             self.heartbeat_at = now + HEARTBEAT_EVERY;
             self.shared.signals.beat();
+            let Serving { flusher, state, .. } = &*self.serving;
+            flusher.tick(now, self.core.position().offset, state, &self.shared);
         }
         self.report().map_or_else(Poll::Ready, |()| Poll::Pending)
     }
@@ -76,8 +78,9 @@ impl Feed {
         serving: Arc<Serving>,
         shared: Arc<Shared>,
     ) -> Self {
-        let (place, vitals, heartbeat_at) = (Place::OwnThread, Vitals::default(), Instant::now());
-        let is_connected = false;
+        let (place, vitals, is_connected) = (Place::OwnThread, Vitals::default(), false);
+        // Or nodes that started together would go on flushing at the same moment.
+        let heartbeat_at = Instant::now() + 2 * HEARTBEAT_EVERY.mul_f64(rand::random());
         Self { config, core, driver, serving, shared, place, is_connected, vitals, heartbeat_at }
     }
 

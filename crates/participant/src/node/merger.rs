@@ -4,24 +4,25 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use ledger::Offset;
-use store::{LsmStore, Store, StoreError};
+use store::{Store, StoreError};
 
-use super::shared::Shared;
+use super::shared::{Serving, Shared};
 
-/// A little longer than between two flushes, so a store that has not changed since the last look is quiet.
-const LOOK_EVERY: Duration = Duration::from_millis(1_100);
+/// A little less than between two flushes. A store that has not changed since the last look is quiet.
+const LOOK_EVERY: Duration = Duration::from_millis(900);
 /// The most of the log that a crash makes the node read again, however rare its backups are.
 const MAX_UNSYNCED: Duration = Duration::from_secs(15);
 /// Bulk writes rest for as long as each took, up to this, which leaves the disk to others in between.
 pub const MAX_REST: Duration = Duration::from_millis(50);
 
 /// Ends only with a failure of the store.
-pub async fn keep_merging(store: &LsmStore, shared: &Shared) -> StoreError {
-    let Err(error) = merge(store, shared).await;
+pub async fn keep_merging(serving: &Serving, shared: &Shared) -> StoreError {
+    let Err(error) = merge(serving, shared).await;
     error
 }
 
-async fn merge(store: &LsmStore, shared: &Shared) -> Result<Infallible, StoreError> {
+async fn merge(serving: &Serving, shared: &Shared) -> Result<Infallible, StoreError> {
+    let store = &serving.store;
     let (mut looked_at, mut last_change) = (Instant::now(), Offset::ZERO);
     loop {
         if looked_at.elapsed() >= LOOK_EVERY {
@@ -35,11 +36,14 @@ async fn merge(store: &LsmStore, shared: &Shared) -> Result<Infallible, StoreErr
                 store.sync()?;
             }
             if store.is_whole() {
-                shared.report_flush(if is_due || is_stored { reach } else { synced });
+                let through = if is_due || is_stored { reach } else { synced };
+                serving.flusher.note_stored(through, shared);
             }
         }
         let began = Instant::now();
-        let rest = if store.maintain()? { began.elapsed().min(MAX_REST) } else { LOOK_EVERY };
-        tokio::time::sleep(rest).await;
+        match store.maintain()? {
+            true => tokio::time::sleep(began.elapsed().min(MAX_REST)).await,
+            false => serving.flusher.has_flushed.notified().await,
+        }
     }
 }

@@ -157,7 +157,7 @@ fn run_threads(
     )?;
     link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
     let context = RwLock::new(core.context().clone());
-    let (state, flusher, failure) = (core.state().clone(), Flusher::default(), OnceLock::new());
+    let (state, flusher, failure) = (core.state().clone(), Flusher::new(), OnceLock::new());
     let serving = Arc::new(Serving {
         state,
         store: store.clone(),
@@ -183,7 +183,7 @@ fn run_threads(
             })
             .expect("a node can have a few threads");
         named("merger")
-            .spawn_scoped(threads, || serving.rely_on(&runtime, keep_merging(&store, shared)))
+            .spawn_scoped(threads, || serving.rely_on(&runtime, keep_merging(&serving, shared)))
             .expect("a node can have a few threads");
         named("sweeper")
             .spawn_scoped(threads, || {

@@ -32,8 +32,8 @@ pub struct Shared {
     /// What the replica's twins must leave in place for it.
     need: Mutex<Need>,
     holder: tokio::sync::Mutex<Holder>,
-    /// So that its hold is released at once.
-    pub has_caught_up: Notify,
+    /// It has begun or ceased to need a hold.
+    pub need_has_changed: Notify,
     pub signals: Arc<Signals>,
     /// When the last read barrier that calls share was begun, and how it ended.
     pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
@@ -96,7 +96,7 @@ impl Shared {
             started: Instant::now(),
             need: Mutex::default(),
             holder: Default::default(),
-            has_caught_up: Notify::new(),
+            need_has_changed: Notify::new(),
         }
     }
 
@@ -124,23 +124,21 @@ impl Shared {
         });
     }
 
-    pub fn report_flush(&self, through: Offset) {
-        self.note(|health| health.flushed = through.0);
-    }
-
     pub fn set_alarm(&self, alarm: Alarm, what: Option<String>) {
         self.note(|health| health.set_alarm(alarm, what));
     }
 
-    pub async fn renew_hold(&self, vault: &Vault) -> Result<(), BackupError> {
+    /// Returns the need that the hold now reflects.
+    pub async fn renew_hold(&self, vault: &Vault) -> Result<Need, BackupError> {
         let mut holder = self.holder.lock().await;
         let need = *self.need.lock();
-        holder.renew(vault, need).await
+        holder.renew(vault, need).await.map(|()| need)
     }
 
     pub fn set_need(&self, need: Need) {
-        if std::mem::replace(&mut *self.need.lock(), need) != need && need == Need::Nothing {
-            self.has_caught_up.notify_one();
+        let before = std::mem::replace(&mut *self.need.lock(), need);
+        if (before == Need::Nothing) != (need == Need::Nothing) {
+            self.need_has_changed.notify_one();
         }
     }
 

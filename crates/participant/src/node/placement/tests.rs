@@ -55,7 +55,7 @@ impl Node {
         let ticker = Ticker { turns, is_light, place: Place::OwnThread, timer: None };
         let turns = run(ticker, node.api.clone());
         let named = |name: &str| thread::Builder::new().name(name.to_owned());
-        named("core").spawn(move || ended.send(runtime().block_on(turns))).unwrap();
+        named("core").spawn(move || (runtime().block_on(turns), ended.send(()))).unwrap();
         named("api").spawn(move || api.block_on(ending)).unwrap();
         node
     }
