@@ -80,3 +80,12 @@ async fn silent_connections_do_not_stop_a_backup() {
         assert!(Instant::now() < deadline, "{error}");
     }
 }
+
+#[tokio::test]
+async fn large_objects_are_taken_also_in_a_folder_that_is_there_already() {
+    let (_dir, _, store) = start().await;
+    for name in ["own/first", "own/second"].map(Path::from) {
+        store.put(&name, vec![7; 3 << 20].into()).await.unwrap();
+        assert_eq!(store.get(&name).await.unwrap().bytes().await.unwrap(), vec![7; 3 << 20]);
+    }
+}

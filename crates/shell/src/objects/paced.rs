@@ -14,7 +14,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
 const PIECE_BYTES: usize = 512 << 10;
@@ -58,7 +58,11 @@ impl ObjectStore for Paced {
             Err(_) => put(&path, &payload),
         };
         match written {
-            Ok(()) => Ok(PutResult { e_tag: None, version: None, extensions: Default::default() }),
+            Ok(()) => {
+                // An object server passes the tag on, and its clients require one.
+                let ObjectMeta { e_tag, version, .. } = self.0.head(at).await?;
+                Ok(PutResult { e_tag, version, extensions: Default::default() })
+            }
             // It is the first in its folder, which the wrapped store makes.
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.0.put_opts(at, data, how).await
