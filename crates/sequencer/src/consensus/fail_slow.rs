@@ -22,6 +22,7 @@ const ROUND: Duration = Duration::from_millis(100);
 /// A replica limps once so many of the last eight rounds were slow. A single stall is not enough,
 /// however long, as it makes one round.
 const SLOW_ROUNDS: u32 = 6;
+const RECENT_ROUNDS: usize = 16;
 /// A round is slow if it was worse than twice the others', and by this much more. The margin widens
 /// once the log is busy, because queues form at the leader long before it is overloaded.
 const MARGIN: Duration = Duration::from_millis(10);
@@ -121,8 +122,8 @@ pub struct FailSlowDetector {
     probation_until: Duration,
     /// How late a leader's link was in each of the last three rounds, oldest first, if it was slow.
     slow_link: [Option<Duration>; 3],
-    /// By [`Cause`], the others' worst of the last few rounds.
-    others_lately: [Duration; 3],
+    /// By [`Cause`], what the others achieved in each recent round.
+    others_lately: [[Duration; RECENT_ROUNDS]; 3],
     load: Load,
     /// The time that it has spent saturated, less the time that it has not.
     overloaded_for: Duration,
@@ -296,16 +297,20 @@ impl FailSlowDetector {
             (Cause::Link, leader.and_then(|leader| self.compare_links(now, leader))),
         ];
         // Where all stall at random, any one replica is now and then the worst several times running.
-        // So it is held against the others' recent rounds too, each counting half as much as the next.
+        // So it is also held against the upper quartile of the others' recent rounds.
         for ((_, figures), lately) in comparisons.iter().zip(&mut self.others_lately) {
-            let others = figures.map_or(Duration::ZERO, |(_, others)| others.min(STALE_AFTER));
-            *lately = others.max(*lately / 2);
+            lately.rotate_right(1);
+            lately[0] = figures.map_or(Duration::ZERO, |(_, others)| others.min(STALE_AFTER));
         }
         let margin = self.margin();
-        comparisons.into_iter().zip(self.others_lately).find_map(|((cause, figures), lately)| {
-            let (own, others) = figures?;
-            (own >= 2 * others.max(lately) + margin).then_some(Limp { cause, own, others })
-        })
+        comparisons.into_iter().zip(self.others_lately).find_map(
+            |((cause, figures), mut lately)| {
+                let (own, others) = figures?;
+                lately.sort_unstable();
+                let others = others.max(lately[RECENT_ROUNDS * 3 / 4]);
+                (own >= 2 * others + margin).then_some(Limp { cause, own, others })
+            },
+        )
     }
 
     /// A leader's links to a majority are held against the median link between two followers. A
