@@ -27,7 +27,7 @@ elected is missed too. A leader that is new, or was held up for 200 ms, strikes 
 a message of its own, and then found `HasRead`, which had arrived meanwhile to pace senders. It now serves both.
 
 The time to retry is drawn from a quarter of the silence so far to all of it, and that is kept between 0.2 and 3 s. So a
-false alarm costs 50 to 200 ms, and a long pause's trades come back over 3 s.
+false alarm costs 50 to 200 ms, and a long pause's trades come back over 3 s. ([Held calls](held-calls.md) have since changed these times.)
 
 ## Figures
 

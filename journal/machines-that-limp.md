@@ -20,20 +20,65 @@ shown that it can be quick, or for five minutes.
 
 ## Moving away, or hedging
 
-A reader could instead ask a second replica whenever the first is late, and keep whichever answers first. We did not build that, so this comparison is argued.
+A reader could instead subscribe at a second replica whenever the first is 20 ms late, take each envelope from whichever brings it first, and keep the quicker after half a second.
+That was built at `9fdb97a`, as a core in the sequencer's deterministic world and not on sockets, and removed at `fba9256`. At the first of those,
+`cargo test --workspace --lib hedging -- --nocapture` compares them. Twelve readers are each sent 100 envelopes of 1 KB a second, for 6 s. Each pair is moving away alone, and then with hedging too.
 
-| | moving away | hedging |
-| --- | --- | --- |
-| cost in calm | 300 small messages a second among three replicas, whatever the number of members | a second connection for each member, and a second copy of every batch that is late. An idle member cannot tell late from quiet |
-| time to act | about 0.7 s | one hedging delay, on every batch |
-| a slow leader | hands over | not helped, since all writes pass through it |
-| a link that is slow only toward one member | **not seen** | helped |
+| | p99 of the first 2 s, ms | p99 afterwards | KB a second for a reader | its wake-ups a second | its new connections a second |
+| --- | --- | --- | --- | --- | --- |
+| calm | 7, 7 | 7, 7 | 119, 119 | 100, 100 | 0, 0 |
+| calm, but one sync in 500 takes 40 ms | 32, 32 | 33, 33 | 119, 122 | 97, 100 | 0, 0.06 |
+| a follower is 30 ms late | 37, **8** | 8, 8 | 119, 122 | 100, 103 | 0.06, 0.06 |
+| it is late only toward members, and so sends nobody away | 36, **7** | 37, **7** | 119, 122 | 100, 103 | 0, 0.06 |
+| the leader is 30 ms late | 80, 68 | 8, 8 | 119, 139 | 99, 113 | 0.06, 0.39 |
+| all are slow, as under overload | 54, 47 | 52, 47 | **113**, 224 | **57**, 112 | **0**, 2 |
 
-The leader's case needs the detector in any event, and the readers' case then came free. The last row is what we gave up.
+In calm, moving away costs 300 small messages a second among three replicas, whatever the number of members, and costs members nothing. Hedging costs nothing in perfect calm, and 3% with hiccups.
+
+We had argued that hedging would be dear in calm, and that was wrong. It is also the better of the two under a slow follower, since it acts in a few round trips and not in 0.7 s. We kept moving away for the last row.
+A reader cannot tell a slow replica from a slow ledger, so when all are slow every reader hedges all the time. That doubles what the replicas send, and adds two handshakes a second for each member, when there is least to spare.
+A budget for hedges would bound that, and was not built. The leader's case needs the detector in any event, so hedging would be a second mechanism beside it. What we gave up is the fourth row, where the
+member now raises [`NODE_SLOW`](#members-that-limp) and stays.
 
 A client is a reader too, of its participant's replicas. With one of the cash issuer's two replicas frozen for half of the time, votes were not delayed, but the p99
 stayed at 71 to 78 ms against 29, because the client stayed where it was. Since `f98ae29` the Rust client probes both, and moves by the same rule. A replica whose link to the
-sequencer is slow answers its clients promptly, so the leader now tells each connection how late its reports arrive, and `lag_ms` includes that. The Python client does not move.
+sequencer is slow answers its clients promptly, so the leader now tells each connection how late its reports arrive, and `lag_ms` includes that. Since `f81b584` the Python client does the same.
+
+## Members that limp
+
+Operators could see only `lag_ms` of a mediator or a participant. Since `5dd0064` each samples how late a timer fires on the thread that reads the log, and how much later than usual its reports reach the leader.
+The leader hands back the median over all members, and a node that is far above it raises `NODE_SLOW`. That costs five wake-ups a second. Comparing a node with its twin was argued against, since most participants
+have none, and twins that share a slow link would excuse each other. Batches cannot stand in for the timer, because an idle member's are up to 50 ms old when they are sent.
+
+The same commit sends readers back to a replica that has recovered, where no site says which is theirs. Before, two faults on one machine left the leader serving everybody.
+
+## A leader that falls silent
+
+A frozen leader cost 369 ms, for two reasons: followers waited 300 ms or more, and members waited 400 ms for word from a leader that would never speak.
+
+| option | status | |
+| --- | --- | --- |
+| Shorter timeouts for all | argued | [Starved machines](starved-machines.md) would elect all the time |
+| A shorter patience for members | argued | Every hiccup would make a thousand members shake hands again |
+| **A follower waits 140 ms and a round trip, or three times as long as that leader has lately been overdue** | built at `8c3f3a8` | It only starts a pre-vote, so a majority must agree |
+| **A member leaves its leader when its stream shows another's epoch** | built at `8c3f3a8` | It needs no timer, and is never wrong |
+
+`cargo test --workspace --lib failover -- --nocapture` freezes the leader 15 times. With three replicas a member committed again after 334 to 408 ms before, and 152 to 166 ms at `8c3f3a8`. With five it is now 156 to 169.
+That world has no handshakes. Sites 20, 50 and 80 ms apart, which lose 1% of their messages, keep their leader for two minutes. So do machines that all stall at random, except that in two seeds of twelve the lead
+moved once as the starving began. A member that was *reading* from the frozen replica still waits 400 ms, and so do the trades that need it.
+
+That test also showed that the fail-slow detector flapped on such machines: five replicas changed their leader seven times in two minutes. It compared a replica with the second best of four others, in one round.
+It now takes their median, and the upper quartile of their last 16 rounds.
+
+## A leader that is busy, and a link that fills
+
+On separate machines at 12,400 trades a second, with no fault, the lead moved twice in three minutes, for a link that was 56 ms late against 2, and 14 against 1. The leader's own queues were being taken for a limp, well below overload.
+Since `8c3f3a8` the margin grows with the square of the log's flow, from 10 ms at 6,000 trades a second to 100 at 18,000. The price is that a leader which really is 30 ms late keeps the lead at such a load.
+A lasting overload also goes on excusing the leader for up to 10 s, since the move at twice capacity (see below) probably came in a lull. Each has a test that failed before. Neither has been run again on real machines.
+
+A narrow link cannot be seen until it fills, short of flooding it on purpose. So a leader whose link is later in each of three rounds now gives way without waiting for six. On a load that rises as the peak's swing does, the longest wait
+is 46 to 63 ms in nine phases, against 83 to 100 with six rounds. Our first rule asked that the queue double, and passed its test only by a lucky phase. If messages can overtake each other, as they cannot on one TCP connection, Raft sends
+all that is in flight again, and the wait is up to 378 ms.
 
 ## On separate machines
 
@@ -61,7 +106,7 @@ The aim was to be within twice the earlier p99 from 2 s on. Three single seconds
 | --- | --- | --- |
 | stopped | 36, 46, 48 | 50 |
 | killed | 86, 145, 53 | 250 |
-| frozen | 369 | 250, **missed**: silence is still found by a timeout |
+| frozen | 369 | 250, **missed** then: [see above](#a-leader-that-falls-silent) |
 
 With all three replicas' packets 10 ms late for 45 s, nothing moved.
 
@@ -79,17 +124,17 @@ This is one run at `d1622ea` on 32 cores, of `bench --seconds 196 --replicas 2` 
 
 The narrow link was wide enough for the first four seconds, at the bottom of the load's swing. It was found once it filled, and that cost two seconds.
 Killing the leader stopped commits for 144 ms. Neither follower was found to limp in this run. Their p99s did not rise either, probably because each had lost its readers to an earlier
-fault, and on one machine nothing sends a reader back. So those two figures prove little.
+fault, and nothing then sent a reader back. So those two figures prove little.
 
 ## Wrong guesses
 
 - **That probation would be enough under overload.** At 32,000 trades a second on the 15 machines, the lead moved at least twice in a minute. A saturated leader's links really are slower than its
   followers', and it was quick often enough to end its probation. Since `f98ae29` a leader is not judged while it turns work away *and* the log carries at least half of the most that it ever has.
   A limping leader turns work away too, but its log carries little. That was not run again on separate machines. On one machine, `bench --seconds 40 --rate 28000` at `d1622ea` still moved the lead **once**, for a
-  disk that was 96 ms against 28. So the aim of no move at twice capacity is missed.
+  disk that was 96 ms against 28. So the aim of no move at twice capacity was missed, and [more was done](#a-leader-that-is-busy-and-a-link-that-fills).
 - **That a limping leader is equally bad to both followers.** Under packet loss one follower saw 458 ms and the other 110, and the first stood aside as well. A follower's link is no longer judged while the leader limps.
 - **That a stopping leader should send its readers away first.** No replica can admit a reader during an election, so they waited for a repeated question. It now keeps them until it exits.
 
 ## Not done
 
-After a stall, a trade that was told `OVERLOADED` still waits up to 1.5 s to retry, which is the 1,657 ms above. Nobody has run 30 calm minutes, or sites 20 ms apart for as long.
+The 1,657 ms above were a time to retry, which [held calls](held-calls.md) deal with. The tables of real machines are from before that, and before the three sections above them. Nobody has run 30 calm minutes, or sites 20 ms apart for as long.

@@ -9,7 +9,7 @@ use super::world::World;
 
 /// How often the lead moves while `each_ms` does what it likes to the machines.
 fn moves(world: &mut World, span_ms: u64, mut each_ms: impl FnMut(&mut World, u64)) -> usize {
-    let mut leaders = vec![world.leader()];
+    let mut leaders = Vec::new();
     for now_ms in 0..span_ms {
         each_ms(world, now_ms);
         world.run_ms(1);
@@ -50,7 +50,8 @@ fn a_member_commits_again_within_a_quarter_of_a_second_of_the_leader_freezing() 
 fn machines_that_all_stall_at_random_keep_their_leader() {
     for count in [3, 5] {
         let (mut world, mut wakes_ms) = (running(count), vec![0; count]);
-        let moves = moves(&mut world, 120_000, |world, now_ms| {
+        let mut starve = |world: &mut World, _| {
+            let now_ms = world.now.as_millis() as u64;
             for (machine, wakes_ms) in world.machines.iter_mut().zip(&mut wakes_ms) {
                 // Each runs for 50 ms on average. One stall in twenty is longer than 120 ms.
                 if now_ms > *wakes_ms && world.rng.random_ratio(1, 50) {
@@ -59,8 +60,10 @@ fn machines_that_all_stall_at_random_keep_their_leader() {
                 }
                 machine.is_frozen = now_ms < *wakes_ms;
             }
-        });
-        assert_eq!(moves, 0, "of {count}");
+        };
+        // The first long stall of a leader that has been regular cannot be told from its freezing.
+        assert!(moves(&mut world, 3000, &mut starve) <= 1);
+        assert_eq!(moves(&mut world, 120_000, &mut starve), 0, "of {count}");
     }
 }
 
