@@ -43,9 +43,8 @@ pub struct Consortium {
     /// How often each participant has its peers compare the contracts that they share.
     #[serde(default = "participant::Config::default_reconcile_interval_ms")]
     pub reconcile_interval_ms: NonZero<u32>,
-    /// Whether participants send through the sequencer replica in their own site. It costs a hop,
-    /// and spares the leader most of their packets.
-    #[serde(default)]
+    /// No longer has any effect. It is read so that a file which names it still loads.
+    #[serde(default, skip_serializing)]
     pub relay: bool,
     #[serde(default)]
     pub retention: Retention,

@@ -23,7 +23,7 @@ use seal::{Change, Governor, Standing, Unreadable};
 use serde::{Deserialize, Serialize};
 use shell::version::{self, Mismatch};
 use shell::{Authority, DataDir, Fingerprint};
-use stream::{Approval, Council, Event, Home, Quota, StreamError};
+use stream::{Approval, Council, Event, Quota, StreamError};
 
 pub use self::admission::Application;
 pub use self::governors::Candidate;
@@ -117,10 +117,9 @@ impl Governance {
     async fn open_at(cluster: Cluster, folder: &Path, replica: u8) -> Result<Self, ClusterError> {
         let credentials = Credentials::load(&cluster, folder)?;
         let _alone = DataDir::lock(folder)?;
-        let (sequencers, home) = (sequencer_addresses(&cluster), Home { replica, relays: false });
         let (link, events) = stream::connect_near(
-            sequencers,
-            Some(home),
+            sequencer_addresses(&cluster),
+            Some(replica),
             &credentials.tls,
             Vec::new,
             Governor::START,

@@ -63,7 +63,6 @@ pub mod requests {
         let submit = |number, class| Request::Submit { number, submission: submission(class, 1) };
         let writing = [
             Request::OpenOutbox { outbox: u64::MAX },
-            Request::OpenRelay { outbox: 0 },
             submit(1, Class::Starts),
             submit(u64::MAX, Class::Finishes),
             Request::BackedUp(Timestamp::MAX),

@@ -177,7 +177,7 @@ impl Trio {
                         self.replies.push((connection, reply));
                         (from, Input::Flushed { connection, weight })
                     }
-                    Output::Close(_) | Output::Relay { .. } | Output::Recall => continue,
+                    Output::Close(_) => continue,
                 };
                 self.replicas[to].0.handle(self.now, input);
             }

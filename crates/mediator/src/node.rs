@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
 use shell::{Health, NodeError, TlsFiles};
-use stream::{Event, Home, StreamError};
+use stream::{Event, StreamError};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -44,8 +44,7 @@ async fn mediate(
     let mut mediator = Mediator::new(commit::read_keys(&config.seed)?, config.governance);
     let (sender, mut events) = stream::connect_near(
         config.sequencers.clone(),
-        // It is one connection, and every trade waits for it.
-        config.nearest_sequencer.map(|replica| Home { replica, relays: false }),
+        config.nearest_sequencer,
         &config.tls,
         commit::passes_in(&config.seed),
         Mediator::START,

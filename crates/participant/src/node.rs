@@ -56,8 +56,8 @@ pub struct Config {
     pub sequencers: Vec<String>,
     /// The replica to read from at first. Without one, it is drawn at random.
     pub nearest_sequencer: Option<u8>,
-    /// Whether to send through that replica too, rather than straight to the leader.
-    #[serde(default)]
+    /// No longer has any effect. It is read so that a file which names it still loads.
+    #[serde(default, skip_serializing)]
     pub relay: bool,
     pub seed: PathBuf,
     pub data_dir: PathBuf,

@@ -6,17 +6,14 @@ mod members;
 mod metrics;
 mod peers;
 mod storage;
-mod trunk;
 
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use handshakes::Handshakes;
-use members::{FromMember, Relay, ToMember};
+use members::{FromMember, ToMember};
 use metrics::METRICS;
-use peers::{Dialler, Peers, Purpose};
+use peers::{Dialler, Peers};
 use shell::tls::Tls;
 use shell::{DataDir, Health, Identity, NodeError};
 use storage::{Archiver, DiskThread};
@@ -26,7 +23,6 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
-use trunk::Trunk;
 
 use crate::{Config, ConnectionId, Directory, Input, Log, Now, Output, Replica, Seat, TICK};
 
@@ -75,9 +71,6 @@ pub async fn run(
         peers: Peers::dial(seat, &dialler, &mut tasks),
         archiver,
         disk: DiskThread::start(log, data_dir, inputs)?,
-        trunk: None,
-        seat,
-        dialler,
     };
     // As a task the core shares threads with its connections, which saves a wake-up each way.
     let mut core = JoinSet::new();
@@ -98,9 +91,6 @@ struct Node {
     peers: Peers,
     archiver: Archiver,
     disk: DiskThread,
-    trunk: Option<Trunk>,
-    seat: Seat,
-    dialler: Dialler,
 }
 
 impl Node {
@@ -155,8 +145,8 @@ impl Node {
                 self.members.insert(connection, replies);
                 self.replica.handle(now, Input::Connected { connection, member, certificate });
             }
-            FromMember::Requests(requests) => {
-                for (connection, request) in requests {
+            FromMember::Requests(connection, requests) => {
+                for request in requests {
                     self.replica.handle(now, Input::Request { connection, request });
                 }
             }
@@ -180,16 +170,6 @@ impl Node {
                 self.members.remove(&connection);
                 self.archiver.abandon_read(connection);
             }
-            Output::Relay { connection, opening, leader } => {
-                self.trunk.take_if(|trunk| trunk.inputs.is_closed());
-                let trunk = self.trunk.get_or_insert_with(|| {
-                    Trunk::dial(self.seat.replica, leader, self.dialler.clone())
-                });
-                if let Some(member) = self.members.remove(&connection) {
-                    member.relay(Relay { trunk: trunk.inputs.clone(), opening });
-                }
-            }
-            Output::Recall => self.trunk = None,
             Output::Peer { to, message } => self.peers.send(to, message),
             Output::Write(write) => self.disk.send(write),
             Output::Archive(job) => self.archiver.start(job),
@@ -226,9 +206,7 @@ async fn accept(
 ) {
     let mut handshakes = Handshakes::new(MAX_HANDSHAKES);
     let mut tasks = JoinSet::new();
-    let count = Arc::new(AtomicU64::new(0));
-    let new_connection = move || ConnectionId(count.fetch_add(1, Ordering::Relaxed));
-    loop {
+    for connection in (0..).map(ConnectionId) {
         while tasks.try_join_next().is_some() {}
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
@@ -240,16 +218,12 @@ async fn accept(
         };
         let Dialler { tls, addresses, .. } = dialler.clone();
         let (inputs, member_inputs) = (inputs.clone(), member_inputs.clone());
-        let (connection, new_connection) = (new_connection(), new_connection.clone());
         let turn = handshakes.begin();
         tasks.spawn(async move {
             let handshake = timeout(HANDSHAKE_TIMEOUT, turn.run(tls.accept(socket)));
-            let (identity, mut socket) = handshake.await??;
+            let (identity, socket) = handshake.await??;
             let ended = match identity {
-                Identity::Sequencer(from) => match peers::purpose(&mut socket).await? {
-                    Purpose::Consensus => peers::listen(from, socket, addresses, inputs).await,
-                    Purpose::Trunk => trunk::listen(socket, new_connection, member_inputs).await,
-                },
+                Identity::Sequencer(from) => peers::listen(from, socket, addresses, inputs).await,
                 Identity::Member(member) => {
                     members::serve(connection, MemberId(member), socket, member_inputs).await
                 }

@@ -60,9 +60,6 @@ const HEARTBEAT: Duration = Duration::from_millis(75);
 /// After this long without a commit, a replica falls silent, so that its members look elsewhere.
 /// Added to their own patience, it is enough for them to sit out an election.
 const SILENT_AFTER: Duration = Duration::from_millis(250);
-/// After this long without a commit, a follower takes back the connections that it relays. That is
-/// before their members would give up on it, and perhaps try the very leader that has stopped.
-const RECALL_AFTER: Duration = Duration::from_millis(200);
 /// How often the replicas tell each other how far the members' disks reach.
 const GOSSIP_EVERY: Duration = Duration::from_secs(1);
 const UNHEALTHY_AFTER: Duration = Duration::from_secs(1);
@@ -117,15 +114,6 @@ pub enum Output {
     },
     /// After the replies before it.
     Close(ConnectionId),
-    /// Join the connection to a new one at `leader`, as the same member's, and say `opening` on it.
-    /// This replica hears no more of it. When either ends, so does the other.
-    Relay {
-        connection: ConnectionId,
-        opening: Vec<Request>,
-        leader: u8,
-    },
-    /// End every relayed connection, with a [`Reply::Redirect`] to this replica.
-    Recall,
     Peer {
         to: u8,
         message: PeerMessage,
@@ -281,7 +269,7 @@ impl Replica {
                 self.connections.close_with(connection, Reply::Broken(StreamError::NotPinned));
             }
             // Whoever is no member yet may read the registry, in which its admission will be.
-            (Request::OpenOutbox { .. } | Request::OpenRelay { .. }, None)
+            (Request::OpenOutbox { .. }, None)
                 if self.connections.is_pinned(connection, &self.history.policy).is_none() =>
             {
                 self.connections.close(connection);
@@ -295,8 +283,7 @@ impl Replica {
             (Request::ReadSent { after }, None) => {
                 self.readers.read_sent(connection, self.heads.want(), after);
             }
-            (Request::OpenOutbox { outbox }, None) => self.lobby.enter(connection, outbox, false),
-            (Request::OpenRelay { outbox }, None) => self.lobby.enter(connection, outbox, true),
+            (Request::OpenOutbox { outbox }, None) => self.lobby.enter(connection, outbox),
             _ => return Err(Refusal::OutOfTurn),
         }
         Ok(())
@@ -444,14 +431,7 @@ impl Replica {
 
     fn serve(&mut self, now: Duration) {
         let (time, is_moving) = (self.history.offset(), self.has_committed(now, SILENT_AFTER));
-        let can_relay = self.leader.is_none()
-            && self.has_committed(now, RECALL_AFTER)
-            && self.heads.reached() > 0
-            && !self.consensus.stands_aside(now);
         let connections = &mut self.connections;
-        if !can_relay {
-            self.lobby.recall(connections);
-        }
         if let Some(leader) = self.leader.as_mut().filter(|_| is_moving) {
             while let Some((connection, outbox)) = self.lobby.next() {
                 if leader.builds_on(connections.basis(connection), &self.history) {
@@ -461,7 +441,7 @@ impl Replica {
                 }
             }
         } else if let Some(leader) = self.consensus.fresh_leader() {
-            self.lobby.send_on(leader, can_relay, connections);
+            self.lobby.send_on(leader, connections);
         }
         if self.consensus.stands_aside(now) || self.consensus.halt().is_some() {
             self.readers.dismiss(connections);

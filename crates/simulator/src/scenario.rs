@@ -40,8 +40,6 @@ pub const FIRST_GOVERNED_SEED: u64 = 1_000_000_000;
 pub const FIRST_RECONCILING_SEED: u64 = 2_000_000_000;
 /// From this seed on, there are also instructions with a settle-by time.
 pub const FIRST_SETTLE_BY_SEED: u64 = 3_000_000_000;
-/// From this seed on, most members send through the replica in their own site.
-pub const FIRST_RELAYING_SEED: u64 = 4_000_000_000;
 /// From this seed on, back offices also hand an id in by the other ways, and again long afterwards.
 pub const FIRST_MIXING_SEED: u64 = 5_000_000_000;
 /// From this seed on, sides and coordinators slip in naming the sides, and the hostile member coordinates.
@@ -108,7 +106,6 @@ pub struct Scenario {
     /// How much of it participants keep, if not all.
     pub history: Option<Duration>,
     pub reconcile_interval: Option<Duration>,
-    pub relays: bool,
     pub mixes_ways_in: bool,
     /// Whether mandates have only some rights, total limits and expiries, and change often.
     pub restricts_mandates: bool,
@@ -192,14 +189,14 @@ impl Scenario {
     pub fn draw(seed: u64, dice: &mut Dice) -> Self {
         if (FIRST_GOVERNED_DISASTER_SEED..DISASTER_SEEDS.end).contains(&seed) {
             let storm = Self::draw(seed - FIRST_GOVERNED_DISASTER_SEED + FIRST_STORAGE_SEED, dice);
-            return Self { grows: false, holds_the_archive: false, ..storm.lose_a_majority(dice) };
+            return Self { grows: false, holds_the_archive: false, ..storm.lose_a_majority() };
         }
         if SLOW_RESUMPTION_SEEDS.contains(&seed) {
-            let storm = Self::draw(seed - SLOW_RESUMPTION_SEEDS.start, dice).lose_a_majority(dice);
+            let storm = Self::draw(seed - SLOW_RESUMPTION_SEEDS.start, dice).lose_a_majority();
             return Self { hinders_the_resumption: true, ..storm };
         }
         if OLD_DISK_SEEDS.contains(&seed) {
-            let storm = Self::draw(seed - OLD_DISK_SEEDS.start, dice).lose_a_majority(dice);
+            let storm = Self::draw(seed - OLD_DISK_SEEDS.start, dice).lose_a_majority();
             let witnesses = [
                 SoleWitness::Survivor,
                 SoleWitness::ObjectStore,
@@ -213,7 +210,7 @@ impl Scenario {
             return Self { sole_witness: Some(witness), retention, ..storm };
         }
         if DISASTER_SEEDS.contains(&seed) {
-            return Self::draw(seed - DISASTER_SEEDS.start, dice).lose_a_majority(dice);
+            return Self::draw(seed - DISASTER_SEEDS.start, dice).lose_a_majority();
         }
         if QUOTA_SEEDS.contains(&seed) {
             return Self::draw(seed - QUOTA_SEEDS.start, dice).tighten_the_quotas(dice);
@@ -266,7 +263,6 @@ impl Scenario {
                 .filter(|_| !HIDING_SEEDS.contains(&seed)),
             reconcile_interval: (seed >= FIRST_RECONCILING_SEED)
                 .then(|| millis(dice.pick(&[150, 1_000]))),
-            relays: seed >= FIRST_RELAYING_SEED,
             mixes_ways_in: seed >= FIRST_MIXING_SEED,
             restricts_mandates: seed % 3 == 1,
             withheld_right: [Right::Send, Right::Issue, Right::Redeem][(seed / 3 % 3) as usize],
@@ -362,7 +358,7 @@ impl Scenario {
 
     /// The clocks are right, which is what keeps abandoned offsets from being used again. Nothing is added
     /// to the registry, since a change that is lost would have to be made again.
-    fn lose_a_majority(mut self, dice: &mut Dice) -> Self {
+    fn lose_a_majority(mut self) -> Self {
         self.faults.retain(|fault| *fault != Fault::ClockJump);
         self.faults.push(Fault::Kill);
         Self {
@@ -370,7 +366,6 @@ impl Scenario {
             clock_skew: Duration::ZERO,
             amendments: 0,
             attacks: Vec::new(),
-            relays: dice.chance(30),
             calm_at: self.calm_at.min(millis(4_000)),
             longest_fault: self.longest_fault.min(millis(1_500)),
             fault_count: self.fault_count.min(6),

@@ -4,9 +4,9 @@ use std::num::NonZeroUsize;
 
 use harbourline_simulator::{
     COUNCIL_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_DISASTER_SEED,
-    FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_RELAYING_SEED,
-    FIRST_SETTLE_BY_SEED, FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault,
-    Group, HIDING_SEEDS, OLD_DISK_SEEDS, QUOTA_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
+    FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED,
+    FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS,
+    OLD_DISK_SEEDS, QUOTA_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -155,11 +155,10 @@ fn a_trade_commits_only_as_the_whole_that_every_side_meant() {
 }
 
 #[test]
-fn every_guarantee_holds_when_members_send_through_a_relay() {
-    let tally = passing((FIRST_RELAYING_SEED..).take(900), 4).tally;
+fn every_guarantee_holds_in_many_runs_with_every_fault() {
+    let tally = passing((4_000_000_000..).take(900), 4).tally;
     let faults = Fault::ALL.iter().map(|fault| (Group::Faults, fault.name()));
-    let relaying = ["outboxes relayed", "outboxes recalled"].map(|name| (Group::Recovery, name));
-    for (group, name) in faults.chain(relaying) {
+    for (group, name) in faults {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
     assert!(tally.get(Group::Outcomes, "committed") > 5 * 900, "too little committed: {tally:?}");

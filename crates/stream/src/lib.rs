@@ -3,9 +3,8 @@
 //! A member hands in [`Submission`]s and reads its own slice of the log back as [`Batch`]es.
 //! Nothing here can name a party or a contract: payloads are bytes.
 //!
-//! A member keeps two connections: one to the leader, or relayed to it, driven by an [`Outbox`], and one to any
-//! replica, driven by a [`Subscription`]. Both are cores without I/O, which [`connect`] puts on
-//! sockets.
+//! A member keeps two connections: one to the leader, driven by an [`Outbox`], and one to any replica,
+//! driven by a [`Subscription`]. Both are cores without I/O, which [`connect`] puts on sockets.
 
 mod addresses;
 mod attendance;
@@ -29,7 +28,7 @@ pub use attendance::Attendance;
 pub use charter::{Amendment, Approval, Charter, Council, Order, Seat};
 pub use door::{Outline, Shut, Work};
 pub use fail_slow::{Limp, Sample};
-pub use link::{Driver, Home, Receiver, Sender, ask_once, connect, connect_near, open};
+pub use link::{Driver, Receiver, Sender, ask_once, connect, connect_near, open};
 pub use log::*;
 pub use outbox::{Busy, Outbox};
 pub use pass::{MAX_PASSES, Pass, PassHash, PassHashes};

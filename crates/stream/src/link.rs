@@ -33,14 +33,6 @@ const READ_SENT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// Dropping it ends the reading connection. Not reading it holds up nobody else.
 pub type Receiver = mpsc::Receiver<Event>;
 
-/// The replica in a member's own site, which it reads from whenever that works.
-#[derive(Clone, Copy, Debug)]
-pub struct Home {
-    pub replica: u8,
-    /// Whether it sends through it too. That spares the leader, and costs a hop.
-    pub relays: bool,
-}
-
 /// Hands submissions to the sequencer, from any thread.
 #[derive(Clone)]
 pub struct Sender {
@@ -77,10 +69,10 @@ pub fn connect(
     connect_near(sequencers, None, tls, Vec::new, start)
 }
 
-/// As [`connect`], but it tries its `home` first. It asks for the member's `passes` each time that it dials.
+/// As [`connect`], but it reads from the replica `home` whenever that works. It asks for the member's `passes` each time that it dials.
 pub fn connect_near(
     sequencers: Vec<String>,
-    home: Option<Home>,
+    home: Option<u8>,
     tls: &TlsFiles,
     passes: impl Fn() -> Vec<Pass> + Send + Sync + 'static,
     start: Start,
@@ -118,7 +110,7 @@ async fn drive(mut driver: Driver, mut events: PollSender<Event>, senders: Weak<
 /// As [`connect_near`], for an owner that takes the link's turns itself, and so needs no task for it.
 pub fn open(
     sequencers: Vec<String>,
-    home: Option<Home>,
+    home: Option<u8>,
     tls: &TlsFiles,
     passes: impl Fn() -> Vec<Pass> + Send + Sync + 'static,
     start: Start,
@@ -132,12 +124,11 @@ pub fn open(
         let message = "list the address of every sequencer replica, in replica order";
         return Err(NodeError::permanent("BAD_CONFIG", message));
     };
-    let relays = home.is_some_and(|home| home.relays);
-    let home = home.map(|home| home.replica % replica_count);
+    let home = home.map(|home| home % replica_count);
     // A member without a home keeps to the replica that it drew, or every fault would bunch the readers up.
     let first = home.unwrap_or(rand::random_range(..replica_count));
     let route = Route::new(replica_count, first);
-    let outbox = Outbox::new(route.clone(), rand::random()).at_home(home.filter(|_| relays));
+    let outbox = Outbox::new(route.clone(), rand::random());
     let outbox = outbox.based_on(start.position());
     let link = Arc::new(Link {
         member: MemberId(member),

@@ -115,29 +115,9 @@ impl Outbox {
         }
     }
 
-    /// Sends through this replica whenever that works, so that the leader gets a whole site's
-    /// submissions in a few packets.
-    pub fn at_home(mut self, home: Option<u8>) -> Self {
-        self.route.home = home;
-        self
-    }
-
     /// For a member that begins with a state, and not from nothing.
     pub fn based_on(self, position: Position) -> Self {
         Self { position, ..self }
-    }
-
-    /// Where to open a connection on the side and what to ask there, if it is time to.
-    pub fn scout(&mut self, now: Duration) -> Option<(u8, Request)> {
-        let home = (self.stage == Stage::Welcomed).then(|| self.route.scout(now))??;
-        Some((home, Request::OpenRelay { outbox: self.id }))
-    }
-
-    /// The first reply to a scout, whose connection should then be closed. Only a leader gives a status.
-    pub fn scouted(&mut self, now: Duration, reply: &Reply) {
-        if let Reply::Status(_) = reply {
-            self.route.go_home(now);
-        }
     }
 
     /// `submission` must pass [`Submission::check`], or every leader will hang up on it.
@@ -305,10 +285,7 @@ impl Outbox {
             }
             Stage::Dialled | Stage::Introduced => {
                 self.stage = Stage::Opened;
-                Some(match self.route.is_at_home() {
-                    true => Request::OpenRelay { outbox: self.id },
-                    false => Request::OpenOutbox { outbox: self.id },
-                })
+                Some(Request::OpenOutbox { outbox: self.id })
             }
             Stage::Opened => None,
             Stage::Welcomed if self.is_promise_due => {
@@ -400,7 +377,6 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::route::SCOUT_EVERY;
     use crate::{Class, MemberId, TICK};
 
     const NOW: Duration = Duration::ZERO;
@@ -440,25 +416,6 @@ mod tests {
         assert_eq!(reconnect(&mut outbox, 0), [50, 40, 10, 30]);
         outbox.receive(NOW, Reply::Status(Status { settled: [0, 1], ..Status::default() }));
         assert_eq!(reconnect(&mut outbox, 20), [50, 30]);
-    }
-
-    #[test]
-    fn an_outbox_goes_home_only_once_the_leader_answers_through_it() {
-        let mut outbox = Outbox::new(Route::new(3, 0), 7).at_home(Some(2));
-        outbox.send(submission(Class::Finishes, 50, 1)).unwrap();
-        assert_eq!(reconnect(&mut outbox, 0), [50]);
-        let relay = Request::OpenRelay { outbox: 7 };
-        assert_eq!(outbox.scout(NOW), None);
-        assert_eq!(outbox.scout(SCOUT_EVERY), Some((2, relay.clone())));
-        outbox.scouted(SCOUT_EVERY, &Reply::Redirect(0));
-        assert!(outbox.route().is_open());
-
-        outbox.scouted(SCOUT_EVERY, &Reply::Status(Status::default()));
-        assert_eq!(outbox.dial(SCOUT_EVERY), Some(2));
-        assert_eq!(outbox.next_request(), Some(relay));
-        outbox.receive(SCOUT_EVERY, Reply::Status(Status::default()));
-        assert!(matches!(outbox.next_request(), Some(Request::Submit { number: 1, .. })));
-        assert_eq!(outbox.scout(3 * SCOUT_EVERY), None);
     }
 
     #[test]

@@ -62,7 +62,7 @@ impl Route {
         self.open
     }
 
-    pub(crate) fn is_at_home(&self) -> bool {
+    fn is_at_home(&self) -> bool {
         self.home == Some(self.replica)
     }
 

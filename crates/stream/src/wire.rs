@@ -55,8 +55,6 @@ pub enum Request {
     HasRead(Timestamp),
     /// Before all else, from a member that has rotated its keys, or is about to.
     Show(Vec<Pass>),
-    /// As `OpenOutbox`, but a follower that is keeping up relays the connection to the leader.
-    OpenRelay { outbox: u64 },
     /// Read what has been sent to the mediator in this member's name since then, by whoever it was.
     ReadSent { after: Timestamp },
     /// Before an outbox opens: how far the member has read. The leader takes nothing from a member

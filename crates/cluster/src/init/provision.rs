@@ -227,7 +227,7 @@ impl<'a> Provisioner<'a> {
             let config = participant::Config {
                 member: id,
                 nearest_sequencer: self.consortium.sequencer_near(node, id.0.into()),
-                relay: self.consortium.relay,
+                relay: false,
                 sequencers: self.sequencers.clone(),
                 tls,
                 seed: secrets::SEED.into(),

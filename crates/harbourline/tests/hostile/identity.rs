@@ -126,23 +126,15 @@ async fn a_member_is_not_heard_as_a_replica() {
     // Two passes, no retirement, no doubt and two times, then Raft's heartbeat from a leader of the last term.
     let header = ([u64::MAX; 2], (0u64, 0u8, false), 0u8, [u64::MAX; 2]);
     let heartbeat = framed(&(header, 3u8, u64::MAX, 4u8, u64::MAX, ""));
-    // A call opens with a byte for its purpose. To a member's reader that is part of a length, which
-    // the padding makes too long, so that no member is answered even as itself.
-    let padding = vec![0u8; MAX_REQUEST_BYTES >> 8];
-    let consensus = [vec![0], framed(&(None::<String>, &padding)), heartbeat].concat();
-    // A relay says that bank-a has connected, and subscribes for it.
-    let connected = framed(&(0u64, 0u8, member(&market, "bank-a"), &padding));
-    let subscribe = Request::Subscribe { after: Position::default(), recent: None };
-    let trunk = [vec![1], connected, framed(&(0u64, 1u8, subscribe))].concat();
+    // The padding makes the first frame too long for a member, so that none is answered even as itself.
+    let padding = vec![0u8; MAX_REQUEST_BYTES];
+    let consensus = [framed(&(None::<String>, &padding)), heartbeat].concat();
     for node in ["bank-c", "mediator-0"] {
-        for call in [&consensus, &trunk] {
-            assert_eq!(first_byte(&market, &credentials(&market, node), call).await, None);
-        }
+        assert_eq!(first_byte(&market, &credentials(&market, node), &consensus).await, None);
     }
     pay(&market, "t1").await;
 
     let replica = credentials(&market, "sequencer-1");
-    assert!(first_byte(&market, &replica, &trunk).await.is_some());
     assert_eq!(first_byte(&market, &replica, &consensus).await, Some(0), "a pulse");
 }
 

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use shell::NodeError;
 use shell::version::Mismatch;
 use store::{LsmStore, Store, StoreError};
-use stream::{Abandoned, Home, Start};
+use stream::{Abandoned, Start};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -150,7 +150,7 @@ fn run_threads(
     })?;
     let (link, driver) = stream::open(
         config.sequencers.clone(),
-        config.nearest_sequencer.map(|replica| Home { replica, relays: config.relay }),
+        config.nearest_sequencer,
         &config.tls,
         commit::passes_in(&config.seed),
         start,

@@ -7,10 +7,8 @@ use shell::tls::{Connection, pin_of};
 use shell::{Fingerprint, frame};
 use stream::MemberId;
 use stream::wire::{MAX_REQUEST_BYTES, Reply, Request};
-use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, oneshot};
 
-use super::trunk::Strand;
 use crate::ConnectionId;
 
 /// Well inside the core's window, and rare enough to cost it nothing.
@@ -20,7 +18,6 @@ const REQUESTS_PER_INPUT: usize = 32;
 /// How long a closed connection has to write its last word.
 const LAST_WORD: Duration = Duration::from_millis(200);
 
-/// For the core, or for the trunk to the leader's.
 pub enum FromMember {
     Connected {
         connection: ConnectionId,
@@ -28,7 +25,7 @@ pub enum FromMember {
         certificate: Fingerprint,
         replies: ToMember,
     },
-    Requests(Vec<(ConnectionId, Request)>),
+    Requests(ConnectionId, Vec<Request>),
     Flushed {
         connection: ConnectionId,
         weight: usize,
@@ -36,44 +33,17 @@ pub enum FromMember {
     Disconnected(ConnectionId),
 }
 
-pub async fn tell(inputs: &mpsc::Sender<FromMember>, input: FromMember) -> io::Result<()> {
-    inputs.send(input).await.map_err(|_| io::Error::other("stopping"))
-}
-
 /// Dropping it closes the connection.
-pub enum ToMember {
-    Direct {
-        /// Bounded by the core, which sends no more until it hears that these were flushed.
-        words: mpsc::UnboundedSender<Word>,
-        _open: oneshot::Sender<()>,
-    },
-    Relayed(Strand),
-}
-
-pub enum Word {
-    Reply(Reply, usize),
-    Relay(Relay),
-}
-
-pub struct Relay {
-    pub trunk: mpsc::Sender<FromMember>,
-    pub opening: Vec<Request>,
+pub struct ToMember {
+    /// Each with its weight. Bounded by the core, which sends no more until it hears that these were flushed.
+    replies: mpsc::UnboundedSender<(Reply, usize)>,
+    _open: oneshot::Sender<()>,
 }
 
 impl ToMember {
     /// If the connection has ended, the core is about to be told.
     pub fn send(&self, reply: Reply, weight: usize) {
-        match self {
-            Self::Direct { words, .. } => _ = words.send(Word::Reply(reply, weight)),
-            Self::Relayed(strand) => strand.send(reply, weight),
-        }
-    }
-
-    /// One that came by a relay is closed instead.
-    pub fn relay(self, relay: Relay) {
-        if let Self::Direct { words, .. } = self {
-            let _ = words.send(Word::Relay(relay));
-        }
+        let _ = self.replies.send((reply, weight));
     }
 }
 
@@ -83,82 +53,50 @@ pub async fn serve(
     socket: Connection,
     inputs: mpsc::Sender<FromMember>,
 ) -> io::Result<()> {
-    let certificate = pin_of(&socket);
-    let (reader, writer) = tokio::io::split(socket);
-    let requests = frame::Reader::new(reader, MAX_REQUEST_BYTES);
-    let mut caller = Caller { connection, member, certificate, requests, writer };
-    if let Some(Relay { trunk, opening }) = caller.talk_to(&inputs, Vec::new()).await? {
-        caller.talk_to(&trunk, opening).await?;
-    }
-    Ok(())
-}
+    let tell = async |input| inputs.send(input).await.map_err(|_| io::Error::other("stopping"));
+    let ((replies, mut to_write), (_open, closed)) =
+        (mpsc::unbounded_channel(), oneshot::channel());
+    let (certificate, replies) = (pin_of(&socket), ToMember { replies, _open });
+    tell(FromMember::Connected { connection, member, certificate, replies }).await?;
 
-struct Caller {
-    connection: ConnectionId,
-    member: MemberId,
-    certificate: Fingerprint,
-    requests: frame::Reader<ReadHalf<Connection>>,
-    writer: WriteHalf<Connection>,
-}
-
-impl Caller {
-    /// Until the connection ends, or is to be relayed.
-    async fn talk_to(
-        &mut self,
-        inputs: &mpsc::Sender<FromMember>,
-        opening: Vec<Request>,
-    ) -> io::Result<Option<Relay>> {
-        let Self { connection, member, certificate, ref mut requests, ref mut writer } = *self;
-        let ((words, mut to_write), (_open, closed)) =
-            (mpsc::unbounded_channel(), oneshot::channel());
-        let replies = ToMember::Direct { words, _open };
-        tell(inputs, FromMember::Connected { connection, member, certificate, replies }).await?;
-        for request in opening {
-            tell(inputs, FromMember::Requests(vec![(connection, request)])).await?;
+    let (reader, mut writer) = tokio::io::split(socket);
+    let read = async {
+        let mut requests = frame::Reader::new(reader, MAX_REQUEST_BYTES);
+        loop {
+            let mut arrived = vec![requests.next().await?];
+            while arrived.len() < REQUESTS_PER_INPUT
+                && let Some(request) = requests.buffered()?
+            {
+                arrived.push(request);
+            }
+            tell(FromMember::Requests(connection, arrived)).await?;
         }
-
-        let read = async {
-            loop {
-                let mut arrived = vec![(connection, requests.next().await?)];
-                while arrived.len() < REQUESTS_PER_INPUT
-                    && let Some(request) = requests.buffered()?
-                {
-                    arrived.push((connection, request));
-                }
-                tell(inputs, FromMember::Requests(arrived)).await?;
+    };
+    let write = async {
+        let (mut waiting, mut buffer, mut unreported) = (Vec::new(), Vec::new(), 0);
+        while to_write.recv_many(&mut waiting, 64).await > 0 {
+            for (reply, weight) in waiting.drain(..) {
+                frame::put(&mut buffer, &reply);
+                unreported += weight;
             }
-        };
-        let write = async {
-            let (mut waiting, mut buffer, mut unreported) = (Vec::new(), Vec::new(), 0);
-            while to_write.recv_many(&mut waiting, 64).await > 0 {
-                for word in waiting.drain(..) {
-                    match word {
-                        Word::Reply(reply, weight) => {
-                            frame::put(&mut buffer, &reply);
-                            unreported += weight;
-                        }
-                        Word::Relay(relay) => return Ok(Some(relay)),
-                    }
-                }
-                frame::flush(writer, &mut buffer).await?;
-                if unreported >= REPORT_FLUSHED_WEIGHT {
-                    let weight = std::mem::take(&mut unreported);
-                    tell(inputs, FromMember::Flushed { connection, weight }).await?;
-                }
+            frame::flush(&mut writer, &mut buffer).await?;
+            if unreported >= REPORT_FLUSHED_WEIGHT {
+                let weight = std::mem::take(&mut unreported);
+                tell(FromMember::Flushed { connection, weight }).await?;
             }
-            Ok(None)
-        };
-        let give_up = async {
-            let _ = closed.await;
-            tokio::time::sleep(LAST_WORD).await;
-        };
-        let ended = tokio::select! {
-            biased;
-            ended = write => ended,
-            ended = read => ended,
-            () = give_up => Ok(None),
-        };
-        tell(inputs, FromMember::Disconnected(connection)).await?;
-        ended
-    }
+        }
+        Ok(())
+    };
+    let give_up = async {
+        let _ = closed.await;
+        tokio::time::sleep(LAST_WORD).await;
+    };
+    let ended = tokio::select! {
+        biased;
+        ended = write => ended,
+        ended = read => ended,
+        () = give_up => Ok(()),
+    };
+    tell(FromMember::Disconnected(connection)).await?;
+    ended
 }

@@ -24,20 +24,7 @@ const WRITE_BYTES: usize = 256 << 10;
 const REDIAL: Duration = Duration::from_millis(50);
 /// After a partition TCP may back off for minutes, so a connection must keep proving itself.
 const PULSE: Duration = Duration::from_millis(250);
-pub const DEAD_AFTER: Duration = Duration::from_secs(2);
-
-/// The first byte that a replica writes to another.
-#[derive(Clone, Copy)]
-pub enum Purpose {
-    Consensus = 0,
-    Trunk = 1,
-}
-
-pub async fn purpose(socket: &mut Connection) -> io::Result<Purpose> {
-    let byte = timeout(DEAD_AFTER, socket.read_u8()).await??;
-    let known = [Purpose::Consensus, Purpose::Trunk].into_iter().find(|it| *it as u8 == byte);
-    known.ok_or(io::ErrorKind::InvalidData.into())
-}
+const DEAD_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Peers {
     /// By replica, and then by whether the message is bulk.
@@ -49,15 +36,6 @@ pub struct Dialler {
     pub tls: Tls,
     pub addresses: Addresses,
     pub moved_to: Option<String>,
-}
-
-impl Dialler {
-    pub async fn connect(&self, peer: u8, purpose: Purpose) -> io::Result<Connection> {
-        let mut socket = timeout(DEAD_AFTER, self.addresses.dial(&self.tls, peer)).await??;
-        socket.write_u8(purpose as u8).await?;
-        socket.flush().await?;
-        Ok(socket)
-    }
 }
 
 impl Peers {
@@ -93,7 +71,7 @@ async fn send(
     dialler: &Dialler,
     queue: &mut mpsc::Receiver<PeerMessage>,
 ) -> io::Result<()> {
-    let socket = dialler.connect(peer, Purpose::Consensus).await?;
+    let socket = timeout(DEAD_AFTER, dialler.addresses.dial(&dialler.tls, peer)).await??;
     let (mut reader, mut writer) = tokio::io::split(socket);
     let write = async {
         let mut buffer = Vec::new();

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shell::Fingerprint;
-use stream::wire::{Reply, Request};
+use stream::wire::Reply;
 use stream::{Approval, Delivery, MAX_PASSES, MemberId, Pass, PassHashes, Policy, Position};
 
 use crate::Output;
@@ -159,25 +159,10 @@ impl Connections {
     }
 
     pub fn close(&mut self, connection: ConnectionId) {
-        self.let_go(connection, Output::Close(connection));
-    }
-
-    /// The leader's bounds and checks hold for it from now on.
-    pub fn relay(&mut self, connection: ConnectionId, outbox: u64, leader: u8) {
-        let Some(open) = self.open.get(&connection) else { return };
-        let opening = vec![
-            Request::Show(open.shown.clone()),
-            Request::BasedOn(open.basis),
-            Request::OpenOutbox { outbox },
-        ];
-        self.let_go(connection, Output::Relay { connection, opening, leader });
-    }
-
-    fn let_go(&mut self, connection: ConnectionId, output: Output) {
         if let Some(open) = self.open.remove(&connection) {
             self.by_member.remove(&(open.member, connection));
             self.closed.push(connection);
-            self.outputs.push(output);
+            self.outputs.push(Output::Close(connection));
         }
     }
 }

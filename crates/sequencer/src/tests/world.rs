@@ -413,7 +413,6 @@ impl World {
                 self.reply(connection, Some((reply, weight)));
             }
             Output::Close(connection) => self.reply(connection, None),
-            Output::Relay { .. } | Output::Recall => unreachable!("these members have no home"),
             Output::Peer { to, message } => {
                 let (from, to) = (replica as u8, usize::from(to));
                 if self.machines[replica].is_cut_off || self.machines[to].is_cut_off {

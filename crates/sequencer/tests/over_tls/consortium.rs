@@ -10,8 +10,8 @@ use bytes::Bytes;
 use harbourline_sequencer::{Config, Retention, found, run};
 use shell::{Authority, Health, Identity, NodeError, ObjectStoreConfig, TlsFiles};
 use stream::{
-    Class, Delivery, Event, Home, MemberId, Position, Receiver, Sender, Start, StreamError,
-    Submission, Timestamp,
+    Class, Delivery, Event, MemberId, Position, Receiver, Sender, Start, StreamError, Submission,
+    Timestamp,
 };
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -157,22 +157,13 @@ impl Consortium {
         self.join(member, self.configs[0].replicas.clone(), None, start)
     }
 
-    /// In the site of the replica `home`. If it `is_walled_in`, it can reach no other.
-    pub fn member_near(&self, member: u16, home: usize, is_walled_in: bool) -> Member {
-        let addresses = self.configs.iter().enumerate().map(|(replica, config)| {
-            if is_walled_in && replica != home { unused_address() } else { config.listen.clone() }
-        });
-        let (addresses, home) = (addresses.collect(), Home { replica: home as u8, relays: true });
-        self.join(member, addresses, Some(home), Start::After(Position::default()))
+    /// In the site of the replica `home`.
+    pub fn member_near(&self, member: u16, home: usize) -> Member {
+        let start = Start::After(Position::default());
+        self.join(member, self.configs[0].replicas.clone(), Some(home as u8), start)
     }
 
-    fn join(
-        &self,
-        member: u16,
-        addresses: Vec<String>,
-        home: Option<Home>,
-        start: Start,
-    ) -> Member {
+    fn join(&self, member: u16, addresses: Vec<String>, home: Option<u8>, start: Start) -> Member {
         let (sender, events) =
             stream::connect_near(addresses, home, &self.tls(member), Vec::new, start).unwrap();
         Member { sender, events, position: Position::default(), read: Vec::new() }

@@ -3,7 +3,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod consortium;
-mod relay;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -253,4 +252,32 @@ async fn an_unreachable_store_refuses_new_work_and_loses_nothing() {
     fs::remove_file(consortium.archive()).unwrap();
     say(&mut member, "end").await;
     assert!(taken.is_subset(&member.texts().into_iter().collect()));
+}
+
+#[tokio::test]
+async fn nothing_is_lost_or_reordered_when_the_replica_in_a_site_freezes_and_then_stops() {
+    let mut consortium = Consortium::started(3, Retention::default()).await;
+    let home = (consortium.leader().await + 1) % 3;
+    let (mut member, mut sent) = (consortium.member_near(2, home), Vec::new());
+    say(&mut member, "before").await;
+    let mut frozen = None;
+    for number in 0..600 {
+        match number {
+            100 => frozen = Some(consortium.freeze(home)),
+            300 => drop(frozen.take()),
+            500 => consortium.stop(home),
+            _ => {}
+        }
+        sent.push(format!("number {number}"));
+        member.send(submission(Class::Finishes, sent[number].clone(), &[2])).await;
+        if number % 100 == 50 {
+            member.read_until(&sent[number]).await.unwrap();
+        }
+    }
+    member.read_until(&sent[599]).await.unwrap();
+    let mut read = member.texts().split_off(2);
+    // A copy may come again only after an outage of ten seconds, which a busy machine can cause.
+    let mut seen = std::collections::BTreeSet::new();
+    read.retain(|text| seen.insert(text.clone()));
+    assert_eq!(read, sent);
 }

@@ -25,8 +25,7 @@ pub struct Link {
     subscription: Subscription,
     sending: Option<ConnectionId>,
     reading: Option<ConnectionId>,
-    /// For the sending connection, then for the reading one.
-    scouting: [Option<ConnectionId>; 2],
+    scouting: Option<ConnectionId>,
     unacknowledged_weight: [usize; 2],
     inbox: VecDeque<Event>,
     /// As of the last event that was taken from the inbox.
@@ -40,20 +39,16 @@ impl Link {
         let replicas = env.scenario.sequencers;
         let home = env.dice.below(replicas) as u8;
         let route = Route::new(replicas as u8, home);
-        // Even then, some send straight to the leader.
-        let relay = (env.scenario.relays && env.dice.chance(75)).then_some(home);
         env.schedule.step_after(Duration::ZERO, process, Step::Tick);
         Self {
             process,
             member,
             home,
-            outbox: Outbox::new(route.clone(), env.dice.0.random())
-                .at_home(relay)
-                .based_on(start.position()),
+            outbox: Outbox::new(route.clone(), env.dice.0.random()).based_on(start.position()),
             subscription: Subscription::new(route, start).at_home(Some(home)),
             sending: None,
             reading: None,
-            scouting: [None; 2],
+            scouting: None,
             unacknowledged_weight: [0; 2],
             inbox: VecDeque::new(),
             is_connected: false,
@@ -63,7 +58,7 @@ impl Link {
 
     /// Reads the member's stream again, on a new connection.
     pub fn subscribe(&mut self, env: &mut Environment, start: Start) {
-        for connection in [self.reading.take(), self.scouting[1].take()].into_iter().flatten() {
+        for connection in [self.reading.take(), self.scouting.take()].into_iter().flatten() {
             env.send(connection, End::Member, Packet::Close);
         }
         let route = Route::new(env.scenario.sequencers as u8, self.home);
@@ -127,13 +122,10 @@ impl Link {
 
     pub fn receive(&mut self, env: &mut Environment, connection: ConnectionId, packet: Packet) {
         let now = env.schedule.uptime(self.process);
-        if let Some(side) = self.scouting.iter().position(|it| *it == Some(connection)) {
-            self.scouting[side] = None;
+        if self.scouting.take_if(|it| *it == connection).is_some() {
             env.send(connection, End::Member, Packet::Close);
-            match packet {
-                Packet::Reply(reply, _) if side == 0 => self.outbox.scouted(now, &reply),
-                Packet::Reply(reply, _) => self.subscription.scouted(now, &reply),
-                _ => {}
+            if let Packet::Reply(reply, _) = packet {
+                self.subscription.scouted(now, &reply);
             }
             return self.pump(env);
         }
@@ -244,12 +236,10 @@ impl Link {
             env.send(connection, End::Member, Packet::Request(request));
             (self.reading, self.unacknowledged_weight[1]) = (Some(connection), 0);
         }
-        let scouts = [self.outbox.scout(now), self.subscription.scout(now)];
-        for (side, scout) in scouts.into_iter().enumerate() {
-            let Some((replica, request)) = scout else { continue };
+        if let Some((replica, request)) = self.subscription.scout(now) {
             let connection = self.dial(env, replica);
             env.send(connection, End::Member, Packet::Request(request));
-            if let Some(earlier) = self.scouting[side].replace(connection) {
+            if let Some(earlier) = self.scouting.replace(connection) {
                 env.send(earlier, End::Member, Packet::Close);
             }
         }

@@ -52,8 +52,6 @@ struct Running {
     errands: Errands<Outcome>,
     session: Arc<Session>,
     readers: BTreeMap<ConnectionId, Reader>,
-    /// Both halves of each relayed connection, each with the other and this replica's end of that.
-    relayed: BTreeMap<ConnectionId, (ConnectionId, End)>,
     told_operator: Option<Reply>,
     is_work_due: bool,
     is_leader: bool,
@@ -171,26 +169,6 @@ impl SequencerNode {
                 Output::Close(connection) => {
                     running.readers.remove(&connection);
                     env.send(connection, End::Replica, Packet::Close);
-                }
-                Output::Relay { connection, opening, leader } => {
-                    let Some(reader) = running.readers.remove(&connection) else { continue };
-                    let onward = env.dial(process, reader.member, leader);
-                    for request in opening {
-                        env.send(onward, End::Member, Packet::Request(request));
-                    }
-                    running.relayed.insert(connection, (onward, End::Member));
-                    running.relayed.insert(onward, (connection, End::Replica));
-                    env.tally.count(Group::Recovery, "outboxes relayed");
-                }
-                Output::Recall => {
-                    for (connection, end) in std::mem::take(&mut running.relayed).into_values() {
-                        if end == End::Replica {
-                            let come_back = Packet::Reply(Reply::Redirect(process as u8), 0);
-                            env.send(connection, end, come_back);
-                            env.tally.count(Group::Recovery, "outboxes recalled");
-                        }
-                        env.send(connection, end, Packet::Close);
-                    }
                 }
                 Output::Peer { to, message } => env.send_datagram(process, to.into(), message),
                 Output::Write(write) => merge(&mut running.waiting, write),
@@ -337,7 +315,6 @@ impl Process for SequencerNode {
             errands: Errands::new(self.process),
             session: Session::new(LEDGER, self.process as u8).into(),
             readers: BTreeMap::new(),
-            relayed: BTreeMap::new(),
             told_operator: None,
             is_work_due: false,
             is_leader: false,
@@ -363,16 +340,7 @@ impl Process for SequencerNode {
                 running.is_work_due = false;
                 return self.poll(env);
             }
-            Step::Packet(connection, packet) => match running.relayed.get(&connection) {
-                Some(&(other, end)) => {
-                    if matches!(packet, Packet::Close) {
-                        running.relayed.retain(|half, _| ![connection, other].contains(half));
-                    }
-                    env.send(other, end, packet);
-                    None
-                }
-                None => Some(running.hear(env, connection, packet)),
-            },
+            Step::Packet(connection, packet) => Some(running.hear(env, connection, packet)),
             Step::Peer { from, message } => Some(Input::Peer { from, message }),
             Step::PeerGone(peer) => Some(Input::PeerDisconnected(peer)),
             Step::Stop => Some(Input::Stopping),

@@ -32,9 +32,8 @@ pub struct Driver {
     subscription: Subscription,
     reading: Socket,
     sending: Socket,
-    /// By connection, the question that is being put to the member's home replica.
-    reading_scout: JoinSet<io::Result<Reply>>,
-    sending_scout: JoinSet<io::Result<Reply>>,
+    /// The question that is being put to a replica from which it would rather read.
+    scout: JoinSet<io::Result<Reply>>,
     heard_at: Duration,
     sample_at: Duration,
     timer: Option<(Duration, Pin<Box<Sleep>>)>,
@@ -47,8 +46,7 @@ impl Driver {
             link,
             reading: Socket::Closed,
             sending: Socket::Closed,
-            reading_scout: JoinSet::new(),
-            sending_scout: JoinSet::new(),
+            scout: JoinSet::new(),
             heard_at: Duration::ZERO,
             sample_at: Duration::ZERO,
             timer: None,
@@ -63,7 +61,7 @@ impl Driver {
 
     /// Hangs up on the replica that it reads from. The next [`Self::poll_event`] dials again.
     pub(super) fn stop_reading(&mut self) {
-        (self.reading, self.reading_scout) = Default::default();
+        (self.reading, self.scout) = Default::default();
     }
 
     /// Call it before the first turn on another runtime. It then needs nothing of the last one.
@@ -107,13 +105,13 @@ impl Driver {
     }
 
     fn read(&mut self, context: &mut Context, now: Duration) -> Poll<io::Result<Option<Event>>> {
-        if let Some(Ok(Ok(reply))) = self.reading_scout.try_join_next() {
+        if let Some(Ok(Ok(reply))) = self.scout.try_join_next() {
             self.subscription.scouted(now, &reply);
             return Poll::Ready(Ok(None));
         }
         if let Some((home, request)) = self.subscription.scout(now) {
-            self.reading_scout.abort_all();
-            self.reading_scout.spawn(self.link.clone().first_reply(home, request));
+            self.scout.abort_all();
+            self.scout.spawn(self.link.clone().first_reply(home, request));
         }
         let reply = ready!(ready!(self.reading.poll_open(context))?.poll_reply(context, || {
             self.heard_at = now;
@@ -153,15 +151,8 @@ impl Driver {
         loop {
             let mut outbox = self.link.outbox();
             outbox.tick(now);
-            if let Some(Ok(Ok(reply))) = self.sending_scout.try_join_next() {
-                outbox.scouted(now, &reply);
-            }
-            if let Some((home, request)) = outbox.scout(now) {
-                self.sending_scout.abort_all();
-                self.sending_scout.spawn(self.link.clone().first_reply(home, request));
-            }
             if !outbox.route().is_open() {
-                (self.sending, self.sending_scout) = Default::default();
+                self.sending = Socket::Closed;
                 let Some(replica) = outbox.dial(now) else { return };
                 self.sending = Socket::Dialling(Box::pin(self.link.clone().dial(replica)));
             }
