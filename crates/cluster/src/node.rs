@@ -38,7 +38,11 @@ pub fn run_node(file: &Path, owner: Option<u32>) -> Result<(), ClusterError> {
     // Never dropped: `down` takes the lock's release to mean that the process has gone.
     let pid_file = pid_file.transpose()?.map(|locked| Box::leak(Box::new(locked)));
 
-    let runtime = runtime(node.threads).map_err(out_of_resources)?;
+    let threads = match node.role {
+        RoleConfig::Sequencer(_) => NonZero::<usize>::MIN,
+        _ => node.threads,
+    };
+    let runtime = runtime(threads).map_err(out_of_resources)?;
     let ended = runtime.block_on(serve(node, pid_file));
     runtime.shutdown_timeout(Duration::from_secs(1));
     ended

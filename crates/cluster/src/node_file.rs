@@ -21,6 +21,7 @@ pub struct NodeFile {
     /// How `up`, `down` and `status` find the process. A service manager has no need of it.
     pub pid_file: Option<PathBuf>,
     /// For network I/O. A participant has one more, for its core and its link to the sequencer.
+    /// A sequencer ignores it, and takes threads as its load calls for them.
     pub threads: NonZero<usize>,
     pub role: RoleConfig,
 }

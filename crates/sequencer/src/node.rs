@@ -1,10 +1,14 @@
-//! The shell around a [`Replica`]: one task owns the core, one thread owns the disk, and each
-//! connection has a task that does its own encoding and encryption.
+//! The shell around a [`Replica`]: an event loop on one thread, with a second thread for the disk.
+//!
+//! Each connection is a task that does its own encoding and encryption. A turn of the loop reads all
+//! sockets that are ready, polls the core once, and writes once to each socket that has replies.
+//! Connections move to other threads only while the loop is short of time: see [`pool`].
 
 mod handshakes;
 mod members;
 mod metrics;
 mod peers;
+mod pool;
 mod storage;
 
 use std::collections::HashMap;
@@ -14,6 +18,7 @@ use handshakes::Handshakes;
 use members::{FromMember, ToMember};
 use metrics::METRICS;
 use peers::{Dialler, Peers};
+use pool::{Offloader, Pool};
 use shell::tls::Tls;
 use shell::{DataDir, Health, Identity, NodeError};
 use storage::{Archiver, DiskThread};
@@ -36,6 +41,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs one replica until `shutdown`. There is nothing to flush: stopping is as safe as crashing. A
 /// leader first hands the lead over, which saves the others an election timeout.
+///
+/// The calling runtime is its loop, and should have one thread.
 pub async fn run(
     config: Config,
     health: watch::Sender<Health>,
@@ -59,20 +66,30 @@ pub async fn run(
     // Replicas and the disk have a queue of their own, which no flood from members can fill.
     let (inputs, from_inside) = mpsc::channel(QUEUE_CAPACITY);
     let (member_inputs, from_members) = mpsc::channel(QUEUE_CAPACITY);
-    let archiver = Archiver::new(&config, recovered.is_just_founded(), inputs.clone());
+    let pool = Pool::start()?;
+    let offloader = pool.offloader();
+    let archiver =
+        Archiver::new(&config, recovered.is_just_founded(), inputs.clone(), offloader.pool.clone());
     let mut tasks = JoinSet::new();
     let dialler =
         Dialler { tls, addresses: Addresses::new(config.replicas), moved_to: config.moved_to };
-    tasks.spawn(accept(listener, dialler.clone(), inputs.clone(), member_inputs));
+    tasks.spawn(accept(
+        listener,
+        dialler.clone(),
+        offloader.clone(),
+        inputs.clone(),
+        member_inputs,
+    ));
     let mut node = Node {
         replica: Replica::new(recovered, config.retention, rand::random()),
         started: Instant::now(),
         members: HashMap::new(),
-        peers: Peers::dial(seat, &dialler, &mut tasks),
+        peers: Peers::dial(seat, &dialler, &offloader, &mut tasks),
         archiver,
         disk: DiskThread::start(log, data_dir, inputs)?,
+        pool,
     };
-    // As a task the core shares threads with its connections, which saves a wake-up each way.
+    // As a task, the core has its turn after all the connections that were ready with the first.
     let mut core = JoinSet::new();
     core.spawn(async move {
         let ended = node.serve(from_inside, from_members, &health, &shutdown).await;
@@ -84,6 +101,11 @@ pub async fn run(
     core.join_all().await.remove(0)
 }
 
+fn cannot_start_thread(error: std::io::Error) -> NodeError {
+    let message = format!("cannot start a thread ({error}); raise the process's limits");
+    NodeError::transient("OUT_OF_RESOURCES", message)
+}
+
 struct Node {
     replica: Replica,
     started: Instant,
@@ -91,6 +113,7 @@ struct Node {
     peers: Peers,
     archiver: Archiver,
     disk: DiskThread,
+    pool: Pool,
 }
 
 impl Node {
@@ -111,6 +134,7 @@ impl Node {
                 biased;
                 _ = ticks.tick() => {
                     self.publish(health);
+                    self.pool.judge_load();
                     if stop_by.is_none() && shutdown.is_cancelled() {
                         stop_by = Some(Instant::now() + HAND_OVER_WITHIN);
                         inside.push(Input::Stopping);
@@ -118,7 +142,7 @@ impl Node {
                 }
                 _ = from_inside.recv_many(&mut inside, INPUTS_PER_POLL) => {}
                 _ = from_members.recv_many(&mut outside, INPUTS_PER_POLL) => {}
-                () = tokio::task::yield_now(), if self.replica.has_work() => {}
+                () = std::future::ready(()), if self.replica.has_work() => {}
             }
             // Whatever else is waiting shares this poll, and so an entry and a sync.
             inside.extend(std::iter::from_fn(|| from_inside.try_recv().ok()).take(INPUTS_PER_POLL));
@@ -129,6 +153,10 @@ impl Node {
             outside.drain(..).for_each(|input| self.hear_member(now, input));
             for output in self.replica.poll(now)? {
                 self.carry_out(output);
+            }
+            // The connections must write and read between two turns, even if the core need not wait.
+            if self.replica.has_work() || !from_inside.is_empty() || !from_members.is_empty() {
+                tokio::task::yield_now().await;
             }
         }
         Ok(())
@@ -201,6 +229,7 @@ impl Node {
 async fn accept(
     listener: TcpListener,
     dialler: Dialler,
+    offloader: Offloader,
     inputs: mpsc::Sender<Input>,
     member_inputs: mpsc::Sender<FromMember>,
 ) {
@@ -218,14 +247,18 @@ async fn accept(
         };
         let Dialler { tls, addresses, .. } = dialler.clone();
         let (inputs, member_inputs) = (inputs.clone(), member_inputs.clone());
-        let turn = handshakes.begin();
+        let (turn, offloader) = (handshakes.begin(), offloader.clone());
         tasks.spawn(async move {
-            let handshake = timeout(HANDSHAKE_TIMEOUT, turn.run(tls.accept(socket)));
-            let (identity, socket) = handshake.await??;
+            let handshake = async move { turn.run(tls.accept(socket)).await };
+            let (identity, socket) =
+                timeout(HANDSHAKE_TIMEOUT, offloader.in_pool(handshake)).await??;
             let ended = match identity {
-                Identity::Sequencer(from) => peers::listen(from, socket, addresses, inputs).await,
+                Identity::Sequencer(from) => {
+                    offloader.by_load(peers::listen(from, socket, addresses, inputs)).await
+                }
                 Identity::Member(member) => {
-                    members::serve(connection, MemberId(member), socket, member_inputs).await
+                    let serve = members::serve(connection, MemberId(member), socket, member_inputs);
+                    offloader.by_load(serve).await
                 }
             };
             ended.inspect_err(|error| tracing::debug!(%identity, %error, "a connection ended"))

@@ -23,9 +23,8 @@ use crate::layout::{CONSORTIUM_FILE, FOUNDER_FILE, GOVERNANCE_FOLDER, OWNER_FILE
 use crate::node_file::{NodeFile, RoleConfig};
 use crate::{Candidate, Cluster, ClusterError, Consortium, Endpoint, Node, ParticipantPlan, Role};
 
-/// Every member's traffic passes through a server, while a thousand members may share a machine.
-const SERVER_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
-const MEMBER_THREADS: NonZero<usize> = NonZero::new(1).unwrap();
+/// Every member's traffic passes through an object server.
+const OBJECT_SERVER_THREADS: NonZero<usize> = NonZero::new(4).unwrap();
 
 pub(super) fn all_nodes(
     consortium: &Consortium,
@@ -327,8 +326,8 @@ impl<'a> Provisioner<'a> {
             health: health.listen.to_string(),
             pid_file: self.cluster.pid_file(&node.name).file_name().map(PathBuf::from),
             threads: match node.role {
-                Role::Sequencer | Role::Objects => SERVER_THREADS,
-                Role::Mediator | Role::Participant => MEMBER_THREADS,
+                Role::Objects => OBJECT_SERVER_THREADS,
+                Role::Sequencer | Role::Mediator | Role::Participant => NonZero::<usize>::MIN,
             },
             role,
         };

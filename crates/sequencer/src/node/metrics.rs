@@ -9,6 +9,7 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     elections_won: counter("sequencer_elections_won", "Times that it became the leader"),
     sequenced: counter("sequencer_sequenced_bytes", "Of the submissions that it has seen commit"),
     connections: gauge("sequencer_connections", "Members' open connections to this replica"),
+    offloading: gauge("sequencer_offloading", "1 while its connections need threads of their own"),
 });
 
 pub struct Metrics {
@@ -16,4 +17,5 @@ pub struct Metrics {
     pub elections_won: Counter,
     pub sequenced: Counter,
     pub connections: Gauge,
+    pub offloading: Gauge,
 }

@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::pool::Offloader;
 use crate::{Input, PeerMessage, Seat};
 
 /// A snapshot's first frame holds a window of tags.
@@ -39,10 +40,15 @@ pub struct Dialler {
 }
 
 impl Peers {
-    pub fn dial(seat: Seat, dialler: &Dialler, tasks: &mut JoinSet<()>) -> Self {
+    pub fn dial(
+        seat: Seat,
+        dialler: &Dialler,
+        offloader: &Offloader,
+        tasks: &mut JoinSet<()>,
+    ) -> Self {
         let mut lane = |peer| {
             let (queue, messages) = mpsc::channel(QUEUE_CAPACITY);
-            tasks.spawn(keep_sending(peer, dialler.clone(), messages));
+            tasks.spawn(offloader.clone().by_load(keep_sending(peer, dialler.clone(), messages)));
             queue
         };
         let queues = (0..seat.replica_count)

@@ -37,10 +37,7 @@ impl DiskThread {
             drop(lock);
             drop(running);
         });
-        thread.map(|_| Self { writes, stopped }).map_err(|error| {
-            let message = format!("cannot start a thread ({error}); raise the process's limits");
-            NodeError::transient("OUT_OF_RESOURCES", message)
-        })
+        thread.map(|_| Self { writes, stopped }).map_err(super::cannot_start_thread)
     }
 
     pub fn send(&self, write: Write) {
@@ -86,6 +83,8 @@ fn keep_writing(
 
 pub struct Archiver {
     shared: Arc<Shared>,
+    /// Not the event loop's, since an upload encrypts megabytes at a time.
+    runtime: Handle,
     /// Bounded by the core: one upload, one review, and one read for each reader.
     jobs: JoinSet<()>,
     /// Each connection's latest read.
@@ -114,12 +113,17 @@ impl Shared {
 }
 
 impl Archiver {
-    pub fn new(config: &Config, is_first_start: bool, inputs: mpsc::Sender<Input>) -> Self {
+    pub fn new(
+        config: &Config,
+        is_first_start: bool,
+        inputs: mpsc::Sender<Input>,
+        runtime: Handle,
+    ) -> Self {
         let (store, reads) = (OnceCell::new(), Arc::new(Semaphore::new(MAX_ARCHIVE_READS)));
         let session = Session::new(&config.ledger, config.replica);
         let (config, ledger) = (config.archive.clone(), config.ledger.clone());
         let shared = Shared { config, ledger, is_first_start, store, session, reads, inputs };
-        Self { shared: Arc::new(shared), jobs: JoinSet::new(), reads: HashMap::new() }
+        Self { shared: Arc::new(shared), runtime, jobs: JoinSet::new(), reads: HashMap::new() }
     }
 
     /// Or a member could queue any number of reads by asking and hanging up.
@@ -134,7 +138,7 @@ impl Archiver {
             Task::Read { connection, .. } => Some(connection),
             _ => None,
         };
-        let task = self.jobs.spawn(async move {
+        let work = async move {
             let turn = match reader {
                 Some(_) => shared.reads.clone().acquire_owned().await.ok(),
                 None => None,
@@ -155,7 +159,8 @@ impl Archiver {
                 Err(error) => job.failed(error.message),
             };
             let _ = shared.inputs.send(Input::Archive(outcome)).await;
-        });
+        };
+        let task = self.jobs.spawn_on(work, &self.runtime);
         self.reads.extend(reader.map(|connection| (connection, task)));
     }
 }

@@ -1,0 +1,178 @@
+//! Adaptive offloading: a pool of threads to which the event loop's connections move while it is busy.
+//!
+//! Passing a message to another thread costs a wake-up, which is dearer than encrypting and sending
+//! it. So connections run on the loop's own thread for as long as that has time to spare. Work that
+//! takes milliseconds at once, such as a handshake or an upload, always runs in the pool.
+
+use std::future::poll_fn;
+use std::num::NonZero;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use shell::NodeError;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::metrics::METRICS;
+
+const MAX_THREADS: usize = 4;
+const MAX_BLOCKING_THREADS: usize = 32;
+const JUDGE_EVERY: Duration = Duration::from_millis(200);
+/// The share of its time for which the loop must be busy before connections leave it.
+const OFFLOAD_ABOVE: f64 = 0.85;
+/// They come back once the loop and the pool together are less busy than this share of one thread.
+const RETURN_BELOW: f64 = 0.75;
+
+/// Owns the threads, and decides where connections run. Use it on the loop's thread.
+pub struct Pool {
+    /// Present until it is dropped.
+    runtime: Option<Runtime>,
+    offloader: Offloader,
+    judged_at: Instant,
+    /// For how long the loop and the pool had been busy by then.
+    busy_for: [Duration; 2],
+}
+
+#[derive(Clone)]
+pub struct Offloader {
+    pub pool: Handle,
+    is_offloading: Arc<AtomicBool>,
+}
+
+impl Pool {
+    pub fn start() -> Result<Self, NodeError> {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let runtime = Builder::new_multi_thread()
+            .worker_threads((cores - 1).clamp(1, MAX_THREADS))
+            .max_blocking_threads(MAX_BLOCKING_THREADS)
+            .thread_name("pool")
+            .enable_all()
+            .build()
+            .map_err(super::cannot_start_thread)?;
+        let offloader = Offloader { pool: runtime.handle().clone(), is_offloading: Arc::default() };
+        let busy_for = [&Handle::current(), &offloader.pool].map(busy_for);
+        Ok(Self { runtime: Some(runtime), offloader, judged_at: Instant::now(), busy_for })
+    }
+
+    pub fn offloader(&self) -> Offloader {
+        self.offloader.clone()
+    }
+
+    /// Call it at every tick.
+    pub fn judge_load(&mut self) {
+        let elapsed = self.judged_at.elapsed();
+        if elapsed < JUDGE_EVERY {
+            return;
+        }
+        let busy_for = [&Handle::current(), &self.offloader.pool].map(busy_for);
+        let [own, pool] =
+            [0, 1].map(|it| (busy_for[it] - self.busy_for[it]).div_duration_f64(elapsed));
+        (self.judged_at, self.busy_for) = (Instant::now(), busy_for);
+        let flag = &self.offloader.is_offloading;
+        let is_offloading = match flag.load(Ordering::Relaxed) {
+            true => own + pool >= RETURN_BELOW,
+            false => own > OFFLOAD_ABOVE,
+        };
+        flag.store(is_offloading, Ordering::Relaxed);
+        METRICS.offloading.set(is_offloading.into());
+    }
+}
+
+impl Drop for Pool {
+    /// A runtime's own drop blocks, which the loop's thread may not.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+fn busy_for(runtime: &Handle) -> Duration {
+    let metrics = runtime.metrics();
+    (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum()
+}
+
+impl Offloader {
+    /// Runs `work` in the pool. Dropping the result ends it.
+    pub async fn in_pool<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        match AbortOnDropHandle::new(self.pool.spawn(work)).await {
+            Ok(output) => output,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The pool has been shut down, and so the caller is about to be dropped.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Runs `work` on the calling thread, or in the pool while the loop is busy. It moves when it is
+    /// next woken.
+    pub async fn by_load<T: Send + 'static>(
+        self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let mut work = Box::pin(work);
+        loop {
+            if let Some(output) = self.run_while(false, work.as_mut()).await {
+                return output;
+            }
+            let offloader = self.clone();
+            let away = async move { (offloader.run_while(true, work.as_mut()).await, work) };
+            match self.in_pool(away).await {
+                (Some(output), _) => return output,
+                (None, unfinished) => work = unfinished,
+            }
+        }
+    }
+
+    async fn run_while<F: Future>(
+        &self,
+        is_offloading: bool,
+        mut work: Pin<&mut F>,
+    ) -> Option<F::Output> {
+        poll_fn(|context| match self.is_offloading.load(Ordering::Relaxed) == is_offloading {
+            true => work.as_mut().poll(context).map(Some),
+            false => Poll::Ready(None),
+        })
+        .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::UnixStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_leaves_a_busy_loop_and_comes_back_to_an_idle_one() {
+        let (mut pool, own_thread) = (Pool::start().unwrap(), std::thread::current().id());
+        let (mut near, mut far) = UnixStream::pair().unwrap();
+        let connection = tokio::spawn(pool.offloader().by_load(async move {
+            while far.read_u8().await.is_ok() {
+                far.write_u8((std::thread::current().id() == own_thread).into()).await.unwrap();
+            }
+        }));
+        let mut is_on_the_loop = async || {
+            near.write_u8(0).await.unwrap();
+            near.read_u8().await.unwrap() == 1
+        };
+        assert!(is_on_the_loop().await);
+        let moves = async {
+            while is_on_the_loop().await {
+                pool.judge_load();
+                std::thread::sleep(JUDGE_EVERY / 4);
+            }
+            while !is_on_the_loop().await {
+                pool.judge_load();
+                tokio::time::sleep(JUDGE_EVERY / 4).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), moves).await.expect("it moves both ways");
+        drop(near);
+        connection.await.unwrap();
+    }
+}
