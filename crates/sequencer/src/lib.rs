@@ -20,6 +20,7 @@ mod spare;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod trial;
 
 pub use config::{Config, Retention, Seat};
 pub use consensus::PeerMessage;

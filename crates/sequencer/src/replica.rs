@@ -420,7 +420,11 @@ impl Replica {
         let Some(leader) = &mut self.leader else { return false };
         leader.settle(now.monotonic, &self.history, &mut self.connections);
         while self.consensus.successor().is_none()
-            && leader.wants_entry(now.monotonic, self.archiving.backlog(&self.history))
+            && leader.wants_entry(
+                now.monotonic,
+                self.archiving.backlog(&self.history),
+                self.consensus.is_syncing(),
+            )
         {
             let time = self.clock.read(now, leader.last_timestamp());
             let index = self.consensus.last_index() + 1;
