@@ -367,9 +367,10 @@ impl Participant {
         }
     }
 
-    /// Whether the link now holds any work to a pace. Tell it before each [`Self::follow_up`].
-    pub fn on_pacing(&mut self, is_paced: bool) {
-        self.diary.is_paced = is_paced;
+    /// Whether the link now meets overload. Tell it before each [`Self::follow_up`].
+    pub fn on_overload(&mut self, meets_overload: bool) {
+        let since = self.diary.overloaded_since.unwrap_or(self.position.offset);
+        self.diary.overloaded_since = meets_overload.then_some(since);
     }
 
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and

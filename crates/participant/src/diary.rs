@@ -50,8 +50,8 @@ pub struct Diary {
     wants_rescan: bool,
     period_ends: Offset,
     refusals: u32,
-    /// Some reader, or this node itself, is held to a pace.
-    pub is_paced: bool,
+    /// Since when the link has met overload, if it still does.
+    pub overloaded_since: Option<Offset>,
     /// The log hears of overload again no sooner than this.
     report_at: Offset,
 }
@@ -75,7 +75,7 @@ impl Diary {
             wants_rescan: true,
             period_ends: Offset::ZERO,
             refusals: 0,
-            is_paced: false,
+            overloaded_since: None,
             report_at: Offset::ZERO,
         })
     }
@@ -104,7 +104,8 @@ impl Diary {
     }
 
     fn owes_report(&self, now: Offset) -> bool {
-        self.report_at <= now && (self.is_paced || self.waitlists.is_behind(now))
+        let has_lasted = self.overloaded_since.is_some_and(|it| now.since(it) >= overload::LASTING);
+        self.report_at <= now && (has_lasted || self.waitlists.is_behind(now))
     }
 
     pub fn follow_up(
@@ -126,9 +127,9 @@ impl Diary {
         }
         if self.owes_report(now)
             && let Ok(report) = desk.report_overload()
+            && send(report, Work::Unpaced).is_ok()
         {
             self.report_at = now.plus(overload::REPORT_EVERY);
-            let _ = send(report, Work::Unpaced);
         }
         for _ in 0..LOOKS_PER_BATCH {
             let Some((case, has_turn)) = self.next_look(db, now)? else { break };

@@ -12,14 +12,19 @@ use store::{Read, StoreError, Transaction};
 use crate::schema::{Life, OVERLOADS};
 
 pub const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// The leader speaks of a hiccup for a second, and that is not reported.
+pub const LASTING: Duration = Duration::from_millis(1250);
 /// How late a report may be. So it speaks for this long after it, and the first for as long before.
 const MARGIN: Duration = Duration::from_secs(4);
+/// Those who were turned away come back the later, the longer an overload has lasted. So it also
+/// counts for half as long again, up to this.
+const AFTERMATH: Duration = Duration::from_secs(12);
 const REMEMBERED: usize = 64;
 
 pub fn note(db: &mut Transaction, now: Offset) -> Result<(), StoreError> {
     let mut spans = OVERLOADS.get(db, &())?.unwrap_or_default();
     match spans.back_mut().filter(|(_, until)| now <= *until) {
-        Some((_, until)) => *until = now.plus(MARGIN),
+        Some((from, until)) => *until = now.plus(MARGIN + AFTERMATH.min(now.since(*from) / 2)),
         None => spans.push_back((now, now.plus(MARGIN))),
     }
     spans.drain(..spans.len().saturating_sub(REMEMBERED));
@@ -38,10 +43,8 @@ pub fn at(db: &dyn Read, offset: Offset) -> Result<Option<Offset>, StoreError> {
 /// that waited for others counts only if the overload lasted all of its life, since they may have been
 /// turned away, or their messages may be late.
 pub fn may_have_stopped(db: &dyn Read, life: &Life) -> Result<bool, StoreError> {
-    if life.state.is_final()
-        || !life.term.retries()
-        || life.waiting_for.iter().any(Obstacle::is_objection)
-    {
+    let is_the_cause = |it: &Obstacle| it.is_objection() || matches!(it, Obstacle::Side(_));
+    if life.state.is_final() || !life.term.retries() || life.waiting_for.iter().any(is_the_cause) {
         return Ok(false);
     }
     let awaits_its_turn = life.waiting_for.contains(&Obstacle::NextAttempt)

@@ -493,7 +493,7 @@ impl Node {
                 core.on_head(batch.through.offset);
                 continue;
             }
-            core.on_pacing(door.is_pacing());
+            core.on_overload(door.meets_overload());
             core.follow_up(rng, |submission, work| {
                 door.admit(&submission, work).map(|()| answers.push(submission))
             })?;

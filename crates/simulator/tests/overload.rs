@@ -57,13 +57,14 @@ fn while_an_issuer_is_overloaded_what_is_taken_settles_and_the_issuer_is_kept_bu
     }
 }
 
-/// If each of the three nodes chose by itself, they would seldom all choose the same trade.
+/// If each side's node chose by itself, they would seldom both choose the same trade.
 #[test]
 fn nodes_that_are_all_held_to_a_pace_turn_away_the_same_trades() {
     let mut stage = funded();
-    stage.pace("c", Some(40));
+    stage.pace_one("a", "c", Some(29));
+    stage.pace_one("b", "c", Some(37));
     let settled = settled_of_800(&mut stage, "c");
-    assert!(settled > 120, "{settled}");
+    assert!(settled > 190, "{settled}");
 }
 
 #[test]

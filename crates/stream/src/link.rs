@@ -272,9 +272,9 @@ impl Sender {
         self.link.outbox().glance(self.link.now(), outline)
     }
 
-    /// See [`Outbox::is_pacing`].
-    pub fn is_pacing(&self) -> bool {
-        self.link.outbox().is_pacing()
+    /// See [`Outbox::meets_overload`].
+    pub fn meets_overload(&self) -> bool {
+        self.link.outbox().meets_overload()
     }
 
     /// See [`Outbox::admit`].

@@ -62,6 +62,7 @@ pub struct Outbox {
     stage: Stage,
     queues: [Queue; 2],
     shedding: bool,
+    is_overloaded: bool,
     /// As the leader last gave it, with all the new work that has yet to settle.
     usage: Option<QuotaUsage>,
     log_time: Timestamp,
@@ -95,6 +96,7 @@ impl Outbox {
             stage: Stage::Dialled,
             queues: Default::default(),
             shedding: false,
+            is_overloaded: false,
             usage: None,
             log_time: Timestamp::ZERO,
             epoch: Default::default(),
@@ -228,9 +230,9 @@ impl Outbox {
         self.door.hears(now, members.iter().copied())
     }
 
-    /// Whether the leader has found any reader overloaded, or is holding back this member's work.
-    pub fn is_pacing(&self) -> bool {
-        self.door.is_pacing()
+    /// Whether overload is holding back anybody's work, as far as this member has been told.
+    pub fn meets_overload(&self) -> bool {
+        self.is_overloaded || self.door.is_pacing()
     }
 
     pub(crate) fn door(&self) -> &Door {
@@ -327,7 +329,7 @@ impl Outbox {
 
     fn pace(&mut self, now: Duration, status: &Status) {
         self.door.set_paces(now, &status.paces);
-        self.door.log_time = status.time;
+        (self.door.log_time, self.is_overloaded) = (status.time, status.is_overloaded);
         let queue = &self.queues[Lane::Starts as usize];
         let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
         let waiting = (queue.sent.len() + queue.unsent.len()).saturating_sub(taken as usize);

@@ -135,6 +135,8 @@ pub struct Status {
     pub shedding: bool,
     /// Some of this member's new work is waiting for its turn, or for a reader.
     pub is_holding: bool,
+    /// Lately some reader has had a pace, or some member has been told to shed new work.
+    pub is_overloaded: bool,
     /// For the readers that cannot keep up, in ascending order.
     pub paces: Vec<Pace>,
     /// Without what is still waiting. `None` for a member that has no quota.

@@ -394,6 +394,7 @@ impl Leader {
         time: Timestamp,
         connections: &mut Connections,
     ) {
+        let is_overloaded = self.is_refusing(now);
         let inlet = self.inlets.get_mut(&connection).filter(|_| connections.has_room(connection));
         let Some(inlet) = inlet else { return };
         (inlet.reported_at, inlet.unreported_weight) = (now, 0);
@@ -405,6 +406,7 @@ impl Leader {
             epoch: self.tip.position.epoch,
             shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
             is_holding: has_waited(HOLDING_AFTER),
+            is_overloaded,
             paces: self.paces.clone(),
             usage: self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy),
             lag: inlet.lag,

@@ -89,8 +89,8 @@ impl Link {
         self.outbox.admit(now, submission, work)
     }
 
-    pub fn is_pacing(&self) -> bool {
-        self.outbox.is_pacing()
+    pub fn meets_overload(&self) -> bool {
+        self.outbox.meets_overload()
     }
 
     pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), Shut> {

@@ -39,8 +39,8 @@ impl Door<'_> {
         self.0.admit(self.1, submission, work)
     }
 
-    pub fn is_pacing(&self) -> bool {
-        self.0.is_pacing()
+    pub fn meets_overload(&self) -> bool {
+        self.0.meets_overload()
     }
 
     pub fn glance(&mut self, outline: Option<Outline>) -> Result<(), Shut> {

@@ -63,8 +63,9 @@ impl Sending<'_> {
                 Instruction { party: names.party(side), key: names.key(trade), legs, sides };
             let send = || client(side).instruct(&instruction, term, Wait::No);
             // Otherwise the coordinator would give the reason, and it knows only that time ran out.
-            if let Sent::Failed(Problem { code: code @ Code::Overloaded, .. }) =
+            if let Sent::Failed(Problem { code, .. }) =
                 self.until_answered(side, Request::Instruct, Wait::No, send).await
+                && matches!(code, Code::Overloaded | Code::OverloadedUntilDeadline)
                 && term.retries()
             {
                 self.context.note_reason(self.trade, code);
