@@ -68,4 +68,8 @@ which covers a key that no member has. A forgery then passes once in 2^32 tries,
 bytes in silence, and damage then went unreported too. A test of faults looks for that report. Each write now ends with an empty record, so a replica warns only of a tail that lacks one.
 
 Free files are at most a sixth as many as the log's segments, and go at the first write that fails, in case the disk is full. The disks of the simulator and of the sequencer's own tests tear
-a write over old bytes, and let those show through.
+a write over old bytes, and let those show through. Ordinary seeds lost power during such a write only 6 times in 900, so some are now drawn for it, and the first 40 do so 28 times:
+
+```sh
+harbourline simulate --first-seed 37000000000 --seeds 40
+```

@@ -81,6 +81,11 @@ impl Platter {
         is_torn
     }
 
+    /// Whether an unsynced write has gone into a file that holds older bytes beyond it.
+    pub fn is_writing_over_old_bytes(&self) -> bool {
+        self.files.values().any(|it| it.overwritten_to.is_some_and(|end| end < it.synced.len()))
+    }
+
     /// Flips one bit that was synced. The power must be off.
     pub fn rot(&mut self, dice: &mut Dice) {
         let files: Vec<_> = self.names.values().copied().collect();

@@ -53,6 +53,8 @@ pub const SLOW_RESUMPTION_SEEDS: Range<u64> = 10_300_000_000..OLD_DISK_SEEDS.sta
 pub const OLD_DISK_SEEDS: Range<u64> = 10_400_000_000..FIRST_GOVERNED_DISASTER_SEED;
 /// From this one of them on, the store is always lost, and a participant is further behind than whole segments are kept.
 pub const FIRST_STRAGGLER_SEED: u64 = 9_500_000_000;
+/// In these the sequencers keep losing power, for long enough that their log's files are recycled.
+pub const RECYCLING_SEEDS: Range<u64> = 37_000_000_000..38_000_000_000;
 /// From this seed on, thieves also vote with the keys of two participants.
 pub const FIRST_THIEVING_SEED: u64 = 13_000_000_000;
 /// In these seeds the thieves also keep legs from the real nodes, and no history is pruned, since each
@@ -215,6 +217,9 @@ impl Scenario {
         if QUOTA_SEEDS.contains(&seed) {
             return Self::draw(seed - QUOTA_SEEDS.start, dice).tighten_the_quotas(dice);
         }
+        if RECYCLING_SEEDS.contains(&seed) {
+            return Self::draw(seed - RECYCLING_SEEDS.start, dice).tear_recycled_files();
+        }
         if COUNCIL_SEEDS.contains(&seed) {
             let storm = Self::draw(seed - COUNCIL_SEEDS.start + FIRST_SETTLE_BY_SEED, dice);
             return Self { has_a_council: true, suspensions: dice.pick(&[1, 3, 6]), ..storm };
@@ -331,6 +336,22 @@ impl Scenario {
             backup_interval: self.backup_interval.min(millis(700)),
             sequencer_percent: dice.pick(&[15, 50]),
             calm_at: self.calm_at.max(millis(7_000)),
+            ..self
+        }
+    }
+
+    /// A file is recycled only after ten seconds of log, and a restart gives up those that are free.
+    fn tear_recycled_files(self) -> Self {
+        let retention = Retention { segment_bytes: 1 << 10, local_bytes: 0, ..self.retention };
+        Self {
+            faults: vec![Fault::PowerLoss, Fault::PowerLoss, Fault::FullDisk, Fault::RottenDisk],
+            retention: Retention { backlog_bytes: 1 << 20, ..retention },
+            calm_at: millis(24_000),
+            fault_count: 20,
+            sequencer_percent: 100,
+            longest_fault: millis(300),
+            disk_delay: millis(12),
+            lingering_percent: 0,
             ..self
         }
     }

@@ -6,7 +6,7 @@ use harbourline_simulator::{
     COUNCIL_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_DISASTER_SEED,
     FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED,
     FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS,
-    OLD_DISK_SEEDS, QUOTA_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
+    OLD_DISK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -202,6 +202,12 @@ fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines();
     let seeds = lines.filter_map(|line| line.split('#').next()?.split_whitespace().next());
     passing(seeds.map(|seed| seed.parse().expect("a line begins with a seed")), 4);
+}
+
+#[test]
+fn every_guarantee_holds_when_writes_over_recycled_files_are_torn() {
+    let tally = passing(RECYCLING_SEEDS.take(40), 4).tally;
+    assert!(tally.get(Group::Faults, "power lost while a recycled file was written") > 0);
 }
 
 #[test]

@@ -51,17 +51,16 @@ impl FakeDisk {
     pub fn lose_power(&self, rng: &mut impl Rng) {
         let state = &mut *self.0.borrow_mut();
         for file in state.files.iter_mut().filter(|file| file.cached != file.synced) {
-            if let Some(tail) = file.cached.strip_prefix(file.synced.as_slice()) {
-                file.synced.extend(&tail[..rng.random_range(0..=tail.len())]);
-                file.synced.extend(vec![0; rng.random_range(0..3) * 8]);
-            } else if file.cached.len() >= file.synced.len() {
-                // It was written over, and any of its sectors may still be as they were.
+            if let Some(tail) = file.cached.get(file.synced.len()..) {
+                // Any sector that was written over may still be as it was.
                 let sectors = file.synced.chunks_mut(SECTOR_BYTES);
                 for (old, new) in sectors.zip(file.cached.chunks(SECTOR_BYTES)) {
-                    if rng.random_ratio(3, 4) {
+                    if *old != new[..old.len()] && rng.random_ratio(3, 4) {
                         old.copy_from_slice(&new[..old.len()]);
                     }
                 }
+                file.synced.extend(&tail[..rng.random_range(0..=tail.len())]);
+                file.synced.extend(vec![0; rng.random_range(0..3) * 8]);
             } else if rng.random() {
                 file.synced = file.cached.clone();
             }

@@ -391,6 +391,9 @@ impl Process for SequencerNode {
             }
             Loss::Everything => *platter = Platter::default(),
         }
+        if platter.is_writing_over_old_bytes() {
+            env.tally.count(Group::Faults, "power lost while a recycled file was written");
+        }
         if platter.lose_power(&mut env.dice) {
             env.tally.count(Group::Faults, "torn write");
         }
