@@ -293,7 +293,7 @@ mod tests {
         settle(db);
         let needless = pruned_keys(&disk.synced()).collect::<Result<Vec<_>, _>>().unwrap();
         assert!(needless.is_sorted_by(|a, b| a.end <= b.start));
-        disk.discard(&needless).unwrap();
+        disk.discard(&needless).for_each(Result::unwrap);
         assert!(!disk.maintain().unwrap() && disk.synced().runs().len() == 2, "ids were merged");
 
         let db = disk.synced();

@@ -25,7 +25,6 @@ mod table;
 mod view;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
@@ -86,13 +85,27 @@ pub struct LsmStore {
     syncing: Mutex<()>,
     /// Held by whoever changes the manifest.
     retired: Mutex<VecDeque<Retired>>,
-    merges: Mutex<Vec<Merge>>,
+    merging: Mutex<Merging>,
 }
 
 /// What one merge or discarding replaced. A reader may still have the runs.
 struct Retired {
     runs: Vec<Weak<Run>>,
     needless_serials: Vec<u64>,
+}
+
+#[derive(Default)]
+struct Merging {
+    merges: Vec<Merge>,
+    /// The start of the run from which rows are being [discarded](LsmStore::discard).
+    trimmed: Weak<Mark>,
+}
+
+impl Merging {
+    fn has(&self, run: &Run) -> bool {
+        self.merges.iter().any(|merge| merge.has(run))
+            || self.trimmed.upgrade().is_some_and(|from| *from == run.from)
+    }
 }
 
 impl LsmStore {
@@ -178,7 +191,7 @@ impl LsmStore {
             writing: Mutex::default(),
             syncing: Mutex::default(),
             retired: Mutex::default(),
-            merges: Mutex::default(),
+            merging: Mutex::default(),
         })
     }
 
@@ -231,40 +244,25 @@ impl LsmStore {
         Ok(())
     }
 
-    /// Gives back the space of rows that the owner, as of the last sync, will never read or write again.
-    /// It may leave some of them. Each key must have been written only once, since a run that is being
-    /// merged is passed over. The ranges ascend, and do not overlap.
-    pub fn discard(&self, needless: &[Range<Vec<u8>>]) -> Result<(), StoreError> {
-        let starts = Vec::from_iter(self.view().runs().iter().map(|run| run.from));
-        for from in starts.into_iter().filter(|_| self.is_whole()) {
-            let merges = self.merges.lock();
-            let run = self.view().runs().iter().find(|run| run.from == from).cloned();
-            if let Some(run) = run.filter(|run| !merges.iter().any(|it| it.has(run)))
-                && let Some(trimmed) = discard::trim(&self.files, &self.limits, &run, needless)?
-            {
-                self.replace(&[run], trimmed)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Does a bounded piece of syncing, merging or tidying. Returns whether there may be more to do.
     pub fn maintain(&self) -> Result<bool, StoreError> {
         if self.buffered_bytes() >= self.limits.buffer_bytes {
             self.sync()?;
         }
         self.remove_needless_tables()?;
-        let merges = &mut *self.merges.lock();
+        let merging = &mut *self.merging.lock();
         let (manifest, files) = (self.view().manifest.clone(), &*self.files);
-        let runs = &manifest.runs;
-        if merges.is_empty() && merge::is_bloated(runs, self.limits.fan_in) && self.is_whole() {
-            merges.push(Merge::new(files, runs)?);
-        }
+        let (runs, is_whole) = (&manifest.runs, self.is_whole());
         let is_busy = |run: &Run| {
-            merges.iter().any(|it| it.has(run))
-                || (!self.is_whole() && run.tables.iter().any(|it| files.is_absent(it)))
+            merging.has(run) || (!is_whole && run.tables.iter().any(|it| files.is_absent(it)))
         };
-        if let Some(due) = merge::due(runs, self.limits.fan_in, is_busy) {
+        let is_bloated = merge::is_bloated(runs, self.limits.fan_in);
+        let due = match is_bloated && !runs.iter().any(|run| is_busy(run)) {
+            true => Some(0..runs.len()),
+            false => merge::due(runs, self.limits.fan_in, is_busy),
+        };
+        let merges = &mut merging.merges;
+        if let Some(due) = due {
             merges.push(Merge::new(files, &runs[due])?);
         }
         let Some(smallest) = (0..merges.len()).min_by_key(|it| merges[*it].bytes) else {

@@ -76,7 +76,7 @@ fn discarded_history_gives_its_space_back_without_being_read() {
     let stored_bytes = || disk.list().unwrap().values().sum::<u64>();
     let before = stored_bytes();
     disk.moved_bytes.store(0, Relaxed);
-    store.discard(&[key(0)..key(30_500)]).unwrap();
+    store.discard(&[key(0)..key(30_500)]).for_each(Result::unwrap);
     assert!(disk.moved_bytes.load(Relaxed) < before / 20);
     store.maintain().unwrap();
     assert!(stored_bytes() < before / 4);
@@ -86,7 +86,7 @@ fn discarded_history_gives_its_space_back_without_being_read() {
 proptest! {
     #[test]
     fn discarding_loses_no_other_row_whatever_is_being_merged_and_wherever_a_crash_comes(
-        steps in prop::collection::vec((0..12u8, 0..3u8, 0..4u8, 0..8u8), 1..16), mut dice: usize,
+        steps in prop::collection::vec((0..12u8, 0..3u8, 0..12u8, 0..8u8), 1..16), mut dice: usize,
     ) {
         let disk = Arc::new(MemoryDisk::default());
         let store = LsmStore::open(disk.clone(), TINY, None).unwrap();
@@ -105,9 +105,12 @@ proptest! {
             let shortened = &mut live[usize::from(series)];
             shortened.start = shortened.end.min(shortened.start + dropped);
             states.push((disk.age(), live.clone()));
-            (0..merge_steps).for_each(|_| _ = store.maintain().unwrap());
             let needless = (1..).zip(&live).map(|(series, it)| vec![series]..vec![series, 0, it.start]);
-            store.discard(&Vec::from_iter(needless)).unwrap();
+            let mut merge_steps = (0..merge_steps).map(|_| store.maintain().unwrap());
+            for step in store.discard(&Vec::from_iter(needless)) {
+                step.unwrap();
+                merge_steps.next();
+            }
         }
         let mut roll = |sides| {
             dice = dice.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);

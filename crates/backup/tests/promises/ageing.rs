@@ -71,7 +71,7 @@ fn old_backups_of_a_store_that_keeps_replacing_its_files_hold_two_more_copies_at
     let mut node = Node::new(&objects, 0);
     for generation in 0..20 {
         let first = 20 * generation;
-        node.store.discard(&[key(0)..key(first)]).unwrap();
+        node.store.discard(&[key(0)..key(first)]).for_each(Result::unwrap);
         let rows = (first..first + 20).map(|row| (key(row), Some(vec![7; 8 << 10])));
         node.store.write(&rows.collect()).unwrap();
         node.work(1);

@@ -3,13 +3,14 @@
 //! It hands the core one small step at a time, and the core takes at most one with each batch.
 
 use std::num::NonZero;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use ledger::Offset;
 use parking_lot::Mutex;
 use store::{LsmStore, Store, StoreError};
 use tokio::sync::Notify;
 
+use super::merger::MAX_REST;
 use crate::{Pruning, State, Sweep, pruned_keys};
 
 const ROWS_PER_STEP: NonZero<usize> = NonZero::new(1024).unwrap();
@@ -78,8 +79,12 @@ impl Sweeper {
             if needless.is_empty() {
                 return Ok(());
             }
-            disk.discard(&needless)?;
-            tokio::task::yield_now().await;
+            let mut began = Instant::now();
+            for step in disk.discard(&needless) {
+                step?;
+                tokio::time::sleep(began.elapsed().min(MAX_REST)).await;
+                began = Instant::now();
+            }
         }
     }
 

@@ -111,7 +111,7 @@ impl Reading {
         }
         let needless =
             participant::pruned_keys(&self.store.synced()).collect::<Result<Vec<_>, _>>();
-        self.store.discard(&needless?)
+        self.store.discard(&needless?).collect()
     }
 }
 

@@ -4,11 +4,12 @@
 //! rows stay for a while, and their owner must pass over them.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use super::Limits;
 use super::files::Files;
-use super::run::Run;
+use super::run::{Mark, Run};
 use super::table::{Table, TableCursor, TableWriter};
+use super::{Limits, LsmStore};
 use crate::StoreError;
 
 /// A table is rewritten once one part in this many of it is needless.
@@ -18,27 +19,73 @@ const ROW_BYTES: usize = 6;
 /// Stepping over this many rows costs about as much as a seek.
 const SEEK_ROWS: usize = 256;
 
-/// `None` if the run is best left as it is. The ranges ascend, and do not overlap.
-pub fn trim(
-    files: &Files,
-    limits: &Limits,
-    run: &Run,
-    needless: &[Range<Vec<u8>>],
-) -> Result<Option<Run>, StoreError> {
-    let mut tables = Vec::with_capacity(run.tables.len());
-    for table in run.tables.iter() {
-        let ranges = &needless[needless.partition_point(|it| it.end <= table.first_key)..];
-        let ranges = &ranges[..ranges.partition_point(|it| it.start <= table.last_key)];
-        if ranges.iter().any(|it| it.contains(&table.first_key) && it.contains(&table.last_key)) {
-            continue;
-        }
-        match bytes_within(files, table, ranges)? > table.bytes() / NEEDLESS_SHARE {
-            true => tables.extend(rewrite(files, limits, table, ranges)?),
-            false => tables.push(table.clone()),
-        }
+/// The work on one run.
+struct Trim {
+    run: Arc<Run>,
+    /// The number of the next table, and what is left of those before it.
+    next: usize,
+    kept: Vec<Table>,
+    /// While this lives, no merge takes the run.
+    _claim: Arc<Mark>,
+}
+
+impl LsmStore {
+    /// Gives back the space of rows that the owner, as of the last sync, will never read or write again.
+    /// The ranges ascend, and do not overlap. Each item is a step that reads one table at most, and the
+    /// steps of two calls must not be mixed.
+    ///
+    /// It may leave some of the rows, and passes over a run that is being merged. So a key that was
+    /// written twice may show its older value.
+    pub fn discard(
+        &self,
+        needless: &[Range<Vec<u8>>],
+    ) -> impl Iterator<Item = Result<(), StoreError>> {
+        let starts = Vec::from_iter(self.view().runs().iter().map(|run| run.from));
+        let (mut trims, mut under_way) = (starts.into_iter().filter_map(|it| self.claim(it)), None);
+        std::iter::from_fn(move || {
+            let trim = under_way.take().or_else(|| trims.next())?;
+            Some(self.step(trim, needless).map(|unfinished| under_way = unfinished))
+        })
     }
-    let is_changed = tables[..] != run.tables[..];
-    is_changed.then(|| Run::new(files, limits, (run.from, run.to), tables)).transpose()
+
+    /// Of the run that begins at that mark, unless it is busy or gone.
+    fn claim(&self, from: Mark) -> Option<Trim> {
+        let (mut merging, claim) = (self.merging.lock(), Arc::new(from));
+        let run = self.view().runs().iter().find(|run| run.from == from)?.clone();
+        (self.is_whole() && !merging.has(&run)).then(|| {
+            merging.trimmed = Arc::downgrade(&claim);
+            Trim { run, next: 0, kept: Vec::new(), _claim: claim }
+        })
+    }
+
+    fn step(
+        &self,
+        mut trim: Trim,
+        needless: &[Range<Vec<u8>>],
+    ) -> Result<Option<Trim>, StoreError> {
+        let (files, limits, run) = (&*self.files, &self.limits, trim.run.clone());
+        while let Some(table) = run.tables.get(trim.next) {
+            trim.next += 1;
+            let ranges = &needless[needless.partition_point(|it| it.end <= table.first_key)..];
+            let ranges = &ranges[..ranges.partition_point(|it| it.start <= table.last_key)];
+            match ranges {
+                [] => trim.kept.push(table.clone()),
+                [all] if all.contains(&table.first_key) && all.contains(&table.last_key) => {}
+                _ => {
+                    match bytes_within(files, table, ranges)? > table.bytes() / NEEDLESS_SHARE {
+                        true => trim.kept.extend(rewrite(files, limits, table, ranges)?),
+                        false => trim.kept.push(table.clone()),
+                    }
+                    return Ok(Some(trim));
+                }
+            }
+        }
+        if trim.kept[..] != run.tables[..] {
+            let trimmed = Run::new(files, limits, (run.from, run.to), trim.kept)?;
+            self.replace(&[run], trimmed)?;
+        }
+        Ok(None)
+    }
 }
 
 /// Each range begins no later than the table ends.
