@@ -3,14 +3,16 @@
 use std::ops::Range;
 
 use envelope::SymmetricKey;
+use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::{Error, GetOptions, ObjectStoreExt};
 use shell::version;
 use store::StoreError;
-use store::lsm::{Remote, Table};
+use store::lsm::{Remote, Table, TableRange};
 
 use crate::names::PartName;
 use crate::{BackupError, Damage, Vault, progress};
 
+const RANGES_AT_ONCE: usize = 32;
 const PAGE_BYTES: usize = 4096;
 const SEALED_PAGE_BYTES: usize = PAGE_BYTES + SymmetricKey::OVERHEAD_BYTES;
 
@@ -50,6 +52,16 @@ impl Vault {
 
     /// What a [`Remote`] returns, for a store that is being restored from this vault.
     pub async fn fetch(
+        &self,
+        origin: &[u8],
+        ranges: &[TableRange],
+    ) -> Result<Vec<Vec<u8>>, StoreError> {
+        let requests =
+            ranges.iter().map(|(table, range)| self.fetch_one(origin, table, range.clone()));
+        iter(Vec::from_iter(requests)).buffered(RANGES_AT_ONCE).try_collect().await
+    }
+
+    async fn fetch_one(
         &self,
         origin: &[u8],
         table: &Table,
@@ -125,7 +137,7 @@ impl Vault {
 pub struct Inline(pub Vault);
 
 impl Remote for Inline {
-    fn read(&self, origin: &[u8], table: &Table, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
-        futures::executor::block_on(self.0.fetch(origin, table, range))
+    fn read(&self, origin: &[u8], ranges: &[TableRange]) -> Result<Vec<Vec<u8>>, StoreError> {
+        futures::executor::block_on(self.0.fetch(origin, ranges))
     }
 }

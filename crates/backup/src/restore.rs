@@ -108,7 +108,7 @@ pub(crate) async fn download(
     replica: u8,
     limits: Limits,
 ) -> Result<Result<u64, Damage>, BackupError> {
-    let tables = store.absent(limits.history, PARTS_AT_ONCE);
+    let tables = store.absent(limits.fetched_last, PARTS_AT_ONCE);
     let files = try_join_all(tables.iter().map(|table| vault.get_part(replica, table))).await?;
     for (table, file) in tables.iter().zip(files) {
         match file {

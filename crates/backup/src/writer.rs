@@ -25,8 +25,8 @@ const BACKUPS_PER_TIDYING: usize = 8;
 pub struct Limits {
     /// A restore fetches this much before the store is used.
     pub eager_bytes: u64,
-    /// The first bytes of the keys that no vote reads. Their tables are fetched last.
-    pub history: &'static [u8],
+    /// The first bytes of the keys whose tables are fetched last, in this order.
+    pub fetched_last: &'static [u8],
     /// A backup stores up to this much of merged runs, and twice what it had to store anyway.
     pub merged_bytes: u64,
     /// What older backups may take, beside a share of the newest.
@@ -40,7 +40,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             eager_bytes: 64 << 20,
-            history: &[],
+            fetched_last: &[],
             merged_bytes: 32 << 20,
             spare_bytes: 4 << 20,
             listed_parts: 8192,

@@ -28,6 +28,7 @@ mod schema;
 mod state;
 mod sweep;
 mod table;
+mod warm_up;
 
 pub use commands::{
     Cancellation, ChangeMandates, Command, HandIn, HandedIn, Node, PendingCommand, Poll,
@@ -42,7 +43,7 @@ pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};
 pub use notice::{CommitOffsets, Notice, SharedLegs, Word};
 pub use reconcile::{Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement};
-pub use state::{HISTORY_TABLES, State};
+pub use state::{GROWING_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};
 
 pub use crate::core::{Effects, Fault, OwnVotes, Participant, Theft, Topic, VotesUnread};

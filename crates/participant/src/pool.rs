@@ -194,16 +194,19 @@ pub fn find(
     account: &Account,
     place: u64,
 ) -> Result<Option<(u64, Pooled)>, StoreError> {
-    let mut tried = None;
-    for start in SPAN_SIZES.map(|size| place - place % u64::from(size)) {
+    for start in possible_starts(place) {
         // Spans do not overlap, so the nearest row decides.
-        if tried.replace(start) != Some(start)
-            && let Some(span) = CONTRACTS.get(db, &(account.clone(), start))?
-        {
+        if let Some(span) = CONTRACTS.get(db, &(account.clone(), start))? {
             return Ok(span.get(place - start).map(|contract| (start, contract)));
         }
     }
     Ok(None)
+}
+
+/// Where the span that has a place may begin, nearest first.
+pub fn possible_starts(place: u64) -> impl Iterator<Item = u64> {
+    let (starts, mut last) = (SPAN_SIZES.map(|size| place - place % u64::from(size)), None);
+    starts.into_iter().filter(move |start| last.replace(*start) != Some(*start))
 }
 
 /// The contracts at those places, each with its own, from one scan.

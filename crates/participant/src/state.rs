@@ -9,10 +9,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use ledger::Offset;
 use store::{Overlay, Read, StagedStore, Store, StoreError};
 
-use crate::schema::{CHANGES, POSITION, UNDO, UPDATES};
+use crate::schema::{CHANGES, CONTRACTS, LIVES, POSITION, TRADES, UNDO, UPDATES};
 
-/// The first bytes of the keys that no vote or commit reads.
-pub const HISTORY_TABLES: &[u8] = &[UPDATES.tag(), UNDO.tag(), CHANGES.tag()];
+/// The first bytes of the keys of the tables that grow with every trade, with those that no vote reads
+/// last. A restore fetches the small tables before them, since every vote reads those.
+pub const GROWING_TABLES: &[u8] =
+    &[TRADES.tag(), CONTRACTS.tag(), LIVES.tag(), CHANGES.tag(), UNDO.tag(), UPDATES.tag()];
 
 pub struct State {
     store: StagedStore,

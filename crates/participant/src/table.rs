@@ -104,7 +104,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         })
     }
 
-    fn encode(&self, key: &impl Key) -> Vec<u8> {
+    pub fn encode(&self, key: &impl Key) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(64);
         bytes.push(self.tag);
         key.write(&mut bytes);

@@ -19,7 +19,7 @@ use crate::hostile::Attack;
 /// A restore fetches nothing before the node starts, and merged runs are stored a table at a time.
 const LAZY_BACKUPS: Limits = Limits {
     eager_bytes: 0,
-    history: participant::HISTORY_TABLES,
+    fetched_last: participant::GROWING_TABLES,
     merged_bytes: 1,
     spare_bytes: 100_000,
     listed_parts: 64,

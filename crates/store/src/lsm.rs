@@ -20,6 +20,7 @@ mod files;
 mod listing;
 mod manifest;
 mod merge;
+mod prefetch;
 mod run;
 mod table;
 mod view;
@@ -32,11 +33,12 @@ use parking_lot::Mutex;
 
 use self::buffer::Buffer;
 use self::cursor::Cursor;
-pub use self::files::Remote;
 use self::files::{Cache, Files};
+pub use self::files::{Remote, TableRange};
 pub use self::listing::RunHead;
 use self::manifest::Manifest;
 use self::merge::Merge;
+use self::prefetch::Lookup;
 use self::run::RunWriter;
 pub use self::run::{Mark, Run};
 pub use self::table::Table;
@@ -44,6 +46,7 @@ pub use self::view::View;
 use crate::{Changes, Disk, Read, Store, StoreError};
 
 const DOWNLOAD: &str = "download";
+const LATEST_RUNS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -178,9 +181,10 @@ impl LsmStore {
             disk,
             remote,
             origin: manifest.label.clone(),
-            absent: absent.into(),
             next_serial: manifest.files().map(|it| it.serial + 1).max().unwrap_or(0).into(),
-            cache: Cache::new(limits.cache_bytes).into(),
+            // A block that the cache loses would have to come from the backup again.
+            cache: Cache::new(limits.cache_bytes * if absent.is_empty() { 1 } else { 2 }).into(),
+            absent: absent.into(),
         });
         let (manifest, syncing, fresh) = (manifest.into(), Vec::new(), Vec::new());
         let view = View { files: files.clone(), manifest, syncing, fresh, fills_cache: true };
@@ -210,17 +214,41 @@ impl LsmStore {
         self.files.absent.lock().is_empty()
     }
 
-    /// The next tables to install. Those are the newest, but a table comes last if its keys all begin
-    /// with the same one of the bytes of `history`.
-    pub fn absent(&self, history: &[u8], most: usize) -> Vec<Table> {
-        let view = self.view();
-        let is_history = |table: &&Table| {
-            let first = table.first_key.first();
-            first == table.last_key.first() && first.is_some_and(|it| history.contains(it))
+    /// Some of the latest writes: those of the last two runs that are on the disk.
+    pub fn latest(&self) -> View {
+        let mut view = self.synced();
+        let on_disk = |run: &Arc<Run>| {
+            let tables = run.tables.iter().filter(|table| !self.files.is_absent(table));
+            Arc::new(Run { tables: tables.cloned().collect(), ..Run::clone(run) })
         };
-        let tables = || view.manifest.tables().rev().filter(|it| self.files.is_absent(it));
-        let urgent = tables().filter(|it| !is_history(it));
-        urgent.chain(tables().filter(is_history)).take(most).cloned().collect()
+        let runs = &mut Arc::make_mut(&mut view.manifest).runs;
+        *runs = runs[runs.len().saturating_sub(LATEST_RUNS)..].iter().map(on_disk).collect();
+        view
+    }
+
+    /// Fetches in parallel whatever reading these keys would need of the backup.
+    pub fn prefetch(&self, keys: &[Vec<u8>]) -> Result<(), StoreError> {
+        let lookups = Vec::from_iter(keys.iter().map(|key| Lookup::of_row(key)));
+        self.files.prefetch(self.view().runs(), &lookups)
+    }
+
+    /// The next tables to install. Those are the newest, but a table whose keys all begin with the same
+    /// one of the bytes of `later` comes after the others, in the order of those bytes. Of the
+    /// [latest](Self::latest) writes, only those under the last of the bytes are put off.
+    pub fn absent(&self, later: &[u8], most: usize) -> Vec<Table> {
+        let view = self.view();
+        let rank = |table: &Table, age| {
+            let first = table.first_key.first().filter(|it| table.last_key.first() == Some(it))?;
+            let rank = later.iter().position(|it| it == first)?;
+            (age >= LATEST_RUNS || rank + 1 == later.len()).then_some(rank)
+        };
+        let of_rank = |wanted| {
+            view.runs().iter().rev().enumerate().flat_map(move |(age, run)| {
+                run.tables.iter().rev().filter(move |table| rank(table, age) == wanted)
+            })
+        };
+        let ranked = [None].into_iter().chain((0..later.len()).map(Some)).flat_map(of_rank);
+        ranked.filter(|table| self.files.is_absent(table)).take(most).cloned().collect()
     }
 
     /// A few bytes of the owner's, which describe this disk and are in no run.
@@ -241,6 +269,9 @@ impl LsmStore {
         // Once the store is whole, its backup may be deleted.
         self.files.disk.sync()?;
         self.files.absent.lock().remove(&table.serial);
+        if self.is_whole() {
+            *self.files.cache.lock() = Cache::new(self.limits.cache_bytes);
+        }
         Ok(())
     }
 

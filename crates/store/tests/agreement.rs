@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use harbourline_store::lsm::{Limits, Remote, Run, Table, View};
+use harbourline_store::lsm::{Limits, Remote, Run, Table, TableRange, View};
 use harbourline_store::{
     Changes, Disk, Folder, LsmStore, MemoryDisk, MemoryStore, Read, Row, StagedStore, Store,
     StoreError, Transaction,
@@ -214,8 +214,8 @@ fn history_is_written_once_however_often_its_runs_are_merged() {
     assert!((disk.all_written().len() as u64) < stored + stored / 10);
 }
 
-/// Another store's tables, and how many bytes of them have been asked for.
-struct Backup(View, AtomicUsize);
+/// Another store's tables, how many bytes of them have been asked for, and in how many round trips.
+struct Backup(View, AtomicUsize, AtomicUsize);
 
 impl Backup {
     fn file(&self, table: &Table) -> Vec<u8> {
@@ -225,9 +225,13 @@ impl Backup {
 }
 
 impl Remote for Backup {
-    fn read(&self, _: &[u8], table: &Table, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
-        self.1.fetch_add(range.clone().count(), Relaxed);
-        Ok(self.file(table)[range.start as usize..range.end as usize].to_vec())
+    fn read(&self, _: &[u8], ranges: &[TableRange]) -> Result<Vec<Vec<u8>>, StoreError> {
+        self.2.fetch_add(1, Relaxed);
+        let read = |(table, range): &TableRange| {
+            self.1.fetch_add(range.clone().count(), Relaxed);
+            self.file(table)[range.start as usize..range.end as usize].to_vec()
+        };
+        Ok(ranges.iter().map(read).collect())
     }
 }
 
@@ -240,7 +244,7 @@ fn a_store_without_its_tables_fetches_only_what_a_read_needs_and_never_answers_s
         write_and_merge(&original, changes);
     }
     let (disk, backup) =
-        (Arc::new(MemoryDisk::default()), Arc::new(Backup(original.synced(), 0.into())));
+        (Arc::new(MemoryDisk::default()), Arc::new(Backup(original.synced(), 0.into(), 0.into())));
     let runs = Vec::from_iter(backup.0.runs().iter().map(|run| Run::clone(run)));
     LsmStore::create_from(disk.clone(), &runs, &[]).unwrap();
     assert!(matches!(all(&*open(&disk, SMALL).snapshot()), Err(StoreError::NotRestored(_))));
@@ -248,7 +252,7 @@ fn a_store_without_its_tables_fetches_only_what_a_read_needs_and_never_answers_s
     let store = LsmStore::open(disk.clone(), SMALL, Some(backup.clone())).unwrap();
     let (key, value) = history(5..6, Some([7; 100])).pop_first().unwrap();
     assert_eq!(store.snapshot().get(&key).unwrap().map(Cow::into_owned), value);
-    assert!(backup.1.load(Relaxed) < 5_000);
+    assert!(backup.1.load(Relaxed) < 10_000);
     (0..8).for_each(|_| write_and_merge(&store, [(b"b".to_vec(), None)].into()));
     assert_eq!(all(&*store.snapshot()), all(&backup.0));
 
@@ -257,4 +261,30 @@ fn a_store_without_its_tables_fetches_only_what_a_read_needs_and_never_answers_s
     tables.iter().for_each(|table| store.install(table, &backup.file(table)).unwrap());
     drop(store);
     assert_eq!(all(&*open(&disk, SMALL).snapshot()), all(&backup.0));
+}
+
+#[test]
+fn a_store_without_its_tables_waits_three_round_trips_for_any_number_of_runs_and_of_keys() {
+    let limits = Limits { cache_bytes: 4 << 20, ..SMALL };
+    let (original, key) = (open(&Arc::default(), limits), |series, id| vec![series, 0, id]);
+    for run in 0..20 {
+        let keys = (1..100).flat_map(|series| [key(series, run), key(series, 200 + run)]);
+        original.write(&keys.map(|it| (it, Some(vec![7; 600]))).collect()).unwrap();
+        original.sync().unwrap();
+    }
+    let backup = Arc::new(Backup(original.synced(), 0.into(), 0.into()));
+    let runs = Vec::from_iter(backup.0.runs().iter().map(|run| Run::clone(run)));
+    let disk = Arc::new(MemoryDisk::default());
+    LsmStore::create_from(disk.clone(), &runs, &[]).unwrap();
+    let store = LsmStore::open(disk, limits, Some(backup.clone())).unwrap();
+    let (snapshot, round_trips) = (store.snapshot(), || backup.2.swap(0, Relaxed));
+
+    assert!(snapshot.get(&key(50, 0)).unwrap().is_some());
+    assert_eq!(round_trips(), 3);
+    assert_eq!(snapshot.scan(key(5, 100)..key(6, 0)).take(1).count(), 1);
+    assert!(round_trips() <= 3);
+    let keys = Vec::from_iter((1..100).flat_map(|series| [key(series, 0), key(series, 100)]));
+    store.prefetch(&keys).unwrap();
+    assert_eq!(keys.iter().filter(|key| snapshot.get(key).unwrap().is_some()).count(), 99);
+    assert!(round_trips() <= 3);
 }

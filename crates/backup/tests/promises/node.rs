@@ -18,7 +18,7 @@ use crate::objects::Objects;
 
 pub const LIMITS: Limits = Limits {
     eager_bytes: u64::MAX,
-    history: &[],
+    fetched_last: &[],
     merged_bytes: 4 << 10,
     spare_bytes: 16 << 10,
     listed_parts: 256,

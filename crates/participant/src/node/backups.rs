@@ -19,7 +19,7 @@ use super::Config;
 use super::merger::MAX_REST;
 use super::metrics::METRICS;
 use super::shared::{Serving, Shared};
-use crate::HISTORY_TABLES;
+use crate::GROWING_TABLES;
 
 /// An object store that hangs takes minutes to fail a call.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
@@ -48,7 +48,7 @@ impl BackupConfig {
 }
 
 pub fn limits() -> Limits {
-    Limits { history: HISTORY_TABLES, ..Limits::default() }
+    Limits { fetched_last: GROWING_TABLES, ..Limits::default() }
 }
 
 /// The error says why the object store cannot be used at present.

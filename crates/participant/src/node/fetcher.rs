@@ -1,8 +1,7 @@
-//! Demand paging: reads a block from the backup, for a store that does not have its table yet.
+//! Demand paging: reads blocks from the backup, for a store that does not have its table yet.
 //!
 //! A read of the store cannot wait asynchronously, so the requests run on a thread of their own.
 
-use std::ops::Range;
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
@@ -11,7 +10,7 @@ use backup::Vault;
 use envelope::Keychain;
 use parking_lot::Mutex;
 use store::StoreError;
-use store::lsm::{Remote, Table};
+use store::lsm::{Remote, TableRange};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_util::sync::CancellationToken;
 
@@ -24,7 +23,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// After a client's read has given up, others do so at once for this long.
 const REST: Duration = Duration::from_secs(2);
 
-type Request = (Vec<u8>, Table, Range<u64>, SyncSender<Result<Vec<u8>, StoreError>>);
+type Request = (Vec<u8>, Vec<TableRange>, SyncSender<Result<Vec<Vec<u8>>, StoreError>>);
 
 pub struct Fetcher {
     config: Config,
@@ -64,14 +63,14 @@ impl Fetcher {
 }
 
 impl Remote for Fetcher {
-    fn read(&self, origin: &[u8], table: &Table, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
+    fn read(&self, origin: &[u8], ranges: &[TableRange]) -> Result<Vec<Vec<u8>>, StoreError> {
         let silent = || StoreError::NotRestored("the object store does not answer".to_owned());
         let is_core = thread::current().id() == self.core;
         if !is_core && self.gave_up_at.lock().is_some_and(|at| at.elapsed() < REST) {
             return Err(silent());
         }
         let (reply, answer) = sync_channel(1);
-        self.send((origin.into(), table.clone(), range, reply)).map_err(StoreError::NotRestored)?;
+        self.send((origin.into(), ranges.into(), reply)).map_err(StoreError::NotRestored)?;
         loop {
             match answer.recv_timeout(PATIENCE) {
                 Ok(fetched) => return fetched,
@@ -91,9 +90,9 @@ fn start(vault: Vault) -> std::io::Result<UnboundedSender<Request>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     named("fetcher").spawn(move || {
         runtime.block_on(async {
-            while let Some((origin, table, range, reply)) = requests.recv().await {
+            while let Some((origin, ranges, reply)) = requests.recv().await {
                 let vault = vault.clone();
-                tokio::spawn(async move { reply.send(vault.fetch(&origin, &table, range).await) });
+                tokio::spawn(async move { reply.send(vault.fetch(&origin, &ranges).await) });
             }
         });
     })?;

@@ -143,6 +143,10 @@ fn run_threads(
     shared: &Arc<Shared>,
     stop: CancellationToken,
 ) -> Result<(), Stop> {
+    // Whatever stands in its way is met again, and dealt with, by the read that needs those rows.
+    if let Err(error) = crate::warm_up::warm_up(&store) {
+        tracing::warn!(%error, "cannot fetch ahead what the next trades will read");
+    }
     let core = Participant::open(config.member, keys.clone(), config.governance, store.clone())?;
     let start = Start::After(core.position());
     let this_thread = Builder::new_current_thread().enable_all().build().map_err(|error| {

@@ -18,10 +18,13 @@ use crate::{Disk, StoreError};
 /// About what an entry of the cache takes beside its block.
 const ENTRY_BYTES: usize = 96;
 
+pub type TableRange = (Table, Range<u64>);
+
 /// The backup from which a store is being restored.
 pub trait Remote: Send + Sync {
-    /// Blocks until it has those bytes of the table. `origin` is the label that the store was opened with.
-    fn read(&self, origin: &[u8], table: &Table, range: Range<u64>) -> Result<Vec<u8>, StoreError>;
+    /// Blocks until it has those bytes of each table, for which it asks in parallel. `origin` is the
+    /// label that the store was opened with.
+    fn read(&self, origin: &[u8], ranges: &[TableRange]) -> Result<Vec<Vec<u8>>, StoreError>;
 }
 
 pub struct Files {
@@ -52,13 +55,26 @@ impl Files {
         }
         let bytes = match (self.is_absent(table), &self.remote) {
             (false, _) => read(&*self.disk, &name(table.serial), pointer.range())?,
-            (true, Some(remote)) => remote.read(&self.origin, table, pointer.range())?,
+            (true, Some(remote)) => remote
+                .read(&self.origin, &[(table.clone(), pointer.range())])?
+                .pop()
+                .unwrap_or_default(),
             (true, None) => return Err(StoreError::NotRestored("it has no backup".into())),
         };
-        if block::hash(&bytes) != pointer.hash {
+        self.admit(table, pointer, bytes.into(), fills_cache)
+    }
+
+    /// Checks a block that has just been read.
+    pub fn admit(
+        &self,
+        table: &Table,
+        pointer: Pointer,
+        block: Block,
+        fills_cache: bool,
+    ) -> Result<Block, StoreError> {
+        if block::hash(&block) != pointer.hash {
             return Err(altered(table));
         }
-        let block = Block::from(bytes);
         if fills_cache {
             self.cache.lock().insert(pointer.hash, block.clone());
         }
@@ -129,7 +145,7 @@ impl Cache {
         Self { generation_bytes: bytes / 2, ..Self::default() }
     }
 
-    fn get(&mut self, hash: &Hash) -> Option<Block> {
+    pub fn get(&mut self, hash: &Hash) -> Option<Block> {
         self.recent.get(hash).cloned().or_else(|| {
             let block = self.older.remove(hash)?;
             self.insert(*hash, block.clone());

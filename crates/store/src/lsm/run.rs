@@ -51,6 +51,11 @@ impl Run {
         self.tables.iter().map(Table::bytes).sum()
     }
 
+    /// The only table that can have `key`.
+    pub(super) fn table_around(&self, key: &[u8]) -> Option<&Table> {
+        self.tables.get(self.find(key)).filter(|table| &table.first_key[..] <= key)
+    }
+
     /// The number of the first table that reaches `key`.
     pub(super) fn find(&self, key: &[u8]) -> usize {
         self.tables.partition_point(|table| &table.last_key[..] < key)

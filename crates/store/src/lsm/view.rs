@@ -9,6 +9,7 @@ use super::buffer::Buffer;
 use super::cursor::Cursor;
 use super::files::{self, Files};
 use super::manifest::Manifest;
+use super::prefetch::Lookup;
 use super::run::Run;
 use super::table::Table;
 use crate::{Read, Row, Rows, StoreError, overlay};
@@ -46,6 +47,9 @@ impl View {
         keys: &Range<Vec<u8>>,
     ) -> Result<Option<Row>, StoreError> {
         let (files, runs) = (&*self.files, self.runs());
+        if cursor.is_none() && self.manifest.is_partial && self.fills_cache {
+            files.prefetch(runs, &[Lookup { key: &keys.start, filter_hash: None }])?;
+        }
         let cursor = match cursor {
             Some(cursor) => cursor.advance(files).map(|()| cursor)?,
             None => cursor.insert(Cursor::seek(
@@ -73,10 +77,13 @@ impl Read for View {
             return Ok(value.map(Cow::Borrowed));
         }
         let hash = filter_hash(key);
-        for run in self.runs().iter().rev() {
-            if let Some(table) = run.tables.get(run.find(key)).filter(|it| &it.first_key[..] <= key)
-                && let Some(value) = table.get(&self.files, key, hash)?
-            {
+        let lookup = Lookup { key, filter_hash: Some(hash) };
+        for (number, run) in self.runs().iter().enumerate().rev() {
+            let Some(table) = run.table_around(key) else { continue };
+            if self.manifest.is_partial && !self.files.lacking(table, lookup)?.is_empty() {
+                self.files.prefetch(&self.runs()[..=number], &[lookup])?;
+            }
+            if let Some(value) = table.get(&self.files, key, hash)? {
                 return Ok(value.map(Cow::Owned));
             }
         }
