@@ -31,11 +31,12 @@ pub fn copy(source: &Path, target: &Path) {
     }
 }
 
-/// Flips the bit at that share of the file's length. Doing it again undoes it.
+/// Flips the bit at that share of the file's length. Doing it again undoes it. A kill can leave a file
+/// that had just been created, which has no bit to flip.
 pub fn flip_a_bit(file: &Path, share: f64) {
     let mut bytes = fs::read(file).unwrap();
     let index = (bytes.len() as f64 * share) as usize;
-    bytes[index] ^= 1;
+    bytes.get_mut(index).into_iter().for_each(|byte| *byte ^= 1);
     fs::write(file, bytes).unwrap();
 }
 
@@ -44,7 +45,7 @@ pub fn spoil_each(file: &Path, words: &str) {
     let mut bytes = fs::read(file).unwrap();
     for index in 0..bytes.len() {
         if bytes[index..].starts_with(words.as_bytes()) {
-            bytes[index] ^= 1;
+            bytes.get_mut(index).into_iter().for_each(|byte| *byte ^= 1);
         }
     }
     fs::write(file, bytes).unwrap();
