@@ -47,6 +47,12 @@ Dates and holds fit the same frame: a date is one more timer of a life, a hold o
 [performance.md](../docs/performance.md#instructions-that-wait) has the figures and the commands. The code did not shrink, as we had hoped it would. The participant, `ledger` and `seal`
 gained about 500 lines in all: the second kind of id, the claims and the working out of a state are gone, but the changes, the waitlists, the timers and the window are new.
 
+We later searched for what the single life cycle had left dead or doubled, and found little: an unused comparison, a life's own alarm and revision, and three copies of the grouping of notices by host (`6574a59`).
+That saved no lines on balance. [Overload and the allowance for contributions](instructions-under-overload.md) then added about 500 more.
+
+The simulator's count of instructions that settled by the way that fails at once was about 4 in 200 seeds, since the way that waits nearly always claimed the id first.
+The other way now gets a head start in two of five mixed plans, and the test asks for more than 40.
+
 ## What went wrong
 
 "Prompt" was at first a fixed 80 ms (`e85138d`). On a machine with a load of 100 on 32 cores, where ordinary trades took 61 ms at the median, `scripts/waiting BINARY DIR 100000 0.2`
