@@ -83,11 +83,13 @@ async fn one_governor_hands_over_to_two_of_three_who_then_govern_while_trades_fl
     GOVERNORS.iter().for_each(|name| office.equip(name));
     office.carry("set-governors --remove governor");
     assert_eq!(failure(&mut as_the_first("governors")).0, "NOT_GOVERNANCE");
-    let council = success(&mut market.command("registry --as bank-a"));
-    assert_eq!(
-        (&council["threshold"], council["governors"].as_array().unwrap().len()),
-        (&2.into(), 3)
-    );
+    let listed = async |what: &str, count: usize| {
+        let has_them = |it: &Value| it[what].as_array().unwrap().len() == count;
+        let read =
+            async || Some(success(&mut market.command("registry --as bank-a"))).filter(has_them);
+        eventually("a member's node has read the change", read).await
+    };
+    assert_eq!(listed("governors", 3).await["threshold"], 2);
 
     // One signature is too few, and two are for the very change that their governors were shown.
     assert_eq!(failure(&mut office.at_the_records("alice", "set-timeout 30s")).0, "NOT_APPROVED");
@@ -122,8 +124,7 @@ async fn one_governor_hands_over_to_two_of_three_who_then_govern_while_trades_fl
             trade("fund-a", &format!("{id}-{number}"), vec![leg("fund-a", "bank-d", "EUR", 1)])
         };
         office.carry(&format!("suspend {subject}"));
-        let registry = success(&mut market.command("registry --as bank-a"));
-        assert_eq!(registry["suspended"].as_array().unwrap().len(), 1, "{registry}");
+        listed("suspended", 1).await;
         let status = payer.settle(payment("during")).await.unwrap();
         assert_eq!(outcome(&status), Some(Outcome::Aborted(Code::Suspended)));
         market.more_commits().await;
