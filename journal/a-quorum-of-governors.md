@@ -1,7 +1,7 @@
 # A quorum of governors
 
 **A change to the registry is a link in a hash chain, with k Ed25519 signatures. The leader and every reader check it by one rule,
-and each governor works out for itself the bytes that it signs.** Only this design was built. Every rival below was argued.
+and each governor works out for itself the bytes that it signs.** Only this design was built, at `20337fd`. Every rival below was argued.
 
 ## The problem
 
@@ -34,6 +34,15 @@ command chose. Signing may take days, so it now runs from the change's own times
 A trade pays one comparison of its sender with member 0 for each submission at the leader, and for each delivery at a reader. Pins are looked at when a connection opens and when
 the registry changes. We did not measure either.
 
+## What checked it
+
+The tests were written after the code, so we took the checks out to see each test fail: the leader's, the readers', the pins, the unapplied entries and the founding's salt.
+All were caught. That patch was not kept.
+
+We also followed the guide on three loopback machines, in the test profile on a shared host: founders' own keys, every node wrapped by SoftHSM, and two of three governors, one of them in the token.
+Under `bench --seed 7 --scale 0.1 --contracts 20000 --rate 300 --replicas 2 --seconds 25 --cluster` they made nine changes, among them a replacement, a rotation and two suspensions. Every guarantee held.
+Of 7,536 trades, 1,006 aborted as `SUSPENDED` and 131 for lack of funds. None timed out, and the longest wait of a commit was 168 ms. From proposal to submission each change took 1.0 to 1.4 s. That is one run, with no faults.
+
 ## What we got wrong
 
 - **A halted replica does not know who governs.** It applies no entry until a leader says what is committed, so after a restart its history may be empty, and
@@ -41,6 +50,7 @@ the registry changes. We did not measure either.
 - **Deterministic sealing gave a secret away.** The replicas authenticate positions under a hash of the founding entries, which was secret only because those had HPKE's randomness
   in them. A participant could now have worked it out, and halted the ledger with a false position. No test failed: we saw it by chance, beside a test that did. The founding now has a salt for the replicas alone.
 - **A replica with an empty disk cannot check an order**, so it takes a retirement only from its peers. The command asks all four, but one test of faults asked only an empty one, and now asks one that has a log.
+- **Tests that submitted only beside the records** missed that a governor in its own folder locked that folder twice, under two spellings.
 - **An order could be given twice.** One governor could have kept a signed retirement, and undone the reinstatement with it. The order names the count of those before it.
 - **A governor that removes itself never learns that it has.** Its connection is closed before the change is served. We refuse that, rather than let former governors read on.
 

@@ -1,7 +1,7 @@
 # Keys in hardware
 
 **A token wraps one data key for each folder of secrets, and a process opens it once. A governor's Ed25519 key lives in the token itself.**
-Only this was built, and only against SoftHSM. The rivals were argued.
+Only this was built, at `51aa368`, and only against SoftHSM. The rivals were argued.
 
 ## The problem
 

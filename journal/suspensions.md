@@ -1,7 +1,7 @@
 # Suspending without splitting a trade
 
 **A suspension is read once for each trade, as of its request's timestamp. Confirmers enforce it for a party or an instrument, and the mediator for a member.**
-Only this was built, and the rivals were argued.
+Only this was built, at `20337fd`, and the rivals were argued.
 
 ## The problem
 
@@ -27,8 +27,16 @@ While nothing has ever been suspended, a confirmer pays for two tests of an empt
 ## What checked it
 
 The simulator suspends and restores at random among its faults, and a witness holds each outcome against what the true log had suspended at its request.
+With the mediator's check taken out, the seeds and the tests on the stage failed, and without the hold on releases an instruction failed as `SUSPENDED`. That patch was not kept.
+
+All of 2,000 seeds passed, with 6,765 suspensions. Of their trades, 9,808 aborted as `SUSPENDED`. Parties were shown a commit 2,115 times after a suspension had overtaken it in flight, counting each showing.
+
+## What is left
+
+An instruction that waits out a suspension shows only that it is pending. Its owner must look at the registry to see why.
 
 ```sh
 cargo test --workspace --test council suspension
 cargo test --workspace --test seeds no_suspension
+harbourline simulate --first-seed 31000000000 --seeds 2000
 ```

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use shell::hardware::Token;
+use shell::hardware::Pkcs11Token;
 use shell::secret::{DataKey, HARDWARE_FILE, Secret, token_of};
 
 use crate::ClusterError;
@@ -11,7 +11,7 @@ use crate::files::{self, Readers};
 
 /// Wraps each secret in `folder` that is still plain, and returns their paths. Without a `token` it takes
 /// the one that the folder names. Each file is replaced whole, so it can be run again if it was cut short.
-pub fn wrap_keys(folder: &Path, token: Option<&Token>) -> Result<Vec<PathBuf>, ClusterError> {
+pub fn wrap_keys(folder: &Path, token: Option<&Pkcs11Token>) -> Result<Vec<PathBuf>, ClusterError> {
     let (secrets, settings) = (secrets_in(folder)?, folder.join(HARDWARE_FILE));
     let in_use = secrets.iter().find_map(|(_, secret)| secret.key.clone());
     let key = match (in_use, token) {

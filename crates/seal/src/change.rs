@@ -9,7 +9,7 @@ use envelope::PublicKeys;
 use ledger::{Code, Instrument, Party, Problem};
 use serde::{Deserialize, Serialize};
 use shell::Fingerprint;
-use stream::{Council, MemberId, Quota, Seat, Terms, Timestamp};
+use stream::{Council, GovernorKeys, MemberId, Quota, Terms, Timestamp};
 
 use crate::{Directory, Listing, Registry};
 
@@ -172,7 +172,7 @@ pub(crate) fn seat(
         if name.is_empty() || name.len() > 64 || !name.chars().all(is_plain) {
             return Err(refused("A governor's name has up to 64 letters, digits, `-` and `_`"));
         }
-        let seat = Seat { key: Fingerprint(keys.signing), certificate: *certificate };
+        let seat = GovernorKeys { key: Fingerprint(keys.signing), certificate: *certificate };
         if *governors.entry(name.clone()).or_insert(seat) != seat {
             return Err(refused(format!("There is already a governor {name}, with other keys")));
         }

@@ -35,7 +35,7 @@ static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 /// Which token, and how to log in. None of it is secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Token {
+pub struct Pkcs11Token {
     /// The vendor's shared library.
     pub module: PathBuf,
     /// The token's label.
@@ -46,7 +46,7 @@ pub struct Token {
     pub pin_file: Option<PathBuf>,
 }
 
-impl Token {
+impl Pkcs11Token {
     /// Encrypts with AES-256-GCM. The token's key is made now, if it has none of that label.
     pub(crate) fn wrap(
         &self,

@@ -1,6 +1,6 @@
 //! Envelope encryption of secret files. Every secret is read through here, plain or wrapped.
 //!
-//! A wrapped file holds a data key that a [`Token`] has encrypted, and the secret under that data key.
+//! A wrapped file holds a data key that a [`Pkcs11Token`] has encrypted, and the secret under that data key.
 //! `hardware.toml` in the same folder names the token. A process keeps each data key that it has
 //! opened, and a folder's files share one. So a node calls the module once, as it starts, and can read
 //! its seed file again without it, also after a rotation has added to that file.
@@ -13,7 +13,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use parking_lot::Mutex;
 
 use crate::NodeError;
-use crate::hardware::Token;
+use crate::hardware::Pkcs11Token;
 
 pub const HARDWARE_FILE: &str = "hardware.toml";
 const HEADING: &str = "harbourline wrapped secret 1";
@@ -79,7 +79,7 @@ impl Secret {
 }
 
 impl DataKey {
-    pub fn generate(token: &Token) -> Result<Self, NodeError> {
+    pub fn generate(token: &Pkcs11Token) -> Result<Self, NodeError> {
         let plain = random::<32>().to_vec();
         let wrapped = token.wrap(&plain, random())?;
         // Before the only plain copy of any secret is replaced.
@@ -107,7 +107,7 @@ impl DataKey {
 }
 
 /// The token that a folder of secrets names.
-pub fn token_of(folder: &Path) -> Result<Token, NodeError> {
+pub fn token_of(folder: &Path) -> Result<Pkcs11Token, NodeError> {
     let path = folder.join(HARDWARE_FILE);
     let text = fs::read_to_string(&path).map_err(|error| NodeError::bad_key_file(&path, error))?;
     toml::from_str(&text).map_err(|error| NodeError::bad_key_file(&path, error.message()))

@@ -18,7 +18,7 @@ use crate::{Class, MemberId, Submission, Timestamp};
 const HEADING: u8 = b'G';
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct GovernorKeys {
     /// The Ed25519 key that the governor signs with.
     pub key: Fingerprint,
     /// The pin of the certificate that the governor reads the log with.
@@ -29,7 +29,7 @@ pub struct Seat {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Council {
     pub threshold: usize,
-    pub governors: BTreeMap<String, Seat>,
+    pub governors: BTreeMap<String, GovernorKeys>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +62,7 @@ impl Approval {
 impl Council {
     /// The key that signs a ledger's first entries, which then name its governors.
     pub fn of_founder(key: [u8; 32]) -> Self {
-        let seat = Seat { key: Fingerprint(key), certificate: Fingerprint::default() };
+        let seat = GovernorKeys { key: Fingerprint(key), certificate: Fingerprint::default() };
         Self { threshold: 1, governors: [("founder".to_owned(), seat)].into() }
     }
 

@@ -25,7 +25,7 @@ pub mod wire;
 
 pub use addresses::Addresses;
 pub use attendance::Attendance;
-pub use charter::{Amendment, Approval, Charter, Council, Order, Seat};
+pub use charter::{Amendment, Approval, Charter, Council, GovernorKeys, Order};
 pub use door::{Outline, Shut, Work};
 pub use fail_slow::{Limp, Sample};
 pub use link::{Driver, Receiver, Sender, ask_once, connect, connect_near, open};

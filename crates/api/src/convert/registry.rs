@@ -7,7 +7,7 @@ use commit::{Member, Retired, Roster};
 use envelope::PublicKeys;
 use ledger::{InstrumentKind, Offset, Problem};
 use seal::{Directory, Listing, Registry};
-use stream::{Council, MemberId, Seat};
+use stream::{Council, GovernorKeys, MemberId};
 
 use super::garbled;
 use crate::v1;
@@ -74,7 +74,7 @@ impl TryFrom<v1::GetRegistryResponse> for Registry {
                 .charter
                 .council
                 .get_or_insert(Council { threshold, governors: BTreeMap::new() });
-            let mut seat = Seat::default();
+            let mut seat = GovernorKeys::default();
             seat.key.0 = key(&signing_key)?;
             council.governors.insert(name, seat);
         }

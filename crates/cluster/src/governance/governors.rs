@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use envelope::{PublicKeys, SecretKeys, Seed, Signature};
 use seal::{Change, Nominee};
 use serde::{Deserialize, Serialize};
-use shell::hardware::Token;
+use shell::hardware::Pkcs11Token;
 use shell::secret::token_of;
 use shell::{Authority, Fingerprint, Identity, TlsFiles, TlsKey, TlsPublicKey};
 use stream::{Approval, MemberId};
@@ -46,7 +46,7 @@ pub struct Candidate {
 impl Candidate {
     /// Makes a governor's secrets in a new folder. With a `token`, the signing key is made in that,
     /// and it wraps the rest.
-    pub fn make(name: &str, dir: &Path, token: Option<&Token>) -> Result<Self, ClusterError> {
+    pub fn make(name: &str, dir: &Path, token: Option<&Pkcs11Token>) -> Result<Self, ClusterError> {
         fs::create_dir(dir).map_err(ClusterError::io("create", dir))?;
         let folder = dir.join(GOVERNANCE_FOLDER);
         let make = || {

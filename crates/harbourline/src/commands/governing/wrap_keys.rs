@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use serde_json::json;
-use shell::hardware::Token;
+use shell::hardware::Pkcs11Token;
 
 use crate::failure::Failure;
 use crate::output::Output;
@@ -27,10 +27,10 @@ pub struct Hardware {
 
 impl Hardware {
     /// A node runs in another folder, so it must not be given relative paths.
-    pub fn token(self) -> Option<Token> {
+    pub fn token(self) -> Option<Pkcs11Token> {
         let absolute = |path: PathBuf| std::path::absolute(&path).unwrap_or(path);
         let (module, token) = (absolute(self.module?), self.token?);
-        Some(Token {
+        Some(Pkcs11Token {
             module,
             token,
             key_label: self.key_label,
