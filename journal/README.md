@@ -12,7 +12,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **The sequencer** | [the Raft library](raft-library.md), [its log](the-sequencers-log.md), [its time](sequencer-time.md), [once-tags and resends](once-tags-and-resends.md), [the restart rule](restart-rule.md), [a bad replica or member](a-bad-replica-or-member.md), [the archive](archive-and-pruning.md) |
 | **The object store** | [slow restores, the wrong store, and gaps in the archive](the-wrong-object-store.md) |
 | **Participants and clients** | [the store](participant-store.md), [backups](backups.md), [pruning history](pruning-history.md), [reconciling from the disk](reconciling-from-the-disk.md), [a send that went out](a-send-that-went-out.md), [a client that outlasts its node](a-client-that-outlasts-its-node.md) |
-| **Storage that does not age** | [files that are the backup](files-that-are-the-backup.md), [spans of contracts](spans-of-contracts.md) |
+| **Storage that does not age** | [files that are the backup](files-that-are-the-backup.md), [what a trade leaves](what-a-trade-leaves.md), [spans of contracts](spans-of-contracts.md) |
 | **Integrating** | [JSON from the definition](json-from-the-definition.md), [tokens that name many parties](tokens-that-name-many-parties.md), [a bank's own tokens](a-banks-own-tokens.md), [a newcomer's first trade](a-newcomers-first-trade.md), [the console](the-console.md), [the demo](what-the-demo-shows.md) |
 | **Showing that it holds** | [the commit's model](commit-model.md), [the simulator](simulator.md), [faults on real processes](faults-on-real-processes.md), [hostile members](hostile-members.md), [attacking the protocol](attacking-the-protocol.md), [attacking the API](attacking-the-api.md), [the outside check](the-outside-check.md), [the canary audit](canary-audit.md), [planted bugs](planted-bugs.md), [tests that went slack](fault-tests-that-went-slack.md), [what it missed](what-the-outside-check-missed.md) |
 | **Attacking it again** | [attacking the fixes](attacking-the-fixes.md), [no hidden mandates](no-hidden-mandates.md) |

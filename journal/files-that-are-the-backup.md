@@ -54,7 +54,7 @@ would have gone unsimulated. The price is about 1,500 lines of storage engine of
 
 So it is no slower, and the ranges overlap too far to call it faster. **It misses both aims for bytes, 20 KB written and 3.5 KB left.** A trade's rows
 are 3 to 4 KB over all of its nodes before any backup, mostly an update and a proof of about 200 B each at every one of them. No store can keep that twice in
-3.5 KB: the rows must shrink, or the backup be the only copy of old history.
+3.5 KB: the rows must shrink, or the backup be the only copy of old history. [A later entry](what-a-trade-leaves.md) takes that up.
 
 ## A wipe, on real processes
 
