@@ -80,3 +80,6 @@ that, and was not built. And a missing part of a large store is noticed later th
 In the same long run, a wiped replica took 5.9 s early on, and 25 s after 26 million trades, of which 22 s were the replay. We take the cause to be that the first id of each submitter needed two blocks of every run, and that
 the core asked for them one at a time. Since `8b49d58` a lookup asks all runs at once, a block comes with the next few, small tables are fetched before ids and contracts, and the node first fetches in parallel what its latest trades point to.
 A test counts three round trips for twenty runs and a hundred submitters. That relies on ids that count up. With random ids, each trade of the replay still waits for a round trip or two until the ids are back.
+
+Since pruning merges nothing, tombstones stay for longer. A start scanned the flights and the timers from their first keys, and so walked over all of those, a block at a time during a restore.
+Both scans now begin at the earliest offset that can still have a row. A wipe at that age has not been run again.

@@ -173,12 +173,13 @@ impl Participant {
         let directory = DIRECTORY.get(&*db, &())?.unwrap_or_default();
         let names = Names::read(&*db)?;
         let (mut flights, mut cache) = (Flights::default(), Cache::default());
-        for row in FLIGHTS.with_prefix(&*db, &()) {
+        let oldest = flights::oldest_possible(&*db, position.offset)?;
+        for row in FLIGHTS.resume(&*db, &(), Some(&oldest)) {
             flights.insert(row?.1);
         }
         let queues = reserve::queue_up(&flights, &*db, &mut cache)?;
         let last_theft = LAST_THEFT.get(&*db, &())?;
-        let (expiries, diary) = (expiries::load(&*db)?, Diary::load(&*db)?);
+        let (expiries, diary) = (expiries::load(&*db, position.offset)?, Diary::load(&*db)?);
         drop(db);
         Ok(Self {
             state,

@@ -18,8 +18,13 @@ const BURST: Duration = Duration::from_millis(20);
 
 pub type Expiries = Head<Expiry, 4096>;
 
-pub fn load(db: &dyn Read) -> Result<Expiries, StoreError> {
-    Ok(Head::new(EXPIRIES.with_prefix(db, &()).next().transpose()?.map(|(least, ())| least)))
+/// For a store that has read through `position`. Unless the bucket is behind, no earlier timer is
+/// left, and the scan is spared the tombstones of all those.
+pub fn load(db: &dyn Read, position: Offset) -> Result<Expiries, StoreError> {
+    let is_behind = EXPIRY_CLOCK.get(db, &())?.is_some_and(|clock| position < clock.plus(SPACING));
+    let from = if is_behind { Offset::ZERO } else { position };
+    let least = EXPIRIES.between(db, &from, &Offset::MAX).next().transpose()?;
+    Ok(Head::new(least.map(|(least, ())| least)))
 }
 
 impl Step<'_> {

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use commit::{Ballot, LeafSet, Reason, Root, TradeSecret};
+use commit::{Ballot, LeafSet, Reason, Root, Roster, TradeSecret};
 use ledger::{Leg, Offset, TradeKey};
 use seal::{Authority, Excerpt, SidesDigest, TermsHash, TreeProof};
 use serde::{Deserialize, Serialize};
+use store::{Read, StoreError};
 
 use super::mandates::Draw;
 use super::needs::Needs;
+use crate::schema::ERAS;
 
 #[derive(Serialize, Deserialize)]
 pub struct Flight {
@@ -116,6 +118,16 @@ impl Flight {
         let halfway = Offset(self.requested_at.0.midpoint(self.deadline.0));
         (if self.stance == Stance::Waiting { halfway } else { self.deadline }, self.requested_at)
     }
+}
+
+/// No request from before this is in flight in a store that has read through `position`. A scan that
+/// began earlier would walk over the tombstones of all the flights that have ever landed.
+pub fn oldest_possible(db: &dyn Read, position: Offset) -> Result<Offset, StoreError> {
+    let mut longest = Roster::DEFAULT_DECISION_TIMEOUT;
+    for era in ERAS.with_prefix(db, &()) {
+        longest = longest.max(era?.1.decision_timeout);
+    }
+    Ok(position.minus(longest))
 }
 
 #[derive(Default)]
