@@ -51,7 +51,7 @@ We later searched for what the single life cycle had left dead or doubled, and f
 That saved no lines on balance. [Overload and the allowance for contributions](instructions-under-overload.md) then added about 500 more.
 
 The simulator's count of instructions that settled by the way that fails at once was about 4 in 200 seeds, since the way that waits nearly always claimed the id first.
-The other way now gets a head start in two of five mixed plans, and the test asks for more than 40.
+The other way now gets a head start in two of five mixed plans, which makes it 384, and the test asks for more than 40.
 
 ## What went wrong
 
