@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use models::{check, commit, restart, sides};
+use models::{check, commit, preview, restart, sides};
 
 #[derive(Parser)]
 enum Command {
@@ -20,6 +20,14 @@ enum Command {
         bounds: commit::Bounds,
         #[arg(long)]
         weakening: Vec<commit::Weakening>,
+    },
+    /// Verdicts from votes that are not yet committed.
+    Preview {
+        /// How many leaders there are, one after another.
+        #[arg(long, default_value_t = 2)]
+        epochs: u8,
+        #[arg(long)]
+        weakening: Option<preview::Weakening>,
     },
     /// The sequencer's restart rule, on top of Raft.
     Restart {
@@ -39,6 +47,7 @@ fn main() -> ExitCode {
     let started = Instant::now();
     let report = match Command::parse() {
         Command::Commit { bounds, weakening } => check(commit::Commit::new(bounds, &weakening)),
+        Command::Preview { epochs, weakening } => check(preview::Previews { epochs, weakening }),
         Command::Restart { bounds, weakening } => check(restart::Restart::new(bounds, weakening)),
         Command::Sides { weakening } => check(sides::Binding(weakening)),
     };
