@@ -69,9 +69,14 @@ impl Keyring {
         Self::build(self.me, keychain, self.roster.clone(), self.time)
     }
 
+    /// Whether all of its retired keys still count for what is sequenced at `time`.
+    pub fn holds_at(&self, time: Timestamp) -> bool {
+        time <= self.holds_until
+    }
+
     /// Another keyring, if some retired keys do not count for what is sequenced at `time`.
     pub fn lapsed_by(&self, time: Timestamp) -> Option<Self> {
-        (time > self.holds_until).then(|| {
+        (!self.holds_at(time)).then(|| {
             Self::build(self.me, self.keychain.clone(), self.roster.clone(), time)
                 .expect("it has the keys that it had")
         })

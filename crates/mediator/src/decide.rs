@@ -4,33 +4,41 @@
 //! that follow it in the log. So any replica, however late it started, reaches the same verdict or
 //! none, and the mediator needs no disk. It never says that time is up: each participant sees that
 //! for itself, in the same log.
+//!
+//! It may reach that verdict early, from votes that the leader has [previewed](crate::lookahead). The
+//! verdict then names the deciding vote as its premise, and is sequenced only in a log that has it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use commit::codec::decode;
-use commit::{
-    BlindTree, Decision, Keyring, LeafSet, Message, MissingKey, Reason, Root, Roster, TradeSecret,
-    Verdict, Vote, Vouched,
-};
+use commit::{Decision, Keyring, MissingKey, Roster, Vote};
 use envelope::{Keychain, PublicKeys};
+use rayon::prelude::*;
 use shell::NodeError;
-use stream::{Batch, Delivery, MemberId, Start, Submission, Timestamp};
+use stream::{Batch, Delivery, MemberId, Position, Premise, Preview, Start, Submission, Timestamp};
 
+use crate::lookahead::Lookahead;
+use crate::request::{Request, votes_in};
 use crate::tally::Tally;
 
 /// How far back a starting replica looks. A request that it misses can only time out.
 const LOOKBACK: Duration = Duration::from_secs(5);
 /// A replica that is further than this from a deadline may just not have read a vote yet.
 const BLAME_WITHIN: Duration = Duration::from_millis(250);
+/// Bounds the previews that are kept while the committed stream is held up.
+const MAX_LOOKAHEAD: Duration = Duration::from_secs(1);
+/// Each is about a quarter of a millisecond of work, which is worth waking a thread for.
+const DELIVERIES_PER_THREAD: usize = 96;
+const VERDICTS_PER_THREAD: usize = 24;
 
 pub struct Mediator {
     keyring: Keyring,
     governance: PublicKeys,
-    undecided: BTreeMap<Timestamp, (Request, Tally)>,
+    undecided: BTreeMap<Timestamp, Undecided>,
+    lookahead: Option<Lookahead>,
     /// Verdicts that wait for the replica to catch up.
     outbox: Vec<Submission>,
-    offset: Timestamp,
+    position: Position,
     /// The head of the log when the link last connected.
     head: Option<Timestamp>,
     /// The log is known to have come this far, read or not. No verdict can now be as early.
@@ -43,18 +51,17 @@ pub struct Mediator {
 pub(crate) struct Counts {
     pub commits: u64,
     pub aborts: u64,
+    pub early: u64,
     pub timeouts: u64,
     pub missed_votes: BTreeMap<MemberId, u64>,
 }
 
-/// What it takes to address a verdict.
-struct Request {
-    requested_at: Timestamp,
-    deadline: Timestamp,
-    /// Each with the leaves that it confirms, once the tree is known to be sound.
-    recipients: Vec<(MemberId, LeafSet)>,
-    /// `None` if the blind tree could not be read.
-    tree: Option<(Root, TradeSecret)>,
+/// A request that the committed votes have yet to decide.
+struct Undecided {
+    request: Request,
+    tally: Tally,
+    /// That of the verdict that was last made early.
+    premise: Option<Premise>,
 }
 
 impl Mediator {
@@ -65,8 +72,9 @@ impl Mediator {
             keyring: Keyring::new(MemberId::MEDIATOR, keys),
             governance,
             undecided: BTreeMap::new(),
+            lookahead: None,
             outbox: Vec::new(),
-            offset: Timestamp::ZERO,
+            position: Position::default(),
             head: None,
             log_time: Timestamp::ZERO,
             counts: Counts::default(),
@@ -74,7 +82,7 @@ impl Mediator {
     }
 
     pub fn offset(&self) -> Timestamp {
-        self.offset
+        self.position.offset
     }
 
     /// Give it the seed file's keys again before a batch that [changes the registry](Batch::is_governed).
@@ -84,7 +92,7 @@ impl Mediator {
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.head.is_some_and(|head| self.offset >= head)
+        self.head.is_some_and(|head| self.offset() >= head)
     }
 
     pub(crate) fn in_flight(&self) -> usize {
@@ -109,10 +117,10 @@ impl Mediator {
     pub fn on_log_time(&mut self, time: Timestamp) {
         self.log_time = self.log_time.max(time);
         while let Some(oldest) = self.undecided.first_entry()
-            && oldest.get().0.deadline <= self.log_time
+            && oldest.get().request.deadline <= self.log_time
         {
-            let (request, tally) = oldest.remove();
-            if request.deadline <= self.offset.plus(BLAME_WITHIN) {
+            let Undecided { request, tally, .. } = oldest.remove();
+            if request.deadline <= self.offset().plus(BLAME_WITHIN) {
                 self.counts.timeouts += 1;
                 tally
                     .awaited()
@@ -124,93 +132,112 @@ impl Mediator {
     /// Returns the verdicts to send.
     pub fn on_batch(&mut self, batch: &Batch) -> Result<Vec<Submission>, NodeError> {
         self.on_log_time(batch.through.offset);
-        for delivery in &batch.deliveries {
-            self.read(delivery)?;
+        let mut rest = &batch.deliveries[..];
+        while let [first, later @ ..] = rest {
+            if let Some(keyring) = self.keyring.lapsed_by(first.timestamp) {
+                self.keyring = keyring;
+            }
+            if first.sender == MemberId::GOVERNANCE {
+                self.amend(first)?;
+                rest = later;
+                continue;
+            }
+            let has_same_keys = |it: &&Delivery| {
+                it.sender != MemberId::GOVERNANCE && self.keyring.holds_at(it.timestamp)
+            };
+            let run;
+            (run, rest) = rest.split_at(rest.iter().take_while(has_same_keys).count());
+            self.read(run, batch.through.epoch);
         }
-        self.offset = batch.through.offset;
+        self.position = batch.through;
         self.outbox.retain(|verdict| verdict.expires_at > self.log_time);
         Ok(if self.is_caught_up() { std::mem::take(&mut self.outbox) } else { Vec::new() })
     }
 
-    /// Any member can address anything to the mediator. What makes no sense is passed over.
-    fn read(&mut self, delivery: &Delivery) -> Result<(), NodeError> {
-        if let Some(keyring) = self.keyring.lapsed_by(delivery.timestamp) {
-            self.keyring = keyring;
-        }
-        match decode(&delivery.common) {
-            Ok(Message::Request) => self.on_request(delivery),
-            Ok(Message::Vote) if !self.undecided.is_empty() => {
-                for vote in Vote::open_all(delivery, &self.keyring).unwrap_or_default() {
-                    self.on_vote(delivery.sender, vote);
-                }
-            }
-            _ if delivery.sender == MemberId::GOVERNANCE => {
-                if let Some(amended) = self.roster().amended(delivery, &self.governance)? {
-                    self.keyring = self.keyring.with_roster(amended.roster)?;
-                }
-            }
-            _ => {}
+    pub fn on_preview(&mut self, preview: &Preview) {
+        let is_usable = self.keyring.holds_at(preview.through)
+            && preview.through <= self.offset().plus(MAX_LOOKAHEAD);
+        let earlier = self.lookahead.take();
+        self.lookahead = is_usable.then(|| Lookahead::extend(earlier, preview, &self.keyring));
+    }
+
+    /// Returns the verdicts that previewed votes decide. Call it after any batch or preview.
+    pub fn early_verdicts(&mut self) -> Vec<(Premise, Submission)> {
+        let (epoch, is_caught_up) = (self.position.epoch, self.is_caught_up());
+        let Some(lookahead) = &mut self.lookahead else { return Vec::new() };
+        let votes = lookahead.beyond(self.position).filter(|_| is_caught_up);
+        let verdicts = votes.filter_map(|(requested_at, casts)| {
+            let Undecided { request, tally, premise } = self.undecided.get_mut(requested_at)?;
+            let mut tally = premise.is_none_or(|it| it.epoch != epoch).then(|| tally.clone())?;
+            let (decision, timestamp) =
+                casts.iter().find_map(|it| Some((tally.count(it.voter, it.ballot)?, it.at)))?;
+            let premise = *premise.insert(Premise { epoch, timestamp });
+            Some((premise, request.verdict(decision, &self.keyring)))
+        });
+        verdicts.collect()
+    }
+
+    fn amend(&mut self, delivery: &Delivery) -> Result<(), NodeError> {
+        if let Some(amended) = self.roster().amended(delivery, &self.governance)? {
+            self.keyring = self.keyring.with_roster(amended.roster)?;
+            self.lookahead = None;
         }
         Ok(())
     }
 
-    fn on_request(&mut self, delivery: &Delivery) {
-        let requested_at = delivery.timestamp;
-        let deadline = self.keyring.roster().deadline(requested_at);
-        let others = || delivery.recipients.iter().filter(|it| **it != MemberId::MEDIATOR);
-        let recipients = Vec::from_iter(others().map(|member| (*member, LeafSet::default())));
-        // A verdict that is already too late is not worth the cryptography.
-        if recipients.is_empty() || deadline <= self.log_time {
-            return;
-        }
-        let mut request = Request { requested_at, deadline, recipients, tree: None };
-        let Ok(tree) = self.keyring.open(|keys| BlindTree::open(&delivery.part, keys)) else {
-            return self.decide(&request, Decision::Abort(Reason::Malformed));
-        };
-        let root = tree.root();
-        request.tree = Some((root, tree.secret()));
-
-        let is_sound = tree.confirmers().iter().eq(others())
-            && tree.leaves[0].confirmers.iter().eq([&delivery.sender])
-            && Vouched::split(&delivery.part)
-                .and_then(|part| part.check(root, delivery.sender, &self.keyring))
-                .is_ok();
-        if is_sound && others().any(|member| self.roster().is_suspended(*member)) {
-            self.decide(&request, Decision::Abort(Reason::Suspended));
-        } else if is_sound {
-            for (member, leaves) in &mut request.recipients {
-                *leaves = tree.leaves_of(*member);
-            }
-            let tally = Tally::new(root, request.recipients.clone());
-            self.undecided.insert(requested_at, (request, tally));
-        } else {
-            self.decide(&request, Decision::Abort(Reason::Malformed));
-        }
-    }
-
-    fn on_vote(&mut self, voter: MemberId, vote: Vote) {
-        if let Some((_, tally)) = self.undecided.get_mut(&vote.requested_at)
-            && let Some(decision) = tally.count(voter, vote.ballot)
-            && let Some((request, _)) = self.undecided.remove(&vote.requested_at)
+    /// Opens deliveries that come under the same keys, counts them in order, and seals the verdicts.
+    /// Any member can address anything to the mediator, and what makes no sense is passed over.
+    fn read(&mut self, deliveries: &[Delivery], epoch: [u8; 8]) {
+        let (keyring, log_time) = (&self.keyring, self.log_time);
+        let has_undecided = !self.undecided.is_empty();
+        let opened = fork_join(deliveries, DELIVERIES_PER_THREAD, |delivery| {
+            // A replica that is catching up need not open votes whose requests have all timed out.
+            let may_count =
+                has_undecided || keyring.roster().deadline(delivery.timestamp) > log_time;
+            let votes = if may_count { votes_in(delivery, keyring) } else { Vec::new() };
+            (Request::open(delivery, keyring, log_time), votes)
+        });
+        let mut decided = Vec::new();
+        for (&Delivery { timestamp, sender, .. }, (request, votes)) in deliveries.iter().zip(opened)
         {
-            self.decide(&request, decision);
+            match request {
+                Some((request, Ok(tally))) => {
+                    self.undecided.insert(timestamp, Undecided { request, tally, premise: None });
+                }
+                Some((request, Err(reason))) => {
+                    self.counts.aborts += 1;
+                    decided.push((request, Decision::Abort(reason)));
+                }
+                None => {}
+            }
+            let here = Premise { epoch, timestamp };
+            decided.extend(votes.into_iter().filter_map(|vote| self.count(sender, vote, here)));
         }
+        self.outbox.extend(fork_join(&decided, VERDICTS_PER_THREAD, |(request, decision)| {
+            request.verdict(*decision, &self.keyring)
+        }));
     }
 
-    fn decide(&mut self, request: &Request, decision: Decision) {
+    /// Returns what the vote decides, unless a verdict that rests on this very vote has been sent.
+    fn count(&mut self, voter: MemberId, vote: Vote, here: Premise) -> Option<(Request, Decision)> {
+        let decision =
+            self.undecided.get_mut(&vote.requested_at)?.tally.count(voter, vote.ballot)?;
+        let Undecided { request, premise, .. } = self.undecided.remove(&vote.requested_at)?;
         match decision {
             Decision::Commit => self.counts.commits += 1,
             Decision::Abort(_) => self.counts.aborts += 1,
         }
-        let (root, secret) = request.tree.unzip();
-        let root = root.unwrap_or_default();
-        let verdict = Verdict { requested_at: request.requested_at, root, decision };
-        let sealed = verdict.seal(secret.as_ref(), self.keyring.secret());
-        self.outbox.push(sealed.tagged_submission(
-            decision,
-            &request.recipients,
-            request.deadline,
-            &self.keyring,
-        ));
+        let was_early = premise == Some(here);
+        self.counts.early += u64::from(was_early);
+        (!was_early).then_some((request, decision))
     }
+}
+
+/// Maps `items` in order, on as many threads as have a `share` of them each. A mediator that keeps up
+/// has small batches and stays on one thread, and one that falls behind gets larger ones.
+fn fork_join<T: Sync, U: Send>(items: &[T], share: usize, work: impl Fn(&T) -> U + Sync) -> Vec<U> {
+    if items.len() < 2 * share {
+        return items.iter().map(work).collect();
+    }
+    items.par_iter().with_min_len(share).map(&work).collect()
 }

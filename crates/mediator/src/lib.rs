@@ -4,8 +4,10 @@
 //! each other: they read the same stream, reach the same verdicts, and the log keeps one copy.
 
 mod decide;
+mod lookahead;
 mod metrics;
 mod node;
+mod request;
 mod tally;
 
 pub use decide::Mediator;

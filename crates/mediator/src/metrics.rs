@@ -17,6 +17,10 @@ const VITALS_EVERY: Duration = Duration::from_secs(1);
 static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     commits: metrics::counter("mediator_commits", "Verdicts to commit"),
     aborts: metrics::counter("mediator_aborts", "Verdicts to abort"),
+    early: metrics::counter(
+        "mediator_early_verdicts",
+        "Verdicts sent before their votes had synced",
+    ),
     timeouts: metrics::counter("mediator_timeouts", "Requests whose deadline passed undecided"),
     missed_votes: Labelled::new("member_missed_votes", "Votes not there by the deadline", "member"),
     silent: Labelled::new("member_silent", "Whether its new trades are turned away", "member"),
@@ -26,6 +30,7 @@ static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
 struct Metrics {
     commits: Counter,
     aborts: Counter,
+    early: Counter,
     timeouts: Counter,
     missed_votes: Labelled<Counter>,
     silent: Labelled<Gauge>,
@@ -55,6 +60,7 @@ impl Vitals {
         let counts = core.take_counts();
         METRICS.commits.inc_by(counts.commits);
         METRICS.aborts.inc_by(counts.aborts);
+        METRICS.early.inc_by(counts.early);
         METRICS.timeouts.inc_by(counts.timeouts);
 
         let (attendance, paced) = (link.attendance(), link.paced());

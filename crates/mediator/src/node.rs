@@ -1,16 +1,21 @@
 //! The mediator's shell: a link to the sequencer, and nothing else.
 
+use std::future::poll_fn;
 use std::path::PathBuf;
+use std::task::{Context, Poll};
 
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
 use shell::{Health, NodeError, TlsFiles};
-use stream::{Event, StreamError};
+use stream::{Batch, Driver, Event, Sender, StreamError};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::Mediator;
 use crate::metrics::Vitals;
+
+/// A few milliseconds of work. Larger batches would hold back the first verdicts in them.
+const MAX_MERGED_DELIVERIES: usize = 4096;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,74 +33,111 @@ pub async fn run(
     health: watch::Sender<Health>,
     shutdown: CancellationToken,
 ) -> Result<(), NodeError> {
-    while !shutdown.is_cancelled() {
-        mediate(&config, &health, &shutdown).await?;
+    loop {
+        let mut node = Node::start(&config)?;
+        let turns = poll_fn(|context| match node.turn(context) {
+            Ok(()) => {
+                health.send_if_modified(|health| node.report(health));
+                Poll::Pending
+            }
+            Err(stop) => Poll::Ready(stop),
+        });
+        match shutdown.run_until_cancelled(turns).await {
+            None => return Ok(()),
+            Some(Stop::StartAfresh(error)) => tracing::warn!(%error, "starting afresh"),
+            Some(Stop::Failed(error)) => return Err(error),
+        }
     }
-    Ok(())
 }
 
-/// Also returns if the log is pruned past this replica, or what it has read has been abandoned. It then
-/// begins again, as after a crash.
-async fn mediate(
-    config: &Config,
-    health: &watch::Sender<Health>,
-    shutdown: &CancellationToken,
-) -> Result<(), NodeError> {
-    let mut mediator = Mediator::new(commit::read_keys(&config.seed)?, config.governance);
-    let (sender, mut events) = stream::connect_near(
-        config.sequencers.clone(),
-        config.nearest_sequencer,
-        &config.tls,
-        commit::passes_in(&config.seed),
-        Mediator::START,
-    )?;
-    let (mut is_connected, mut has_caught_up, mut vitals) = (false, false, Vitals::new());
-    loop {
-        // A move to another replica brings a new head, which it reaches with the next batch.
-        has_caught_up = is_connected && (has_caught_up || mediator.is_caught_up());
-        let waiting_for = match (is_connected, has_caught_up) {
-            (false, _) => Some("a sequencer"),
-            (true, false) => Some("the head of the log"),
-            (true, true) if !sender.reaches_leader() => Some("the sequencer's leader"),
-            (true, true) => None,
-        };
-        health.send_if_modified(|health| {
-            vitals.take_if_due(&mut mediator, &sender, health);
-            health.set_state(mediator.offset().0, waiting_for)
-        });
-        let Some(Some(event)) = shutdown.run_until_cancelled(events.recv()).await else {
-            return Ok(());
-        };
+enum Stop {
+    /// The log is pruned past this replica, or what it has read has been abandoned. It begins again,
+    /// as after a crash.
+    StartAfresh(StreamError),
+    Failed(NodeError),
+}
+
+struct Node<'a> {
+    config: &'a Config,
+    core: Mediator,
+    sender: Sender,
+    driver: Driver,
+    is_connected: bool,
+    has_caught_up: bool,
+    vitals: Vitals,
+}
+
+impl<'a> Node<'a> {
+    fn start(config: &'a Config) -> Result<Self, NodeError> {
+        let core = Mediator::new(commit::read_keys(&config.seed)?, config.governance);
+        let (sender, driver) = stream::open(
+            config.sequencers.clone(),
+            config.nearest_sequencer,
+            &config.tls,
+            commit::passes_in(&config.seed),
+            Mediator::START,
+        )?;
+        let vitals = Vitals::new();
+        Ok(Self { config, core, sender, driver, is_connected: false, has_caught_up: false, vitals })
+    }
+
+    fn turn(&mut self, context: &mut Context) -> Result<(), Stop> {
+        let (batch, event) = self.driver.poll_merged(context, MAX_MERGED_DELIVERIES);
+        batch.map_or(Ok(()), |batch| self.on_batch(&batch)).map_err(Stop::Failed)?;
+        event.map_or(Ok(()), |event| self.on_event(event))?;
+        self.driver.flush(context);
+        self.sender.take_previews().iter().for_each(|preview| self.core.on_preview(preview));
+        for (premise, verdict) in self.core.early_verdicts() {
+            // This asks for another turn, whose flush sends it.
+            let _ = self.sender.send_if(Some(premise), verdict);
+        }
+        Ok(())
+    }
+
+    fn on_batch(&mut self, batch: &Batch) -> Result<(), NodeError> {
+        self.core.on_log_time(self.sender.log_time());
+        if batch.is_governed() {
+            self.core.on_keys(commit::read_keys(&self.config.seed)?)?;
+        }
+        for verdict in self.core.on_batch(batch)? {
+            // A verdict that cannot be sent costs its trade a timeout, and nothing more.
+            let _ = self.sender.send(verdict);
+        }
+        self.sender.has_read(batch);
+        if batch.is_governed() {
+            self.sender.learn_addresses(&self.core.roster().moved_sequencers);
+        }
+        Ok(())
+    }
+
+    fn on_event(&mut self, event: Event) -> Result<(), Stop> {
         match event {
             Event::Head(head) => {
-                is_connected = true;
-                mediator.on_head(head);
+                self.is_connected = true;
+                self.core.on_head(head);
             }
-            Event::Batch(batch) => {
-                mediator.on_log_time(sender.log_time());
-                if batch.is_governed() {
-                    mediator.on_keys(commit::read_keys(&config.seed)?)?;
-                }
-                for verdict in mediator.on_batch(&batch)? {
-                    // A verdict that cannot be sent costs its trade a timeout, and nothing more.
-                    let _ = sender.send(verdict);
-                }
-                sender.has_read(&batch);
-                if batch.is_governed() {
-                    sender.learn_addresses(&mediator.roster().moved_sequencers);
-                }
-                if !events.is_empty() {
-                    // The link may share this thread, and these must not wait for the backlog.
-                    tokio::task::yield_now().await;
-                }
-            }
-            Event::Disconnected => is_connected = false,
+            Event::Batch(_) => unreachable!("batches are merged"),
+            Event::Disconnected => self.is_connected = false,
             Event::Abandoned(_) => {}
             Event::Broken(error @ (StreamError::Pruned { .. } | StreamError::Abandoned(_))) => {
-                tracing::warn!(%error, "starting afresh");
-                return Ok(());
+                return Err(Stop::StartAfresh(error));
             }
-            Event::Broken(error) => return Err(error.into()),
+            Event::Broken(error) => return Err(Stop::Failed(error.into())),
         }
+        Ok(())
+    }
+
+    /// Returns whether `health` has changed.
+    fn report(&mut self, health: &mut Health) -> bool {
+        // A move to another replica brings a new head, which it reaches with the next batch.
+        self.has_caught_up = self.is_connected && (self.has_caught_up || self.core.is_caught_up());
+        let waiting_for = match (self.is_connected, self.has_caught_up) {
+            (false, _) => Some("a sequencer"),
+            (true, false) => Some("the head of the log"),
+            (true, true) if !self.sender.reaches_leader() => Some("the sequencer's leader"),
+            (true, true) => None,
+        };
+        self.vitals.take_if_due(&mut self.core, &self.sender, health);
+        health.set_state(self.core.offset().0, waiting_for)
     }
 }

@@ -4,6 +4,7 @@ use commit::{Ballot, Decision, LeafSet, Reason, Root};
 use stream::MemberId;
 
 /// Says commit only when every confirmer of every leaf has approved that leaf under this root.
+#[derive(Clone)]
 pub struct Tally {
     root: Root,
     /// Those who have yet to vote, ascending, and the leaves that each must approve.

@@ -5,7 +5,7 @@
 //! one unbroken run. The list is kept for ever, so the answer does not depend on what has been pruned.
 
 use serde::{Deserialize, Serialize};
-use stream::{Abandoned, Position, Timestamp};
+use stream::{Abandoned, Position, Premise, Timestamp};
 
 use crate::entry::Stamp;
 
@@ -77,6 +77,13 @@ pub fn place(epochs: &[Epoch], head: &Stamp, position: Position) -> Placement {
         }
         _ => Placement::Missing { after: successor.map_or(head.position.offset, |it| it.after) },
     }
+}
+
+/// Whether that log has the envelope. If not, that proves no loss, as it may never have been committed.
+pub fn has_premise(epochs: &[Epoch], head: &Stamp, premise: Premise) -> bool {
+    let own = epochs.iter().rposition(|epoch| epoch.id == premise.epoch);
+    let end = |own: usize| epochs.get(own + 1).map_or(head.position.offset, |next| next.after);
+    own.is_some_and(|own| premise.timestamp <= end(own))
 }
 
 pub fn abandoned(epochs: &[Epoch]) -> Vec<Abandoned> {

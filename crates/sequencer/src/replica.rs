@@ -2,7 +2,7 @@
 //!
 //! **Invariant.** Whatever any replica sends to a reader is in the one committed log, for ever. It
 //! holds because readers are served from [`History`] alone, which takes only what [`Consensus`]
-//! hands over as committed. Who a connection speaks for is given when it opens, by the shell, and
+//! hands over as committed. A [preview](previews) is no part of a reader's stream. Who a connection speaks for is given when it opens, by the shell, and
 //! nothing that arrives on it can change that. Once the log has rotated a member's keys, a
 //! connection without the new [`stream::Pass`] is closed before anything later is served. So is
 //! one whose certificate the registry does not pin.
@@ -25,6 +25,7 @@ mod lobby;
 mod once;
 mod orders;
 mod pacing;
+mod previews;
 mod readers;
 mod resends;
 mod resuming;
@@ -231,7 +232,10 @@ impl Replica {
         let Some(member) = self.connections.member(connection) else { return Ok(()) };
         match (request, self.leader.as_mut().filter(|leader| leader.has(connection))) {
             (Request::Submit { number, submission }, Some(leader)) => {
-                leader.submit(now.monotonic, connection, number, submission)?;
+                leader.submit(now.monotonic, connection, number, None, submission)?;
+            }
+            (Request::SubmitIf { premise, number, submission }, Some(leader)) => {
+                leader.submit(now.monotonic, connection, number, Some(premise), submission)?;
             }
             (Request::HasRead(through), Some(leader)) => {
                 leader.has_read(now.monotonic, connection, self.history.offset(), through);
@@ -428,7 +432,9 @@ impl Replica {
         {
             let time = self.clock.read(now, leader.last_timestamp());
             let index = self.consensus.last_index() + 1;
-            self.consensus.propose(leader.stamp(now.monotonic, time, index, &self.history));
+            let connections = &mut self.connections;
+            let data = leader.stamp(now.monotonic, time, index, &self.history, connections);
+            self.consensus.propose(data);
         }
         self.consensus.last_index() > last_index
     }

@@ -4,6 +4,7 @@ mod disaster;
 
 use std::time::Duration;
 
+use mediator::Mediator;
 use rand::RngExt;
 use stream::{MemberId, Timestamp};
 
@@ -72,6 +73,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     if scenario.loses_a_majority {
         let has_recovered = simulation.run_through_a_disaster()?;
         let Simulation { mut env, mut nodes, clients } = simulation;
+        audit_verdicts(&mut env)?;
         if has_recovered {
             clients.check_the_record(&mut env, &mut nodes)?;
             env.tally.count(Group::Recovery, "disasters after which the clients' record holds");
@@ -83,6 +85,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
     let Simulation { mut env, mut nodes, clients } = simulation;
     narrate!(env, "the run is over");
     ended?;
+    audit_verdicts(&mut env)?;
     // As a real node does once it is quiet, so that the disks hold all there is to search.
     nodes.participants.iter().try_for_each(|node| node.flush())?;
     clients.close(&mut env, &mut nodes)?;
@@ -226,6 +229,12 @@ impl Simulation<'_> {
             }
         }
     }
+}
+
+fn audit_verdicts(env: &mut Environment) -> Checked {
+    let keys = env.seed_files[&MemberId::MEDIATOR].clone();
+    let auditor = Mediator::new(keys, env.consortium.governance.public());
+    env.witness.ballots.audit(auditor, &env.witness.log, &mut env.tally)
 }
 
 fn count_the_run(env: &mut Environment, nodes: &Nodes) {

@@ -52,6 +52,8 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         (Group::Checked, "receipts verified"),
         (Group::Checked, "votes cast again"),
         (Group::Checked, "envelopes of several votes"),
+        (Group::Checked, "verdicts made early"),
+        (Group::Recovery, "early verdicts whose votes were lost"),
     ]) {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }

@@ -21,7 +21,7 @@ pub use self::driver::Driver;
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
 use crate::{
     Addresses, Attendance, Batch, Busy, Delivery, Event, Limp, MemberId, Outbox, Outline, Pass,
-    Route, Shut, Start, StreamError, Submission, Subscription, Timestamp, Work,
+    Premise, Preview, Route, Shut, Start, StreamError, Submission, Subscription, Timestamp, Work,
 };
 
 /// A batch is about a megabyte at most, and only while catching up.
@@ -166,6 +166,11 @@ impl Sender {
     ///
     /// A submission that fails [`Submission::check`] is logged and never sequenced.
     pub fn send(&self, submission: Submission) -> Result<(), Busy> {
+        self.send_if(None, submission)
+    }
+
+    /// See [`Outbox::send_if`].
+    pub fn send_if(&self, premise: Option<Premise>, submission: Submission) -> Result<(), Busy> {
         if let Err(refusal) = submission.check(self.link.member) {
             tracing::error!(%refusal, ?submission, "dropping a submission");
             return Ok(());
@@ -173,7 +178,7 @@ impl Sender {
         if self.link.broken.load(Ordering::Relaxed) {
             return Err(Busy::UNREACHABLE);
         }
-        self.link.outbox().send(submission)?;
+        self.link.outbox().send_if(premise, submission)?;
         self.link.driver.wake();
         Ok(())
     }
@@ -196,6 +201,11 @@ impl Sender {
     /// Takes the addresses that the registry gives, by replica.
     pub fn learn_addresses<'a>(&self, moved: impl IntoIterator<Item = (&'a u8, &'a String)>) {
         moved.into_iter().for_each(|(replica, to)| self.link.sequencers.learn(*replica, to));
+    }
+
+    /// Those that have arrived by the driver's last [flush](Driver::flush).
+    pub fn take_previews(&self) -> Vec<Preview> {
+        self.link.outbox().take_previews()
     }
 
     /// See [`Outbox::log_time`].

@@ -142,6 +142,11 @@ impl Submission {
         weight(self.payload_bytes(), self.parts.len())
     }
 
+    /// The sequencer cannot read a message, so to it this is what a vote is.
+    pub fn is_for_mediator_alone(&self) -> bool {
+        matches!(self.parts[..], [(MemberId::MEDIATOR, _)])
+    }
+
     /// Whether the sequencer takes this from `sender` at all.
     pub fn check(&self, sender: MemberId) -> Result<(), Refusal> {
         if self.payload_bytes() > MAX_SUBMISSION_BYTES || self.parts.len() > MAX_RECIPIENTS {

@@ -1,7 +1,7 @@
 //! What a member has sent and cannot yet forget.
 //!
-//! **Invariant.** A submission that was taken is sequenced at least once, or expires, or loses to
-//! another with its tag. It holds because a submission leaves only when a leader reports it
+//! **Invariant.** A submission that was taken is sequenced at least once, or expires, or loses to another
+//! with its tag, or its premise is false. It holds because it leaves only when a leader reports it
 //! settled, or reports a committed time past its expiry; and whatever a lost connection leaves
 //! unsettled is sent again, in its old order, on the next. The sequencer knows a resend by its number
 //! for [`crate::ONCE_WINDOW`], so only an outage longer than that can sequence one twice.
@@ -14,7 +14,8 @@ use crate::fail_slow::{FailSlowDetector, Limp, Sample};
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
-    Batch, MemberId, Outline, Position, QuotaUsage, Route, Shut, Submission, Timestamp, Work,
+    Batch, MemberId, Outline, Position, Premise, Preview, QuotaUsage, Route, Shut, Submission,
+    Timestamp, Work,
 };
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
@@ -23,6 +24,8 @@ const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(2);
 /// Every second [`crate::TICK`], even if that comes a little early.
 const REPORT_AFTER: Duration = Duration::from_millis(75);
+/// The mediator takes them at every turn, and can do without any that are dropped.
+const MAX_PREVIEWS: usize = 64;
 
 /// This send was not taken. It says nothing about earlier sends of the same thing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,11 +39,18 @@ impl Busy {
     pub(crate) const UNREACHABLE: Self = Self { retry_after: Duration::from_millis(500) };
 }
 
+#[derive(Clone)]
+struct Queued {
+    number: u64,
+    premise: Option<Premise>,
+    submission: Submission,
+}
+
 #[derive(Default)]
 struct Queue {
-    unsent: VecDeque<(u64, Submission)>,
+    unsent: VecDeque<Queued>,
     unsent_weight: usize,
-    sent: VecDeque<(u64, Submission)>,
+    sent: VecDeque<Queued>,
     sent_weight: usize,
     /// On this connection.
     settled: u64,
@@ -84,6 +94,7 @@ pub struct Outbox {
     detector: FailSlowDetector,
     typical_delay: Option<Duration>,
     is_delay_due: bool,
+    previews: Vec<Preview>,
 }
 
 impl Outbox {
@@ -114,6 +125,7 @@ impl Outbox {
             detector: FailSlowDetector::default(),
             typical_delay: None,
             is_delay_due: false,
+            previews: Vec::new(),
         }
     }
 
@@ -124,6 +136,15 @@ impl Outbox {
 
     /// `submission` must pass [`Submission::check`], or every leader will hang up on it.
     pub fn send(&mut self, submission: Submission) -> Result<(), Busy> {
+        self.send_if(None, submission)
+    }
+
+    /// As [`Self::send`], but only a leader whose log has the `premise` sequences it.
+    pub fn send_if(
+        &mut self,
+        premise: Option<Premise>,
+        submission: Submission,
+    ) -> Result<(), Busy> {
         let lane = Lane::from(submission.class);
         if lane == Lane::Starts && !self.reaches_leader() {
             return Err(Busy::UNREACHABLE);
@@ -137,8 +158,13 @@ impl Outbox {
         let queue = &mut self.queues[lane as usize];
         queue.unsent_weight += submission.weight();
         self.taken += 1;
-        queue.unsent.push_back((self.taken, submission));
+        queue.unsent.push_back(Queued { number: self.taken, premise, submission });
         Ok(())
+    }
+
+    /// Only the mediator is sent any.
+    pub fn take_previews(&mut self) -> Vec<Preview> {
+        std::mem::take(&mut self.previews)
     }
 
     /// False once no leader has answered for much longer than an election takes.
@@ -322,6 +348,8 @@ impl Outbox {
                 self.settle(status);
             }
             Reply::Attendance(attendance) => self.door.set_attendance(now, attendance),
+            Reply::Preview(_) if self.previews.len() == MAX_PREVIEWS => {}
+            Reply::Preview(preview) => self.previews.push(preview),
             Reply::Redirect(leader) => self.route.redirect(now, leader),
             _ => self.route.close(now),
         }
@@ -346,19 +374,19 @@ impl Outbox {
         self.leaderless_for = Duration::ZERO;
         for (queue, settled) in self.queues.iter_mut().zip(status.settled) {
             while queue.settled < settled
-                && let Some((_, submission)) = queue.sent.pop_front()
+                && let Some(Queued { submission, .. }) = queue.sent.pop_front()
             {
                 queue.settled += 1;
                 queue.sent_weight -= submission.weight();
             }
-            queue.unsent.retain(|(_, submission)| {
+            queue.unsent.retain(|Queued { submission, .. }| {
                 let expired = submission.expires_at <= status.time;
                 queue.unsent_weight -= if expired { submission.weight() } else { 0 };
                 !expired
             });
         }
         let Queue { sent, unsent, .. } = &self.queues[Lane::Starts as usize];
-        let unsettled = sent.iter().chain(unsent).map(|(_, submission)| submission.quota_bytes());
+        let unsettled = sent.iter().chain(unsent).map(|it| it.submission.quota_bytes());
         self.usage = status.usage.map(|usage| usage.plus(unsettled.sum()));
     }
 }
@@ -368,11 +396,15 @@ impl Queue {
         if self.sent_weight >= WINDOW_WEIGHT {
             return None;
         }
-        let (number, submission) = self.unsent.pop_front()?;
+        let queued = self.unsent.pop_front()?;
+        self.sent.push_back(queued.clone());
+        let Queued { number, premise, submission } = queued;
         self.unsent_weight -= submission.weight();
         self.sent_weight += submission.weight();
-        self.sent.push_back((number, submission.clone()));
-        Some(Request::Submit { number, submission })
+        Some(match premise {
+            None => Request::Submit { number, submission },
+            Some(premise) => Request::SubmitIf { premise, number, submission },
+        })
     }
 }
 

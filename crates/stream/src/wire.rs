@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Abandoned, Approval, Attendance, Batch, Class, MAX_SUBMISSION_BYTES, MemberId, Pass, Position,
-    QuotaUsage, Submission, Timestamp,
+    Premise, Preview, QuotaUsage, Submission, Timestamp,
 };
 
 /// Room for the largest submission and its recipients.
@@ -71,6 +71,8 @@ pub enum Request {
     Delay(Duration),
     /// Before `Resume` or `Retire`: the governors' signatures on that [order](crate::Order).
     Approve(Approval),
+    /// As `Submit`, for a submission that rests on a [`Preview`].
+    SubmitIf { premise: Premise, number: u64, submission: Submission },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +108,8 @@ pub enum Reply {
         /// What an order to retire or reinstate a replica must now name.
         serial: u64,
     },
+    /// From the leader to the mediator's outbox, as soon as it has stamped the votes.
+    Preview(Preview),
 }
 
 /// How far an operator's order to resume the log has got.
@@ -125,7 +129,7 @@ pub enum Resumption {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     /// By [`Lane`], how many need never be sent again: committed, expired, addressed to somebody
-    /// who is no member, or beaten by a committed submission with the same tag.
+    /// who is no member, on a false [`Premise`], or beaten by a committed submission with the same tag.
     pub settled: [u64; 2],
     /// A committed timestamp.
     pub time: Timestamp,

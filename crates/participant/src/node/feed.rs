@@ -86,31 +86,14 @@ impl Feed {
 
     /// Applies the batches that have arrived as one. Any other event ends the turn.
     fn read(&mut self, context: &mut Context) -> Result<(), Stop> {
-        let (mut merged, mut other) = (None::<Batch>, None);
-        let has_more = loop {
-            match (self.driver.poll_event(context), &mut merged) {
-                (Poll::Pending, _) => break false,
-                (Poll::Ready(Event::Batch(batch)), None) => merged = Some(batch),
-                (Poll::Ready(Event::Batch(more)), Some(batch)) => {
-                    batch.deliveries.extend(more.deliveries);
-                    batch.through = more.through;
-                }
-                (Poll::Ready(event), _) => other = Some(event),
-            }
-            let deliveries = merged.as_ref().map_or(0, |batch| batch.deliveries.len());
-            if other.is_some() || deliveries >= MAX_MERGED_DELIVERIES {
-                break true;
-            }
-        };
+        let (merged, other) = self.driver.poll_merged(context, MAX_MERGED_DELIVERIES);
         let rewinds = merged.map_or(Ok(false), |batch| self.on_batch(&batch))?;
         if rewinds {
             self.driver.subscribe(Start::After(self.core.position()));
-        } else if let Some(event) = other {
-            self.on_event(event)?;
-        }
-        if has_more || rewinds {
             // This asks for the next turn, but only after the runtime has looked at its sockets.
             let _ = pin!(tokio::task::yield_now()).poll(context);
+        } else if let Some(event) = other {
+            self.on_event(event)?;
         }
         Ok(())
     }

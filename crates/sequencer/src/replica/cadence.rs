@@ -15,6 +15,8 @@ const ENTRY_GAP: Duration = Duration::from_micros(500);
 const BATCH_GAP: Duration = Duration::from_millis(2);
 /// The flow of an overloaded ledger swings widely.
 const NEAR_THE_HIGHEST: f64 = 0.5;
+/// About 9,000 trades a second. The log is heavy from then until it is no longer busy.
+const HEAVY_BYTES_PER_S: f64 = 30e6;
 const SMOOTH_OVER: Duration = Duration::from_millis(200);
 const LASTING_OVER: Duration = Duration::from_secs(5);
 
@@ -24,6 +26,7 @@ pub struct Cadence {
     highest_bytes_per_s: f64,
     lasting_bytes_per_s: f64,
     last_entry_at: Duration,
+    is_heavy: bool,
 }
 
 impl Cadence {
@@ -33,6 +36,12 @@ impl Cadence {
         self.lasting_bytes_per_s = smooth(self.lasting_bytes_per_s, LASTING_OVER, bytes, elapsed);
         self.highest_bytes_per_s = self.highest_bytes_per_s.max(self.bytes_per_s);
         self.last_entry_at = now;
+        let limit = if self.is_heavy { BUSY_BYTES_PER_S } else { HEAVY_BYTES_PER_S };
+        self.is_heavy = self.bytes_per_s.max(self.lasting_bytes_per_s) >= limit;
+    }
+
+    pub fn is_heavy(&self) -> bool {
+        self.is_heavy
     }
 
     /// Whether the log carries nearly as much as it ever has. One that a slow machine holds back does not.

@@ -144,6 +144,7 @@ impl Connections {
         let Some(open) = self.open.get_mut(&connection) else { return };
         let contents = match &reply {
             Reply::Batch { batch, .. } => batch.deliveries.iter().map(Delivery::weight).sum(),
+            Reply::Preview(preview) => preview.deliveries.iter().map(Delivery::weight).sum(),
             Reply::Attendance(attendance) => attendance.bytes(),
             Reply::Status(status) => size_of_val(&status.paces[..]),
             _ => 0,

@@ -9,7 +9,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use stream::wire::Lane;
-use stream::{MemberId, Submission};
+use stream::{MemberId, Premise, Submission};
 
 use super::ConnectionId;
 use crate::entry::Origin;
@@ -23,6 +23,7 @@ pub struct Waiting {
     pub connection: ConnectionId,
     pub origin: Origin,
     pub since: Duration,
+    pub premise: Option<Premise>,
     pub submission: Submission,
 }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use shell::NodeError;
-use stream::{Abandoned, Class, MemberId, ONCE_WINDOW, Policy, Position, Timestamp};
+use stream::{Abandoned, Class, MemberId, ONCE_WINDOW, Policy, Position, Premise, Timestamp};
 
 use super::once::OnceTags;
 use super::resends::Resends;
@@ -171,6 +171,10 @@ impl History {
 
     pub fn contains(&self, position: Position) -> bool {
         self.place(position) == Placement::OnLog
+    }
+
+    pub fn has_premise(&self, premise: Premise) -> bool {
+        lineage::has_premise(&self.epochs, &self.head, premise)
     }
 
     pub fn abandoned(&self) -> Vec<Abandoned> {

@@ -1,8 +1,8 @@
 //! One term of leadership: taking submissions in, stamping them, and reporting back.
 //!
 //! **Invariant.** In any log, timestamps strictly increase, no submission is later than its expiry,
-//! and no tag is there twice in one window. It holds because a leader stamps nothing until it has
-//! applied its whole log, so that the committed history and its own proposals are all that can
+//! none lacks its premise, and no tag is there twice in one window. It holds because a leader stamps
+//! nothing until it has applied its whole log, so that the committed history and its own proposals are all that can
 //! precede a new entry. A submission is reported settled only once the entry that took it, or
 //! passed it over, is committed: so is then whatever it lost to.
 
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stream::wire::{Lane, Pace, Refusal, Reply, Status, WINDOW_WEIGHT};
-use stream::{Amendment, Class, MemberId, Policy, Position, Submission, Timestamp};
+use stream::{Amendment, Class, MemberId, Policy, Position, Premise, Submission, Timestamp};
 
 use super::HEARTBEAT;
 use super::archiving::Backlog;
@@ -21,6 +21,7 @@ use super::delays::Delays;
 use super::fair::{FairQueue, Waiting};
 use super::history::History;
 use super::once::OnceTags;
+use super::previews::Previews;
 use super::resends::Resends;
 use super::roll::Roll;
 use super::unread::Unread;
@@ -49,6 +50,8 @@ const QUIET_HEARTBEAT: Duration = Duration::from_millis(145);
 /// Bounds how often readers can make the leader tell everybody.
 const PACE_EVERY: Duration = Duration::from_millis(50);
 const REFUSING_FOR: Duration = Duration::from_secs(1);
+/// A mediator that is further behind than this has no use for previews.
+const PREVIEW_WITHIN: Duration = Duration::from_millis(400);
 
 /// A member reports many times a second. If it falls quiet, it may still hear us and suspect nothing,
 /// so we hang up: it then either gets through on a new connection, or says that it cannot.
@@ -91,6 +94,7 @@ pub struct Leader {
     cadence: Cadence,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
+    previews: Previews,
     /// These three include what is in flight.
     resends: Resends,
     policy: Policy,
@@ -118,6 +122,7 @@ impl Leader {
             cadence: Cadence::default(),
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
+            previews: Previews::default(),
             resends: history.resends.clone(),
             policy: history.policy.clone(),
             quotas: history.quotas.clone(),
@@ -133,6 +138,11 @@ impl Leader {
     /// entries of this epoch that `history` has yet to apply.
     pub fn builds_on(&self, read: Position, history: &History) -> bool {
         read.epoch == self.tip.position.epoch || history.contains(read)
+    }
+
+    /// An envelope of its own epoch is one that it has previewed itself, and so is on its log.
+    fn has_premise(&self, premise: Premise, history: &History) -> bool {
+        premise.epoch == self.tip.position.epoch || history.has_premise(premise)
     }
 
     pub fn welcome(
@@ -185,6 +195,7 @@ impl Leader {
         now: Duration,
         connection: ConnectionId,
         number: u64,
+        premise: Option<Premise>,
         submission: Submission,
     ) -> Result<(), Refusal> {
         let inlet = self.inlets.get_mut(&connection).ok_or(Refusal::OutOfTurn)?;
@@ -204,7 +215,7 @@ impl Leader {
         }
         *unsettled_weight += submission.weight();
         let origin = Origin { sender: inlet.member, outbox: inlet.outbox, number };
-        self.queue.push(Waiting { connection, origin, since: now, submission });
+        self.queue.push(Waiting { connection, origin, since: now, premise, submission });
         Ok(())
     }
 
@@ -269,10 +280,12 @@ impl Leader {
         time: Timestamp,
         index: u64,
         history: &History,
+        connections: &mut Connections,
     ) -> Vec<u8> {
         // Time alone may have made room.
         self.queue.release(None);
         self.unread.begin_entry();
+        self.choose_previews(history, connections);
         let (mut draft, mut settles, mut taken_weight) =
             (Draft::new(self.tip, time), Vec::new(), 0);
         while self.backlog < Backlog::Full
@@ -285,7 +298,7 @@ impl Leader {
                 self.queue.hold(waiting, awaited);
                 continue;
             }
-            let Waiting { connection, origin, submission, .. } = waiting;
+            let Waiting { connection, origin, premise, submission, .. } = waiting;
             settles.push((connection, submission.class.into(), submission.weight()));
             taken_weight += submission.weight();
             let class = submission.class;
@@ -297,6 +310,7 @@ impl Leader {
             let (room, is_present) = (self.retention.spare_bytes, |it| self.roll.is_present(it));
             if timestamp <= submission.expires_at
                 && is_deliverable
+                && premise.is_none_or(|it| self.has_premise(it, history))
                 && (sender != MemberId::GOVERNANCE
                     || self.policy.charter.admits_whole(&submission, timestamp))
                 && !history.spare.refuses(room, sender, &submission, is_present)
@@ -310,6 +324,7 @@ impl Leader {
                     self.policy.amend(&submission);
                 }
                 draft.push(origin, &submission);
+                self.previews.push(timestamp, sender, &submission);
             }
         }
         self.in_flight.push_back(Proposal { index, at: now, weight: taken_weight, settles });
@@ -323,7 +338,20 @@ impl Leader {
         let data;
         (self.tip, data) = draft.finish(closes_segment);
         self.cadence.note_entry(now, data.len());
+        self.previews.finish_entry(self.tip.position, connections);
         data
+    }
+
+    /// A heavy log has none, since the leader's link is then dearer than a round.
+    fn choose_previews(&mut self, history: &History, connections: &Connections) {
+        let is_open =
+            self.tip.registry_count == history.head.registry_count && !self.cadence.is_heavy();
+        let keeps_up = |connection: &ConnectionId| {
+            self.inlets.get(connection).is_some_and(|inlet| inlet.lag < PREVIEW_WITHIN)
+                && connections.has_room(*connection)
+        };
+        let readers = connections.of(MemberId::MEDIATOR).filter(|it| is_open && keeps_up(it));
+        self.previews.begin_entry(self.tip.position.offset, readers);
     }
 
     /// Fails with the reader that the submission must wait for, or with the sequencer if it must wait

@@ -140,8 +140,7 @@ pub struct Unread {
 /// Verdicts answer requests, which are counted, and must never wait. Whatever goes to the mediator
 /// alone passes for a vote, and costs it no public-key operation.
 fn kind(sender: MemberId, submission: &Submission) -> Option<Kind> {
-    let is_vote = matches!(submission.parts[..], [(MemberId::MEDIATOR, _)]);
-    let kind = if is_vote { Kind::Vote } else { Kind::Request };
+    let kind = if submission.is_for_mediator_alone() { Kind::Vote } else { Kind::Request };
     (sender >= MemberId::FIRST_PARTICIPANT).then_some(kind)
 }
 

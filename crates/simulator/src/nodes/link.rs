@@ -7,8 +7,8 @@ use rand::RngExt;
 use sequencer::ConnectionId;
 use stream::wire::Request;
 use stream::{
-    Batch, Busy, Event, MemberId, Outbox, Route, Shut, Start, Submission, Subscription, TICK,
-    Timestamp, Work,
+    Batch, Busy, Event, MemberId, Outbox, Premise, Preview, Route, Shut, Start, Submission,
+    Subscription, TICK, Timestamp, Work,
 };
 
 use crate::environment::Environment;
@@ -73,8 +73,17 @@ impl Link {
     }
 
     pub fn send(&mut self, env: &mut Environment, submission: Submission) -> Result<(), Busy> {
+        self.send_if(env, None, submission)
+    }
+
+    pub fn send_if(
+        &mut self,
+        env: &mut Environment,
+        premise: Option<Premise>,
+        submission: Submission,
+    ) -> Result<(), Busy> {
         if submission.check(self.member).is_ok() {
-            self.outbox.send(submission)?;
+            self.outbox.send_if(premise, submission)?;
             self.pump(env);
         }
         Ok(())
@@ -95,6 +104,10 @@ impl Link {
 
     pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), Shut> {
         self.outbox.hears(now, members)
+    }
+
+    pub fn take_previews(&mut self) -> Vec<Preview> {
+        self.outbox.take_previews()
     }
 
     pub fn log_time(&self) -> Timestamp {

@@ -59,6 +59,20 @@ impl MediatorNode {
         }
         Ok(())
     }
+
+    fn look_ahead(&mut self, env: &mut Environment) -> Checked {
+        let Some((core, link)) = &mut self.running else { return Ok(()) };
+        link.take_previews().iter().for_each(|preview| core.on_preview(preview));
+        for (premise, verdict) in core.early_verdicts() {
+            require!(
+                core.offset() >= link.head_at_start,
+                "a mediator decided early before it had caught up"
+            );
+            env.witness.ballots.premises.push(premise);
+            let _ = link.send_if(env, Some(premise), verdict);
+        }
+        Ok(())
+    }
 }
 
 impl Process for MediatorNode {
@@ -80,7 +94,7 @@ impl Process for MediatorNode {
             Step::Packet(connection, packet) => link.receive(env, connection, packet),
             _ => self.work(env)?,
         }
-        Ok(())
+        self.look_ahead(env)
     }
 
     fn crash(&mut self, _: &mut Environment, _: Loss) {

@@ -1,11 +1,13 @@
-//! Whoever speaks twice on one request, from a twin or after any crash, says the same.
+//! Whoever speaks twice on one request, from a twin or after any crash, says the same. And every
+//! verdict in the log is the one that the votes before it give, however early it was made.
 
 use std::collections::BTreeMap;
 
 use commit::codec::decode;
 use commit::{Ballot, Keyring, Message, Vote};
 use envelope::SecretKeys;
-use stream::{Delivery, MemberId, Position, Submission, Timestamp};
+use mediator::Mediator;
+use stream::{Batch, Delivery, MemberId, Position, Premise, Submission, Timestamp};
 
 use super::TrueLog;
 use crate::environment::{Breach, Checked, require};
@@ -17,12 +19,14 @@ pub struct Ballots {
     /// so an answer binds only for as long as the log has that position.
     votes: BTreeMap<(MemberId, Timestamp), Vec<(Position, Ballot)>>,
     verdicts: BTreeMap<Timestamp, Vec<(Position, Submission)>>,
+    /// Of the verdicts that were made early.
+    pub premises: Vec<Premise>,
 }
 
 impl Ballots {
     pub fn new(mediator: SecretKeys) -> Self {
         let mediator = Keyring::new(MemberId::MEDIATOR, mediator);
-        Self { mediator, votes: BTreeMap::new(), verdicts: BTreeMap::new() }
+        Self { mediator, votes: BTreeMap::new(), verdicts: BTreeMap::new(), premises: Vec::new() }
     }
 
     pub fn vote(
@@ -82,6 +86,31 @@ impl Ballots {
             verdict.requested_at
         );
         given.push((read, submission.clone()));
+        Ok(())
+    }
+
+    /// Has a new mediator, which is shown no preview, read the whole of the true log.
+    pub fn audit(&self, mut auditor: Mediator, log: &TrueLog, tally: &mut Tally) -> Checked {
+        auditor.on_head(Timestamp::ZERO);
+        let mut given = BTreeMap::new();
+        for it in &log.submissions {
+            require!(
+                it.sender != MemberId::MEDIATOR
+                    || given.get(&it.submission.once) == Some(&it.submission),
+                "the verdict at {} does not follow from the votes before it",
+                it.timestamp
+            );
+            let delivery = it.submission.delivery_to(MemberId::MEDIATOR, it.sender, it.timestamp);
+            let through = Position { offset: it.timestamp, ..Position::default() };
+            let verdicts =
+                auditor.on_batch(&Batch { deliveries: Vec::from_iter(delivery), through });
+            let verdicts =
+                verdicts.map_err(|it| Breach(format!("the log's auditor halted: {it}")))?;
+            given.extend(verdicts.into_iter().map(|verdict| (verdict.once, verdict)));
+        }
+        let lost = self.premises.iter().filter(|premise| !log.has_premise(**premise));
+        tally.add(Group::Checked, "verdicts made early", self.premises.len() as u64);
+        tally.add(Group::Recovery, "early verdicts whose votes were lost", lost.count() as u64);
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use commit::{Message, Roster};
 use envelope::PublicKeys;
 use ledger::{Code, Outcome, Update};
 use sequencer::{Entry, Sequenced, Stamp};
-use stream::{MemberId, ONCE_WINDOW, OnceTag, PassHash, PassHashes, Position, Timestamp};
+use stream::{MemberId, ONCE_WINDOW, OnceTag, PassHash, PassHashes, Position, Premise, Timestamp};
 
 use crate::disk::SimulatedDisk;
 use crate::environment::{Breach, Checked, require};
@@ -183,6 +183,11 @@ impl TrueLog {
     pub fn contains(&self, position: Position) -> bool {
         let found = self.positions.binary_search_by_key(&position.offset, |it| it.offset);
         found.is_ok_and(|index| self.positions[index] == position)
+    }
+
+    pub fn has_premise(&self, premise: Premise) -> bool {
+        let entry = self.positions.partition_point(|it| it.offset < premise.timestamp);
+        self.positions.get(entry).is_some_and(|it| it.epoch == premise.epoch)
     }
 
     /// Those later than `after`, and not than `through`.

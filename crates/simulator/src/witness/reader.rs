@@ -40,6 +40,15 @@ impl Reader {
         self.may_begin_later = recent.is_some();
     }
 
+    fn check_pass(&self, through: Timestamp, log: &TrueLog) -> Checked {
+        let (member, passes) = (self.member, log.passes_for(self.member, through));
+        require!(
+            passes.is_empty() || self.shown.iter().any(|it| passes.contains(&it.hash())),
+            "{through} was sent to somebody who has only the retired keys of {member}"
+        );
+        Ok(())
+    }
+
     pub fn is_sent(&mut self, reply: &Reply, log: &TrueLog, archive: &Bucket) -> Checked {
         let member = self.member;
         match reply {
@@ -59,11 +68,7 @@ impl Reader {
             Reply::Batch { after, batch } => {
                 let (after, through) = (after.offset, batch.through.offset);
                 require!(log.contains(batch.through), "{member} was sent {through} uncommitted");
-                let passes = log.passes_for(member, through);
-                require!(
-                    passes.is_empty() || self.shown.iter().any(|it| passes.contains(&it.hash())),
-                    "{through} was sent to somebody who has only the retired keys of {member}"
-                );
+                self.check_pass(through, log)?;
                 let pruned = self.may_begin_later.then(|| archive.gone_through());
                 let mut owed = Vec::new();
                 for it in log.between(after, through) {
@@ -92,6 +97,10 @@ impl Reader {
             }
             Reply::Status(status) => {
                 require!(status.time <= log.head().offset, "{member} was told a time uncommitted");
+            }
+            Reply::Preview(preview) => {
+                require!(member == MemberId::MEDIATOR, "{member} was sent what is not committed");
+                self.check_pass(preview.through, log)?;
             }
             Reply::Attendance(_)
             | Reply::Abandoned(_)

@@ -20,7 +20,7 @@ use super::socket::Socket;
 use crate::fail_slow::SAMPLE_AFTER_MS;
 use crate::route::MAX_TICK;
 use crate::wire::Reply;
-use crate::{Event, Sample, Start, Subscription, TICK};
+use crate::{Batch, Event, Sample, Start, Subscription, TICK};
 
 /// While batches keep coming, the timer is put off at most this often.
 const PUT_OFF_EVERY: Duration = Duration::from_millis(10);
@@ -102,6 +102,33 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// The batches that have arrived, as one of about `max_deliveries` at most, and any other event that
+    /// followed them. If it stops before it has read everything, it asks for another turn.
+    pub fn poll_merged(
+        &mut self,
+        context: &mut Context,
+        max_deliveries: usize,
+    ) -> (Option<Batch>, Option<Event>) {
+        let mut merged = None::<Batch>;
+        let other = loop {
+            match (self.poll_event(context), &mut merged) {
+                (Poll::Pending, _) => return (merged, None),
+                (Poll::Ready(Event::Batch(batch)), None) => merged = Some(batch),
+                (Poll::Ready(Event::Batch(more)), Some(batch)) => {
+                    batch.deliveries.extend(more.deliveries);
+                    batch.through = more.through;
+                }
+                (Poll::Ready(event), _) => break Some(event),
+            }
+            if merged.as_ref().is_some_and(|batch| batch.deliveries.len() >= max_deliveries) {
+                break None;
+            }
+        };
+        // The next turn comes only after the runtime has looked at its sockets.
+        let _ = pin!(tokio::task::yield_now()).poll(context);
+        (merged, other)
     }
 
     fn read(&mut self, context: &mut Context, now: Duration) -> Poll<io::Result<Option<Event>>> {
