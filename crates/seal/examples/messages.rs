@@ -1,10 +1,11 @@
 //! What a trade's messages cost each role, with no store and no network.
 //!
-//! `cargo run --release -p harbourline-seal --example messages`
+//! `cargo run --release -p harbourline-seal --example messages [TRADES_PER_ROUND]`
 //!
 //! One thread plays 150 participants in turn, each with its own keys and directory, so that its
 //! caches are about as cold as theirs. A trade has four legs among four parties, in the cash and
-//! one other instrument, and so about six recipients.
+//! one other instrument, and so about six recipients. In large rounds the mediator uses more
+//! threads, up to `RAYON_NUM_THREADS`, and its time is then the wait and not the processor's.
 
 // A measurement may panic as freely as a test.
 #![allow(clippy::unwrap_used)]
@@ -26,8 +27,8 @@ const PARTIES: u16 = 600;
 const INSTRUMENTS: u16 = 2_500;
 /// What is sequenced in two milliseconds at the top of the peak.
 const TRADES_PER_ROUND: usize = 32;
-/// The first rounds agree on keys, and are not counted.
-const ROUNDS: (usize, usize) = (2_000, 1_000);
+/// The first trades agree on keys, and are not counted.
+const TRADES: (usize, usize) = (64_000, 32_000);
 
 struct Node {
     keyring: Keyring,
@@ -184,8 +185,8 @@ impl World {
         views
     }
 
-    fn round(&mut self, number: usize) {
-        (0..TRADES_PER_ROUND).for_each(|it| self.submit(&trade(number * TRADES_PER_ROUND + it)));
+    fn round(&mut self, ids: &[usize]) {
+        ids.iter().for_each(|id| self.submit(&trade(*id)));
         self.mediate();
         let mut flights = BTreeMap::new();
         for (member, requests) in std::mem::take(&mut self.unread) {
@@ -210,10 +211,12 @@ impl World {
 
 fn main() {
     let mut world = World::new();
-    (0..ROUNDS.0).for_each(|number| world.round(number));
+    let per_round = std::env::args().nth(1).map_or(TRADES_PER_ROUND, |it| it.parse().unwrap());
+    let ids = Vec::from_iter(0..TRADES.0 + TRADES.1);
+    ids[..TRADES.0].chunks(per_round).for_each(|ids| world.round(ids));
     world.meter = Meter::default();
-    (0..ROUNDS.1).for_each(|number| world.round(number));
-    let trades = ROUNDS.1 * TRADES_PER_ROUND;
+    ids[TRADES.0..].chunks(per_round).for_each(|ids| world.round(ids));
+    let trades = TRADES.1;
     for (what, time) in world.meter.times {
         println!("{what:>28}: {:6.1} µs a trade", time.as_secs_f64() * 1e6 / trades as f64);
     }
