@@ -52,7 +52,8 @@ fn collect_codes(path: &Path, codes: &mut BTreeSet<String>) {
         let is_code = |text: &&str| {
             text.trim_matches('_').contains('_')
                 && !text.starts_with("HARBOURLINE_")
-                && text.bytes().all(|byte| byte.is_ascii_uppercase() || byte == b'_')
+                && text.starts_with(|first: char| first.is_ascii_uppercase())
+                && text.bytes().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9' | b'_'))
         };
         codes.extend(line.split('"').skip(1).step_by(2).filter(is_code).map(str::to_owned));
     }
