@@ -204,11 +204,20 @@ impl Consensus {
     /// The peer that should take over its work, if it wants to be relieved and one is fit to.
     fn deputy(&self, now: Duration) -> Option<u8> {
         let wants_relief = self.is_stopping || self.detector.limp().is_some();
-        let keeps_up = |peer| {
-            let progress = self.leading().and(self.node.raft.prs().get(raft_id(peer)));
-            progress.is_none_or(|it| it.matched + NEARLY_CAUGHT_UP >= self.last_index())
-        };
-        wants_relief.then(|| self.detector.fittest_peer(now, keeps_up))?
+        wants_relief.then(|| self.detector.fittest_peer(now, |peer| self.keeps_up(peer)))?
+    }
+
+    /// Only a leader can tell. Any other replica takes it that all do.
+    fn keeps_up(&self, peer: u8) -> bool {
+        let progress = self.leading().and(self.node.raft.prs().get(raft_id(peer)));
+        progress.is_none_or(|it| it.matched + NEARLY_CAUGHT_UP >= self.last_index())
+    }
+
+    /// If it leads, the followers that keep up and do not limp.
+    pub fn fit_followers(&self, now: Duration) -> Vec<u8> {
+        let is_fit = |peer: &u8| self.detector.fittest_peer(now, |it| it == *peer).is_some();
+        let followers = self.seat.others().filter(|_| self.leading().is_some());
+        followers.filter(is_fit).filter(|peer| self.keeps_up(*peer)).collect()
     }
 
     pub fn set_load(&mut self, load: Load) {
@@ -311,7 +320,7 @@ impl Consensus {
             self.doubt.assure(self.restart.is_electable(self.synced));
         }
         match message.body {
-            Body::Greeting | Body::MembersSynced(_) => {}
+            Body::Greeting | Body::MembersSynced(_) | Body::Upload => {}
             Body::Marks(marks) => self.marks.merge(marks),
             Body::Question { nonce, is_halted, loss } => {
                 loss.into_iter().for_each(|loss| self.note_loss(now.monotonic, loss));
@@ -510,6 +519,10 @@ impl Consensus {
 
     pub fn gossip(&mut self, now: Now, synced: &Synced) {
         self.seat.others().for_each(|to| self.send(now, to, Body::MembersSynced(synced.clone())));
+    }
+
+    pub fn ask_to_upload(&mut self, now: Now, follower: u8) {
+        self.send(now, follower, Body::Upload);
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {

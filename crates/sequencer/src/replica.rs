@@ -17,6 +17,7 @@ mod cadence;
 mod clock;
 mod connections;
 mod delays;
+mod delegation;
 mod fair;
 mod heads;
 mod history;
@@ -34,12 +35,13 @@ mod unread;
 
 use std::time::Duration;
 
-use archiving::{Archiving, Backlog};
+use archiving::{Archiving, Backlog, Duties};
 use audit::Audit;
 use cadence::Cadence;
 use clock::Clock;
 pub use connections::ConnectionId;
 use connections::Connections;
+use delegation::{Delegation, UPLOADS_FOR};
 use heads::Heads;
 use history::History;
 use leader::Leader;
@@ -133,6 +135,7 @@ pub struct Replica {
     clock: Clock,
     /// Of the committed log.
     cadence: Cadence,
+    delegation: Delegation,
     heads: Heads,
     archiving: Archiving,
     audit: Audit,
@@ -162,6 +165,7 @@ impl Replica {
             history,
             clock: Clock::new(seat),
             cadence: Cadence::default(),
+            delegation: Delegation::default(),
             heads,
             archiving: Archiving::new(retention),
             audit: Audit::new(),
@@ -198,6 +202,9 @@ impl Replica {
                     self.archiving.covered_through.max(message.covered_through);
                 for (member, through) in message.members_synced().into_iter().flatten() {
                     self.history.spare.release(*member, *through);
+                }
+                if message.asks_to_upload() {
+                    self.delegation.uploads_until = now.monotonic + UPLOADS_FOR;
                 }
                 let has_room = self.archiving.backlog(&self.history) < Backlog::Overflowing;
                 self.consensus.receive(now, from, message, has_room);
@@ -331,6 +338,7 @@ impl Replica {
         if self.lead(now) {
             self.turn(now)?;
         }
+        self.delegate(now);
         self.serve(now.monotonic);
         if now.monotonic >= self.gossip_at && !self.history.spare.synced().is_empty() {
             self.gossip_at = now.monotonic + GOSSIP_EVERY;
@@ -344,10 +352,11 @@ impl Replica {
             }
         }
         outputs.append(&mut self.connections.outputs);
-        let may_archive = self.may_archive();
-        let (history, is_leader) = (&mut self.history, self.leader.is_some());
+        let (may_archive, is_leader) = (self.may_archive(), self.leader.is_some());
+        let is_uploader = self.delegation.is_uploader(now.monotonic, is_leader);
+        let duties = Duties { may_archive, is_leader, is_uploader };
         if let Some(start) =
-            self.archiving.advance(now.monotonic, is_leader, may_archive, history, &mut outputs)
+            self.archiving.advance(now.monotonic, duties, &mut self.history, &mut outputs)
         {
             self.consensus.forget_through(start);
         }
@@ -457,7 +466,9 @@ impl Replica {
             self.readers.dismiss(connections);
         }
         let (reached, is_assured) = (self.heads.reached(), self.consensus.doubt.is_assured());
-        for (through, after) in self.readers.admit(reached, is_assured, &self.history, connections)
+        let helpers = &self.delegation.helpers;
+        for (through, after) in
+            self.readers.admit(reached, is_assured, helpers, &self.history, connections)
         {
             self.consensus.declare_loss(now, through, Some(after));
         }

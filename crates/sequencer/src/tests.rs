@@ -1,6 +1,7 @@
 //! The production cores and log, over a fake disk, network and clock.
 
 mod archive;
+mod delegation;
 mod disk;
 mod failover;
 mod faults;

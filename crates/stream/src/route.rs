@@ -36,6 +36,8 @@ pub struct Route {
     silences: u32,
     /// The replica in the member's own site.
     pub(crate) home: Option<u8>,
+    /// Where the replica that it is connected to would rather that it went.
+    suggested: Option<u8>,
     scout_at: Duration,
 }
 
@@ -54,6 +56,7 @@ impl Route {
             failures: 0,
             silences: 0,
             home: None,
+            suggested: None,
             scout_at: Duration::ZERO,
         }
     }
@@ -62,21 +65,26 @@ impl Route {
         self.open
     }
 
-    fn is_at_home(&self) -> bool {
-        self.home == Some(self.replica)
+    /// Another replica that it would do better to be connected to.
+    fn better(&self) -> Option<u8> {
+        self.suggested.or(self.home).filter(|better| self.open && *better != self.replica)
+    }
+
+    pub(crate) fn suggest(&mut self, now: Duration, replica: u8) {
+        (self.suggested, self.scout_at) = (Some(replica % self.replica_count), now);
     }
 
     /// Where to open a connection on the side, if it is time to. It replaces the last. Simply moving
     /// back would cost a silence each time that the replica was still away.
     pub(crate) fn scout(&mut self, now: Duration) -> Option<u8> {
-        let home = self.home.filter(|_| self.open && !self.is_at_home() && now >= self.scout_at)?;
+        let better = self.better().filter(|_| now >= self.scout_at)?;
         self.scout_at = now + SCOUT_EVERY;
-        Some(home)
+        Some(better)
     }
 
-    pub(crate) fn go_home(&mut self, now: Duration) {
-        if let Some(home) = self.home.filter(|_| self.open && !self.is_at_home()) {
-            self.redirect(now, home);
+    pub(crate) fn follow_scout(&mut self, now: Duration) {
+        if let Some(better) = self.better() {
+            self.redirect(now, better);
         }
     }
 
@@ -105,7 +113,7 @@ impl Route {
         if self.open || now < self.dial_at {
             return None;
         }
-        (self.open, self.scout_at) = (true, now + SCOUT_EVERY);
+        (self.open, self.suggested, self.scout_at) = (true, None, now + SCOUT_EVERY);
         (self.open_for, self.silent_for, self.ticked_at) = (Duration::ZERO, Duration::ZERO, now);
         Some(self.replica)
     }

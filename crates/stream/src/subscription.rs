@@ -71,15 +71,15 @@ impl Subscription {
 
     /// Where to open a connection on the side and what to ask there, if it is time to.
     pub fn scout(&mut self, now: Duration) -> Option<(u8, Request)> {
-        let home = self.head.and_then(|_| self.route.scout(now))?;
-        Some((home, Request::Subscribe { after: self.position, recent: self.recent }))
+        let replica = self.head.and_then(|_| self.route.scout(now))?;
+        Some((replica, Request::Subscribe { after: self.position, recent: self.recent }))
     }
 
     /// The first reply to a scout, whose connection should then be closed. A replica gives a head
-    /// only once it has caught up with a quorum.
+    /// only once it has caught up with a quorum, and a busy leader first says that it is busy.
     pub fn scouted(&mut self, now: Duration, reply: &Reply) {
         if let (Reply::Abandoned(_) | Reply::Head(_), Some(_)) = (reply, self.head) {
-            self.route.go_home(now);
+            self.route.follow_scout(now);
         }
     }
 
@@ -124,6 +124,10 @@ impl Subscription {
         let fork = StreamError::Fork { at: self.position.offset };
         match (reply, self.head) {
             (Reply::Alive, _) => None,
+            (Reply::Prefer(replica), _) => {
+                self.route.suggest(now, replica);
+                None
+            }
             (Reply::Broken(StreamError::KeysRetired), _) if !self.was_refused => {
                 self.was_refused = true;
                 self.route.close(now);

@@ -110,6 +110,8 @@ pub enum Reply {
     },
     /// From the leader to the mediator's outbox, as soon as it has stamped the votes.
     Preview(Preview),
+    /// From a busy leader, before a head or later: read from this replica instead, if it answers.
+    Prefer(u8),
 }
 
 /// How far an operator's order to resume the log has got.

@@ -48,6 +48,10 @@ impl PeerMessage {
         }
     }
 
+    pub(crate) fn asks_to_upload(&self) -> bool {
+        self.body == Body::Upload
+    }
+
     pub(crate) fn snapshot_mut(&mut self) -> Option<&mut Base> {
         match &mut self.body {
             Body::Raft { call: Call::Snapshot(base), .. } => Some(base),
@@ -95,6 +99,8 @@ pub(super) enum Body {
     Marks(Marks),
     /// For the replica, and not for consensus.
     MembersSynced(Synced),
+    /// For the replica too: the leader leaves the archive to it for a while.
+    Upload,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,7 +25,7 @@ const RETRY: Duration = Duration::from_millis(250);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// These share the round trips that check the object store's label.
 const MAX_STORED_AT_ONCE: usize = 32;
-/// How long a follower waits for the leader to upload a segment. If all three uploaded whenever the
+/// How long a replica waits for another to upload a segment. If all three uploaded whenever the
 /// store fell behind, it would fall further behind.
 const FOLLOWERS_PATIENCE: Duration = Duration::from_secs(3);
 /// A busy log fills [`Retention::spare_bytes`] before members' next backups are due. So segments that
@@ -47,6 +47,17 @@ pub enum Backlog {
     Full,
     /// Only a follower that alone cannot reach the store gets here. It takes no more entries.
     Overflowing,
+}
+
+/// What a replica has to do for the archive at present.
+#[derive(Clone, Copy)]
+pub struct Duties {
+    /// Until its log has been held against the object store, it neither uploads nor prunes.
+    pub may_archive: bool,
+    /// The leader prunes, and looks for each segment as soon as it is closed.
+    pub is_leader: bool,
+    /// See [`super::delegation`].
+    pub is_uploader: bool,
 }
 
 pub struct Archiving {
@@ -117,6 +128,14 @@ impl Archiving {
             weight if weight - limit <= limit / 2 + (32 << 20) => Backlog::Full,
             _ => Backlog::Overflowing,
         }
+    }
+
+    /// How long ago, in the log's time, the oldest segment was closed that has yet to be archived.
+    pub fn longest_wait(&self, history: &History) -> Duration {
+        let stored =
+            history.closed.partition_point(|it| it.through().offset <= self.archived_through);
+        let oldest = history.closed.get(stored);
+        oldest.map_or(Duration::ZERO, |segment| history.offset().since(segment.through().offset))
     }
 
     /// Why segments cannot be archived at present.
@@ -197,8 +216,7 @@ impl Archiving {
     pub fn advance(
         &mut self,
         now: Duration,
-        is_leader: bool,
-        may_archive: bool,
+        duties: Duties,
         history: &mut History,
         outputs: &mut Vec<Output>,
     ) -> Option<Checkpoint> {
@@ -226,8 +244,8 @@ impl Archiving {
         }
 
         let tasks = [
-            may_archive.then(|| self.store(now, is_leader, history)).flatten(),
-            self.review(now, is_leader && may_archive, history),
+            duties.may_archive.then(|| self.store(now, duties, history)).flatten(),
+            self.review(now, duties.is_leader && duties.may_archive, history),
         ];
         for task in tasks.into_iter().flatten() {
             outputs.push(Output::Archive(Job { local: history.boundary().clone(), task }));
@@ -252,15 +270,16 @@ impl Archiving {
         })
     }
 
-    /// A follower waits until it needs the room, and then looks for the leader's upload.
-    fn store(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {
+    /// A follower waits until it needs the room, and then looks for the uploader's copy.
+    fn store(&mut self, now: Duration, duties: Duties, history: &History) -> Option<Task> {
+        let Duties { is_leader, is_uploader, .. } = duties;
         let stored =
             history.closed.partition_point(|it| it.through().offset <= self.archived_through);
         let mut later_weight = history.closed_weight() - self.archived_weight;
         let due = history.closed.range(stored..).take(self.stored_at_once).take_while(|segment| {
             let is_excess = later_weight > self.retention.local_bytes;
             later_weight -= segment.weight();
-            is_leader || is_excess || segment.through().offset <= self.replaced_at
+            is_leader || is_uploader || is_excess || segment.through().offset <= self.replaced_at
         });
         let serial = self.serial.filter(|_| self.store_at.is_some_and(|at| now >= at))?;
         let segments = Vec::from_iter(due.cloned());
@@ -270,7 +289,7 @@ impl Archiving {
         }
         self.store_at = None;
         let end = history.lasting_base_before(stored + segments.len()).into();
-        let may_upload = is_leader
+        let may_upload = is_uploader
             || segments[0].through().offset <= self.replaced_at
             || self.missing_since.is_some_and(|since| now >= since + FOLLOWERS_PATIENCE);
         Some(Task::Store { serial, segments, end, may_upload })

@@ -96,6 +96,13 @@ impl Readers {
         self.readers.clear();
     }
 
+    /// Shares them out among `helpers`, if there are any.
+    pub fn suggest(&self, helpers: &[u8], connections: &mut Connections) {
+        for (connection, helper) in self.readers.keys().zip(helpers.iter().cycle()) {
+            connections.send(*connection, Reply::Prefer(*helper));
+        }
+    }
+
     pub fn wake(&mut self, connections: impl IntoIterator<Item = ConnectionId>) {
         self.due.extend(connections.into_iter().filter(|it| self.readers.contains_key(it)));
     }
@@ -111,6 +118,7 @@ impl Readers {
         &mut self,
         reached: u64,
         is_assured: bool,
+        helpers: &[u8],
         history: &History,
         connections: &mut Connections,
     ) -> Vec<(Timestamp, Timestamp)> {
@@ -140,6 +148,10 @@ impl Readers {
             if let Some(error) = error {
                 connections.close_with(connection, Reply::Broken(error));
                 continue;
+            }
+            if !helpers.is_empty() {
+                let helper = helpers[usize::from(member.0) % helpers.len()];
+                connections.send(connection, Reply::Prefer(helper));
             }
             let (head, abandoned) = (history.offset(), history.abandoned());
             if !abandoned.is_empty() && !reads_sent {

@@ -1,6 +1,6 @@
 //! Replicas and members' links, stepped a millisecond at a time. A seed replays exactly.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::executor::block_on;
@@ -74,8 +74,8 @@ pub struct Member {
     id: MemberId,
     pub outbox: Outbox,
     pub subscription: Subscription,
-    /// The outbox's, then the subscription's.
-    wires: [Option<Wire>; 2],
+    /// The outbox's, the subscription's and its scout's.
+    wires: [Option<Wire>; 3],
     pub is_frozen: bool,
     /// Its link runs, but its core applies nothing.
     pub is_digesting: bool,
@@ -85,6 +85,7 @@ pub struct Member {
     pub is_starved: bool,
     /// Only its outbox gets a new connection.
     pub cannot_subscribe: bool,
+    pub cannot_scout: bool,
     /// How many envelopes it applies in a second, if that is bounded.
     pub reads_per_s: Option<u64>,
     /// What has arrived and is yet to be applied, and how long it has been at the first, in its
@@ -147,6 +148,8 @@ pub struct World {
     pub store_is_away: bool,
     /// This replica's uploads never end.
     pub slow_uploader: Option<usize>,
+    /// The replicas that have begun an upload.
+    pub uploaders: BTreeSet<usize>,
     /// Of messages between replicas: the share lost, and again the share repeated much later.
     pub unreliability: f64,
     pub max_delay_ms: u64,
@@ -166,6 +169,7 @@ impl World {
             store: InMemory::new(),
             store_is_away: false,
             slow_uploader: None,
+            uploaders: BTreeSet::new(),
             unreliability: 0.0,
             max_delay_ms: 1,
             retention,
@@ -230,12 +234,13 @@ impl World {
             id: MemberId(id),
             outbox: Outbox::new(route.clone(), self.rng.random()),
             subscription: Subscription::new(route, start),
-            wires: [None, None],
+            wires: [None, None, None],
             is_frozen: false,
             is_digesting: false,
             is_muted: false,
             is_starved: false,
             cannot_subscribe: false,
+            cannot_scout: false,
             reads_per_s: None,
             inbox: Default::default(),
             position: Position::default(),
@@ -250,6 +255,13 @@ impl World {
 
     pub fn join_from_the_beginning(&mut self, id: u16, first_replica: usize) -> usize {
         self.join(id, Start::After(Position::default()), first_replica)
+    }
+
+    pub fn join_at_home(&mut self, id: u16, home: usize) {
+        let member = self.join_from_the_beginning(id, home);
+        let route = Route::new(self.machines.len() as u8, home as u8);
+        self.members[member].subscription =
+            Subscription::new(route, Start::After(Position::default())).at_home(Some(home as u8));
     }
 
     pub fn send(&mut self, member: usize, submission: Submission) {
@@ -441,6 +453,9 @@ impl World {
             Output::Archive(Job { task: Task::Store { .. }, .. })
                 if self.slow_uploader == Some(replica) => {}
             Output::Archive(job) => {
+                if let Task::Store { may_upload: true, .. } = job.task {
+                    self.uploaders.insert(replica);
+                }
                 let session = &self.machines[replica].process.as_ref().unwrap().session;
                 let outcome = match self.store_is_away {
                     true => job.failed("it is away".to_owned()),
@@ -485,7 +500,11 @@ impl World {
         }
         assert_eq!(member.broken, None, "{}", member.id);
         let (mut inputs, mut events) = (Vec::new(), Vec::new());
-        for (side, wire) in member.wires.iter_mut().enumerate() {
+        if let Some(scout) = member.wires[2].take_if(|wire| !wire.replies.is_empty()) {
+            scout.replies[0].iter().for_each(|(reply, _)| member.subscription.scouted(now, reply));
+            inputs.push((scout.replica, Input::Disconnected(scout.id)));
+        }
+        for (side, wire) in member.wires[..2].iter_mut().enumerate() {
             let Some(Wire { id: connection, replica, replies }) = wire else { continue };
             if side == 1 && member.is_starved {
                 continue;
@@ -523,13 +542,15 @@ impl World {
                 .extend(requests.map(|request| (replica, Input::Request { connection, request })));
         }
         let dials = (member.outbox.dial(now), member.subscription.dial(now));
+        let scout = member.subscription.scout(now).filter(|_| !member.cannot_scout);
+        let subscribe = dials.1.filter(|_| !member.cannot_subscribe);
         inputs.into_iter().for_each(|(replica, input)| self.post(replica, 0, input));
         if let Some(replica) = dials.0 {
             self.dial(index, 0, replica.into());
         }
-        if let Some((replica, request)) = dials.1.filter(|_| !self.members[index].cannot_subscribe)
-        {
-            let connection = self.dial(index, 1, replica.into());
+        for (side, dial) in [(1, subscribe), (2, scout)] {
+            let Some((replica, request)) = dial else { continue };
+            let connection = self.dial(index, side, replica.into());
             self.post(replica.into(), 0, Input::Request { connection, request });
         }
     }
