@@ -69,7 +69,11 @@ pub mod requests {
             Request::HasRead(Timestamp::MAX),
         ];
         let reading = |recent| Request::Subscribe { after: Default::default(), recent };
-        vec![framed(&writing), framed(&[reading(None)]), framed(&[reading(Some(Duration::MAX))])]
+        vec![
+            framed(&writing),
+            framed(&[reading(None), Request::Quiet(true)]),
+            framed(&[reading(Some(Duration::MAX))]),
+        ]
     }
 }
 

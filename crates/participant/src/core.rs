@@ -69,6 +69,9 @@ use crate::diary::Diary;
 use crate::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, Names, POSITION, ROSTER};
 use crate::{CommitOffsets, Context, Pruning, State, Statement};
 
+/// Longer than between the empty batches that a quiet member gets.
+const SOON: Duration = Duration::from_millis(250);
+
 /// After any of these, the [`Participant`] must be dropped. Its state is as of the last whole batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
@@ -240,6 +243,16 @@ impl Participant {
 
     pub fn on_abandoned(&mut self, ranges: Vec<Abandoned>) {
         self.context.abandoned = ranges.into();
+    }
+
+    /// Whether it will soon have something to do even if no envelope comes. Batches are its only clock.
+    pub fn waits_for_time(&self) -> bool {
+        let soon = self.position.offset.plus(SOON);
+        self.flights.next_alarm().is_some_and(|(alarm, _)| alarm <= soon)
+            || self.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
+            || self.diary.is_due(soon)
+            || self.is_pruning()
+            || self.hold.is_some()
     }
 
     pub fn in_flight(&self) -> usize {

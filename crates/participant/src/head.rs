@@ -46,6 +46,11 @@ impl<K: Ord, const CACHED: usize> Head<K, CACHED> {
         Ok(self.keys.first())
     }
 
+    /// No key of the table is less. It reads nothing.
+    pub fn lower_bound(&self) -> Option<&K> {
+        self.keys.first().or(self.rest_from.as_ref())
+    }
+
     /// Passes over the key that [`Self::first`] has just given, although the table keeps it.
     pub fn take(&mut self) -> Option<K> {
         self.keys.pop_first()

@@ -256,6 +256,9 @@ impl Replica {
             (Request::Synced(through), Some(_)) => {
                 self.history.spare.release(member, through.min(self.history.offset()));
             }
+            (Request::Quiet(is_quiet), None) if self.readers.has(connection) => {
+                self.readers.set_quiet(connection, is_quiet);
+            }
             _ if self.lobby.has(connection) || self.readers.has(connection) => {
                 return Err(Refusal::OutOfTurn);
             }
@@ -479,6 +482,9 @@ impl Replica {
             self.heartbeat_at = now + TICK / 2;
             self.readers.heartbeat(now, time, connections);
             self.leader.iter_mut().for_each(|leader| leader.heartbeat(now, time, connections));
+        }
+        if let Some(leader) = self.leader.as_mut().filter(|_| is_moving) {
+            leader.answer_reports(now, time, connections);
         }
         self.readers.serve(now, self.cadence.batch_gap(), &self.history, connections);
     }

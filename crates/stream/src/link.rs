@@ -193,6 +193,11 @@ impl Sender {
         }
     }
 
+    /// Asks for a turn of the [`Driver`], for the sake of something that its owner does in each.
+    pub fn wake(&self) {
+        self.link.driver.wake();
+    }
+
     /// A member that is cut off from the leader alone still reads, from a follower, but cannot vote.
     pub fn reaches_leader(&self) -> bool {
         self.link.outbox().reaches_leader()

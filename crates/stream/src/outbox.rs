@@ -22,10 +22,12 @@ use crate::{
 const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
 /// Well over an election, which new work should wait out rather than notice.
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(2);
-/// Every second [`crate::TICK`], even if that comes a little early.
+/// A batch that comes this long after the last report prompts the next.
 const REPORT_AFTER: Duration = Duration::from_millis(75);
 /// The mediator takes them at every turn, and can do without any that are dropped.
 const MAX_PREVIEWS: usize = 64;
+/// A member reports after this long even if no batch has come, by when one is overdue.
+const REPEAT_REPORT_AFTER: Duration = Duration::from_millis(175);
 
 /// This send was not taken. It says nothing about earlier sends of the same thing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,6 +91,7 @@ pub struct Outbox {
     position: Position,
     unreported_deliveries: usize,
     unreported_for: Duration,
+    reported_through: Timestamp,
     door: Door,
     own_pace: OwnPace,
     detector: FailSlowDetector,
@@ -120,6 +123,7 @@ impl Outbox {
             position: Position::default(),
             unreported_deliveries: 0,
             unreported_for: Duration::ZERO,
+            reported_through: Timestamp::ZERO,
             door: Door::default(),
             own_pace: OwnPace::default(),
             detector: FailSlowDetector::default(),
@@ -218,8 +222,10 @@ impl Outbox {
 
     /// By count for the senders' sake, and by time so that even an idle member is heard.
     fn is_report_due(&self) -> bool {
+        let has_moved = self.read_through != self.reported_through;
+        let after = if has_moved { REPORT_AFTER } else { REPEAT_REPORT_AFTER };
         self.unreported_deliveries >= REPORT_READ_EVERY
-            || (self.unreported_for >= REPORT_AFTER && self.read_through > Timestamp::ZERO)
+            || (self.unreported_for >= after && self.read_through > Timestamp::ZERO)
     }
 
     /// Whether new work should be [sent](Self::send), or turned away because it could only wait.
@@ -291,7 +297,7 @@ impl Outbox {
         let replica = self.route.dial(now)?;
         self.stage = Stage::Dialled;
         self.is_promise_due |= self.backed_up > Timestamp::ZERO;
-        self.unreported_for = REPORT_AFTER;
+        self.unreported_for = REPEAT_REPORT_AFTER;
         self.door.forget_paces(now);
         self.own_pace = OwnPace::default();
         for queue in &mut self.queues {
@@ -331,6 +337,7 @@ impl Outbox {
             }
             Stage::Welcomed if self.is_report_due() => {
                 (self.unreported_deliveries, self.unreported_for) = (0, Duration::ZERO);
+                self.reported_through = self.read_through;
                 Some(Request::HasRead(self.read_through))
             }
             Stage::Welcomed => self.queues.iter_mut().find_map(Queue::next),

@@ -9,11 +9,11 @@ use std::time::Duration;
 /// How often the cores that follow a [`Route`] should be ticked. While replies come, a third as often will do.
 pub const TICK: Duration = Duration::from_millis(50);
 
-/// Five missed heartbeats, or nearly three of a leader that has nothing to report.
+/// Five missed heartbeats, or more than two of those that a quiet member gets.
 const PATIENCE: Duration = Duration::from_millis(400);
 const MAX_DOUBLINGS: u32 = 3;
 /// A longer gap between ticks means that we were the slow one, which is not the replica's fault.
-pub(crate) const MAX_TICK: Duration = Duration::from_millis(150);
+pub(crate) const MAX_TICK: Duration = Duration::from_millis(215);
 const FORGIVE_AFTER: Duration = Duration::from_secs(2);
 const PAUSE_PER_ROUND: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_millis(200);

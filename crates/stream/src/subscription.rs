@@ -11,6 +11,8 @@ use crate::{Abandoned, Batch, Pass, Position, Route, Start, StreamError, Timesta
 
 /// A reader that only moves to another replica has a new head sooner, and goes on being ready.
 const MOVE_WITHIN: Duration = Duration::from_millis(200);
+/// A reader that has needed the log's time is not quiet for this long, so that it seldom has to say.
+const QUIET_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -19,7 +21,8 @@ pub enum Event {
     Head(Timestamp),
     /// Just before a head, if any history has ever been abandoned: all of it.
     Abandoned(Vec<Abandoned>),
-    /// An empty one comes at least every 100 ms while the log is alive.
+    /// An empty one comes at least every 100 ms while the log is alive, or half as often while the
+    /// reader [is quiet](Subscription::set_quiet).
     Batch(Batch),
     /// The connection that gave the last head is lost, and no other has given one within a moment.
     /// The link reconnects by itself.
@@ -43,6 +46,10 @@ pub struct Subscription {
     /// new ones. It stops only when it is told again, and has been given none in between.
     was_refused: bool,
     newest_pass: Option<Pass>,
+    needed_time_at: Duration,
+    is_quiet: bool,
+    /// What the replica takes it to be, on the current connection.
+    said_quiet: bool,
 }
 
 impl Subscription {
@@ -60,6 +67,9 @@ impl Subscription {
             broken: false,
             was_refused: false,
             newest_pass: None,
+            needed_time_at: Duration::ZERO,
+            is_quiet: false,
+            said_quiet: false,
         }
     }
 
@@ -81,6 +91,22 @@ impl Subscription {
         if let (Reply::Abandoned(_) | Reply::Head(_), Some(_)) = (reply, self.head) {
             self.route.follow_scout(now);
         }
+    }
+
+    /// Whether neither a timer nor a client will soon wait for the log's time. Call it whenever that may
+    /// have changed, and at least with every batch.
+    pub fn set_quiet(&mut self, now: Duration, is_quiet: bool) {
+        if !is_quiet {
+            self.needed_time_at = now;
+        }
+        self.is_quiet = now >= self.needed_time_at + QUIET_AFTER;
+    }
+
+    /// What to write next on the open connection.
+    pub fn next_request(&mut self) -> Option<Request> {
+        let has_changed = self.head.is_some()
+            && std::mem::replace(&mut self.said_quiet, self.is_quiet) != self.is_quiet;
+        has_changed.then_some(Request::Quiet(self.is_quiet))
     }
 
     pub fn route(&mut self) -> &mut Route {
@@ -138,6 +164,7 @@ impl Subscription {
             (Reply::Head(head), None) if head < self.position.offset => Some(self.stop(now, fork)),
             (Reply::Head(head), None) => {
                 (self.head, self.lost_at, self.was_refused) = (Some(head), None, false);
+                self.said_quiet = false;
                 Some(Event::Head(head))
             }
             (Reply::Batch { after, batch }, Some(head)) if self.is_next(after, &batch) => {

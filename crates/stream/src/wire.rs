@@ -73,6 +73,9 @@ pub enum Request {
     Approve(Approval),
     /// As `Submit`, for a submission that rests on a [`Preview`].
     SubmitIf { premise: Premise, number: u64, submission: Submission },
+    /// From a reader, after its head: whether nothing of its own waits for the log's time to pass. A
+    /// quiet reader gets its envelopes as soon as any other, but empty batches half as often.
+    Quiet(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

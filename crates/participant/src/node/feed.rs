@@ -53,6 +53,7 @@ impl Loop for Feed {
         if let Err(stop) = self.read(context) {
             return Poll::Ready(stop);
         }
+        self.driver.set_quiet(!self.core.waits_for_time() && !self.shared.is_awaited());
         self.driver.flush(context);
         if now >= self.heartbeat_at {
             self.heartbeat_at = now + HEARTBEAT_EVERY;

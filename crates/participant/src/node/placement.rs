@@ -20,9 +20,9 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use self::watchdog::Watchdog;
 
 const JUDGE_EVERY: Duration = Duration::from_millis(50);
-/// Longer than the loop ever sleeps, which is 150 ms, and `JUDGE_EVERY` together. And short enough for
+/// Longer than the loop ever sleeps, which is 215 ms, and `JUDGE_EVERY` together. And short enough for
 /// the node to report before the leader takes it for silent, 400 ms after its last report.
-const STUCK_AFTER: Duration = Duration::from_millis(250);
+const STUCK_AFTER: Duration = Duration::from_millis(275);
 /// One thread does for both while they keep it busy for no more than one part in so many.
 const BUSY_ONE_PART_IN: u32 = 3;
 /// They may exceed that share by this much, for a burst.

@@ -243,11 +243,20 @@ impl Shared {
         Ok(self.serving()?.link.lag(offset))
     }
 
+    /// Whether some call waits for the node to [reach](Self::reach) an offset.
+    pub fn is_awaited(&self) -> bool {
+        self.offset.receiver_count() > 0
+    }
+
     /// Returns once the node has read this far, however long that takes, unless the offset turns out
     /// to have been abandoned.
     pub async fn reach(&self, offset: Offset) -> Result<(), Problem> {
-        self.serving()?;
         let mut offsets = self.offset.subscribe();
+        self.serving().map(|serving| {
+            if *offsets.borrow() < offset {
+                serving.link.wake();
+            }
+        })?;
         offsets.wait_for(|reached| *reached >= offset).await.expect("`self` holds the sender");
         self.serving()?.context.read().check_not_abandoned(offset)
     }

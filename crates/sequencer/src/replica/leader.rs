@@ -6,7 +6,7 @@
 //! precede a new entry. A submission is reported settled only once the entry that took it, or
 //! passed it over, is committed: so is then whatever it lost to.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,8 +45,12 @@ const IDLE_ENTRY_EVERY: Duration = Duration::from_millis(50);
 const SHED_AFTER: Duration = Duration::from_millis(250);
 /// A member whose new work has waited this long is told to send no faster than it is taken.
 const HOLDING_AFTER: Duration = Duration::from_millis(25);
-/// For a member that has nothing unsettled. It leaves a quarter of a second of the member's patience.
-const QUIET_HEARTBEAT: Duration = Duration::from_millis(145);
+/// A member that has just reported is awake, so that a status then costs it little. It gets one in
+/// answer once the last is this old.
+const ANSWER_AFTER: Duration = Duration::from_millis(100);
+/// For a member that has sent no new work, and has not been answered. It is longer than between a
+/// quiet member's reports, and under half of its patience.
+const QUIET_HEARTBEAT: Duration = Duration::from_millis(170);
 /// Bounds how often readers can make the leader tell everybody.
 const PACE_EVERY: Duration = Duration::from_millis(50);
 const REFUSING_FOR: Duration = Duration::from_secs(1);
@@ -64,6 +68,7 @@ struct Inlet {
     settled: [u64; 2],
     unsettled_weight: [usize; 2],
     unreported_weight: usize,
+    has_unreported_starts: bool,
     reported_at: Duration,
     /// When the member last said how far it has read.
     heard_at: Option<Duration>,
@@ -85,6 +90,8 @@ pub struct Leader {
     pub delays: Delays,
     roll: Roll,
     inlets: BTreeMap<ConnectionId, Inlet>,
+    /// Those whose reports are due an answer.
+    unanswered: BTreeSet<ConnectionId>,
     queue: FairQueue,
     unread: Unread,
     paces: Vec<Pace>,
@@ -114,6 +121,7 @@ impl Leader {
             delays: Delays::default(),
             roll: Roll::default(),
             inlets: BTreeMap::new(),
+            unanswered: BTreeSet::new(),
             queue: FairQueue::default(),
             unread: Unread::default(),
             paces: Vec::new(),
@@ -161,6 +169,7 @@ impl Leader {
             settled,
             unsettled_weight,
             unreported_weight: 0,
+            has_unreported_starts: false,
             reported_at: now,
             heard_at: None,
             lag: Duration::ZERO,
@@ -178,6 +187,7 @@ impl Leader {
     pub fn forget(&mut self, connection: ConnectionId) {
         if let Some(inlet) = self.inlets.remove(&connection) {
             self.queue.remove(inlet.member, connection);
+            self.unanswered.remove(&connection);
         }
     }
 
@@ -228,6 +238,7 @@ impl Leader {
     ) {
         let Some(inlet) = self.inlets.get_mut(&connection) else { return };
         (inlet.heard_at, inlet.lag) = (Some(now), head.since(through));
+        self.unanswered.extend((now >= inlet.reported_at + ANSWER_AFTER).then_some(connection));
         self.roll.hear(now, inlet.member, inlet.lag);
         // A follower's reader may have read what this leader does not yet know to be committed.
         let through = through.min(self.tip.position.offset);
@@ -378,6 +389,7 @@ impl Leader {
         for (connection, lane, weight) in self.in_flight.drain(..done).flat_map(|it| it.settles) {
             let Some(inlet) = self.inlets.get_mut(&connection) else { continue };
             inlet.settled[lane as usize] += 1;
+            inlet.has_unreported_starts |= lane == Lane::Starts;
             inlet.unsettled_weight[lane as usize] -= weight;
             // Nobody waits for a report until its window is nearly used, so most ride on heartbeats.
             let was_due = inlet.unreported_weight >= WINDOW_WEIGHT / 4;
@@ -406,11 +418,24 @@ impl Leader {
         }
         let is_calm = self.paces.is_empty() && self.backlog == Backlog::Clear;
         let due = self.inlets.iter().filter(|(_, inlet)| {
-            let is_quiet = inlet.unreported_weight == 0 && inlet.unsettled_weight == [0; 2];
+            let is_quiet =
+                !inlet.has_unreported_starts && inlet.unsettled_weight[Lane::Starts as usize] == 0;
             let every = if is_quiet && is_calm { QUIET_HEARTBEAT } else { HEARTBEAT };
             has_news || now >= inlet.reported_at + every || inlet.edition < self.roll.edition()
         });
         for connection in due.map(|(connection, _)| *connection).collect::<Vec<_>>() {
+            self.report(now, connection, time, connections);
+        }
+    }
+
+    /// Only while the log is moving.
+    pub fn answer_reports(
+        &mut self,
+        now: Duration,
+        time: Timestamp,
+        connections: &mut Connections,
+    ) {
+        while let Some(connection) = self.unanswered.pop_first() {
             self.report(now, connection, time, connections);
         }
     }
@@ -423,9 +448,10 @@ impl Leader {
         connections: &mut Connections,
     ) {
         let is_overloaded = self.is_refusing(now);
+        self.unanswered.remove(&connection);
         let inlet = self.inlets.get_mut(&connection).filter(|_| connections.has_room(connection));
         let Some(inlet) = inlet else { return };
-        (inlet.reported_at, inlet.unreported_weight) = (now, 0);
+        (inlet.reported_at, inlet.unreported_weight, inlet.has_unreported_starts) = (now, 0, false);
         let oldest = self.queue.oldest_starts(inlet.member);
         let has_waited = |span| oldest.is_some_and(|since| now >= since + span);
         let status = Status {

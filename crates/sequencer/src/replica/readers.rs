@@ -21,6 +21,9 @@ use crate::Output;
 use crate::archive::{Job, Stretch, Task};
 use crate::lineage::Placement;
 
+/// For a reader that has said that it is quiet. It leaves a quarter of a second of the reader's
+/// patience, and as much of the leader's, since each batch also prompts the member's report.
+const QUIET_HEARTBEAT: Duration = Duration::from_millis(145);
 /// A batch of this many deliveries is worth waking its reader for, and so the next will be.
 const WORTH_A_WAKE_UP: usize = 32;
 /// A reader that is further behind is catching up, and is never made to wait.
@@ -48,6 +51,7 @@ struct Reader {
     /// At most its share of one archived segment, or a few megabytes from several.
     fetched: VecDeque<Batch>,
     sent_at: Duration,
+    heartbeat: Duration,
     /// It is sent no batch before then.
     rests_until: Duration,
 }
@@ -82,6 +86,12 @@ impl Readers {
         let after = Position { offset: after, ..Position::default() };
         self.arrivals
             .insert(connection, Arrival { question, after, recent: None, reads_sent: true });
+    }
+
+    pub fn set_quiet(&mut self, connection: ConnectionId, is_quiet: bool) {
+        if let Some(reader) = self.readers.get_mut(&connection) {
+            reader.heartbeat = if is_quiet { QUIET_HEARTBEAT } else { HEARTBEAT };
+        }
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -167,6 +177,7 @@ impl Readers {
                 is_fetching: false,
                 fetched: VecDeque::new(),
                 sent_at: Duration::ZERO,
+                heartbeat: HEARTBEAT,
                 rests_until: Duration::ZERO,
             };
             self.readers.insert(connection, reader);
@@ -178,7 +189,7 @@ impl Readers {
     /// Only while the log is moving. Silence is how readers learn to try another replica.
     pub fn heartbeat(&mut self, now: Duration, head: Timestamp, connections: &mut Connections) {
         for (&connection, reader) in &mut self.readers {
-            if now < reader.sent_at + HEARTBEAT || !connections.has_room(connection) {
+            if now < reader.sent_at + reader.heartbeat || !connections.has_room(connection) {
                 continue;
             }
             if reader.from < head && !reader.is_fetching {

@@ -146,3 +146,39 @@ fn a_member_that_hears_but_is_not_heard_comes_to_know_it() {
     world.until("it gets through", |world| world.members[1].outbox.reaches_leader());
     world.until("it is back", |world| !is_silent(world, 3));
 }
+
+#[test]
+fn a_quiet_member_is_seldom_woken_and_yet_gets_its_envelopes_and_is_missed_as_soon() {
+    let mut world = idle(3, 1);
+    world.members[1].is_quiet = true;
+    for phase_ms in (0..150).step_by(13) {
+        stays_present(&mut world, 2000 + phase_ms);
+        world.members[1].wake_ups = 0;
+        stays_present(&mut world, 2000);
+        assert!(world.members[1].wake_ups <= 14, "{}", world.members[1].wake_ups);
+
+        let text = format!("{phase_ms}");
+        world.send(WATCHER, submission(Class::Starts, text.clone(), &[3]));
+        let wait = world.until("it is read", |world| world.members[1].has_read(&text));
+        assert!(wait < Duration::from_millis(10), "{wait:?}");
+
+        stays_present(&mut world, phase_ms);
+        world.members[1].is_frozen = true;
+        assert!(world.until("it is silent", |world| is_silent(world, 3)) <= PROMISED);
+        world.members[1].is_frozen = false;
+        assert!(world.until("it is back", |world| !is_silent(world, 3)) <= PROMISED);
+    }
+}
+
+#[test]
+fn a_quiet_member_that_needs_the_time_hears_it_as_soon_as_any_other() {
+    let mut world = idle(3, 1);
+    for phase_ms in (0..150).step_by(7) {
+        world.members[1].is_quiet = true;
+        world.run_ms(1500 + phase_ms);
+        world.members[1].is_quiet = false;
+        let before = world.members[1].position;
+        let wait = world.until("a heartbeat", |world| world.members[1].position != before);
+        assert!(wait <= Duration::from_millis(85), "{wait:?}");
+    }
+}

@@ -86,6 +86,10 @@ pub struct Member {
     /// Only its outbox gets a new connection.
     pub cannot_subscribe: bool,
     pub cannot_scout: bool,
+    pub is_quiet: bool,
+    /// In how many milliseconds something has arrived for it, other than in answer to its last word.
+    pub wake_ups: usize,
+    spoke_at: Duration,
     /// How many envelopes it applies in a second, if that is bounded.
     pub reads_per_s: Option<u64>,
     /// What has arrived and is yet to be applied, and how long it has been at the first, in its
@@ -241,6 +245,9 @@ impl World {
             is_starved: false,
             cannot_subscribe: false,
             cannot_scout: false,
+            is_quiet: false,
+            wake_ups: 0,
+            spoke_at: Duration::ZERO,
             reads_per_s: None,
             inbox: Default::default(),
             position: Position::default(),
@@ -520,7 +527,13 @@ impl World {
                 }
             }
         }
-        member.outbox.tick(now);
+        let is_awake = now <= member.spoke_at + Duration::from_millis(1);
+        member.wake_ups += usize::from(!inputs.is_empty() && !is_awake);
+        let flushes = inputs.len();
+        // As in the real link, a quiet member's clock is whatever arrives.
+        if !member.is_quiet || flushes > 0 {
+            member.outbox.tick(now);
+        }
         member.subscription.tick(now);
         for event in events {
             match event {
@@ -540,6 +553,14 @@ impl World {
             let requests = requests.filter(|_| !member.is_muted);
             inputs
                 .extend(requests.map(|request| (replica, Input::Request { connection, request })));
+        }
+        member.subscription.set_quiet(now, member.is_quiet);
+        if let Some(Wire { id: connection, replica, .. }) = member.wires[1] {
+            let request = member.subscription.next_request();
+            inputs.extend(request.map(|request| (replica, Input::Request { connection, request })));
+        }
+        if inputs.len() > flushes {
+            member.spoke_at = now;
         }
         let dials = (member.outbox.dial(now), member.subscription.dial(now));
         let scout = member.subscription.scout(now).filter(|_| !member.cannot_scout);

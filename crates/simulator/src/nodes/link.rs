@@ -72,6 +72,13 @@ impl Link {
         self.outbox.has_read(batch);
     }
 
+    pub fn set_quiet(&mut self, env: &mut Environment, is_quiet: bool) {
+        self.subscription.set_quiet(env.schedule.uptime(self.process), is_quiet);
+        if let Some((connection, request)) = self.reading.zip(self.subscription.next_request()) {
+            env.send(connection, End::Member, Packet::Request(request));
+        }
+    }
+
     pub fn send(&mut self, env: &mut Environment, submission: Submission) -> Result<(), Busy> {
         self.send_if(env, None, submission)
     }

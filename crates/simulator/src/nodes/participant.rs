@@ -547,6 +547,7 @@ impl ParticipantNode {
             link.admit(now, &submission, work)?;
             link.send(env, submission).map_err(|busy| stream::Shut::Overloaded(busy.retry_after))
         });
+        link.set_quiet(env, !core.waits_for_time());
         followed.or_else(|fault| self.recover_from(env, fault, &store))
     }
 }

@@ -147,6 +147,11 @@ impl Driver {
         Poll::Ready(Ok(self.subscription.receive(now, reply)))
     }
 
+    /// See [`Subscription::set_quiet`]. It takes effect at the end of the turn.
+    pub fn set_quiet(&mut self, is_quiet: bool) {
+        self.subscription.set_quiet(self.link.now(), is_quiet);
+    }
+
     /// Ends a turn. It hears what the leader has to say, and sends all that is waiting in one write.
     pub fn flush(&mut self, context: &mut Context) {
         self.link.driver.register(context.waker());
@@ -155,6 +160,10 @@ impl Driver {
         // Reading a backlog may have used up the task's budget, which must not keep votes back.
         let send = poll_fn(|context| {
             self.send(context, now);
+            if let Socket::Open(reading) = &mut self.reading {
+                // If the connection has failed, the next read says so.
+                let _ = reading.poll_send(context, || self.subscription.next_request());
+            }
             Poll::Ready(())
         });
         let _ = pin!(coop::unconstrained(send)).poll(context);
