@@ -20,7 +20,6 @@ mod spare;
 mod storage;
 #[cfg(test)]
 mod tests;
-mod trial;
 
 pub use config::{Config, Retention, Seat};
 pub use consensus::PeerMessage;

@@ -148,17 +148,11 @@ impl Node {
             inside.extend(std::iter::from_fn(|| from_inside.try_recv().ok()).take(INPUTS_PER_POLL));
             outside
                 .extend(std::iter::from_fn(|| from_members.try_recv().ok()).take(INPUTS_PER_POLL));
-            let (now, outside_was_empty) = (self.now(), outside.is_empty());
+            let now = self.now();
             inside.drain(..).for_each(|input| self.replica.handle(now, input));
             outside.drain(..).for_each(|input| self.hear_member(now, input));
             for output in self.replica.poll(now)? {
                 self.carry_out(output);
-            }
-            if !crate::trial::TRIAL.doze.is_zero() && !outside_was_empty {
-                tokio::task::yield_now().await;
-                let turn_at = self.started + now.monotonic + crate::trial::TRIAL.doze;
-                std::thread::sleep(turn_at.saturating_duration_since(Instant::now()));
-                tokio::task::yield_now().await;
             }
             // The connections must write and read between two turns, even if the core need not wait.
             if self.replica.has_work() || !from_inside.is_empty() || !from_members.is_empty() {

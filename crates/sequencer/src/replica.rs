@@ -436,11 +436,7 @@ impl Replica {
         let Some(leader) = &mut self.leader else { return false };
         leader.settle(now.monotonic, &self.history, &mut self.connections);
         while self.consensus.successor().is_none()
-            && leader.wants_entry(
-                now.monotonic,
-                self.archiving.backlog(&self.history),
-                self.consensus.is_syncing(),
-            )
+            && leader.wants_entry(now.monotonic, self.archiving.backlog(&self.history))
         {
             let time = self.clock.read(now, leader.last_timestamp());
             let index = self.consensus.last_index() + 1;

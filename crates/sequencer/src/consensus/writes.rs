@@ -32,11 +32,6 @@ impl Consensus {
             && unsynced().map(|write| 1 + write.held.len()).sum::<usize>() < MAX_UNSYNCED_ITEMS
     }
 
-    /// Whether its own disk has yet to finish with some entry.
-    pub fn is_syncing(&self) -> bool {
-        self.synced.index < self.last_index()
-    }
-
     pub fn written(&mut self, now: Now, number: u64) {
         self.disk_problem = None;
         let done = self.unsynced.iter().take_while(|write| write.write <= number).count();

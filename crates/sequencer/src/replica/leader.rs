@@ -28,10 +28,11 @@ use super::unread::Unread;
 use crate::Retention;
 use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
 use crate::quotas::{Charge, Quotas};
-use crate::trial::TRIAL;
 
 /// What arrives while this many entries are uncommitted shares the next one.
 const EAGER_ENTRIES: usize = 3;
+/// Or those would leave with one submission each, and all that came next would wait for them.
+const EAGER_SPACING: Duration = Duration::from_millis(1);
 /// Between sites, those three leave together, and all else would wait a round trip for them. So more
 /// may follow, this far apart.
 const ENTRY_SPACING: Duration = Duration::from_millis(5);
@@ -246,7 +247,7 @@ impl Leader {
         self.queue.release(Some(inlet.member));
     }
 
-    pub fn wants_entry(&mut self, now: Duration, backlog: Backlog, is_syncing: bool) -> bool {
+    pub fn wants_entry(&mut self, now: Duration, backlog: Backlog) -> bool {
         self.backlog = backlog;
         let has_work = (backlog < Backlog::Full && self.queue.has(Lane::Finishes))
             || (backlog == Backlog::Clear && self.queue.has(Lane::Starts));
@@ -256,12 +257,7 @@ impl Leader {
             |spacing| was_full || self.in_flight.back().is_none_or(|it| now >= it.at + spacing);
         match self.in_flight.len() {
             0 => has_work || now >= self.idle_entry_at,
-            1..MAX_ENTRIES_IN_FLIGHT if TRIAL.follows_disk => {
-                let weight: usize = self.in_flight.iter().map(|entry| entry.weight).sum();
-                let is_due = was_full || (!is_syncing && is_after(TRIAL.spacing));
-                has_work && is_due && weight < MAX_WEIGHT_IN_FLIGHT
-            }
-            1..EAGER_ENTRIES => (has_work && is_after(TRIAL.spacing)) || now >= self.idle_entry_at,
+            1..EAGER_ENTRIES => (has_work && is_after(EAGER_SPACING)) || now >= self.idle_entry_at,
             EAGER_ENTRIES..MAX_ENTRIES_IN_FLIGHT => {
                 let weight: usize = self.in_flight.iter().map(|entry| entry.weight).sum();
                 has_work && is_after(ENTRY_SPACING) && weight < MAX_WEIGHT_IN_FLIGHT
