@@ -134,7 +134,6 @@ impl Node {
                 biased;
                 _ = ticks.tick() => {
                     self.publish(health);
-                    self.pool.judge_load();
                     if stop_by.is_none() && shutdown.is_cancelled() {
                         stop_by = Some(Instant::now() + HAND_OVER_WITHIN);
                         inside.push(Input::Stopping);
@@ -154,6 +153,7 @@ impl Node {
             for output in self.replica.poll(now)? {
                 self.carry_out(output);
             }
+            self.pool.note_turn(self.started + now.monotonic, self.replica.is_log_heavy());
             // The connections must write and read between two turns, even if the core need not wait.
             if self.replica.has_work() || !from_inside.is_empty() || !from_members.is_empty() {
                 tokio::task::yield_now().await;

@@ -376,6 +376,11 @@ impl Replica {
         self.consensus.is_handing_over(now.monotonic)
     }
 
+    /// Whether the log carries some 9,000 trades a second or more.
+    pub fn is_log_heavy(&self) -> bool {
+        self.cadence.is_heavy()
+    }
+
     /// A long replay is done a piece at a time, so that heartbeats go out meanwhile.
     pub fn has_work(&self) -> bool {
         self.consensus.has_work()

@@ -1,8 +1,9 @@
 //! Adaptive offloading: a pool of threads to which the event loop's connections move while it is busy.
 //!
 //! Passing a message to another thread costs a wake-up, which is dearer than encrypting and sending
-//! it. So connections run on the loop's own thread for as long as that has time to spare. Work that
-//! takes milliseconds at once, such as a handshake or an upload, always runs in the pool.
+//! it. So connections run on the loop's own thread for as long as that keeps up. A loop that is merely
+//! busy still does: more shares each turn, and so each message costs less. Work that takes
+//! milliseconds at once, such as a handshake or an upload, always runs in the pool.
 
 use std::future::poll_fn;
 use std::num::NonZero;
@@ -21,10 +22,14 @@ use super::metrics::METRICS;
 const MAX_THREADS: usize = 4;
 const MAX_BLOCKING_THREADS: usize = 32;
 const JUDGE_EVERY: Duration = Duration::from_millis(200);
-/// The share of its time for which the loop must be busy before connections leave it.
-const OFFLOAD_ABOVE: f64 = 0.85;
+/// Connections leave a loop that is busy for this share of its time, in turns that take this long.
+const BUSY_SHARE: f64 = 0.85;
+const LONG_TURN: Duration = Duration::from_millis(2);
 /// They come back once the loop and the pool together are less busy than this share of one thread.
 const RETURN_BELOW: f64 = 0.75;
+/// The pool's own wake-ups can keep it above that. So unless the log is heavy, they come back after this
+/// long anyway, to see whether the loop keeps up now.
+const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// Owns the threads, and decides where connections run. Use it on the loop's thread.
 pub struct Pool {
@@ -34,6 +39,8 @@ pub struct Pool {
     judged_at: Instant,
     /// For how long the loop and the pool had been busy by then.
     busy_for: [Duration; 2],
+    turns_since: u32,
+    offloaded_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -54,30 +61,38 @@ impl Pool {
             .map_err(super::cannot_start_thread)?;
         let offloader = Offloader { pool: runtime.handle().clone(), is_offloading: Arc::default() };
         let busy_for = [&Handle::current(), &offloader.pool].map(busy_for);
-        Ok(Self { runtime: Some(runtime), offloader, judged_at: Instant::now(), busy_for })
+        Ok(Self {
+            runtime: Some(runtime),
+            offloader,
+            judged_at: Instant::now(),
+            busy_for,
+            turns_since: 0,
+            offloaded_at: None,
+        })
     }
 
     pub fn offloader(&self) -> Offloader {
         self.offloader.clone()
     }
 
-    /// Call it at every tick.
-    pub fn judge_load(&mut self) {
-        let elapsed = self.judged_at.elapsed();
+    /// Call it in each of the loop's turns.
+    pub fn note_turn(&mut self, now: Instant, is_log_heavy: bool) {
+        self.turns_since += 1;
+        let elapsed = now.saturating_duration_since(self.judged_at);
         if elapsed < JUDGE_EVERY {
             return;
         }
         let busy_for = [&Handle::current(), &self.offloader.pool].map(busy_for);
-        let [own, pool] =
-            [0, 1].map(|it| (busy_for[it] - self.busy_for[it]).div_duration_f64(elapsed));
-        (self.judged_at, self.busy_for) = (Instant::now(), busy_for);
-        let flag = &self.offloader.is_offloading;
-        let is_offloading = match flag.load(Ordering::Relaxed) {
-            true => own + pool >= RETURN_BELOW,
-            false => own > OFFLOAD_ABOVE,
+        let [own, pool] = [0, 1].map(|it| busy_for[it] - self.busy_for[it]);
+        let turns = std::mem::take(&mut self.turns_since);
+        (self.judged_at, self.busy_for) = (now, busy_for);
+        self.offloaded_at = match self.offloaded_at {
+            None => (own > elapsed.mul_f64(BUSY_SHARE) && own > LONG_TURN * turns).then_some(now),
+            Some(_) if own + pool < elapsed.mul_f64(RETURN_BELOW) => None,
+            Some(at) => (is_log_heavy || now < at + RETRY_AFTER).then_some(at),
         };
-        flag.store(is_offloading, Ordering::Relaxed);
-        METRICS.offloading.set(is_offloading.into());
+        self.offloader.is_offloading.store(self.offloaded_at.is_some(), Ordering::Relaxed);
+        METRICS.offloading.set(self.offloaded_at.is_some().into());
     }
 }
 
@@ -148,6 +163,19 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn a_loop_that_is_busy_with_short_turns_keeps_its_connections() {
+        let mut pool = Pool::start().unwrap();
+        for _ in 0..3 {
+            let began = Instant::now();
+            std::thread::sleep(JUDGE_EVERY);
+            tokio::task::yield_now().await;
+            (0..100_000).for_each(|_| pool.note_turn(began, true));
+            pool.note_turn(Instant::now(), true);
+            assert_eq!(pool.offloaded_at, None);
+        }
+    }
+
+    #[tokio::test]
     async fn a_connection_leaves_a_busy_loop_and_comes_back_to_an_idle_one() {
         let (mut pool, own_thread) = (Pool::start().unwrap(), std::thread::current().id());
         let (mut near, mut far) = UnixStream::pair().unwrap();
@@ -163,11 +191,11 @@ mod tests {
         assert!(is_on_the_loop().await);
         let moves = async {
             while is_on_the_loop().await {
-                pool.judge_load();
+                pool.note_turn(Instant::now(), true);
                 std::thread::sleep(JUDGE_EVERY / 4);
             }
             while !is_on_the_loop().await {
-                pool.judge_load();
+                pool.note_turn(Instant::now(), true);
                 tokio::time::sleep(JUDGE_EVERY / 4).await;
             }
         };
