@@ -266,6 +266,17 @@ fn strike(env: &mut Environment, nodes: &mut Nodes, fault: Fault, lasts: Duratio
     }
 }
 
+/// May cut a leader off from its followers, before the entry that it has just previewed is on its way.
+pub fn on_preview(env: &mut Environment, leader: ProcessId) {
+    let percent = env.scenario.stranded_preview_percent;
+    if percent > 0 && env.now() >= WARM_UP && !env.is_calm() && env.dice.chance(percent) {
+        narrate!(env, "sequencer-{leader} is cut off from its followers as it previews votes");
+        let until = env.scenario.calm_at.min(env.now() + env.dice.span(millis(100), millis(600)));
+        let followers = (0..env.scenario.sequencers).filter(|it| *it != leader);
+        followers.for_each(|follower| env.network.cut(leader, follower, until));
+    }
+}
+
 pub fn pause(env: &mut Environment, process: ProcessId, until: Duration) {
     if env.schedule.state(process) == State::Running {
         env.schedule.pause(process);

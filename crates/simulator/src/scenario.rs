@@ -55,6 +55,9 @@ pub const OLD_DISK_SEEDS: Range<u64> = 10_400_000_000..FIRST_GOVERNED_DISASTER_S
 pub const FIRST_STRAGGLER_SEED: u64 = 9_500_000_000;
 /// In these the sequencers keep losing power, for long enough that their log's files are recycled.
 pub const RECYCLING_SEEDS: Range<u64> = 37_000_000_000..38_000_000_000;
+/// In these a leader is often cut off from its followers just as it previews votes, while keys are
+/// rotated or, in every other seed, stolen.
+pub const PREVIEW_SEEDS: Range<u64> = 43_000_000_000..44_000_000_000;
 /// From this seed on, thieves also vote with the keys of two participants.
 pub const FIRST_THIEVING_SEED: u64 = 13_000_000_000;
 /// In these seeds the thieves also keep legs from the real nodes, and no history is pruned, since each
@@ -116,6 +119,8 @@ pub struct Scenario {
     pub binds_sides: bool,
     pub has_thieves: bool,
     pub thieves_hide_legs: bool,
+    /// How many of a leader's previews are of entries that reach no follower.
+    pub stranded_preview_percent: u32,
 
     /// The least that a packet, a sync and a turn of the processor take.
     pub network_delay: Duration,
@@ -217,6 +222,11 @@ impl Scenario {
         if QUOTA_SEEDS.contains(&seed) {
             return Self::draw(seed - QUOTA_SEEDS.start, dice).tighten_the_quotas(dice);
         }
+        if PREVIEW_SEEDS.contains(&seed) {
+            let first = [FIRST_GOVERNED_SEED, FIRST_THIEVING_SEED][seed as usize % 2];
+            let storm = Self::draw(seed - PREVIEW_SEEDS.start + first, dice);
+            return Self { stranded_preview_percent: 10, ..storm };
+        }
         if RECYCLING_SEEDS.contains(&seed) {
             return Self::draw(seed - RECYCLING_SEEDS.start, dice).tear_recycled_files();
         }
@@ -272,6 +282,7 @@ impl Scenario {
             restricts_mandates: seed % 3 == 1,
             withheld_right: [Right::Send, Right::Issue, Right::Redeem][(seed / 3 % 3) as usize],
             has_thieves: seed >= FIRST_THIEVING_SEED,
+            stranded_preview_percent: 0,
             thieves_hide_legs: HIDING_SEEDS.contains(&seed),
             binds_sides: seed >= FIRST_BINDING_SEED,
             network_delay: dice.span(micros(40), millis(6)),

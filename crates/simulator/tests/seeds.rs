@@ -6,7 +6,8 @@ use harbourline_simulator::{
     COUNCIL_SEEDS, DISASTER_SEEDS, FIRST_BINDING_SEED, FIRST_GOVERNED_DISASTER_SEED,
     FIRST_GOVERNED_SEED, FIRST_MIXING_SEED, FIRST_RECONCILING_SEED, FIRST_SETTLE_BY_SEED,
     FIRST_STORAGE_SEED, FIRST_STRAGGLER_SEED, FIRST_THIEVING_SEED, Fault, Group, HIDING_SEEDS,
-    OLD_DISK_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep, sweep,
+    OLD_DISK_SEEDS, PREVIEW_SEEDS, QUOTA_SEEDS, RECYCLING_SEEDS, SLOW_RESUMPTION_SEEDS, Sweep,
+    sweep,
 };
 
 fn passing(seeds: impl IntoIterator<Item = u64>, threads: usize) -> Sweep {
@@ -53,7 +54,6 @@ fn every_guarantee_holds_under_every_kind_of_fault() {
         (Group::Checked, "votes cast again"),
         (Group::Checked, "envelopes of several votes"),
         (Group::Checked, "verdicts made early"),
-        (Group::Recovery, "early verdicts whose votes were lost"),
     ]) {
         assert!(tally.get(group, name) > 0, "no run exercised: {name}");
     }
@@ -197,6 +197,13 @@ fn nodes_get_the_legs_that_thieves_kept_from_them_under_every_fault() {
     assert!(tally.get(Group::Attacks, "holds for missing legs") > 60, "too few: {tally:?}");
     assert!(tally.get(Group::Checked, "accounts reconciled") > 60, "too few: {tally:?}");
     assert!(tally.get(Group::Recovery, "backups restored") > 0);
+}
+
+#[test]
+fn no_early_verdict_is_sequenced_once_a_change_of_leader_has_lost_its_votes() {
+    let tally = passing(PREVIEW_SEEDS.take(60), 4).tally;
+    assert!(tally.get(Group::Recovery, "early verdicts whose votes were lost") > 30, "{tally:?}");
+    assert!(tally.get(Group::Outcomes, "committed") > 60, "too little committed: {tally:?}");
 }
 
 #[test]

@@ -15,6 +15,7 @@ use super::{Loss, Process};
 use crate::dice::millis;
 use crate::disk::{Platter, SimulatedDisk};
 use crate::environment::{Breach, Checked, Environment, narrate, require};
+use crate::faults;
 use crate::network::{End, Packet};
 use crate::objects::{Bucket, Errands, LEDGER};
 use crate::schedule::{ProcessId, Step};
@@ -146,8 +147,10 @@ impl SequencerNode {
         let halt = |error| Breach(format!("sequencer-{process} halted: {error}"));
         let outputs = running.replica.poll(now).map_err(halt)?;
         for output in &outputs {
-            if let Output::Write(write) = output {
-                env.witness.log.proposed(write.entries())?;
+            match output {
+                Output::Write(write) => env.witness.log.proposed(write.entries())?,
+                Output::Reply { reply: Reply::Preview(_), .. } => faults::on_preview(env, process),
+                _ => {}
             }
         }
         env.witness.log.committed(process, running.replica.position())?;
