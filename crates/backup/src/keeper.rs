@@ -44,6 +44,8 @@ pub struct Keeper {
     lapse: Duration,
     /// Of the backup that is under way.
     ceiling: Option<Timestamp>,
+    /// Whether the object store failed the last turn.
+    has_failed: bool,
 }
 
 impl Keeper {
@@ -52,7 +54,7 @@ impl Keeper {
         let mut writer = Writer::new(limits);
         // It has yet to look for holds.
         writer.keeps_old_backups = true;
-        Self { writer, twins: Twins::default(), lapse, ceiling: None }
+        Self { writer, twins: Twins::default(), lapse, ceiling: None, has_failed: false }
     }
 
     /// Whether the next turn carries on with a backup or a restore, rather than beginning a backup.
@@ -84,7 +86,7 @@ impl Keeper {
             },
         };
         // Twins cannot renew their holds meanwhile.
-        self.twins = Twins::default();
+        (self.twins, self.has_failed) = (Twins::default(), true);
         self.writer.wait(store)?;
         Ok(Turn::Failed(format!("backups are not being taken ({why})")))
     }
@@ -96,6 +98,10 @@ impl Keeper {
         store: &LsmStore,
         ceiling: Timestamp,
     ) -> Result<Turn, BackupError> {
+        // The writer tidies after a failure, and must know whether a twin needs the old backups.
+        if std::mem::take(&mut self.has_failed) {
+            self.look_for_holds(now, vault).await?;
+        }
         match self.writer.advance(vault, store).await? {
             Advanced::Partly => {
                 self.ceiling = Some(ceiling);
@@ -103,13 +109,23 @@ impl Keeper {
             }
             Advanced::Found(damage) => Ok(Turn::Failed(format!("{damage}; it is being replaced"))),
             Advanced::BackedUp(through) => {
-                let held = self.twins.earliest_hold(vault, now, self.lapse).await?;
-                // An empty mount point has no holds either.
-                vault.check_label().await?;
-                self.writer.keeps_old_backups = held == Some(Timestamp::ZERO);
+                let held = self.look_for_holds(now, vault).await?;
                 let promise = held.unwrap_or(through).min(through).min(ceiling);
                 Ok(Turn::BackedUp { through, promise })
             }
         }
+    }
+
+    /// Returns the earliest offset that a twin holds.
+    async fn look_for_holds(
+        &mut self,
+        now: Duration,
+        vault: &Vault,
+    ) -> Result<Option<Timestamp>, BackupError> {
+        let held = self.twins.earliest_hold(vault, now, self.lapse).await?;
+        // An empty mount point has no holds either.
+        vault.check_label().await?;
+        self.writer.keeps_old_backups = held == Some(Timestamp::ZERO);
+        Ok(held)
     }
 }

@@ -133,9 +133,10 @@ impl Writer {
         store.sync()
     }
 
-    /// The object store that comes back may not be the one that went away.
+    /// The object store that comes back may not be the one that went away. And one that is full takes no
+    /// backup until it has been tidied, so that cannot wait for more backups.
     fn forget(&mut self) {
-        (self.catalog, self.under_way) = (None, None);
+        (self.catalog, self.under_way, self.untidied.0) = (None, None, usize::MAX);
     }
 
     async fn try_to_advance(

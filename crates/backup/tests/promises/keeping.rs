@@ -1,6 +1,7 @@
 //! What the sequencer is promised, while a twin is behind or the object store is the wrong one.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::executor::block_on;
@@ -10,6 +11,7 @@ use stream::Timestamp;
 
 use crate::node::{LIMITS, Node};
 use crate::objects::Objects;
+use crate::stored_bytes;
 
 struct Replica {
     node: Node,
@@ -86,6 +88,40 @@ fn a_twin_keeps_its_backups_and_the_log_for_as_long_as_a_replica_restores_or_rep
     assert!(!is_first_kept());
     behind.hold(Need::Nothing);
     assert_eq!(ahead.work(0), Ok(3 * 898));
+}
+
+#[test]
+fn a_replica_whose_folder_is_full_deletes_its_old_backups_unless_a_twin_is_restoring() {
+    for restarts in [false, true] {
+        let (objects, mut ahead, behind) = twins();
+        behind.hold(Need::Backups);
+        for _ in 0..200 {
+            ahead.now = Duration::ZERO;
+            ahead.work(3).unwrap();
+        }
+        let full = stored_bytes(&objects);
+        objects.quota_bytes.store(full, Relaxed);
+        if restarts {
+            ahead.restart();
+        }
+        (0..3).for_each(|_| assert!(ahead.work(3).unwrap_err().contains("full")));
+        assert_eq!(stored_bytes(&objects), full);
+
+        behind.hold(Need::Nothing);
+        assert_eq!(ahead.work(0), Ok(3 * 203));
+        assert_eq!(ahead.node.restorable(), Some(3 * 203));
+    }
+}
+
+#[test]
+fn a_quota_that_is_met_between_two_tidyings_stops_backups_for_one_turn_only() {
+    let (objects, mut replica, _) = twins();
+    let sizes = (0..300).map(|_| replica.work(3).map(|_| stored_bytes(&objects)).unwrap());
+    let most = sizes.max().unwrap();
+    objects.quota_bytes.store(most - most / 20, Relaxed);
+    let turns = Vec::from_iter((0..300).map(|_| replica.work(3).is_ok()));
+    assert!(turns.contains(&false), "the quota was never met");
+    assert!(turns.windows(2).all(|pair| pair.contains(&true)), "{turns:?}");
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub struct Objects {
     inner: InMemory,
     calls_left: AtomicU64,
     pub put_bytes: AtomicU64,
+    /// It refuses a put that would take it beyond this, unless the object is empty.
+    pub quota_bytes: AtomicU64,
     /// How many objects the listings have named.
     pub listed: Arc<AtomicU64>,
 }
@@ -29,6 +31,7 @@ impl Objects {
             inner: InMemory::new(),
             calls_left: u64::MAX.into(),
             put_bytes: 0.into(),
+            quota_bytes: u64::MAX.into(),
             listed: Arc::default(),
         })
     }
@@ -81,7 +84,15 @@ impl fmt::Display for Objects {
 impl ObjectStore for Objects {
     async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
         self.call()?;
-        self.put_bytes.fetch_add(body.content_length() as u64, Ordering::Relaxed);
+        let (bytes, quota) =
+            (body.content_length() as u64, self.quota_bytes.load(Ordering::Relaxed));
+        if bytes > 0 && quota < u64::MAX {
+            let sizes = self.inner.list(None).map_ok(|it| it.size).try_collect::<Vec<_>>().await?;
+            if sizes.iter().sum::<u64>() + bytes > quota {
+                return Err(Error::Generic { store: "test", source: "full".into() });
+            }
+        }
+        self.put_bytes.fetch_add(bytes, Ordering::Relaxed);
         let put = self.inner.put_opts(path, body, how).await;
         self.call().and(put)
     }
