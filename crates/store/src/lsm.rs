@@ -281,7 +281,13 @@ impl LsmStore {
             self.sync()?;
         }
         self.remove_needless_tables()?;
+        self.merge_a_step()
+    }
+
+    fn merge_a_step(&self) -> Result<bool, StoreError> {
         let merging = &mut *self.merging.lock();
+        // A discarding may end at any moment. Its claim must outlast a list that still has its old run.
+        let _claim = merging.trimmed.upgrade();
         let (manifest, files) = (self.view().manifest.clone(), &*self.files);
         let (runs, is_whole) = (&manifest.runs, self.is_whole());
         let is_busy = |run: &Run| {

@@ -134,3 +134,86 @@ fn rewrite(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::sync::Barrier;
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+    use std::{io, thread};
+
+    use super::*;
+    use crate::{Disk, MemoryDisk, Store};
+
+    /// Once it is armed, its next renaming meets the test at the barrier twice.
+    struct Gated {
+        disk: MemoryDisk,
+        is_armed: AtomicBool,
+        gate: Barrier,
+    }
+
+    impl Disk for Gated {
+        fn list(&self) -> io::Result<BTreeMap<String, u64>> {
+            self.disk.list()
+        }
+
+        fn read(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+            self.disk.read(name, range)
+        }
+
+        fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+            self.disk.write(name, bytes)
+        }
+
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            if self.is_armed.swap(false, SeqCst) {
+                self.gate.wait();
+                self.gate.wait();
+            }
+            self.disk.rename(from, to)
+        }
+
+        fn remove(&self, name: &str) -> io::Result<()> {
+            self.disk.remove(name)
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            self.disk.sync()
+        }
+    }
+
+    #[test]
+    fn a_merge_that_is_chosen_just_as_a_discarding_ends_adopts_no_table_that_was_dropped() {
+        let disk = Arc::new(Gated {
+            disk: MemoryDisk::default(),
+            is_armed: false.into(),
+            gate: Barrier::new(2),
+        });
+        let limits = Limits { table_bytes: 1 << 10, fan_in: 2, ..Limits::default() };
+        let store = LsmStore::open(disk.clone(), limits, None).unwrap();
+        for key in [1, 2] {
+            store.write(&[(vec![key], Some(vec![key; 1 << 10]))].into()).unwrap();
+            store.sync().unwrap();
+        }
+        let manifest = store.view().manifest.clone();
+        disk.is_armed.store(true, SeqCst);
+        thread::scope(|threads| {
+            let sweeper = threads.spawn(|| store.discard(&[vec![1]..vec![2]]).next());
+            disk.gate.wait();
+            // The merger stops at this lock, just after it has taken the list of runs.
+            let (stop, readers) = (store.files.absent.lock(), Arc::strong_count(&manifest));
+            threads.spawn(|| store.merge_a_step().unwrap());
+            while Arc::strong_count(&manifest) == readers {
+                thread::yield_now();
+            }
+            disk.gate.wait();
+            assert_eq!(sweeper.join().unwrap(), Some(Ok(())));
+            drop(stop);
+        });
+        drop(manifest);
+        while store.maintain().unwrap() {}
+
+        let reopened = LsmStore::open(disk, limits, None).unwrap();
+        assert!(reopened.snapshot().get(&[2]).unwrap().is_some());
+    }
+}
