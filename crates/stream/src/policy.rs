@@ -58,6 +58,8 @@ impl Policy {
     /// yet. A log whose founding pins no certificate takes the authority's word.
     pub fn pins(&self, member: MemberId, certificate: Fingerprint) -> Option<bool> {
         match (member, &self.charter.council) {
+            // Its parts are for the replicas alone, and one holds the salt of their key for positions.
+            (MemberId::SEQUENCER, _) => Some(false),
             _ if self.certificates.is_empty() => Some(true),
             (MemberId::GOVERNANCE, Some(council)) => {
                 Some(council.governors.values().any(|seat| seat.certificate == certificate))

@@ -134,7 +134,9 @@ async fn the_authority_alone_can_become_nobody() {
     let subscribe = Request::Subscribe { after: Position::default(), recent: None };
     let open = Request::OpenOutbox { outbox: 1 };
     for replica in 0..3 {
-        for victim in [member(&market, "bank-a"), MemberId::MEDIATOR, MemberId::GOVERNANCE] {
+        // The founding's part for the sequencer has the salt of the key that authenticates positions.
+        let roles = [MemberId::MEDIATOR, MemberId::GOVERNANCE, MemberId::SEQUENCER];
+        for victim in roles.into_iter().chain([member(&market, "bank-a")]) {
             for request in [subscribe.clone(), open.clone()] {
                 let reply = stream::ask_once(
                     &addresses,

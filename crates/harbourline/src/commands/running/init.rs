@@ -56,7 +56,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
         machines => format!(
             "Made {nodes} nodes for {machines} machines in {dir}.\n\n  \
              machines/NAME/      that machine's bundle: copy it there, and nowhere else\n  \
-             founding/           the first entries of the log: needed once, then delete it\n\
+             founding/           the first entries of the log: for the sequencers alone, then delete it\n\
              {OTHER_SECRETS}\n\n\
              On each machine, once:  harbourline found BUNDLE --data DIR --from founding\n\
              and at every start:     harbourline run BUNDLE --data DIR"
