@@ -62,7 +62,7 @@ pub struct Motion {
     paperwork: Option<Paperwork>,
 }
 
-/// Governors do not sign it, and it has no effect on the registry.
+/// It has no effect on the registry. Governors sign it apart, for whoever submits the [`Proposal`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 enum Paperwork {

@@ -3,10 +3,11 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use envelope::Seed;
+use envelope::{PublicKeys, Seed};
 use ledger::Party;
 use seal::Change;
 use serde::{Deserialize, Serialize};
+use shell::{Fingerprint, TlsPublicKey};
 use stream::{MemberId, Quota};
 
 use super::{Approve, Governance, Made, Motion, Paperwork};
@@ -52,7 +53,26 @@ impl Application {
     }
 
     pub fn fingerprint(&self) -> String {
-        super::fingerprint(&self.public.keys, &self.public.pins())
+        self.fingerprint_with(&self.public.keys, &self.public.pins())
+    }
+
+    /// It also covers the keys that the authority is to certify for the API.
+    pub(super) fn fingerprint_with(&self, keys: &PublicKeys, pins: &[Fingerprint]) -> String {
+        let apis = self.public.replicas.iter().flat_map(|it| &it.api).map(TlsPublicKey::pin);
+        super::fingerprint(keys, &Vec::from_iter(pins.iter().copied().chain(apis)))
+    }
+
+    /// The hosts for which the authority is to certify its API.
+    pub(super) fn api_hosts(&self) -> Vec<String> {
+        let host = |plan: &ReplicaPlan| match plan.api.bare_port().and(plan.machine.as_ref()) {
+            None => plan.api.advertised.host().to_owned(),
+            Some(name) => match self.applicant.machines.iter().find(|it| it.name == *name) {
+                Some(machine) => machine.address.clone(),
+                None => format!("the address of the machine {name}"),
+            },
+        };
+        let replicas = self.plan().replicas.iter().zip(&self.public.replicas);
+        replicas.filter(|(_, keys)| keys.api.is_some()).map(|(plan, _)| host(plan)).collect()
     }
 
     fn plan(&self) -> &ParticipantPlan {

@@ -1,7 +1,8 @@
 //! A proposal: the file that goes from governor to governor, and gathers their signatures.
 //!
 //! It holds the change itself and no bytes to sign. Each governor works those out from the change and
-//! its own reading of the log, and the words that it is shown come from that same change.
+//! its own reading of the log, and the words that it is shown come from that same change. Paperwork that
+//! never reaches the log has signatures of its own, since whoever submits it issues certificates by it.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use shell::Fingerprint;
 use stream::{Approval, Charter, Council, Order, Timestamp};
 
-use super::{Credentials, Governance, Made, Motion, orders};
+use super::{Credentials, Governance, Made, Motion, Paperwork, orders};
 use crate::files::{self, Readers};
 use crate::{Cluster, ClusterError};
 
@@ -28,9 +29,13 @@ pub struct Proposal {
     ledger: String,
     valid_until: Timestamp,
     business: Business,
-    /// In hexadecimal, by the key that made each.
-    signatures: BTreeMap<Fingerprint, String>,
+    signatures: Signatures,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    paperwork_signatures: Signatures,
 }
+
+/// In hexadecimal, by the key that made each.
+type Signatures = BTreeMap<Fingerprint, String>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
@@ -67,7 +72,8 @@ impl Proposal {
     pub fn load(paths: &[impl AsRef<Path>]) -> Result<Self, ClusterError> {
         let mut merged: Self = files::read_toml(paths[0].as_ref())?;
         for path in paths[1..].iter().map(AsRef::as_ref) {
-            let Self { ledger, valid_until, business, signatures } = files::read_toml(path)?;
+            let Self { ledger, valid_until, business, signatures, paperwork_signatures } =
+                files::read_toml(path)?;
             if (&ledger, valid_until, &business)
                 != (&merged.ledger, merged.valid_until, &merged.business)
             {
@@ -76,6 +82,7 @@ impl Proposal {
                 return Err(ClusterError::config(message));
             }
             merged.signatures.extend(signatures);
+            merged.paperwork_signatures.extend(paperwork_signatures);
         }
         Ok(merged)
     }
@@ -93,7 +100,8 @@ impl Proposal {
     }
 
     fn new(cluster: &Cluster, valid_until: Timestamp, business: Business) -> Self {
-        Self { ledger: cluster.id.clone(), valid_until, business, signatures: BTreeMap::new() }
+        let (signatures, paperwork_signatures) = Default::default();
+        Self { ledger: cluster.id.clone(), valid_until, business, signatures, paperwork_signatures }
     }
 
     /// For a change, it reads the registry from the log.
@@ -118,12 +126,7 @@ impl Proposal {
                 let subject = governor.draft(&motion.change)?.ok_or_else(in_force)?.digest();
                 let council = governor.council();
                 let signed_by = council.signers(subject, &approval).map(str::to_owned).collect();
-                (
-                    change_in_words(&motion.change, &governor),
-                    subject,
-                    signed_by,
-                    Some(council.threshold),
-                )
+                (motion_in_words(motion, &governor), subject, signed_by, Some(council.threshold))
             }
         };
         Ok(Review { words, valid_until: in_utc(self.valid_until), signed_by, threshold, subject })
@@ -131,24 +134,37 @@ impl Proposal {
 
     /// Adds the signature of the governor whose `folder` it is.
     pub async fn sign(&mut self, cluster: &Cluster, folder: &Path) -> Result<Review, ClusterError> {
-        let (credentials, mut own) =
-            (Credentials::load(cluster, folder)?, Approval::until(self.valid_until));
-        credentials.sign(&mut own, self.review(cluster, folder).await?.subject)?;
-        self.signatures
-            .extend(own.signatures.iter().map(|(key, it)| (*key, hex::encode(it.to_bytes()))));
+        let (credentials, valid_until) = (Credentials::load(cluster, folder)?, self.valid_until);
+        let signed = |subject| {
+            let mut own = Approval::until(valid_until);
+            credentials.sign(&mut own, subject)?;
+            let texts =
+                own.signatures.into_iter().map(|(key, it)| (key, hex::encode(it.to_bytes())));
+            Ok::<_, ClusterError>(texts)
+        };
+        let subject = self.review(cluster, folder).await?.subject;
+        self.signatures.extend(signed(subject)?);
+        if let Some(subject) = self.paperwork_subject() {
+            self.paperwork_signatures.extend(signed(subject)?);
+        }
         self.review(cluster, folder).await
     }
 
     /// It may be submitted again if it was cut short.
     pub async fn submit(self, cluster: Cluster, folder: &Path) -> Result<Enacted, ClusterError> {
         self.check_ledger(&cluster)?;
-        let approval = self.approval();
+        let (approval, on_paperwork) = (self.approval(), self.decode(&self.paperwork_signatures));
+        let paperwork_subject = self.paperwork_subject();
         match self.business {
             Business::Order(order) => {
                 orders::give(&cluster, folder, order, &approval).await.map(Enacted::Order)
             }
             Business::Change { after, motion } => {
                 let mut governance = Governance::open(cluster, folder).await?;
+                // Also if the registry has the change, since any governor may have sent that alone.
+                if let Some(subject) = paperwork_subject {
+                    check_quorum(governance.council(), subject, &on_paperwork)?;
+                }
                 let approve = |governor: &Governor, subject| {
                     check_is_current(governor, after, approval.valid_until)?;
                     check_quorum(governor.council(), subject, &approval).map(|()| approval.clone())
@@ -159,9 +175,26 @@ impl Proposal {
         }
     }
 
-    /// What is no signature at all counts as little as a false one.
+    /// The signatures of those who have also signed any paperwork.
     fn approval(&self) -> Approval {
-        let signatures = self.signatures.iter().filter_map(|(key, text)| {
+        let mut approval = self.decode(&self.signatures);
+        if let Some(subject) = self.paperwork_subject() {
+            let on_paperwork = self.decode(&self.paperwork_signatures);
+            approval.signatures.retain(|key, _| on_paperwork.is_signed_by(*key, subject));
+        }
+        approval
+    }
+
+    /// `None` if the change itself says all that its paperwork does.
+    fn paperwork_subject(&self) -> Option<Fingerprint> {
+        let Business::Change { motion, .. } = &self.business else { return None };
+        matches!(motion.paperwork, Some(Paperwork::Application(_) | Paperwork::Sequencer(_)))
+            .then(|| Fingerprint::of("harbourline paperwork", &(&self.ledger, &self.business)))
+    }
+
+    /// What is no signature at all counts as little as a false one.
+    fn decode(&self, signatures: &Signatures) -> Approval {
+        let signatures = signatures.iter().filter_map(|(key, text)| {
             Some((*key, Signature::from_bytes(&hex::decode(text).ok()?)?))
         });
         Approval { valid_until: self.valid_until, signatures: signatures.collect() }
@@ -250,19 +283,22 @@ fn order_in_words(order: &Order) -> String {
 
 /// Everything that the signatures cover. Whatever is not printable is escaped, so that no name can
 /// pass for a line of its own, or move the terminal's cursor.
-fn change_in_words(change: &Change, governor: &Governor) -> String {
+fn motion_in_words(Motion { change, paperwork }: &Motion, governor: &Governor) -> String {
     let span = |span| humantime::format_duration(span);
     let quota_in_words = |quota: &stream::Quota| {
         format!("{} bytes a second, and {} more in a burst", quota.bytes_per_s, quota.burst_bytes)
     };
-    let lines = match change {
+    let mut lines = match change {
         Change::Admit { name, keys, certificates, parties, quota } => vec![
             format!("Admit {name} as a member."),
             format!("It hosts these parties for good: {}.", list(parties)),
             format!("It may send {}.", quota_in_words(quota)),
             format!(
                 "Check with {name} that its fingerprint is {}.",
-                fingerprint(keys, certificates)
+                match paperwork {
+                    Some(Paperwork::Application(it)) => it.fingerprint_with(keys, certificates),
+                    _ => fingerprint(keys, certificates),
+                }
             ),
         ],
         Change::AddParty { party, host } => {
@@ -326,6 +362,17 @@ fn change_in_words(change: &Change, governor: &Governor) -> String {
             removed.chain(added).chain([quorum]).collect()
         }
     };
+    lines.extend(match paperwork {
+        Some(Paperwork::Application(application)) => Some(format!(
+            "The authority certifies its API for these hosts, which must be its own: {}.",
+            list(application.api_hosts())
+        )),
+        Some(Paperwork::Sequencer(plan)) => Some(format!(
+            "It listens at {}, and for health checks at {}.",
+            plan.address.listen, plan.health.listen
+        )),
+        _ => None,
+    });
     Vec::from_iter(lines.iter().map(|line| line.escape_default().to_string())).join("\n")
 }
 

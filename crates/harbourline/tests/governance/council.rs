@@ -113,7 +113,29 @@ async fn one_governor_hands_over_to_two_of_three_who_then_govern_while_trades_fl
     );
     assert_eq!(failure(&mut office.at_home("bob", "sign overtaken")).0, "STALE_PROPOSAL");
 
-    office.carry("admit bank-d --parties bank-d");
+    // Nor can the host or the key be changed for which an admission has an API certified.
+    success(&mut office.at_the_records("alice", "admit bank-d --parties bank-d --propose joining"));
+    let words = success(&mut office.at_home("bob", "sign joining"))["words"].clone();
+    let signed: toml::Value =
+        toml::from_str(&fs::read_to_string(dir.path().join("joining")).unwrap()).unwrap();
+    let other_host = |application: &mut toml::Value| {
+        let api = &mut application["applicant"]["participant"][0]["replicas"][0]["api"];
+        *api = toml::toml! { advertised = "api.bank-a.example:443" listen = "127.0.0.1:1" }.into();
+    };
+    let other_key = |application: &mut toml::Value| {
+        let keys = &mut application["public"]["replicas"][0];
+        keys["api"] = keys["node"].clone();
+    };
+    for alter in [other_host, other_key] {
+        let mut altered = signed.clone();
+        alter(&mut altered["business"]["change"]["motion"]["paperwork"]["application"]);
+        fs::write(dir.path().join("altered"), toml::to_string(&altered).unwrap()).unwrap();
+        assert_eq!(failure(&mut office.at_the_records("bob", "submit altered")).0, "NOT_APPROVED");
+        let shown = success(&mut office.at_home("carol", "show altered"));
+        assert!(shown["words"] != words && shown["signed_by"] == serde_json::json!([]), "{shown}");
+    }
+    success(&mut office.at_the_records("alice", "submit joining"));
+    assert_eq!(failure(&mut office.at_the_records("bob", "submit altered")).0, "NOT_APPROVED");
     office.carry("rotate-keys custodian");
     let cluster = market.cluster();
     fund(&cluster, "fund-a", "EUR", 10).await;
