@@ -25,6 +25,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Reading it** | [one trade, with fresh eyes](reading-one-trade.md), [one node](reading-one-node.md) |
 | **Bounds on members** | [quotas](quotas.md), [releasing the archive](releasing-the-archive.md) |
 | **Speed** | [hot contracts](hot-contracts.md), [dust as ranges](dust-as-ranges.md), [the memory of a bulk issue](memory-of-a-bulk-issue.md), [a paused node](a-paused-node.md), [overload](overload.md), [delivering keys](delivering-keys.md), [CPU per trade](cpu-per-trade.md), [the cost of a call](the-cost-of-a-call.md), [tags for signatures](tags-for-signatures.md), [staging writes](staging-writes.md), [how often to wake whom](cadence.md), [toward 12,000 a second](capacity.md) |
+| **Fewer rounds** | [early verdicts, and a mediator on several threads](early-verdicts.md) |
 | **Instructions that wait** | [one kind of instruction](one-kind-of-instruction.md) |
 | **Closing blind spots** | [waiting calls as a core](calls-as-a-core.md), [starved machines](starved-machines.md) |
 | **Attacking instructions** | [the life cycle, with fresh eyes](attacking-instructions.md) |
