@@ -18,7 +18,7 @@ A trade waited for three rounds of the log: its request, its votes and its verdi
 
 We set out to build B. Listing what it would have to undo showed that only votes need to be early. A vote follows its request's commit, so the mediator has the request in
 time anyway. So C leaves the committed stream and its tallies exactly as they were, and counts previewed votes on a *copy* of a tally. Nothing is ever undone, and
-a preview that is lost, late or from a deposed leader costs only the round that it would have saved. A is better by a tenth of the log's bytes, which is about 1.6 KB of the 20 or more that a trade
+a preview that is lost, late or from a deposed leader costs only the round that it would have saved. A is better by 13% of the log's bytes, which would be about 1.7 KB of the 20 or more that a trade
 writes. We did not think that worth a second way to resend votes, and a weaker defence against thieves.
 
 ## What keeps it safe
@@ -49,7 +49,7 @@ Three more things are outside the model.
 After every run, a new mediator that is shown no preview reads the true log, and each sequenced verdict must be the one that it has given by then.
 
 We took out the leader's check of the premise at `9fc8280`, and expected the first few seeds to fail. The first 200 passed: of 6,334 early verdicts, only one had lost its votes. Of 1,800 seeds, 7 failed.
-A fault seldom lands in the millisecond between an entry's stamp and its first copy. So `a4624f7` adds seeds that cut a leader off just as it previews. With the check taken out, 24 of those 60 fail, and in four of them a node
+A fault seldom lands in the millisecond between an entry's stamp and its first copy. So `a4624f7` adds seeds that cut a leader off just as it previews. With the check taken out, 24 of those 60 fail, and in six of them a node
 halts because the mediator seems to have lied. With it, all pass. To repeat this, make `Leader::has_premise` return `true`.
 
 ## The mediator's ceiling
