@@ -268,6 +268,8 @@ impl<'a> Faults<'a> {
             |&node: &NodeIndex| self.testbed.cluster.nodes[node].role == Role::Sequencer;
         let damages_log = fault.action.damages_disk() && plan.candidates.iter().any(is_sequencer);
         let _repair = if damages_log { Some(self.repair.lock().await) } else { None };
+        let (is_away, ask) = (|node| self.is_away(node), async |it| self.testbed.health(it).await);
+        self.roles.confirm(fault.target, &plan.candidates, is_away, ask).await;
 
         let (began_ms, began_at) = (start.elapsed().as_secs_f64() * 1e3, SystemTime::now());
         let is_struck = |node| self.is_struck(node);
@@ -400,6 +402,11 @@ impl<'a> Faults<'a> {
 
     fn is_struck(&self, node: NodeIndex) -> bool {
         self.holds.lock()[node] != Holds::default()
+    }
+
+    /// Whether it can take no part in an election.
+    fn is_away(&self, node: NodeIndex) -> bool {
+        Holds { limping: 0, ..self.holds.lock()[node] } != Holds::default()
     }
 
     fn supervisor(&self) -> &'a Supervisor {
