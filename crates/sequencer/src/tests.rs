@@ -13,6 +13,7 @@ mod overload;
 mod quotas;
 mod recovery;
 mod silence;
+mod uploads;
 mod world;
 
 use bytes::Bytes;

@@ -67,10 +67,14 @@ fn alarms(stage: &Stage, sender: &str, submissions: Vec<Submission>) -> Vec<Stri
     alarms
 }
 
-/// Some row of a table, which its tag and the account name.
-fn row(disk: &MemoryStore, prefix: &str) -> Row {
+/// The rows of a table, which its tag and the account name.
+fn rows(disk: &MemoryStore, prefix: &str) -> Vec<Row> {
     let end = [prefix.as_bytes(), &[u8::MAX]].concat();
-    let mut rows = disk.snapshot().scan(prefix.into()..end).collect::<Result<Vec<_>, _>>().unwrap();
+    disk.snapshot().scan(prefix.into()..end).collect::<Result<_, _>>().unwrap()
+}
+
+fn row(disk: &MemoryStore, prefix: &str) -> Row {
+    let mut rows = rows(disk, prefix);
     rows.swap_remove(rows.len() / 2)
 }
 
@@ -97,6 +101,32 @@ fn an_altered_or_missing_contract_lot_or_balance_is_found_by_the_one_peer_that_s
             disk.write(&[(row(&disk, prefix).0, None)].into()).unwrap();
             assert_eq!(found(&disk), [alarm]);
         }
+    }
+}
+
+/// The balance stays as it was, so only the digest of the contracts can tell.
+#[test]
+fn one_contract_among_thousands_is_found_whichever_of_its_bytes_is_altered_on_either_disk() {
+    let mut stage = market();
+    ["7 EUR", "8 EUR", "9 EUR"].into_iter().for_each(|amount| stage.fund("a", amount));
+    for (name, alarm) in [("a", "mint: a EUR"), ("mint", "a: a EUR")] {
+        let found = |key: &[u8], value: Vec<u8>| {
+            let disk = stage.disk(name);
+            disk.write(&[(key.to_vec(), Some(value))].into()).unwrap();
+            alarms(&stage, name, round(&stage, name, &mut Reconciler::new(0), &disk).0)
+        };
+        // A row ends with the number of its contracts, as a varint.
+        let rows = rows(&stage.disk(name), "ca\0EUR");
+        let (key, single) = &rows[rows.len() - 2];
+        assert!(single.ends_with(&[0, 1]) && found(key, single.clone()).is_empty());
+        for index in 0..single.len() {
+            let mut altered = single.clone();
+            altered[index] ^= 1;
+            assert_eq!(found(key, altered), [alarm], "byte {index}");
+        }
+        let (key, span) = &rows[1];
+        let rest = span.strip_suffix(&[0x80, 8]).expect("a span of 1,024");
+        assert_eq!(found(key, [rest, &[0xff, 7]].concat()), [alarm], "a span of 1,023");
     }
 }
 

@@ -166,7 +166,7 @@ fn a_sender_that_has_filled_the_spare_room_is_refused_until_the_reader_is_back_a
 }
 
 /// It has one entry, in which `recipient` is sent its own name.
-fn segment(after: Checkpoint, epoch: u64, recipient: u16) -> (Arc<Segment>, Checkpoint) {
+pub fn segment(after: Checkpoint, epoch: u64, recipient: u16) -> (Arc<Segment>, Checkpoint) {
     let mut draft = Draft::new(after.stamp.in_new_epoch(epoch), Timestamp::ZERO);
     let origin = Origin { sender: MemberId(9), outbox: 0, number: 0 };
     draft.push(origin, &submission(Class::Starts, recipient.to_string(), &[recipient]));
