@@ -35,8 +35,11 @@ pub fn copy(source: &Path, target: &Path) {
 /// that had just been created, which has no bit to flip.
 pub fn flip_a_bit(file: &Path, share: f64) {
     let mut bytes = fs::read(file).unwrap();
+    if bytes.is_empty() {
+        return;
+    }
     let index = (bytes.len() as f64 * share) as usize;
-    bytes.get_mut(index).into_iter().for_each(|byte| *byte ^= 1);
+    bytes[index] ^= 1;
     fs::write(file, bytes).unwrap();
 }
 
@@ -45,7 +48,7 @@ pub fn spoil_each(file: &Path, words: &str) {
     let mut bytes = fs::read(file).unwrap();
     for index in 0..bytes.len() {
         if bytes[index..].starts_with(words.as_bytes()) {
-            bytes.get_mut(index).into_iter().for_each(|byte| *byte ^= 1);
+            bytes[index] ^= 1;
         }
     }
     fs::write(file, bytes).unwrap();

@@ -2,24 +2,25 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 
 use super::limping::{round_trip, running};
 use super::world::World;
 
-/// How often the lead moves while `each_ms` does what it likes to the machines.
-fn moves(world: &mut World, span_ms: u64, mut each_ms: impl FnMut(&mut World, u64)) -> usize {
-    let mut leaders = Vec::new();
+/// When the lead moves while `each_ms` does what it likes to the machines.
+fn moves(world: &mut World, span_ms: u64, mut each_ms: impl FnMut(&mut World, u64)) -> Vec<u64> {
+    let (mut last, mut moves) = (world.leader(), Vec::new());
     for now_ms in 0..span_ms {
         each_ms(world, now_ms);
         world.run_ms(1);
         let mut leading = (0..world.machines.len()).filter(|it| world.health(*it).leader);
-        if let (Some(leader), None) = (leading.next(), leading.next()) {
-            leaders.push(leader);
+        if let (Some(leader), None) = (leading.next(), leading.next())
+            && std::mem::replace(&mut last, leader) != leader
+        {
+            moves.push(now_ms);
         }
     }
-    leaders.dedup();
-    leaders.len() - 1
+    moves
 }
 
 #[test]
@@ -46,24 +47,39 @@ fn a_member_commits_again_within_a_quarter_of_a_second_of_the_leader_freezing() 
     }
 }
 
+/// Fails if the lead moves, unless a long stall has struck the first leader while it still passed for regular.
+/// Nothing tells that from its freezing. Returns whether it did move.
+fn starve(mut world: World, span_ms: u64) -> bool {
+    let (first, mut wakes_ms) = (world.leader(), vec![0; world.machines.len()]);
+    let mut like_a_freeze = Vec::new();
+    let moves = moves(&mut world, span_ms, |world, now_ms| {
+        for (replica, wakes_ms) in wakes_ms.iter_mut().enumerate() {
+            // Each runs for 50 ms on average. One stall in twenty is longer than 120 ms.
+            if now_ms > *wakes_ms && world.rng.random_ratio(1, 50) {
+                let stall_ms = -40.0 * world.rng.random::<f64>().ln();
+                *wakes_ms = now_ms + stall_ms.min(220.0) as u64;
+                if replica == first && now_ms < 3000 && stall_ms > 100.0 {
+                    like_a_freeze.push(now_ms + 100..*wakes_ms + 500);
+                }
+            }
+            world.machines[replica].is_frozen = now_ms < *wakes_ms;
+        }
+    });
+    let is_excused = |at_ms| like_a_freeze.iter().any(|span| span.contains(at_ms));
+    assert!(moves.len() <= 1 && moves.iter().all(is_excused), "{moves:?}, {like_a_freeze:?}");
+    !moves.is_empty()
+}
+
 #[test]
 fn machines_that_all_stall_at_random_keep_their_leader() {
     for count in [3, 5] {
-        let (mut world, mut wakes_ms) = (running(count), vec![0; count]);
-        let mut starve = |world: &mut World, _| {
-            let now_ms = world.now.as_millis() as u64;
-            for (machine, wakes_ms) in world.machines.iter_mut().zip(&mut wakes_ms) {
-                // Each runs for 50 ms on average. One stall in twenty is longer than 120 ms.
-                if now_ms > *wakes_ms && world.rng.random_ratio(1, 50) {
-                    let stall_ms = -40.0 * world.rng.random::<f64>().ln();
-                    *wakes_ms = now_ms + stall_ms.min(220.0) as u64;
-                }
-                machine.is_frozen = now_ms < *wakes_ms;
-            }
-        };
-        // The first long stall of a leader that has been regular cannot be told from its freezing.
-        assert!(moves(&mut world, 3000, &mut starve) <= 1);
-        assert_eq!(moves(&mut world, 120_000, &mut starve), 0, "of {count}");
+        starve(running(count), 123_000);
+        let onsets = (0..30).filter(|seed| {
+            let mut world = running(count);
+            world.rng = SeedableRng::seed_from_u64(*seed);
+            starve(world, 3000)
+        });
+        assert!(onsets.count() <= 7, "of {count}");
     }
 }
 
@@ -75,7 +91,7 @@ fn a_long_stall_that_recurs_costs_each_replica_the_lead_once_at_most() {
             machine.is_frozen = (now_ms + replica * 3000) % 10_000 < 220;
         }
     });
-    assert!(moves <= 3, "{moves}");
+    assert!(moves.len() <= 3, "{moves:?}");
 }
 
 #[test]
@@ -85,6 +101,6 @@ fn sites_that_are_far_apart_keep_their_leader() {
         world.machines.iter_mut().for_each(|machine| machine.late_ms = round_trip_ms / 2);
         (world.max_delay_ms, world.unreliability) = (round_trip_ms / 4, 0.01);
         world.all_ready();
-        assert_eq!(moves(&mut world, 120_000, |_, _| {}), 0, "{round_trip_ms} ms apart");
+        assert_eq!(moves(&mut world, 120_000, |_, _| {}), [0; 0], "{round_trip_ms} ms apart");
     }
 }

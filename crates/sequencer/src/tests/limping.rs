@@ -79,6 +79,35 @@ fn a_replica_that_limps_says_in_what_and_soon_has_neither_the_lead_nor_readers()
 }
 
 #[test]
+fn readers_stay_away_from_a_replica_that_limps_or_is_frozen_and_return_once_it_has_recovered() {
+    let frozen: Limp = (|machine, _| machine.is_frozen = true, "frozen");
+    for (limp, cause) in LIMPS.into_iter().chain([frozen]) {
+        for victim in 0..3 {
+            let mut world = running(3);
+            let reader = world.members.len();
+            world.join_at_home(3, victim);
+            world.say(reader, "before");
+            assert_eq!(world.source_of(reader), Some(victim));
+            suffer(&mut world, &[victim], limp, 1500);
+            for _ in 0..120 {
+                assert_ne!(world.source_of(reader), Some(victim), "{cause}");
+                suffer(&mut world, &[victim], limp, 100);
+            }
+            world.say(0, "away");
+
+            let machine = &mut world.machines[victim];
+            (machine.late_ms, machine.sync_ms, machine.is_frozen) = (0, 0, false);
+            let took = world.until("it is back", |world| world.source_of(reader) == Some(victim));
+            assert!(took < Duration::from_secs(15), "{cause}: {took:?}");
+            world.say(reader, "after");
+            assert_eq!(world.source_of(reader), Some(victim));
+            world.until("its twin has read it", |world| world.members[1].has_read("after"));
+            assert_eq!(world.members[reader].read, world.members[1].read);
+        }
+    }
+}
+
+#[test]
 fn when_all_are_slow_nothing_moves() {
     for (count, (limp, cause)) in [3, 5].into_iter().flat_map(|it| LIMPS.map(|limp| (it, limp))) {
         let mut world = running(count);
@@ -151,8 +180,8 @@ fn a_leader_that_is_slow_only_while_the_log_carries_all_that_it_can_keeps_the_le
 fn loaded() -> World {
     let retention = Retention { spare_bytes: 0, local_bytes: 1 << 20, ..Retention::default() };
     let mut world = World::new(3, retention, 0);
-    // As on TCP, no message overtakes another. Raft would send all that was in flight again.
-    world.max_delay_ms = 0;
+    // Or Raft would send all that was in flight again.
+    world.keeps_order = true;
     (2..6).for_each(|id| _ = world.join_from_the_beginning(id, 1));
     world.all_ready();
     world

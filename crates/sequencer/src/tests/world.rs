@@ -44,6 +44,8 @@ pub struct Machine {
     /// How many bytes a millisecond it can send them, if that is bounded, and when its queue is through.
     pub bytes_per_ms: Option<u32>,
     queue_ends_at: Duration,
+    /// By replica, when its latest message there arrives.
+    arrives_at: BTreeMap<usize, Duration>,
     pub is_frozen: bool,
     /// From the other replicas, but not from members.
     pub is_cut_off: bool,
@@ -94,7 +96,7 @@ pub struct Member {
     pub reads_per_s: Option<u64>,
     /// What has arrived and is yet to be applied, and how long it has been at the first, in its
     /// thousandths of an envelope.
-    inbox: (VecDeque<Batch>, u64),
+    pub inbox: (VecDeque<Batch>, u64),
     pub position: Position,
     pub heads: Vec<Timestamp>,
     /// Whether the test expects it to be told that envelopes are gone, and up to where it was.
@@ -156,6 +158,8 @@ pub struct World {
     pub uploaders: BTreeSet<usize>,
     /// Of messages between replicas: the share lost, and again the share repeated much later.
     pub unreliability: f64,
+    /// As on TCP, no message between two replicas overtakes another, however their delays differ.
+    pub keeps_order: bool,
     pub max_delay_ms: u64,
     retention: Retention,
     counter: u64,
@@ -175,6 +179,7 @@ impl World {
             slow_uploader: None,
             uploaders: BTreeSet::new(),
             unreliability: 0.0,
+            keeps_order: false,
             max_delay_ms: 1,
             retention,
             counter: 0,
@@ -443,7 +448,12 @@ impl World {
                 {
                     if self.rng.random_bool(chance) {
                         let late_ms = self.machines[replica].late_ms + queued_ms;
-                        let delay_ms = late_ms + self.rng.random_range(0..=max_delay_ms);
+                        let mut delay_ms = late_ms + self.rng.random_range(0..=max_delay_ms);
+                        if self.keeps_order {
+                            let last = self.machines[replica].arrives_at.entry(to).or_default();
+                            *last = (self.now + Duration::from_millis(delay_ms)).max(*last);
+                            delay_ms = (*last - self.now).as_millis() as u64;
+                        }
                         self.post(to, delay_ms, Input::Peer { from, message: message.clone() });
                     }
                 }

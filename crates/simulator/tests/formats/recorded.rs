@@ -112,9 +112,10 @@ impl Digests {
         sequencer::found(folder.path(), 0, 3, &founding, Timestamp(1)).unwrap();
         for file in fs::read_dir(folder.path()).unwrap().map(Result::unwrap) {
             let kind = format!("sequencer's file {}", file.file_name().display());
-            // A segment is padded to a sector, whose size depends on the disk.
-            let bytes = fs::read(file.path()).unwrap();
-            self.add(&kind, &bytes[..bytes.iter().rposition(|it| *it != 0).map_or(0, |at| at + 1)]);
+            // Only a segment is padded to a sector, whose size depends on the disk.
+            let mut bytes = fs::read(file.path()).unwrap();
+            while kind.ends_with(".log") && bytes.pop_if(|byte| *byte == 0).is_some() {}
+            self.add(&kind, &bytes);
         }
     }
 }
