@@ -16,6 +16,10 @@ use crate::spare::{Contents, Envelopes, Excerpt};
 
 /// A batch ends at the first end of an entry after it has reached this.
 const BATCH_WEIGHT: usize = 512 << 10;
+/// A reader reports only between batches. So one that is keeping up gets smaller ones, or a flood could
+/// keep it busy with one for so long that it passed for silent.
+const LIVE_BATCH_WEIGHT: usize = 64 << 10;
+const LIVE_BATCH_DELIVERIES: usize = 128;
 
 pub struct Segment {
     after: Checkpoint,
@@ -166,13 +170,18 @@ impl Segment {
     }
 
     /// The next of `reader`'s envelopes later than `from`. The work is in proportion to those.
-    pub(crate) fn batch(&self, reader: MemberId, from: Timestamp) -> Batch {
+    pub(crate) fn batch(&self, reader: MemberId, from: Timestamp, is_live: bool) -> Batch {
         let slots = self.by_recipient.get(usize::from(reader.0)).map_or(&[][..], Vec::as_slice);
         let first = slots.partition_point(|slot| slot.timestamp <= from);
         let (mut deliveries, mut weight, mut last_entry) = (Vec::new(), 0, 0);
         for &Slot { submission, part, .. } in &slots[first..] {
             let submission = &self.submissions[submission as usize];
-            if weight >= BATCH_WEIGHT && submission.entry != last_entry {
+            let is_full = if is_live {
+                weight >= LIVE_BATCH_WEIGHT || deliveries.len() >= LIVE_BATCH_DELIVERIES
+            } else {
+                weight >= BATCH_WEIGHT
+            };
+            if is_full && submission.entry != last_entry {
                 return Batch { deliveries, through: self.entries[last_entry as usize].0 };
             }
             let data = &self.entries[submission.entry as usize].1;

@@ -78,7 +78,7 @@ pub fn encode(segment: &Segment) -> [Bytes; 2] {
     for (member, last_envelope) in segment.recipients() {
         let (mut batches, mut from, mut weight) = (Vec::new(), segment.after().offset(), 0);
         while from < through.offset {
-            let mut batch = segment.batch(member, from);
+            let mut batch = segment.batch(member, from, false);
             for delivery in &mut batch.deliveries {
                 weight += delivery.weight() as u64;
                 delivery.timestamp = relative(&boundary, delivery.timestamp);

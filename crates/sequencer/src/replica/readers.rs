@@ -16,6 +16,7 @@ use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
 use super::connections::{ConnectionId, Connections};
 use super::history::History;
+use super::roll::FAR_BEHIND;
 use super::{HEARTBEAT, TICK};
 use crate::Output;
 use crate::archive::{Job, Stretch, Task};
@@ -308,7 +309,9 @@ impl Reader {
                 return history.spare.batch(self.member, self.from);
             }
             let is_behind = self.from < history.offset();
-            is_behind.then(|| history.segment_after(self.from).batch(self.member, self.from))
+            let is_live = history.offset().since(self.from) <= FAR_BEHIND;
+            is_behind
+                .then(|| history.segment_after(self.from).batch(self.member, self.from, is_live))
         })
     }
 }

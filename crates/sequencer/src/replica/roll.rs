@@ -18,7 +18,7 @@ const GAP_HALF_LIFE: Duration = Duration::from_secs(2);
 /// Also bounds how often members can make the leader tell everybody.
 const CALL_EVERY: Duration = Duration::from_millis(50);
 /// Room for a bulk issue or a move to another replica, and half of the default decision timeout.
-const FAR_BEHIND: Duration = Duration::from_secs(1);
+pub const FAR_BEHIND: Duration = Duration::from_secs(1);
 /// Less, so that a member which has just come back does not go again at once.
 const CAUGHT_UP: Duration = Duration::from_millis(500);
 /// A longer gap between two calls means that reports may be unread, or members looking elsewhere.

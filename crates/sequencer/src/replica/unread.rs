@@ -39,6 +39,7 @@ const MAX_VOTE_UNITS: usize = 17;
 /// A reader reports between batches, and an entry is never split. If a sender's whole allowance came
 /// in one, a reader could be busy with it for so long that it passed for silent.
 const MAX_REQUESTS_PER_ENTRY: u16 = 128;
+const MAX_REQUEST_BYTES_PER_ENTRY: usize = MAX_UNREAD_BYTES as usize / 4;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A window is halved while its reader is this far behind, which is further than it gets when senders
 /// keep to their paces. It grows while the reader is less than half as far behind.
@@ -133,8 +134,8 @@ pub struct Unread {
     /// By member. Boxed, since a sender may name any member at all.
     readers: Vec<Option<Box<Reader>>>,
     swept_at: Timestamp,
-    /// By sender. Never iterated.
-    requests_in_entry: FxHashMap<MemberId, u16>,
+    /// By sender, how many and their weighted bytes. Never iterated.
+    requests_in_entry: FxHashMap<MemberId, (u16, usize)>,
 }
 
 /// Verdicts answer requests, which are counted, and must never wait. Whatever goes to the mediator
@@ -150,6 +151,11 @@ fn units(kind: Kind, submission: &Submission) -> u16 {
         Kind::Request => 1,
         Kind::Vote => (1 + submission.payload_bytes() / VOTE_UNIT_BYTES).min(MAX_VOTE_UNITS) as u16,
     }
+}
+
+/// How many times each of its bytes counts.
+fn weight(submission: &Submission) -> usize {
+    if submission.is_copied() { MANDATES_WEIGHT } else { 1 }
 }
 
 impl Unread {
@@ -204,11 +210,12 @@ impl Unread {
         if let (Some(Kind::Request), Some((first, _))) =
             (kind(sender, submission), submission.parts.first())
         {
-            let count = self.requests_in_entry.entry(sender).or_default();
-            if *count == MAX_REQUESTS_PER_ENTRY {
+            let (count, bytes) = self.requests_in_entry.entry(sender).or_default();
+            if *count == MAX_REQUESTS_PER_ENTRY || *bytes >= MAX_REQUEST_BYTES_PER_ENTRY {
                 return Err(*first);
             }
             *count += 1;
+            *bytes += weight(submission) * submission.payload_bytes();
         }
         self.admit(time, sender, submission)
     }
@@ -241,7 +248,7 @@ impl Unread {
         }
         // The replicas send every copy of the common part, so the sender answers for all at each reader.
         let copies = submission.common.len() * submission.parts.len();
-        let weight = if submission.is_copied() { MANDATES_WEIGHT } else { 1 };
+        let weight = weight(submission);
         for (recipient, part) in &submission.parts {
             let bytes = (weight * (copies + part.len())).min(MAX_UNREAD_BYTES as usize) as u32;
             let unit_bytes = bytes.div_ceil(units.into());

@@ -6,6 +6,7 @@ use stream::{Class, Shut, Work};
 
 use super::world::World;
 use super::{SMALL, submission};
+use crate::Retention;
 
 const WATCHER: usize = 0;
 const PROMISED: Duration = Duration::from_millis(500);
@@ -180,5 +181,30 @@ fn a_quiet_member_that_needs_the_time_hears_it_as_soon_as_any_other() {
         let before = world.members[1].position;
         let wait = world.until("a heartbeat", |world| world.members[1].position != before);
         assert!(wait <= Duration::from_millis(85), "{wait:?}");
+    }
+}
+
+/// A reader reports only between batches, so one that held a sender's whole allowance could make it
+/// pass for silent.
+#[test]
+fn a_flood_reaches_its_reader_in_small_batches_even_from_a_replica_that_has_stalled() {
+    for (bytes, most) in [(0, 128), (200 << 10, 3)] {
+        let mut world = World::new(3, Retention::default(), 0);
+        let sender = world.join_from_the_beginning(2, 0);
+        let source = (world.leader() + 1) % 3;
+        let reader = world.join_from_the_beginning(3, source);
+        world.say(reader, "before");
+        world.members[reader].reads_per_s = Some(0);
+        world.machines[source].is_frozen = true;
+        for _ in 0..4 * most {
+            world.send(sender, submission(Class::Starts, vec![0; bytes], &[3]));
+        }
+        world.run_ms(100);
+        world.machines[source].is_frozen = false;
+        world.run_ms(100);
+        let sizes =
+            Vec::from_iter(world.members[reader].inbox.0.iter().map(|it| it.deliveries.len()));
+        assert!(sizes.iter().sum::<usize>() > 2 * most, "{sizes:?}");
+        assert!(sizes.iter().all(|size| *size <= most), "{sizes:?}");
     }
 }

@@ -20,7 +20,7 @@ use super::socket::Socket;
 use crate::fail_slow::SAMPLE_AFTER_MS;
 use crate::route::MAX_TICK;
 use crate::wire::Reply;
-use crate::{Batch, Event, Sample, Start, Subscription, TICK};
+use crate::{Batch, Delivery, Event, Sample, Start, Subscription, TICK};
 
 /// While batches keep coming, the timer is put off at most this often.
 const PUT_OFF_EVERY: Duration = Duration::from_millis(10);
@@ -104,16 +104,20 @@ impl Driver {
         }
     }
 
-    /// The batches that have arrived, as one of about `max_deliveries` at most, and any other event that
-    /// followed them. If it stops before it has read everything, it asks for another turn.
+    /// The batches that have arrived, as one of about `max_deliveries` or as many KiB at most, and any other
+    /// event that followed them. If it stops before it has read everything, it asks for another turn.
     pub fn poll_merged(
         &mut self,
         context: &mut Context,
         max_deliveries: usize,
     ) -> (Option<Batch>, Option<Event>) {
-        let mut merged = None::<Batch>;
+        let (mut merged, mut weight) = (None::<Batch>, 0);
         let other = loop {
-            match (self.poll_event(context), &mut merged) {
+            let event = self.poll_event(context);
+            if let Poll::Ready(Event::Batch(batch)) = &event {
+                weight += batch.deliveries.iter().map(Delivery::weight).sum::<usize>();
+            }
+            match (event, &mut merged) {
                 (Poll::Pending, _) => return (merged, None),
                 (Poll::Ready(Event::Batch(batch)), None) => merged = Some(batch),
                 (Poll::Ready(Event::Batch(more)), Some(batch)) => {
@@ -122,7 +126,8 @@ impl Driver {
                 }
                 (Poll::Ready(event), _) => break Some(event),
             }
-            if merged.as_ref().is_some_and(|batch| batch.deliveries.len() >= max_deliveries) {
+            let count = merged.as_ref().map_or(0, |batch| batch.deliveries.len());
+            if count.max(weight >> 10) >= max_deliveries {
                 break None;
             }
         };
