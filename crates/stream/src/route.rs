@@ -125,11 +125,13 @@ impl Route {
 
     /// Returns the time that passed while this process was running.
     pub(crate) fn tick(&mut self, now: Duration) -> Duration {
-        let elapsed = now.saturating_sub(self.ticked_at).min(MAX_TICK);
-        self.ticked_at = now;
+        let gap = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
+        let elapsed = gap.min(MAX_TICK);
         if self.open {
-            self.open_for += elapsed;
-            self.silent_for += elapsed;
+            // A connection takes several of its owner's turns to open, however long those are.
+            let waited = if gap > MAX_TICK + TICK { TICK } else { elapsed };
+            self.open_for += waited;
+            self.silent_for += waited;
             let doublings = (self.silences / u32::from(self.replica_count)).min(MAX_DOUBLINGS);
             if self.silent_for >= PATIENCE * (1 << doublings) {
                 self.silences = self.silences.saturating_add(1);
@@ -162,6 +164,17 @@ mod tests {
         let (mut route, mut now) = (Route::new(3, 1), Duration::ZERO);
         let waits: Vec<_> = (0..4).map(|_| suffer_silence(&mut route, &mut now)).collect();
         assert_eq!(waits, [(1, 400), (2, 400), (0, 400), (1, 800)]);
+    }
+
+    #[test]
+    fn an_owner_whose_every_turn_is_long_has_enough_of_them_to_open_a_connection() {
+        let mut route = Route::new(3, 0);
+        route.dial(Duration::ZERO);
+        let given_up = (1..20).find(|turn| {
+            route.tick(Duration::from_secs(*turn));
+            !route.is_open()
+        });
+        assert_eq!(given_up, Some(8));
     }
 
     #[test]
