@@ -82,3 +82,75 @@ with the same offset and hash, and the witness took the wrong one for the parent
 - A kept seed replays its old story only until the dice shift, which they did several times on this day. The unit test of each cause is what holds it.
 
 To compare what a range of seeds exercises, run `harbourline simulate --seeds 667 --json` at both commits.
+
+## The changes since `25e018a`
+
+Somebody who wrote none of them read every change to a test, to the simulator's checks and to the outside check's rules between `25e018a` and `ada3b70`.
+The verdicts come from reading, unless a row gives figures.
+
+### Weaker, and made strict again
+
+| Change | Was the old test wrong? | What was too wide, and what stands now |
+| --- | --- | --- |
+| Machines that all stall at random may lose their leader once in the first 3 s (`674d692`) | Yes. It passed by its seed. A regular leader's first stall of 200 ms cannot be told from a freeze, which must be ended in 220 ms | It excused any move in that time, and still ran one seed. Now a move must fall within a stall of over 100 ms of the first leader, or 0.5 s after it. The run of 123 s stays, and 60 more onsets are drawn. The lead moved in 1 of them |
+| The leader's narrow link no longer reorders messages (`561f23f`) | Yes. Replicas talk over TCP | Order had been bought by taking all jitter away. The link now has its jitter again, and keeps order. The longest waits are 52 to 64 ms, under the same limit of 75 |
+| The formats test ignores a segment's padding (`a950a24`) | Yes. A sector's size depends on the disk | It dropped trailing zeros from every file of a sequencer, and the file `intact` does end in some. Only segments are trimmed now |
+| `flip_a_bit` passes over an empty file (`dbe4bdf`) | Yes. A kill can leave one | It passed over any index beyond the end, and `spoil_each` had been changed with it. Only an empty file is passed over now |
+
+### Weaker, by the design
+
+| Change | What is no longer held |
+| --- | --- |
+| The outside check's I2, I10 and I14 accept `OVERLOADED_UNTIL_DEADLINE` (`4987016`) | They ask for no evidence of overload, since a node may meet some and tell no client. A node that gave this code for some ordinary expiries would pass. It must still come at or after the settle-by time, be final, and settle nothing |
+| The model of overload counts what clients are told, and bounds all stops at 2.0 a trade (`f8bfae0`) | A stop that the node waits out is new, and had no bound of its own before. Clients are held to the old 1.5, and see 1.36 to 1.42. Stops are 1.58 to 1.66 |
+| A missing part of a backup is noticed within eight backups (`788d00c`) | The body is the same, but above 8,192 parts the promise is longer, and no test holds it to a time there |
+| One read of a store that is being restored may fetch 10,000 bytes, and not 5,000 (`8b49d58`) | Reading ahead is the purpose. It is 1% of that store, and a new test bounds the round trips |
+| The fault `corrupt` passes over free files and the newest of several segments (`a950a24`) | Their middle may be dead bytes. With several segments, damage to the newest is left to the tests on fake disks |
+
+### Sound
+
+| Change | Was the old test wrong? | As strict? |
+| --- | --- | --- |
+| Two tests of a commit that a node was never sent are replaced (`bda33d4`) | Yes. They demanded books that differ | Stricter. The simulated node still fails on a commit that is not whole |
+| The floods also count held calls, and the simulator judges every poll that meets a silent node (`f8bfae0`) | They were out of date | Yes. Each such stop used to be an error, which failed them |
+| A subscription reports a loss 200 ms later (`8c3f3a8`), and the first time to retry is shorter (`561f23f`) | They were out of date | Yes, for the new times |
+| Old disks are tested without the leader's notes (`a691cb0`) | It was out of date | Yes. The assertions are the same, a second test keeps the notes, and the disaster seeds now judge the clients' record |
+| A retirement goes to a replica that has a log (`20337fd`) | Yes. An empty replica knows no governors | Yes. The order must now spread, and the command asks every replica |
+| Of two rival changes only the first counts (`20337fd`) | It was out of date | Yes. Both are now in the log, and the nodes must pass over the second |
+| The hostile member's trade may end `SUSPENDED`, the witness follows a chain of hashes, and the audit knows amendments (`20337fd`) | They were out of date | Yes. Every such outcome is held to a suspension in the log |
+| The hand-made heartbeat gains a byte (`9a209a3`) | It was out of date | Yes. Its control still gets an answer |
+| The tests of relays are deleted (`ca8e1be`) | Their code is gone | Yes. The 900 seeds keep their limits, and a member that sends as governance is still refused in a test of its own |
+| Stores are compared without the rows behind the marks, and `note_deleted` is gone (`833ddde`, `480219d`) | They were out of date | Yes. Both stores were pruned before, too. `old_files.rs` shows that the space comes back |
+| A stutter must be seen in the kernel (`d78b71a`), fake disks tear by sector (`089d46f`), and I9, I16, Q1 and C10 excuse less (`3308fc5`) | Nothing failed | Stricter |
+| S7 looks for the member's id, and L4 ages its disks for 3 s (`3308fc5`, `4987016`) | Yes. The documents promise the id, and 2.5 s | Yes |
+| A forged backup after a rotation (`9322cbf`) | No. The command was fixed | The old tests are unchanged, and one is added |
+| The council's test waits for a node to list a change (`1226ebf`) | Yes. A node reads a change some time after it is in the log | Yes. It requires the same numbers |
+
+### Two failures that came only sometimes
+
+**A fault struck the wrong node, and the injector was wrong.** It learned roles every 50 ms, and an election now ends within 20, so "a follower" could be the new leader.
+Polling faster only narrows that, and so does asking once, since any follower may be about to win. It now asks just before the fault, and lets an election end first.
+The first version returned as soon as a leader answered. All others then still passed for unready, and it struck the dead leader again, in 1 run of 8.
+It now waits for a ready follower too. The price is that a fault on a role no longer lands inside an election. The simulator's faults still do.
+The old injector passed 8 runs of 8 here, so only the unit tests in `roles.rs` were seen to fail without the change.
+
+**Two floods each had a call stopped at a load of 188, and the system was wrong.** The first guess was that any starved machine does that. But with 14, 22 and 40 busy loops
+on the same two cores, 20 s of trades without a flood were never stopped, and the flood of votes was, with 14 and with 40. There were two causes.
+
+- An entry holds a quarter of a sender's allowance at most, so that its reader can report in between. But a batch joined several entries, and large envelopes were counted by
+  number alone. Nodes spent a second on one batch, and passed for silent. A live reader's batches are now bounded, in number and in bytes.
+- With that mended, a trade timed out after a change of leader, while both mediators said that they could not reach it. A connection takes several turns to open, and the route
+  gave up after three long ones. It now allows eight. That this caused the timeout is inferred from the logs.
+
+The tests are unchanged, and **the mending is not complete**. With 4 and with 14 busy loops they now pass. With 40, the flood of votes failed in 3 runs of 3, and members
+that it was not sent to lost their sequencer too. So the sequencers' own threads may be what stalls there, which was not looked into. Nor is it known which cause was
+at work in the first two failures. A machine that stops a node for 400 ms fails these tests, as it would have before calls were held. To run one so, start 40 busy loops with
+`taskset -c 0-1`, and then `taskset -c 0-1 cargo test --workspace --test hostile votes_as_well`.
+
+### Gaps that were filled
+
+| Test | The planted fault that it caught |
+| --- | --- |
+| `one_contract_among_thousands_is_found_…` alters each byte of one contract, and takes one from a span, on the owner's disk and on the issuer's | A digest of every eighth contract, which the older test of altered rows passed |
+| `readers_stay_away_from_a_replica_that_limps_or_is_frozen_and_return_…` | A scout whose answer is ignored |
+| `uploads_that_overlap_and_fail_never_vouch_for_a_hole` interleaves three replicas' uploads, in 100 seeds | Counting segments that follow a missing one. It does not prune meanwhile |
