@@ -1,7 +1,10 @@
 //! The one encoding for messages and stored records: postcard, which is compact and gives one value
 //! one encoding. Whatever is hashed is encoded afresh from its value, never taken as it arrived.
 
+use std::cell::Cell;
+
 use postcard::de_flavors::{Flavor, Slice};
+use postcard::ser_flavors;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -23,7 +26,46 @@ impl From<envelope::BadSignature> for Malformed {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(128)).expect("our types always encode")
+    with_encoded(value, <[u8]>::to_vec)
+}
+
+/// Lends the encoding to `read`, which allocates nothing: each thread keeps a buffer for it.
+pub fn with_encoded<T>(value: &impl Serialize, read: impl FnOnce(&[u8]) -> T) -> T {
+    thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let encoded = postcard::serialize_with_flavor(value, Appended(SCRATCH.take()));
+    let mut bytes = encoded.expect("our types always encode");
+    let result = read(&bytes);
+    if bytes.capacity() <= MAX_SCRATCH_BYTES {
+        bytes.clear();
+        SCRATCH.set(bytes);
+    }
+    result
+}
+
+/// One large message must not cost a thread its size for ever.
+const MAX_SCRATCH_BYTES: usize = 16 << 10;
+
+/// Postcard's own ways to extend a given vector take even a long string through an iterator.
+struct Appended(Vec<u8>);
+
+impl ser_flavors::Flavor for Appended {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
 }
 
 /// Appends exactly `length` bytes, for a message whose own length would tell the sequencer what it says.
@@ -96,6 +138,15 @@ pub fn require(holds: bool) -> Result<(), Malformed> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_encoding_owes_nothing_to_those_made_before_it_or_while_it_is_lent() {
+        for length in [300, 3, 2 * MAX_SCRATCH_BYTES, 0] {
+            let value = (length, "x".repeat(length));
+            let both = with_encoded(&value, |lent| [encode(&value), lent.to_vec()]);
+            assert_eq!(both, [(); 2].map(|()| postcard::to_stdvec(&value).unwrap()));
+        }
+    }
 
     #[test]
     fn a_message_may_be_long_but_not_of_countless_values() {

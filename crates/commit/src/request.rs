@@ -10,7 +10,7 @@ use stream::MemberId;
 use tree::Hash;
 
 use crate::Keyring;
-use crate::codec::{Malformed, decode, encode, require};
+use crate::codec::{Malformed, decode, encode, require, with_encoded};
 
 /// The header, and 64 legs.
 pub const MAX_LEAVES: usize = 65;
@@ -94,7 +94,7 @@ pub struct BlindLeaf {
 
 impl BlindLeaf {
     pub fn hash(&self) -> Hash {
-        tree::leaf(self.content, &encode(&self.confirmers))
+        with_encoded(&self.confirmers, |label| tree::leaf(self.content, label))
     }
 }
 

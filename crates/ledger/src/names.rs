@@ -1,6 +1,7 @@
 //! The names that members choose. None can hold a space, a slash, an `@` or a zero byte.
 
 use std::fmt;
+use std::marker::PhantomData;
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -32,6 +33,21 @@ const MIXED_CASE: Spelling = Spelling {
     rule: "1 to 64 of A-Z, a-z, 0-9, '.', '_' and '-'",
 };
 
+/// Parses a name where it lies in the input, without copying it first.
+struct Parser<T>(PhantomData<T>);
+
+impl<T: FromStr<Err = Problem>> de::Visitor<'_> for Parser<T> {
+    type Value = T;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a string")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
+        text.parse().map_err(E::custom)
+    }
+}
+
 macro_rules! name {
     ($(#[$doc:meta])* $type:ident, $what:literal, $spelling:ident) => {
         $(#[$doc])*
@@ -56,6 +72,12 @@ macro_rules! name {
             }
         }
 
+        impl From<$type> for String {
+            fn from(name: $type) -> Self {
+                name.as_str().into()
+            }
+        }
+
         impl fmt::Display for $type {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
                 f.pad(&self.0)
@@ -76,7 +98,7 @@ macro_rules! name {
 
         impl<'de> Deserialize<'de> for $type {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                SmolStr::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+                deserializer.deserialize_str(Parser(PhantomData))
             }
         }
     };

@@ -38,6 +38,7 @@ mod queues;
 mod registry;
 mod reserve;
 mod retransmit;
+mod small_map;
 mod step;
 mod theft;
 mod whereabouts;
@@ -178,7 +179,7 @@ impl Participant {
         let (mut flights, mut cache) = (Flights::default(), Cache::default());
         let oldest = flights::oldest_possible(&*db, position.offset)?;
         for row in FLIGHTS.resume(&*db, &(), Some(&oldest)) {
-            flights.insert(row?.1);
+            flights.insert(row?.1.into());
         }
         let queues = reserve::queue_up(&flights, &*db, &mut cache)?;
         let last_theft = LAST_THEFT.get(&*db, &())?;

@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::ops::Range;
 
-use commit::codec::{decode, encode};
+use commit::codec::{decode, encode, with_encoded};
 use ledger::{Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,12 +33,12 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     }
 
     pub fn put(&self, transaction: &mut Transaction, key: &K, value: &V) {
-        transaction.put(&self.encode(key), &encode(value));
+        with_encoded(value, |value| transaction.put(&self.encode(key), value));
     }
 
     /// See [`Transaction::insert`].
     pub fn insert(&self, transaction: &mut Transaction, key: &K, value: &V) {
-        transaction.insert(&self.encode(key), &encode(value));
+        with_encoded(value, |value| transaction.insert(&self.encode(key), value));
     }
 
     /// The value that `changes` give this key, if they give it one.

@@ -1,7 +1,7 @@
 //! What one participant receives of a trade, and how it ties that to the root.
 
 use bytes::Bytes;
-use commit::codec::{Malformed, decode_bounded, encode, require};
+use commit::codec::{Malformed, decode_bounded, require, with_encoded};
 use commit::{BlindLeaf, Confirmers, Keyring, MAX_LEAVES, MAX_SIDE_LEAVES, Root, TradeSecret};
 use envelope::Purpose;
 use ledger::{Leg, Offset, TradeKey};
@@ -46,7 +46,8 @@ impl<T: Serialize> Salted<T> {
     }
 
     pub fn blind(&self, confirmers: Confirmers) -> BlindLeaf {
-        BlindLeaf { content: tree::content(&self.salt, &encode(&self.value)), confirmers }
+        let content = with_encoded(&self.value, |bytes| tree::content(&self.salt, bytes));
+        BlindLeaf { content, confirmers }
     }
 }
 
@@ -131,7 +132,8 @@ pub fn open(sealed: &[u8], reader: &Keyring, directory: &Directory) -> Result<Op
     let submitter_host = directory.host(&header.key.submitter).map_err(|_| Malformed)?;
     require(!legs.is_empty() || submitter_host == reader.me())?;
     let header_leaf = view.header.blind([submitter_host].into());
-    let (secret, mut shown) = (TradeSecret::of(&header_leaf), vec![(0, header_leaf.hash())]);
+    let (secret, mut shown) = (TradeSecret::of(&header_leaf), Vec::with_capacity(1 + legs.len()));
+    shown.push((0, header_leaf.hash()));
     for (index, leg) in &legs {
         let confirmers = directory.confirmers(&leg.value).map_err(|_| Malformed)?;
         require(confirmers.contains(&reader.me()))?;

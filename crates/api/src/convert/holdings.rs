@@ -58,8 +58,8 @@ impl From<Contract> for v1::Contract {
     fn from(contract: Contract) -> Self {
         Self {
             id: Some(contract.id.into()),
-            owner: contract.owner.to_string(),
-            instrument: contract.instrument.to_string(),
+            owner: contract.owner.into(),
+            instrument: contract.instrument.into(),
             amount: contract.amount.get(),
             lot: or_empty(contract.lot),
         }
@@ -83,8 +83,8 @@ impl TryFrom<v1::Contract> for Contract {
 impl From<ContractRun> for v1::ContractRun {
     fn from(run: ContractRun) -> Self {
         Self {
-            owner: run.owner.to_string(),
-            instrument: run.instrument.to_string(),
+            owner: run.owner.into(),
+            instrument: run.instrument.into(),
             first: Some(run.first.into()),
             last: Some(run.last.into()),
             count: run.count,

@@ -18,9 +18,9 @@ impl From<Leg> for v1::Leg {
         };
         Self {
             kind: kind.into(),
-            sender: leg.sender.to_string(),
-            receiver: leg.receiver.to_string(),
-            instrument: leg.instrument.to_string(),
+            sender: leg.sender.into(),
+            receiver: leg.receiver.into(),
+            instrument: leg.instrument.into(),
             amount: leg.amount.get(),
             lot: or_empty(leg.lot),
             contracts,
@@ -107,8 +107,8 @@ impl From<Update> for v1::Update {
         Self {
             offset: update.offset.0,
             requested_at: update.requested_at.0,
-            submitter: update.submitter.to_string(),
-            trade_id: update.trade_id.to_string(),
+            submitter: update.submitter.into(),
+            trade_id: update.trade_id.into(),
             status: status.into(),
             problem,
             legs: convert_all(update.legs),

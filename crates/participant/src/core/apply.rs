@@ -48,20 +48,19 @@ impl Step<'_> {
         };
         let (requested_at, at) = (flight.requested_at, delivery.timestamp);
         if let Some(gap) = self.check_own_approval(&flight, decision, tagged, verdict, delivery)? {
-            self.commit_unseen(flight, gap)?;
+            self.commit_unseen(*flight, gap)?;
             return Ok(self.review()?);
         }
         self.settle_draws(&flight, decision == Decision::Commit)?;
-        match (decision, flight) {
-            (Decision::Commit, Flight { stance: Stance::Approved, trade: Some(trade), .. }) => {
-                self.commit(&trade, verdict, at, Cover::Reserved)?;
+        match (decision, &flight.trade) {
+            (Decision::Commit, Some(trade)) if flight.stance == Stance::Approved => {
+                self.commit(trade, verdict, at, Cover::Reserved)?;
             }
-            (Decision::Commit, flight) => self.commit_out_of_turn(flight, verdict, at)?,
-            (Decision::Abort(reason), flight) => {
-                if let Some(trade) = flight.trade {
-                    self.abort(&trade, code(reason, &trade), requested_at, at)?;
-                }
+            (Decision::Commit, _) => self.commit_out_of_turn(*flight, verdict, at)?,
+            (Decision::Abort(reason), Some(trade)) => {
+                self.abort(trade, code(reason, trade), requested_at, at)?;
             }
+            (Decision::Abort(_), None) => {}
         }
         Ok(self.review()?)
     }
@@ -79,7 +78,7 @@ impl Step<'_> {
     }
 
     /// Ends a flight, and with it its reservations.
-    fn land(&mut self, requested_at: Offset) -> Flight {
+    fn land(&mut self, requested_at: Offset) -> Box<Flight> {
         FLIGHTS.delete(&mut self.db, &requested_at);
         let mut flight = self.flights.remove(requested_at);
         self.unreserve(&mut flight);

@@ -36,16 +36,16 @@ impl From<StoreError> for Objection {
 impl Step<'_> {
     /// The vote follows from the flight's stance, and goes out at the end of the batch.
     pub(super) fn on_request(&mut self, request: &Delivery) -> Result<(), StoreError> {
-        let mut flight = Flight {
+        let mut flight = Box::new(Flight {
             requested_at: request.timestamp,
             deadline: self.context.keyring.roster().deadline(request.timestamp),
             tree: None,
             trade: None,
             stray: None,
             stance: Stance::Waiting,
-            needs: Needs::new(),
+            needs: Needs::default(),
             draws: Vec::new(),
-        };
+        });
         flight.stance = match self.check(request, &mut flight) {
             Ok(stance) => stance,
             Err(Objection::Reject(reason)) => Stance::Rejected(reason),

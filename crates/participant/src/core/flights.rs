@@ -132,20 +132,21 @@ pub fn oldest_possible(db: &dyn Read, position: Offset) -> Result<Offset, StoreE
 
 #[derive(Default)]
 pub struct Flights {
-    by_request: BTreeMap<Offset, Flight>,
+    /// Boxed, or each landing would move its neighbours, at nearly a kilobyte each.
+    by_request: BTreeMap<Offset, Box<Flight>>,
     alarms: BTreeSet<(Offset, Offset)>,
     /// Those that have changed since their votes were last handed to the link.
     unsent: BTreeSet<Offset>,
 }
 
 impl Flights {
-    pub fn insert(&mut self, flight: Flight) {
+    pub fn insert(&mut self, flight: Box<Flight>) {
         self.alarms.insert(flight.alarm());
         self.unsent.insert(flight.requested_at);
         self.by_request.insert(flight.requested_at, flight);
     }
 
-    pub fn remove(&mut self, requested_at: Offset) -> Flight {
+    pub fn remove(&mut self, requested_at: Offset) -> Box<Flight> {
         let flight = self.by_request.remove(&requested_at).expect("the caller has just seen it");
         self.alarms.remove(&flight.alarm());
         self.unsent.remove(&requested_at);
@@ -153,12 +154,12 @@ impl Flights {
     }
 
     pub fn get(&self, requested_at: Offset) -> Option<&Flight> {
-        self.by_request.get(&requested_at)
+        self.by_request.get(&requested_at).map(Box::as_ref)
     }
 
     /// In the order of their timestamps.
     pub fn iter(&self) -> impl Iterator<Item = &Flight> {
-        self.by_request.values()
+        self.by_request.values().map(Box::as_ref)
     }
 
     pub fn count(&self) -> usize {
@@ -167,7 +168,7 @@ impl Flights {
 
     /// The flight that time will change first, and when.
     pub fn next_alarm(&self) -> Option<(Offset, &Flight)> {
-        self.alarms.first().map(|(at, requested_at)| (*at, &self.by_request[requested_at]))
+        self.alarms.first().map(|(at, requested_at)| (*at, &*self.by_request[requested_at]))
     }
 
     pub fn mark_all_unsent(&mut self) {
@@ -175,6 +176,6 @@ impl Flights {
     }
 
     pub fn take_unsent(&mut self) -> impl Iterator<Item = &Flight> {
-        std::mem::take(&mut self.unsent).into_iter().map(|at| &self.by_request[&at])
+        std::mem::take(&mut self.unsent).into_iter().map(|at| &*self.by_request[&at])
     }
 }

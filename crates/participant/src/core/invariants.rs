@@ -3,27 +3,26 @@
 //! No member's input can trip one: each follows from what this node itself checked before it approved.
 //! What stolen keys have approved without cover is counted apart, as it is applied.
 
-use std::collections::BTreeMap;
-
 use ledger::{Instrument, LegKind};
 
 use super::flights::LocalTrade;
+use super::small_map::SmallMap;
 use crate::Context;
 use crate::schema::Holding;
 
 /// By how much one commit has changed all that this node stores of each instrument.
 #[derive(Default)]
-pub struct NetChange(BTreeMap<Instrument, i128>);
+pub struct NetChange(SmallMap<Instrument, i128>);
 
 impl NetChange {
     pub fn add(&mut self, instrument: &Instrument, before: &Holding, after: &Holding) {
         let held = |it: &Holding| (it.pooled.amount + it.lots.amount).cast_signed();
-        *self.0.entry(instrument.clone()).or_default() += held(after) - held(before);
+        *self.0.or_default(instrument.clone()) += held(after) - held(before);
     }
 
     /// `surplus` is what the account was not debited though the legs say so, less what it lost beside them.
     pub fn excuse(&mut self, instrument: &Instrument, surplus: i128) {
-        *self.0.entry(instrument.clone()).or_default() -= surplus;
+        *self.0.or_default(instrument.clone()) -= surplus;
     }
 
     /// An issuer's node stores every account, so there the change must be what was issued less what
@@ -36,10 +35,9 @@ impl NetChange {
                 LegKind::Issue { .. } => stored(&leg.receiver),
                 LegKind::Redeem => -stored(&leg.sender),
             };
-            *self.0.entry(leg.instrument.clone()).or_default() -=
-                sign * i128::from(leg.amount.get());
+            *self.0.or_default(leg.instrument.clone()) -= sign * i128::from(leg.amount.get());
         }
-        assert!(self.0.values().all(|rest| *rest == 0), "a commit conserves every instrument");
+        assert!(self.0.iter().all(|(_, rest)| *rest == 0), "a commit conserves every instrument");
     }
 }
 

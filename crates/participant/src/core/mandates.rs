@@ -13,8 +13,6 @@
 //! request that only they leave no room for does not wait, as it would for funds: while it waited it
 //! would reserve the grantor's funds, and a grantee could freeze far more than its total.
 
-use std::collections::BTreeMap;
-
 use commit::Reason;
 use ledger::{Instrument, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, Right, Rights};
 use serde::{Deserialize, Serialize};
@@ -24,6 +22,7 @@ use stream::{Delivery, MemberId};
 use super::confirm::Objection;
 use super::flights::LocalTrade;
 use super::notices::MAX_NOTICES;
+use super::small_map::SmallMap;
 use super::{Flight, Step, Topic};
 use crate::schema::{BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MandateKey};
 use crate::{Context, Notice};
@@ -175,10 +174,10 @@ fn asked<'a>(
     trade: &'a LocalTrade,
     context: &Context,
 ) -> impl Iterator<Item = (MandateKey, Rights, [u128; 2])> + use<'a> {
-    let mut asked = BTreeMap::<(&Party, &Instrument), (Rights, [u128; 2])>::new();
+    let mut asked = SmallMap::<(&Party, &Instrument), (Rights, [u128; 2])>::default();
     for leg in trade.legs() {
         let mut ask = |party, direction: Direction, right: Right| {
-            let (rights, sums) = asked.entry((party, &leg.instrument)).or_default();
+            let (rights, sums) = asked.or_default((party, &leg.instrument));
             *rights |= right;
             sums[direction as usize] += u128::from(leg.amount);
         };

@@ -3,8 +3,6 @@
 //! A leg by amount reserves that amount, and no contract. Any number of trades can be in flight
 //! against one contract, for as long as it covers them all. This is O'Neil's escrow method.
 
-use std::collections::BTreeMap;
-
 use commit::Reason;
 use ledger::{Amount, Instrument, Leg, LegKind, LotLabel, LotName};
 use serde::{Deserialize, Serialize};
@@ -12,6 +10,7 @@ use store::{Read, StoreError};
 
 use super::cache::Cache;
 use super::flights::LocalTrade;
+use super::small_map::SmallMap;
 use crate::Context;
 use crate::schema::{Account, LOT_LABELS, LOTS};
 
@@ -32,16 +31,16 @@ fn sum_by_amount(legs: &[(u8, &Leg)]) -> u128 {
     legs.iter().filter(|(_, leg)| leg.lot.is_none()).map(|(_, leg)| u128::from(leg.amount)).sum()
 }
 
-pub fn movements<'a>(trade: &'a LocalTrade, context: &Context) -> BTreeMap<Account, Movement<'a>> {
-    let mut movements = BTreeMap::<Account, Movement>::new();
+pub fn movements<'a>(trade: &'a LocalTrade, context: &Context) -> SmallMap<Account, Movement<'a>> {
+    let mut movements = SmallMap::<Account, Movement>::default();
     for (index, leg) in &trade.legs {
         if !leg.is_issue() && context.stores(&leg.sender, &leg.instrument) {
             let account = (leg.sender.clone(), leg.instrument.clone());
-            movements.entry(account).or_default().sends.push((*index, leg));
+            movements.or_default(account).sends.push((*index, leg));
         }
         if leg.kind != LegKind::Redeem && context.stores(&leg.receiver, &leg.instrument) {
             let account = (leg.receiver.clone(), leg.instrument.clone());
-            movements.entry(account).or_default().receives.push((*index, leg));
+            movements.or_default(account).receives.push((*index, leg));
         }
     }
     movements
@@ -70,7 +69,7 @@ pub enum Resource {
     Room(Account),
 }
 
-pub type Needs = BTreeMap<Resource, u128>;
+pub type Needs = SmallMap<Resource, u128>;
 
 impl Resource {
     pub fn supply(&self, db: &dyn Read, cache: &mut Cache) -> Result<u128, StoreError> {
@@ -112,10 +111,10 @@ impl Resource {
 }
 
 pub fn needs(trade: &LocalTrade, context: &Context) -> Needs {
-    let mut needs = Needs::new();
+    let mut needs = Needs::default();
     let mut need = |resource, quantity| {
         if quantity > 0 {
-            *needs.entry(resource).or_default() += quantity;
+            *needs.or_default(resource) += quantity;
         }
     };
     for (account, movement) in movements(trade, context) {

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
+use hashbrown::hash_map::EntryRef;
 use ledger::Offset;
 
 use super::needs::Resource;
@@ -30,8 +31,8 @@ struct Queue {
 }
 
 impl Queues {
-    /// Flights join in the order of their timestamps.
-    pub fn join(&mut self, resource: &Resource, flight: Offset, need: u128, supply: u128) {
+    /// Flights join in the order of their timestamps. Returns whether this one is granted.
+    pub fn join(&mut self, resource: &Resource, flight: Offset, need: u128, supply: u128) -> bool {
         let queue = self.0.entry(resource.clone()).or_default();
         queue.needs.insert(flight, need);
         if queue.blocked_from.is_none() && queue.granted + need <= supply {
@@ -40,17 +41,21 @@ impl Queues {
             queue.blocked_from.get_or_insert(flight);
         }
         queue.supply = supply;
+        queue.blocked_from.is_none()
     }
 
     /// Returns whether any flight is waiting. Those move up at the next [`Queues::review`].
     pub fn leave(&mut self, resource: &Resource, flight: Offset) -> bool {
-        let queue = self.0.get_mut(resource).expect("a flight leaves only what it has joined");
+        let EntryRef::Occupied(mut entry) = self.0.entry_ref(resource) else {
+            unreachable!("a flight leaves only what it has joined");
+        };
+        let queue = entry.get_mut();
         let need = queue.needs.remove(&flight).expect("a flight leaves only once");
         if queue.blocked_from.is_none_or(|blocked| flight < blocked) {
             queue.granted -= need;
         }
         if queue.needs.is_empty() {
-            self.0.remove(resource);
+            entry.remove();
             return false;
         }
         queue.blocked_from.is_some()

@@ -20,7 +20,7 @@ use crate::schema::FLIGHTS;
 pub fn queue_up(flights: &Flights, db: &dyn Read, cache: &mut Cache) -> Result<Queues, StoreError> {
     let mut queues = Queues::default();
     for flight in flights.iter() {
-        for (resource, need) in &flight.needs {
+        for (resource, need) in flight.needs.iter() {
             queues.join(resource, flight.requested_at, *need, resource.supply(db, cache)?);
         }
     }
@@ -30,23 +30,24 @@ pub fn queue_up(flights: &Flights, db: &dyn Read, cache: &mut Cache) -> Result<Q
 impl Step<'_> {
     /// Joins every queue, or none.
     pub(super) fn reserve(&mut self, flight: Offset, needs: &Needs) -> Result<Stance, Objection> {
-        let mut supplies = Vec::with_capacity(needs.len());
-        for (resource, need) in needs {
+        let mut supplies = Vec::new();
+        for (resource, need) in needs.iter() {
             let supply = resource.supply(&self.db, self.cache)?;
             if *need > supply {
                 return Err(resource.shortage().into());
             }
             supplies.push(supply);
         }
+        let mut has_all = true;
         for ((resource, need), supply) in needs.iter().zip(supplies) {
-            self.queues.join(resource, flight, *need, supply);
+            has_all &= self.queues.join(resource, flight, *need, supply);
         }
-        Ok(if self.has_all(flight, needs) { Stance::Approved } else { Stance::Waiting })
+        Ok(if has_all { Stance::Approved } else { Stance::Waiting })
     }
 
     /// Takes a flight out of its queues, which are then due a [`Step::review`].
     pub(super) fn unreserve(&mut self, flight: &mut Flight) {
-        for resource in std::mem::take(&mut flight.needs).into_keys() {
+        for (resource, _) in std::mem::take(&mut flight.needs) {
             if self.queues.leave(&resource, flight.requested_at) {
                 self.changed.insert(resource);
             }
@@ -82,7 +83,7 @@ impl Step<'_> {
         for requested_at in Vec::from_iter(self.flights.iter().map(|it| it.requested_at)) {
             let flight = self.flights.get(requested_at).expect("none lands meanwhile");
             let mut shortage = None;
-            for (resource, need) in &flight.needs {
+            for (resource, need) in flight.needs.iter() {
                 if *need > resource.supply(&self.db, self.cache)? {
                     shortage.get_or_insert(resource.shortage());
                 }
@@ -112,6 +113,6 @@ impl Step<'_> {
     }
 
     fn has_all(&self, flight: Offset, needs: &Needs) -> bool {
-        needs.keys().all(|resource| self.queues.is_granted(resource, flight))
+        needs.iter().all(|(resource, _)| self.queues.is_granted(resource, flight))
     }
 }
