@@ -62,12 +62,12 @@ impl State {
 
     /// One write to the store, which notes for the backups how far it reaches.
     pub fn flush(&self) -> Result<(), StoreError> {
-        self.store.flush(|changes| {
+        self.store.flush(|changes, added| {
             let through = POSITION.among(changes, &()).expect("every batch stages it").1.offset;
             match changes.len() {
                 // The mere passing of time is not worth a backup.
-                1 => backup::record_idle(changes, through),
-                _ => backup::record(changes, through),
+                1 => backup::record_idle(added, through),
+                _ => backup::record(added, through),
             }
         })
     }

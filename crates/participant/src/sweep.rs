@@ -251,7 +251,7 @@ mod tests {
         let store = StagedStore::new(disk.clone());
         let settle = |db: Transaction| {
             store.stage(db.into_changes());
-            store.flush(|_| {}).and_then(|()| disk.sync()).unwrap();
+            store.flush(|_, _| {}).and_then(|()| disk.sync()).unwrap();
         };
         let add_ids = |db: &mut Transaction, first| {
             for id in (first..200).step_by(2).map(|it: u32| it.to_string().parse().unwrap()) {

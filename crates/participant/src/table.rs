@@ -7,7 +7,7 @@ use commit::codec::{decode, encode, with_encoded};
 use ledger::{Instrument, LotLabel, LotName, Offset, Party, TradeId, TradeKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use store::{Changes, Read, StoreError, Transaction};
+use store::{Change, Read, StoreError, Transaction};
 use stream::{MemberId, OnceTag};
 
 use crate::core::Resource;
@@ -41,9 +41,10 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         with_encoded(value, |value| transaction.insert(&self.encode(key), value));
     }
 
-    /// The value that `changes` give this key, if they give it one.
-    pub fn among(&self, changes: &Changes, key: &K) -> Option<V> {
-        decode(changes.get(&self.encode(key))?.as_ref()?).ok()
+    /// The value that sorted `changes` give this key, if they give it one.
+    pub fn among(&self, changes: &[Change], key: &K) -> Option<V> {
+        let place = changes.binary_search_by_key(&&self.encode(key)[..], |(key, _)| key).ok()?;
+        decode(changes[place].1?).ok()
     }
 
     pub fn delete(&self, transaction: &mut Transaction, key: &K) {

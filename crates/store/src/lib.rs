@@ -25,6 +25,9 @@ pub use transaction::Transaction;
 /// New values by key. `None` deletes.
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
+/// A key, and its value unless it is deleted.
+pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+
 pub type Row = (Vec<u8>, Vec<u8>);
 pub type Rows<'a> = Box<dyn Iterator<Item = Result<Row, StoreError>> + 'a>;
 
@@ -58,7 +61,14 @@ pub trait Store: Send + Sync {
         self.snapshot()
     }
 
-    fn write(&self, changes: &Changes) -> Result<(), StoreError>;
+    /// The keys must be in ascending order, each once.
+    fn write_sorted(&self, changes: &[Change]) -> Result<(), StoreError>;
+
+    fn write(&self, changes: &Changes) -> Result<(), StoreError> {
+        self.write_sorted(&Vec::from_iter(
+            changes.iter().map(|(key, it)| (&key[..], it.as_deref())),
+        ))
+    }
 
     /// Makes the writes so far survive a crash. That bounds how much of the log has to be read
     /// again, and lets the disk stand in for a backup that the object store loses.

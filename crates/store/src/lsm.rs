@@ -43,7 +43,7 @@ use self::run::RunWriter;
 pub use self::run::{Mark, Run};
 pub use self::table::Table;
 pub use self::view::View;
-use crate::{Changes, Disk, Read, Store, StoreError};
+use crate::{Change, Disk, Read, Store, StoreError};
 
 const DOWNLOAD: &str = "download";
 const LATEST_RUNS: usize = 2;
@@ -385,7 +385,7 @@ impl Store for LsmStore {
         Box::new(View { fills_cache: false, ..View::clone(&self.view()) })
     }
 
-    fn write(&self, changes: &Changes) -> Result<(), StoreError> {
+    fn write_sorted(&self, changes: &[Change]) -> Result<(), StoreError> {
         if self.buffered_bytes() >= 2 * self.limits.buffer_bytes {
             self.sync()?;
         }

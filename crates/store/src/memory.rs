@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::{Changes, Read, Rows, Store, StoreError};
+use crate::{Change, Read, Rows, Store, StoreError};
 
 type Contents = Arc<BTreeMap<Vec<u8>, Vec<u8>>>;
 
@@ -30,12 +30,12 @@ impl Store for MemoryStore {
         Box::new(self.contents().clone())
     }
 
-    fn write(&self, changes: &Changes) -> Result<(), StoreError> {
+    fn write_sorted(&self, changes: &[Change]) -> Result<(), StoreError> {
         let mut contents = self.contents();
         let rows = Arc::make_mut(&mut contents);
-        for (key, value) in changes {
+        for &(key, value) in changes {
             match value {
-                Some(value) => rows.insert(key.clone(), value.clone()),
+                Some(value) => rows.insert(key.to_vec(), value.to_vec()),
                 None => rows.remove(key),
             };
         }

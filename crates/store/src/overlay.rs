@@ -14,7 +14,7 @@ use std::sync::LazyLock;
 use hashbrown::hash_table::Entry;
 use hashbrown::{DefaultHashBuilder, HashTable};
 
-use crate::{Changes, Read, Rows, StoreError};
+use crate::{Read, Rows, StoreError};
 
 /// Seeded at random, because members choose some of the keys. No result depends on the seed.
 static HASHER: LazyLock<DefaultHashBuilder> = LazyLock::new(DefaultHashBuilder::default);
@@ -101,12 +101,13 @@ impl Overlay {
         }
     }
 
-    /// What must be written to the store beneath.
-    pub(crate) fn to_changes(&self) -> Changes {
+    /// What must be written to the store beneath, in the order of the keys.
+    pub(crate) fn sorted(&self) -> Vec<crate::Change<'_>> {
         let needed = self.changes.iter().filter(|it| !(it.is_new && it.is_deletion));
-        let owned =
-            |it: &Change| (it.key(&self.bytes).to_vec(), it.value(&self.bytes).map(<[u8]>::to_vec));
-        needed.map(owned).collect()
+        let mut sorted = Vec::with_capacity(self.changes.len());
+        sorted.extend(needed.map(|it| (it.key(&self.bytes), it.value(&self.bytes))));
+        sorted.sort_unstable_by_key(|(key, _)| *key);
+        sorted
     }
 
     /// The row as it is with `overlays`, newest first, over `beneath`.

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::{Changes, Overlay, Read, Rows, Store, StoreError};
+use crate::{Change, Changes, Overlay, Read, Rows, Store, StoreError};
 
 pub struct StagedStore {
     disk: Arc<dyn Store>,
@@ -74,22 +74,25 @@ impl StagedStore {
         lock(&self.current).overlays.iter().map(|overlay| overlay.weight()).sum()
     }
 
-    /// Writes all that is staged, if anything is, together with whatever `amend` adds. Staging and
-    /// reading go on meanwhile.
-    pub fn flush(&self, amend: impl FnOnce(&mut Changes)) -> Result<(), StoreError> {
+    /// Writes all that is staged, if anything is, together with whatever `amend` adds when it has seen
+    /// that, under keys that are never staged. Staging and reading go on meanwhile.
+    pub fn flush(&self, amend: impl FnOnce(&[Change], &mut Changes)) -> Result<(), StoreError> {
         let _flushing = lock(&self.flushing);
         let due = lock(&self.current).overlays.clone();
+        let (mut all, mut added) = (Overlay::default(), Changes::new());
         let mut changes = match &due[..] {
             [] => return Ok(()),
-            [only] => only.to_changes(),
+            [only] => only.sorted(),
             several => {
-                let mut all = Overlay::default();
                 several.iter().for_each(|overlay| all.absorb(overlay));
-                all.to_changes()
+                all.sorted()
             }
         };
-        amend(&mut changes);
-        self.disk.write(&changes)?;
+        amend(&changes, &mut added);
+        changes.extend(added.iter().map(|(key, value)| (&key[..], value.as_deref())));
+        // All but the last few are in order already, which this sort notices.
+        changes.sort_by_key(|(key, _)| *key);
+        self.disk.write_sorted(&changes)?;
         let mut flushed = Flushed::of(&self.disk);
         let mut current = lock(&self.current);
         current.overlays.drain(..due.len());

@@ -118,7 +118,7 @@ proptest! {
                 Step::Stage(changes) => stage(changes),
                 Step::Flush(meanwhile) => {
                     let expected = see(&*model.snapshot());
-                    staged.flush(|_| stage(meanwhile)).unwrap();
+                    staged.flush(|_, _| stage(meanwhile)).unwrap();
                     prop_assert_eq!(see(&*disk.snapshot()), expected);
                 }
                 Step::HoldSnapshot => held.push((staged.snapshot(), see(&*model.snapshot()))),
@@ -179,7 +179,7 @@ fn a_row_that_comes_and_goes_between_two_flushes_never_reaches_the_disk() {
     staged.stage(second.into_changes());
 
     let mut written = Vec::new();
-    staged.flush(|changes| written.extend(changes.keys().cloned())).unwrap();
+    staged.flush(|changes, _| written.extend(changes.iter().map(|(key, _)| key.to_vec()))).unwrap();
     assert_eq!(written, [b"trade"]);
 }
 

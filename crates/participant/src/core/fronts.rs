@@ -161,7 +161,7 @@ mod tests {
                 }
                 staged.stage(db.into_changes());
                 if size % 4 == 0 {
-                    staged.flush(|_| {}).unwrap();
+                    staged.flush(|_, _| {}).unwrap();
                 }
             }
         }

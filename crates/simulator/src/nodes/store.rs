@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use store::{Changes, LsmStore, MemoryDisk, Read, Store, StoreError};
+use store::{Change, LsmStore, MemoryDisk, Read, Store, StoreError};
 
 use super::Loss;
 use crate::dice::Dice;
@@ -30,9 +30,12 @@ impl Store for Watched {
         self.0.snapshot()
     }
 
-    fn write(&self, changes: &Changes) -> Result<(), StoreError> {
-        self.1.lock().expect("a panic ends the run").extend(changes.values().flatten().flatten());
-        self.0.write(changes)
+    fn write_sorted(&self, changes: &[Change]) -> Result<(), StoreError> {
+        self.1
+            .lock()
+            .expect("a panic ends the run")
+            .extend(changes.iter().filter_map(|it| it.1).flatten());
+        self.0.write_sorted(changes)
     }
 }
 

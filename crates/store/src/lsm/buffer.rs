@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use hashbrown::HashTable;
 
-use crate::Changes;
+use crate::Change;
 use crate::overlay::hash;
 
 pub struct Buffer {
@@ -22,14 +22,11 @@ struct Entry {
     value_bytes: u32,
 }
 
-/// A key, and its value unless it is deleted.
-pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
-
 impl Buffer {
-    pub fn new(changes: &Changes) -> Self {
-        let changes = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
-        let bytes = changes.clone().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len));
-        Self::collect(changes.len(), bytes.sum(), changes)
+    pub fn new(changes: &[Change]) -> Self {
+        debug_assert!(changes.is_sorted_by(|one, next| one.0 < next.0));
+        let bytes = changes.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len));
+        Self::collect(changes.len(), bytes.sum(), changes.iter().copied())
     }
 
     /// Where both have a key, `newer` wins.

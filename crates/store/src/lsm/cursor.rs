@@ -4,11 +4,11 @@
 
 use std::sync::Arc;
 
-use super::buffer::{Buffer, Change};
+use super::buffer::Buffer;
 use super::files::Files;
 use super::run::Run;
 use super::table::{Table, TableCursor};
-use crate::StoreError;
+use crate::{Change, StoreError};
 
 enum Source {
     /// With the number of a change.
