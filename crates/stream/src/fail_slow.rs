@@ -17,6 +17,8 @@ const STALLS_IGNORED: usize = 4;
 /// A node limps once it is slower than twice what is typical, and by this much more. It has recovered
 /// once it is within half of this.
 const MARGIN: Duration = Duration::from_millis(20);
+/// A node that has had no stall or wait this long, in all of its samples, is calm.
+const CALM_BELOW: Duration = Duration::from_millis(5);
 /// A member that is further behind is catching up, which says nothing of its machine.
 const CATCHING_UP: Duration = Duration::from_secs(1);
 /// The usual lag is the least seen. It rises by about 10 ms an hour, so that a route which has grown
@@ -77,6 +79,11 @@ impl FailSlowDetector {
     /// The worse of its stalls and its link's lateness, once it has enough samples.
     pub fn delay(&self) -> Option<Duration> {
         self.delay
+    }
+
+    /// Whether most samples may do without a timer, and be taken to show no stall.
+    pub fn is_calm(&self) -> bool {
+        self.samples.iter().all(|(it, _)| it.stall.max(it.disk_wait) < CALM_BELOW)
     }
 
     /// The new leader may be in another site. A node that limps keeps what it knows to be usual.

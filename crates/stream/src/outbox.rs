@@ -195,6 +195,10 @@ impl Outbox {
         }
     }
 
+    pub(crate) fn is_calm(&self) -> bool {
+        self.detector.is_calm()
+    }
+
     /// In what this node is much slower than most members, if in anything.
     pub fn limp(&self) -> Option<Limp> {
         self.detector.limp()

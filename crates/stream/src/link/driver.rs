@@ -25,6 +25,9 @@ use crate::{Batch, Delivery, Event, Sample, Start, Subscription, TICK};
 /// While batches keep coming, the timer is put off at most this often.
 const PUT_OFF_EVERY: Duration = Duration::from_millis(10);
 
+/// A calm member wakes for one sample in so many. It takes the rest when it is awake anyway.
+const TIMED_ONE_IN: u32 = 5;
+
 /// Nothing is read or sent unless its owner takes turns. A turn is [`Self::poll_event`] for as long as
 /// the owner likes, and then always [`Self::flush`].
 pub struct Driver {
@@ -36,6 +39,7 @@ pub struct Driver {
     scout: JoinSet<io::Result<Reply>>,
     heard_at: Duration,
     sample_at: Duration,
+    is_sample_timed: bool,
     timer: Option<(Duration, Pin<Box<Sleep>>)>,
 }
 
@@ -49,6 +53,7 @@ impl Driver {
             scout: JoinSet::new(),
             heard_at: Duration::ZERO,
             sample_at: Duration::ZERO,
+            is_sample_timed: false,
             timer: None,
         }
     }
@@ -177,11 +182,15 @@ impl Driver {
 
     /// The driver shares a thread with the member's core, so it is late whenever that is held up.
     fn sample_if_due(&mut self, now: Duration) {
-        if let Some(stall) = now.checked_sub(self.sample_at) {
-            let disk_wait = std::mem::take(&mut *self.link.disk_wait());
-            self.link.outbox().sample(Sample { stall, disk_wait });
-            self.sample_at = now + Duration::from_millis(rand::random_range(SAMPLE_AFTER_MS));
-        }
+        let Some(late) = now.checked_sub(self.sample_at) else { return };
+        // An untimed sample only looks late, since the member was asleep.
+        let stall = if self.is_sample_timed { late } else { Duration::ZERO };
+        let disk_wait = std::mem::take(&mut *self.link.disk_wait());
+        let mut outbox = self.link.outbox();
+        outbox.sample(Sample { stall, disk_wait });
+        self.is_sample_timed = !outbox.is_calm() || rand::random_ratio(1, TIMED_ONE_IN);
+        let from = if self.is_sample_timed { now } else { now - late.min(MAX_TICK) };
+        self.sample_at = from + Duration::from_millis(rand::random_range(SAMPLE_AFTER_MS));
     }
 
     fn send(&mut self, context: &mut Context, now: Duration) {
@@ -226,7 +235,7 @@ impl Driver {
         let is_connected = !self.reading.is_closed() && !self.sending.is_closed();
         let overdue_at = self.heard_at + MAX_TICK;
         let due = if is_connected && now < overdue_at { overdue_at } else { now + TICK };
-        let due = due.min(self.sample_at);
+        let due = if self.is_sample_timed { due.min(self.sample_at) } else { due };
         self.timer.take_if(|(at, _)| *at <= now || due < *at || due >= *at + PUT_OFF_EVERY);
         let (_, timer) = self
             .timer
