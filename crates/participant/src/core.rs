@@ -30,6 +30,7 @@ mod flights;
 mod fronts;
 mod instructions;
 mod invariants;
+mod look_ahead;
 mod mandates;
 mod missing_legs;
 mod needs;
@@ -60,6 +61,8 @@ pub(crate) use self::cache::Cache;
 use self::expiries::Expiries;
 use self::flights::Flights;
 pub use self::flights::{Flight, LocalTrade};
+pub use self::look_ahead::LookAhead;
+use self::look_ahead::Results;
 use self::missing_legs::Hold;
 pub(crate) use self::needs::Resource;
 use self::queues::Queues;
@@ -141,6 +144,8 @@ pub struct Participant {
     has_caught_up: bool,
     /// Goes with the next batch.
     pruning: Option<Pruning>,
+    /// For the next batch.
+    ahead: Option<Arc<Results>>,
     /// While there is one, batches are only searched, and the position stays.
     hold: Option<Hold>,
     /// What holds have found, by the offset of the commit, until that has been applied.
@@ -205,6 +210,7 @@ impl Participant {
             head: None,
             has_caught_up: false,
             pruning: None,
+            ahead: None,
             hold: None,
             recovered: BTreeMap::new(),
             retransmitter: Retransmitter::default(),
@@ -288,10 +294,18 @@ impl Participant {
         assert!(self.pruning.replace(pruning).is_none(), "a sweep's steps go one at a time");
     }
 
+    /// Call it just before [`Self::on_batch`], to have another thread spare that some of its work.
+    pub fn look_ahead(&mut self, batch: &Batch) -> LookAhead {
+        let (work, results) = LookAhead::new(batch, self.state.snapshot(), self.context.clone());
+        self.ahead = Some(results);
+        work
+    }
+
     pub fn on_batch(&mut self, batch: &Batch, own_votes: OwnVotes) -> Result<Effects, Fault> {
         let (mut effects, mut questions) = (Effects::default(), Vec::new());
+        let ahead = self.ahead.take();
         if self.hold.is_none() {
-            effects = self.apply(batch, own_votes, &mut questions)?;
+            effects = self.apply(batch, ahead.as_deref(), own_votes, &mut questions)?;
         }
         if let Some(hold) = &mut self.hold {
             hold.read_ahead(batch, &self.governance, &mut questions)?;
@@ -313,6 +327,7 @@ impl Participant {
     fn apply(
         &mut self,
         batch: &Batch,
+        ahead: Option<&Results>,
         own_votes: OwnVotes,
         questions: &mut Vec<Question>,
     ) -> Result<Effects, Fault> {
@@ -325,6 +340,7 @@ impl Participant {
             cache: &mut self.cache,
             expiries: &mut self.expiries,
             diary: &mut self.diary,
+            ahead,
             own_votes,
             last_theft: &mut self.last_theft,
             recovered: &self.recovered,

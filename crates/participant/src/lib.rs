@@ -46,5 +46,7 @@ pub use reconcile::{Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, St
 pub use state::{GROWING_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};
 
-pub use crate::core::{Effects, Fault, OwnVotes, Participant, Theft, Topic, VotesUnread};
+pub use crate::core::{
+    Effects, Fault, LookAhead, OwnVotes, Participant, Theft, Topic, VotesUnread,
+};
 pub use access::TokenQuota;

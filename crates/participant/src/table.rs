@@ -32,6 +32,10 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         value.map(|value| decode(&value).map_err(|_| self.damaged())).transpose()
     }
 
+    pub fn is_changed(&self, transaction: &Transaction, key: &K) -> bool {
+        transaction.changes(&self.encode(key))
+    }
+
     pub fn put(&self, transaction: &mut Transaction, key: &K, value: &V) {
         with_encoded(value, |value| transaction.put(&self.encode(key), value));
     }

@@ -487,6 +487,7 @@ impl Node {
         let mut answers = Vec::new();
         let mut read = || loop {
             let batch = batch_after(core.position().offset);
+            core.look_ahead(&batch).run();
             let effects = core.on_batch(&batch, own_votes)?;
             answers.extend(effects.votes.into_iter().chain(effects.notices));
             if effects.rewinds {

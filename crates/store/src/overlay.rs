@@ -110,6 +110,12 @@ impl Overlay {
         sorted
     }
 
+    /// The value that it gives a key, if it changes it.
+    pub(crate) fn find(&self, key: &[u8], hash: u64) -> Option<Option<&[u8]>> {
+        let change = self.changes.find(hash, |it| it.hash == hash && it.key(&self.bytes) == key)?;
+        Some(change.value(&self.bytes))
+    }
+
     /// The row as it is with `overlays`, newest first, over `beneath`.
     pub(crate) fn get<'a>(
         mut overlays: impl Iterator<Item = &'a Self>,
@@ -117,10 +123,7 @@ impl Overlay {
         key: &[u8],
     ) -> Result<Option<Cow<'a, [u8]>>, StoreError> {
         let hash = hash(key);
-        let changed = overlays.find_map(|Self { bytes, changes }| {
-            let change = changes.find(hash, |it| it.hash == hash && it.key(bytes) == key)?;
-            Some(change.value(bytes))
-        });
+        let changed = overlays.find_map(|overlay| overlay.find(key, hash));
         changed.map_or_else(|| beneath.get(key), |value| Ok(value.map(Cow::Borrowed)))
     }
 

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::iter;
 use std::ops::Range;
 
+use crate::overlay::hash;
 use crate::{Overlay, Read, Rows, StoreError};
 
 pub struct Transaction<'a> {
@@ -29,6 +30,11 @@ impl<'a> Transaction<'a> {
 
     pub fn delete(&mut self, key: &[u8]) {
         self.changes.set(key, None, false);
+    }
+
+    /// Whether it has put or deleted this key.
+    pub fn changes(&self, key: &[u8]) -> bool {
+        self.changes.find(key, hash(key)).is_some()
     }
 
     pub fn into_changes(self) -> Overlay {

@@ -152,7 +152,7 @@ impl Step<'_> {
         let record = TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
         TRADES.put(&mut self.db, &trade.key, &record);
         self.effects.outcomes.push((outcome, at.since(requested_at)));
-        self.end_attempt(trade, &self.hosted_parties(trade), outcome, false, at)
+        self.end_attempt(trade, &trade.hosted_parties(self.context), outcome, false, at)
     }
 
     fn move_pooled(
@@ -252,7 +252,7 @@ impl Step<'_> {
         requested_at: Offset,
         at: Offset,
     ) -> Result<(), StoreError> {
-        let parties = self.hosted_parties(trade);
+        let parties = trade.hosted_parties(self.context);
         let place = UpdatePlace { offset: at, requested_at };
         for party in &parties {
             let previous = self.cache.latest_updates.get(&self.db, party)?;
@@ -279,13 +279,6 @@ impl Step<'_> {
         self.effects.touched.push(Topic::Trade(trade.key.clone()));
         self.effects.outcomes.push((outcome, at.since(requested_at)));
         Ok(())
-    }
-
-    /// A trade's parties are its legs' stakeholders and its submitter.
-    pub(super) fn hosted_parties(&self, trade: &LocalTrade) -> BTreeSet<Party> {
-        let stakeholders = trade.legs().flat_map(|leg| self.context.directory.stakeholders(leg));
-        let parties = stakeholders.chain([&trade.key.submitter]);
-        parties.filter(|party| self.context.hosts(party)).cloned().collect()
     }
 
     pub(super) fn numbers(&self, parties: &BTreeSet<Party>) -> Vec<Number> {

@@ -3,15 +3,20 @@
 //! The order of the checks is a rule. A request that its submitter's host did not send leaves no
 //! trace, and nothing is reserved or said about funds until the parties are known to have agreed.
 
-use commit::{Reason, Vouched};
-use seal::{Opened, SideTags};
+use std::collections::BTreeSet;
+
+use commit::{Reason, Root, TradeSecret, Vouched};
+use ledger::{Offset, Party, TradeKey};
+use seal::SideTags;
 use store::StoreError;
 use stream::Delivery;
 
 use super::flights::{LocalTrade, Stance};
 use super::instructions::Claims;
+use super::look_ahead::Opened;
 use super::needs::{Needs, needs};
 use super::{Flight, Step};
+use crate::Context;
 use crate::schema::{FLIGHTS, TRADES, TradeRecord};
 
 /// Why a check did not pass.
@@ -30,6 +35,67 @@ impl From<Reason> for Objection {
 impl From<StoreError> for Objection {
     fn from(error: StoreError) -> Self {
         Self::Store(error)
+    }
+}
+
+/// All that can be worked out from a request and the registry alone.
+pub struct OpenedRequest {
+    tree: (Root, TradeSecret),
+    /// Its attempt is not yet known.
+    trade: LocalTrade,
+    tags: Option<SideTags>,
+    expires_at: Offset,
+    released_as_of: Option<Offset>,
+    is_from_submitter: bool,
+    is_suspended: bool,
+    parties: BTreeSet<Party>,
+    needs: Needs,
+}
+
+impl OpenedRequest {
+    pub fn new(request: &Delivery, context: &Context) -> Result<Self, Reason> {
+        let Context { keyring, directory, .. } = context;
+        let part = Vouched::split(&request.part)?;
+        let view = seal::open(part.sealed, keyring, directory)?;
+        let trade = LocalTrade {
+            key: view.header.key,
+            authority: view.header.authority,
+            terms: view.terms,
+            legs: view.legs,
+            sides: view.sides.as_ref().and_then(SideTags::digest),
+            tree_proof: view.tree_proof,
+            attempt: 0,
+        };
+        Ok(Self {
+            tree: (view.root, view.secret),
+            tags: view.sides,
+            expires_at: view.expires_at,
+            released_as_of: view.released_as_of,
+            is_from_submitter: directory.is_hosted_by(&trade.key.submitter, request.sender)
+                && part.check(view.root, request.sender, keyring).is_ok(),
+            is_suspended: directory.suspends(&trade.key.submitter, trade.legs()),
+            parties: trade.hosted_parties(context),
+            needs: needs(&trade, context),
+            trade,
+        })
+    }
+
+    pub fn key(&self) -> &TradeKey {
+        &self.trade.key
+    }
+
+    fn check_is_new_trade(&self, earlier: Option<&TradeRecord>, at: Offset) -> Result<(), Reason> {
+        if !self.is_from_submitter {
+            return Err(Reason::Malformed);
+        }
+        if at > self.expires_at {
+            return Err(Reason::Expired);
+        }
+        // Only an attempt that has aborted leaves its id free, and only for one that was released since.
+        let makes_way = |it: &TradeRecord| {
+            !it.is_taken() && self.released_as_of.is_some_and(|as_of| it.requested_at <= as_of)
+        };
+        if earlier.is_none_or(makes_way) { Ok(()) } else { Err(Reason::Duplicate) }
     }
 }
 
@@ -58,66 +124,49 @@ impl Step<'_> {
 
     /// Fills in `flight` as far as the checks pass.
     fn check(&mut self, request: &Delivery, flight: &mut Flight) -> Result<Stance, Objection> {
-        let part = Vouched::split(&request.part).map_err(Reason::from)?;
-        let opened = seal::open(part.sealed, &self.context.keyring, &self.context.directory);
-        let view = opened.map_err(Reason::from)?;
-        flight.tree = Some((view.root, view.secret));
-        let earlier = TRADES.get(&self.db, &view.header.key)?;
-        let is_new = self.check_is_new_trade(&view, earlier.as_ref(), &part, request);
-        let attempt = view.released_as_of.map_or(0, |_| earlier.map_or(0, |it| it.attempts) + 1);
+        let (opened, earlier) = self.open(request)?;
+        flight.tree = Some(opened.tree);
+        let is_new = opened.check_is_new_trade(earlier.as_ref(), request.timestamp);
+        let attempt = opened.released_as_of.map_or(0, |_| earlier.map_or(0, |it| it.attempts) + 1);
 
-        let Opened { header, terms, legs, sides: tags, tree_proof, .. } = view;
-        let sides = tags.as_ref().and_then(SideTags::digest);
-        let trade = LocalTrade {
-            key: header.key,
-            authority: header.authority,
-            terms,
-            legs,
-            sides,
-            tree_proof,
-            attempt,
-        };
         let place = if is_new.is_ok() { &mut flight.trade } else { &mut flight.stray };
-        let trade = place.insert(trade);
+        let trade = place.insert(LocalTrade { attempt, ..opened.trade });
         is_new?;
-        let claims = self.take_id(trade, request)?;
+        let claims = self.take_id(trade, opened.parties, request)?;
 
-        if self.context.directory.suspends(&trade.key.submitter, trade.legs()) {
+        if opened.is_suspended {
             return Err(Reason::Suspended.into());
         }
-        let draws = self.check_authority(trade, &claims, tags.as_ref(), request.timestamp)?;
-        let needs = needs(trade, self.context);
-        let stance = self.reserve(request.timestamp, &needs)?;
+        let draws =
+            self.check_authority(trade, &claims, opened.tags.as_ref(), request.timestamp)?;
+        let stance = self.reserve(request.timestamp, &opened.needs)?;
         self.draw(&draws)?;
-        (flight.needs, flight.draws) = (needs, draws);
+        (flight.needs, flight.draws) = (opened.needs, draws);
         Ok(stance)
     }
 
-    fn check_is_new_trade(
-        &self,
-        view: &Opened,
-        earlier: Option<&TradeRecord>,
-        part: &Vouched,
-        request: &Delivery,
-    ) -> Result<(), Objection> {
-        if !self.context.directory.is_hosted_by(&view.header.key.submitter, request.sender)
-            || part.check(view.root, request.sender, &self.context.keyring).is_err()
-        {
-            return Err(Reason::Malformed.into());
-        }
-        if request.timestamp > view.expires_at {
-            return Err(Reason::Expired.into());
-        }
-        // Only an attempt that has aborted leaves its id free, and only for one that was released since.
-        let makes_way = |it: &TradeRecord| {
-            !it.is_taken() && view.released_as_of.is_some_and(|as_of| it.requested_at <= as_of)
+    /// The request, and what this node has under its trade's id.
+    fn open(&self, request: &Delivery) -> Result<(OpenedRequest, Option<TradeRecord>), Objection> {
+        let opened = match self.opened_ahead(request) {
+            Some(Opened::Request(opened, earlier))
+                if !TRADES.is_changed(&self.db, opened.key()) =>
+            {
+                return Ok((*opened, earlier));
+            }
+            Some(Opened::Request(opened, _)) => *opened,
+            _ => OpenedRequest::new(request, self.context)?,
         };
-        if earlier.is_none_or(makes_way) { Ok(()) } else { Err(Reason::Duplicate.into()) }
+        let earlier = TRADES.get(&self.db, opened.key())?;
+        Ok((opened, earlier))
     }
 
     /// From here on the id belongs to this request. That also locks any instruction that names it.
-    fn take_id(&mut self, trade: &LocalTrade, request: &Delivery) -> Result<Claims, StoreError> {
-        let parties = self.hosted_parties(trade);
+    fn take_id(
+        &mut self,
+        trade: &LocalTrade,
+        parties: BTreeSet<Party>,
+        request: &Delivery,
+    ) -> Result<Claims, StoreError> {
         let record = TradeRecord {
             requested_at: request.timestamp,
             decided: None,

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use commit::{Ballot, LeafSet, Reason, Root, Roster, TradeSecret};
-use ledger::{Leg, Offset, TradeKey};
+use ledger::{Leg, Offset, Party, TradeKey};
 use seal::{Authority, Excerpt, SidesDigest, TermsHash, TreeProof};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
 use super::mandates::Draw;
 use super::needs::Needs;
+use crate::Context;
 use crate::schema::ERAS;
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +63,13 @@ pub struct LocalTrade {
 }
 
 impl LocalTrade {
+    /// A trade's parties are its legs' stakeholders and its submitter.
+    pub fn hosted_parties(&self, context: &Context) -> BTreeSet<Party> {
+        let stakeholders = self.legs().flat_map(|leg| context.directory.stakeholders(leg));
+        let parties = stakeholders.chain([&self.key.submitter]);
+        parties.filter(|party| context.hosts(party)).cloned().collect()
+    }
+
     pub fn waits(&self) -> bool {
         self.attempt > 0
     }

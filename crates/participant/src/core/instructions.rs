@@ -237,7 +237,7 @@ impl Step<'_> {
         requested_at: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
-        for party in self.hosted_parties(trade) {
+        for party in trade.hosted_parties(self.context) {
             let case = (party, trade.key.clone());
             let is_met =
                 |it: &Life| it.is_waiting(requested_at) && it.side == side_in(trade, &case.0);

@@ -4,6 +4,7 @@
 use store::StoreError;
 use stream::Delivery;
 
+use super::look_ahead::Opened;
 use super::retransmit::Question;
 use super::{Step, Topic};
 use crate::schema::BARRIERS;
@@ -16,7 +17,10 @@ const REMEMBERED_BARRIERS: usize = 256;
 
 impl Step<'_> {
     pub(super) fn on_notices(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
-        let notices = Notice::open(delivery, &self.context.keyring).unwrap_or_default();
+        let notices = match self.opened_ahead(delivery) {
+            Some(Opened::Notices(notices)) => notices,
+            _ => Notice::open(delivery, &self.context.keyring).unwrap_or_default(),
+        };
         for notice in notices.into_iter().take(MAX_NOTICES) {
             let speaks_for = |party| self.context.directory.is_hosted_by(party, delivery.sender);
             let is_own = |party| speaks_for(party) && self.context.hosts(party);

@@ -22,6 +22,7 @@ use stream::{Batch, Delivery, MemberId};
 use super::cache::Cache;
 use super::expiries::Expiries;
 use super::flights::{Flights, Stance};
+use super::look_ahead::{Opened, Results};
 use super::missing_legs::Gap;
 use super::needs::Resource;
 use super::queues::Queues;
@@ -41,6 +42,7 @@ pub struct Step<'a> {
     pub cache: &'a mut Cache,
     pub expiries: &'a mut Expiries,
     pub diary: &'a mut Diary,
+    pub ahead: Option<&'a Results>,
     pub own_votes: OwnVotes<'a>,
     /// As [`LAST_THEFT`](crate::schema::LAST_THEFT) has it.
     pub last_theft: &'a mut Option<Offset>,
@@ -74,6 +76,10 @@ impl Step<'_> {
         self.effects.touched.sort_unstable();
         self.effects.touched.dedup();
         (self.db.into_changes(), self.effects)
+    }
+
+    pub(super) fn opened_ahead(&self, delivery: &Delivery) -> Option<Opened> {
+        self.ahead?.take(delivery, self.context)
     }
 
     /// Any member can address anything to this node. What makes no sense is passed over, by every

@@ -145,7 +145,7 @@ impl Step<'_> {
         }
         self.effects.touched.push(Topic::Trade(decoy.key.clone()));
         let outcome = Outcome::Aborted(Code::Malformed);
-        self.end_attempt(decoy, &self.hosted_parties(decoy), outcome, false, at)
+        self.end_attempt(decoy, &decoy.hosted_parties(self.context), outcome, false, at)
     }
 
     /// For a flight that has landed with a commit, but without its reservations or its id.

@@ -3,6 +3,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -18,10 +19,12 @@ use super::metrics::{METRICS, Vitals};
 use super::placement::{Loop, Place};
 use super::reader::Stop;
 use super::shared::{Serving, Shared};
-use crate::{CommitOffsets, Fault, OwnVotes, Participant, Theft, VotesUnread};
+use crate::{CommitOffsets, Fault, LookAhead, OwnVotes, Participant, Theft, VotesUnread};
 
 /// Batches that are waiting are applied as one, up to about this many deliveries.
 const MAX_MERGED_DELIVERIES: usize = 64;
+/// A busy node has a batch of this many opened on another thread. A smaller one is done before that wakes.
+const WORTH_LOOKING_AHEAD: usize = 24;
 /// How often a party without updates is told how far its node has read.
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 /// For the sequencer to tell the node its own votes, while clients wait too. After that the node
@@ -32,6 +35,7 @@ pub struct Feed {
     config: Config,
     core: Participant,
     driver: Driver,
+    opener: SyncSender<LookAhead>,
     serving: Arc<Serving>,
     shared: Arc<Shared>,
     place: Place,
@@ -76,13 +80,25 @@ impl Feed {
         config: Config,
         core: Participant,
         driver: Driver,
+        opener: SyncSender<LookAhead>,
         serving: Arc<Serving>,
         shared: Arc<Shared>,
     ) -> Self {
         let (place, vitals, is_connected) = (Place::OwnThread, Vitals::default(), false);
         // Or nodes that started together would go on flushing at the same moment.
         let heartbeat_at = Instant::now() + 2 * HEARTBEAT_EVERY.mul_f64(rand::random());
-        Self { config, core, driver, serving, shared, place, is_connected, vitals, heartbeat_at }
+        Self {
+            config,
+            core,
+            driver,
+            opener,
+            serving,
+            shared,
+            place,
+            is_connected,
+            vitals,
+            heartbeat_at,
+        }
     }
 
     /// Applies the batches that have arrived as one. Any other event ends the turn.
@@ -125,6 +141,9 @@ impl Feed {
         let key_epoch = is_governed.then(|| core.context().keyring.key_epoch());
         if is_governed {
             core.on_keys(commit::read_keys(&self.config.seed)?)?;
+        }
+        if *place == Place::OwnThread && batch.deliveries.len() >= WORTH_LOOKING_AHEAD {
+            let _ = self.opener.try_send(core.look_ahead(batch));
         }
         let own_votes = |after, through| read_own_votes(after, through, serving, *place);
         let rewinds = apply(core, batch, &own_votes, serving, &self.shared)?;

@@ -1,6 +1,7 @@
 //! The core's thread: it opens the store, starts the threads that work beside it, runs the [`Feed`] or
 //! lends it to the API's thread, and begins again if the store fails.
 
+use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,7 @@ use super::shared::{Serving, Shared};
 use super::sweeper::Sweeper;
 use super::threads::{block_until, named};
 use super::{Config, placement};
-use crate::{Fault, Participant, VotesUnread};
+use crate::{Fault, LookAhead, Participant, VotesUnread};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Another sequencer may have uploaded the missing segments, or an operator put them back.
@@ -201,7 +202,11 @@ fn run_threads(
                 });
             })
             .expect("a node can have a few threads");
-        let feed = Feed::new(config.clone(), core, driver, serving.clone(), shared.clone());
+        let (opener, batches) = sync_channel(1);
+        named("opener")
+            .spawn_scoped(threads, || batches.into_iter().for_each(LookAhead::run))
+            .expect("a node can have a few threads");
+        let feed = Feed::new(config.clone(), core, driver, opener, serving.clone(), shared.clone());
         let turns = serving.stop.run_until_cancelled(placement::run(feed, runtime.clone()));
         let failure = || serving.failure.get().cloned().map(Stop::from);
         let result = this_thread.block_on(turns).or_else(failure).map_or(Ok(()), Err);

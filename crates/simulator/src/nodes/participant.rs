@@ -505,6 +505,10 @@ impl ParticipantNode {
         let keys = &env.seed_files[&member_of(self.node.participant)];
         let has_keys = if batch.is_governed() { core.on_keys(keys.clone()) } else { Ok(()) };
         let own_votes = own_votes(&env.witness.log.submissions, member_of(self.node.participant));
+        // Twins then differ in which batches are opened ahead, and must still agree.
+        if (batch.through.offset.0 + u64::from(self.node.replica)).is_multiple_of(2) {
+            core.look_ahead(batch).run();
+        }
         let applied = has_keys.and_then(|()| core.on_batch(batch, &own_votes));
         drop(own_votes);
         let effects = match applied {
