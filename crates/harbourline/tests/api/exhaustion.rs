@@ -137,3 +137,38 @@ async fn a_call_that_waits_for_the_future_ends_with_its_token() {
         assert_eq!(problem.code, Code::Unauthenticated);
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_clients_keep_it_busy_votes_from_another_thread() {
+    let test = market().await;
+    let health = &test.cluster().node("custodian").unwrap().health;
+    let has_own_thread = async |value: u8| {
+        let line = format!("harbourline_core_has_own_thread {value}\n");
+        shell::health::scrape(health).await.ok()?.contains(&line).then_some(())
+    };
+    let client = test.client("bank-a").await;
+    eventually("one thread does all", async || has_own_thread(0).await).await;
+    committed(settle(&client, purchase("t1", 1)).await);
+
+    // Each is decoded on the API's thread before it is refused.
+    let greedy = Raw::connect(test.profile("bank-b")).await;
+    let legs = vec![v1::Leg::default(); 100_000];
+    let call = Call::Submit(v1::SubmitRequest { legs, ..Default::default() });
+    let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
+    let calls = stream::iter(0..).take_until(stopped).map(move |number| v1::ExchangeRequest {
+        number,
+        call: Some(call.clone()),
+        brief: true,
+    });
+    let answers = greedy.stub().exchange(greedy.request(calls)).await.unwrap().into_inner();
+    let hammering = tokio::spawn(answers.count());
+    eventually("the core moves", async || has_own_thread(1).await).await;
+    committed(settle(&client, purchase("t2", 1)).await);
+    assert!(!hammering.is_finished());
+
+    drop(stop);
+    in_time(hammering).await.unwrap();
+    eventually("the core comes back", async || has_own_thread(0).await).await;
+    committed(settle(&client, purchase("t3", 1)).await);
+}

@@ -11,6 +11,18 @@ use crate::{NOTHING, Scene};
 const THEFT: &str = "a pays mallory 100 EUR";
 const MALFORMED: Ballot = Ballot::Reject(Reason::Malformed);
 
+/// Both are opened before either is applied, when the store knows nothing of the id.
+#[test]
+fn a_replay_in_the_same_batch_as_its_request_is_a_duplicate() {
+    let mut scene = Scene::where_a_trusts_mallory();
+    scene.stage.pause("mediator");
+    scene.stage.pause("a");
+    scene.attack(Attack::AsItIs, "mallory/t1", "a pays mallory 10 EUR");
+    let at = scene.attack(Attack::Replay, "mallory/t1", THEFT);
+    scene.stage.wake("a");
+    assert_eq!(scene.ballot("a", at), Ballot::Reject(Reason::Duplicate));
+}
+
 #[test]
 fn a_replayed_request_is_paid_once_and_shown_once() {
     let mut scene = Scene::where_a_trusts_mallory();
