@@ -47,7 +47,7 @@ sequencer is slow answers its clients promptly, so the leader now tells each con
 ## Members that limp
 
 Operators could see only `lag_ms` of a mediator or a participant. Since `5dd0064` each samples how late a timer fires on the thread that reads the log, and how much later than usual its reports reach the leader.
-The leader hands back the median over all members, and a node that is far above it raises `NODE_SLOW`. That costs five wake-ups a second. Comparing a node with its twin was argued against, since most participants
+The leader hands back the median over all members, and a node that is far above it raises `NODE_SLOW`. That cost five wake-ups a second, and [now costs one](one-thread-for-a-participant.md#the-rest-of-a-turn). Comparing a node with its twin was argued against, since most participants
 have none, and twins that share a slow link would excuse each other. Batches cannot stand in for the timer, because an idle member's are up to 50 ms old when they are sent.
 
 The same commit sends readers back to a replica that has recovered, where no site says which is theirs. Before, two faults on one machine left the leader serving everybody.

@@ -20,7 +20,7 @@ pub struct NodeFile {
     pub health: String,
     /// How `up`, `down` and `status` find the process. A service manager has no need of it.
     pub pid_file: Option<PathBuf>,
-    /// For network I/O. A participant has one more, for its core and its link to the sequencer.
+    /// For network I/O. A participant has one more for its core and its link, while it is busy.
     /// A sequencer ignores it, and takes threads as its load calls for them.
     pub threads: NonZero<usize>,
     pub role: RoleConfig,
