@@ -111,9 +111,12 @@ impl Amendment {
         postcard::from_bytes(common.strip_prefix(&[HEADING])?).ok()
     }
 
+    fn encode(&self) -> Bytes {
+        postcard::to_extend(self, vec![HEADING]).expect("it always encodes").into()
+    }
+
     pub fn submission(&self, parts: Vec<(MemberId, Bytes)>, expires_at: Timestamp) -> Submission {
-        let common = postcard::to_extend(self, vec![HEADING]).expect("it always encodes").into();
-        Submission { class: Class::Registry, expires_at, once: None, common, parts }
+        Submission { class: Class::Registry, expires_at, once: None, common: self.encode(), parts }
     }
 }
 
@@ -172,12 +175,18 @@ impl Charter {
     /// As [`admits`](Self::admits), for the sequencer, which also sees all of the parts. A log whose
     /// founding lists no governors is open to all.
     pub fn admits_whole(&self, submission: &Submission, at: Timestamp) -> bool {
-        self.council.is_none()
-            || submission.class == Class::Registry
-                && Amendment::decode(&submission.common).is_some_and(|change| {
-                    self.admits(&change, at)
-                        && change.parts == Amendment::digest_of_parts(&submission.parts)
-                })
+        let Some(council) = &self.council else { return true };
+        // No signature covers the approval or the encoding, and the log keeps both for ever.
+        let is_unpadded = |change: &Amendment| {
+            change.approval.signatures.len() <= council.governors.len()
+                && change.encode() == submission.common
+        };
+        submission.class == Class::Registry
+            && Amendment::decode(&submission.common).is_some_and(|change| {
+                self.admits(&change, at)
+                    && change.parts == Amendment::digest_of_parts(&submission.parts)
+                    && is_unpadded(&change)
+            })
     }
 
     pub fn follow(&mut self, change: &Amendment) {

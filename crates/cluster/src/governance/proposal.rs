@@ -167,7 +167,9 @@ impl Proposal {
                 }
                 let approve = |governor: &Governor, subject| {
                     check_is_current(governor, after, approval.valid_until)?;
-                    check_quorum(governor.council(), subject, &approval).map(|()| approval.clone())
+                    let (council, mut approval) = (governor.council(), approval.clone());
+                    approval.signatures.retain(|key, _| council.name_of(*key).is_some());
+                    check_quorum(council, subject, &approval).map(|()| approval)
                 };
                 let made = governance.enact_with(*motion, &approve).await?;
                 Ok(Enacted::Change(governance.cluster.into(), made))

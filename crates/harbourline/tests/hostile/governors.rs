@@ -95,7 +95,14 @@ async fn the_leader_takes_nothing_from_one_governor_of_two() {
     let parts = vec![(MemberId::MEDIATOR, "free of any quota".into())];
     let note =
         Submission { class: Class::Finishes, common: "note".into(), parts, ..harmless.clone() };
-    for forgery in [alone, swapped, note] {
+    // The log keeps a change for ever, and sends it to everybody.
+    let common = [&harmless.common[..], &[0; 1 << 20]].concat().into();
+    let padded = Submission { common, ..harmless.clone() };
+    let mut change = stream::Amendment::decode(&harmless.common).unwrap();
+    let junk = *change.approval.signatures.values().next().unwrap();
+    change.approval.signatures.insert(shell::Fingerprint::default(), junk);
+    let oversigned = change.submission(harmless.parts.clone(), harmless.expires_at);
+    for forgery in [alone, swapped, note, padded, oversigned] {
         assert_eq!(submit(&addresses, &tls, &forgery).await, Some(Refusal::NotGovernance));
     }
 
