@@ -183,6 +183,9 @@ fn an_instruction_waits_out_a_suspension_without_using_up_its_attempts() {
             "{subject:?}"
         );
 
+        let attempts = stage.instruction("a", "a/t1").unwrap().attempts.len();
+        assert!(attempts <= 1, "{subject:?}: {attempts}");
+
         suspend(&mut stage, &subject, false);
         stage.pass_to(stage.now().plus(Duration::from_secs(1)));
         assert_eq!(stage.outcome("b", "a/t1"), Some(Outcome::Committed), "{subject:?}");

@@ -42,18 +42,7 @@ fn commit_unseen(scene: &mut Scene, name: &str, legs: &str, victims: &[(&str, Sh
 }
 
 fn commit_draft(scene: &mut Scene, mut draft: Draft, victims: &[(&str, Shown)]) -> Offset {
-    let mut roots = Vec::new();
-    for (victim, shown) in victims {
-        roots.push(tamper(&mut scene.stage, &mut draft, victim, *shown));
-        scene.stage.pause(victim);
-    }
-    let mut request = scene.stage.hostile().request(&draft);
-    for ((victim, _), root) in victims.iter().zip(roots) {
-        let (to, part) = request.parts.iter_mut().find(|it| it.0 == member(victim)).unwrap();
-        let sealed = commit::Vouched::split(part).unwrap().sealed;
-        *part = root.vouch(sealed, *to, scene.stage.hostile().keyring()).unwrap();
-    }
-    let requested_at = scene.send(request);
+    let requested_at = request_unseen(scene, &mut draft, victims);
     for (victim, _) in victims {
         let victim = member(victim);
         let thief = Hostile::new(victim, keys(victim), scene.stage.registry.clone(), 0);
@@ -62,6 +51,22 @@ fn commit_draft(scene: &mut Scene, mut draft: Draft, victims: &[(&str, Shown)]) 
         scene.stage.send(victim, thief.vote(requested_at, ballot));
     }
     requested_at
+}
+
+/// The victims are left paused.
+fn request_unseen(scene: &mut Scene, draft: &mut Draft, victims: &[(&str, Shown)]) -> Offset {
+    let mut roots = Vec::new();
+    for (victim, shown) in victims {
+        roots.push(tamper(&mut scene.stage, draft, victim, *shown));
+        scene.stage.pause(victim);
+    }
+    let mut request = scene.stage.hostile().request(draft);
+    for ((victim, _), root) in victims.iter().zip(roots) {
+        let (to, part) = request.parts.iter_mut().find(|it| it.0 == member(victim)).unwrap();
+        let sealed = commit::Vouched::split(part).unwrap().sealed;
+        *part = root.vouch(sealed, *to, scene.stage.hostile().keyring()).unwrap();
+    }
+    scene.send(request)
 }
 
 /// Returns the root that the submitter vouches for to the victim.
@@ -139,6 +144,24 @@ fn a_commit_is_shown_whole_at_its_own_offset_whatever_the_node_was_sent() {
         stage.submit(&trade("a/after", "a pays b 91 EUR")).unwrap();
         assert_committed(stage, "a/after", &["a", "b", "mint"]);
         assert_in_agreement(stage);
+    }
+}
+
+#[test]
+fn without_a_thief_a_spoilt_view_holds_no_node_and_the_abort_answers_no_question() {
+    let (same_id, other_id) = (Shown::Decoy("mallory/t1"), Shown::Decoy("mallory/decoy"));
+    for shown in [Shown::Nothing, Shown::AllBut(1), Shown::AllBut(2), same_id, other_id] {
+        let mut scene = scene();
+        let mut draft = scene.stage.hostile().draft(&trade("mallory/t1", TWO_LEGS), Offset::MAX);
+        request_unseen(&mut scene, &mut draft, &[("a", shown)]);
+        let stage = &mut scene.stage;
+        stage.wake("a");
+        assert_eq!(stage.outcome("b", "mallory/t1"), Some(Outcome::Aborted(Code::Malformed)));
+        assert!(!is_held(stage, "a") && alarmed(stage).is_empty());
+
+        let question = Notice::LegsWanted(offsets(stage, "b", "mallory/t1"));
+        tell(stage, "a", &["b", "mint", "registrar"], &question);
+        assert!(answers(stage, "a").is_empty());
     }
 }
 
