@@ -23,8 +23,9 @@ const MAX_THREADS: usize = 4;
 const MAX_BLOCKING_THREADS: usize = 32;
 const JUDGE_EVERY: Duration = Duration::from_millis(200);
 /// Connections leave a loop that is busy for this share of its time, in turns that take this long.
+/// A trade waits for about ten turns in all.
 const BUSY_SHARE: f64 = 0.85;
-const LONG_TURN: Duration = Duration::from_millis(2);
+const LONG_TURN: Duration = Duration::from_millis(1);
 /// They come back once the loop and the pool together are less busy than this share of one thread.
 const RETURN_BELOW: f64 = 0.75;
 /// The pool's own wake-ups can keep it above that. So unless the log is heavy, they come back after this
