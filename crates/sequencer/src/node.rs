@@ -35,6 +35,9 @@ use crate::{Config, ConnectionId, Directory, Input, Log, Now, Output, Replica, S
 const QUEUE_CAPACITY: usize = 1024;
 /// How many inputs of each queue are taken before the core is polled.
 const INPUTS_PER_POLL: usize = 256;
+/// While the log is heavy, turns that hear from members are this far apart. Their packets then wake
+/// nobody, and more of them share a read.
+const HEAVY_TURN: Duration = Duration::from_micros(400);
 const MAX_HANDSHAKES: usize = 2048;
 const HAND_OVER_WITHIN: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -101,6 +104,13 @@ pub async fn run(
     core.join_all().await.remove(0)
 }
 
+/// Interrupt coalescing. It blocks the thread on purpose, since a runtime that waits is woken by every packet.
+async fn sleep_after_writing(until: Instant) {
+    tokio::task::yield_now().await;
+    std::thread::sleep(until.saturating_duration_since(Instant::now()));
+    tokio::task::yield_now().await;
+}
+
 fn cannot_start_thread(error: std::io::Error) -> NodeError {
     let message = format!("cannot start a thread ({error}); raise the process's limits");
     NodeError::transient("OUT_OF_RESOURCES", message)
@@ -147,13 +157,17 @@ impl Node {
             inside.extend(std::iter::from_fn(|| from_inside.try_recv().ok()).take(INPUTS_PER_POLL));
             outside
                 .extend(std::iter::from_fn(|| from_members.try_recv().ok()).take(INPUTS_PER_POLL));
-            let now = self.now();
+            let (now, has_heard_members) = (self.now(), !outside.is_empty());
             inside.drain(..).for_each(|input| self.replica.handle(now, input));
             outside.drain(..).for_each(|input| self.hear_member(now, input));
             for output in self.replica.poll(now)? {
                 self.carry_out(output);
             }
-            self.pool.note_turn(self.started + now.monotonic, self.replica.is_log_heavy());
+            let (began, is_heavy) = (self.started + now.monotonic, self.replica.is_log_heavy());
+            self.pool.note_turn(began, is_heavy);
+            if is_heavy && has_heard_members {
+                sleep_after_writing(began + HEAVY_TURN).await;
+            }
             // The connections must write and read between two turns, even if the core need not wait.
             if self.replica.has_work() || !from_inside.is_empty() || !from_members.is_empty() {
                 tokio::task::yield_now().await;
