@@ -10,6 +10,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Whole trades** | [binding the sides](binding-the-sides.md), [what a client is told about an id](answers-about-an-id.md) |
 | **Consent** | [rights, totals, and revoking all](rights-and-totals.md) |
 | **The sequencer** | [the Raft library](raft-library.md), [its log](the-sequencers-log.md), [its time](sequencer-time.md), [once-tags and resends](once-tags-and-resends.md), [the restart rule](restart-rule.md), [a bad replica or member](a-bad-replica-or-member.md), [the archive](archive-and-pruning.md) |
+| **What a sequencer costs** | [one loop, batching, the leader's bytes and the end of `relay`](one-loop-for-a-sequencer.md), [quiet members](quiet-members.md) |
 | **The object store** | [slow restores, the wrong store, and gaps in the archive](the-wrong-object-store.md) |
 | **Participants and clients** | [the store](participant-store.md), [backups](backups.md), [pruning history](pruning-history.md), [reconciling from the disk](reconciling-from-the-disk.md), [a send that went out](a-send-that-went-out.md), [a client that outlasts its node](a-client-that-outlasts-its-node.md) |
 | **Storage that does not age** | [files that are the backup](files-that-are-the-backup.md), [what a trade leaves](what-a-trade-leaves.md), [spans of contracts](spans-of-contracts.md) |
