@@ -38,5 +38,6 @@ true when it was written. [docs/](../docs) says what is true now.
 | **The store, attacked** | [six faults in backups and restores, and what held](attacking-the-store.md) |
 | **What a trade writes** | [the bytes that the log writes](bytes-of-the-log.md), [what the archive must keep, and how fast](what-the-archive-must-keep.md) |
 | **A participant's wake-ups** | [one thread while it is quiet, and three when it is busy](one-thread-for-a-participant.md) |
+| **What a trade computes** | [the CPU that batching cannot remove](what-batching-cannot-remove.md) |
 | **Long runs** | [a driver that streams](a-driver-that-streams.md) |
 | **A back office** | [the SQL feed](the-sql-feed.md) |
