@@ -4,7 +4,7 @@ Participants took about 70% of a trade's CPU, in 14 wake-ups a trade. Every wake
 number matters. Half of them were one thread of a node waking another, or a timer that found nothing to do.
 
 **Decision.** While a node is quiet, its link, core and API share one thread (`5f80920`), and its other threads have no timers (`68bfdaa`). Under load
-the core moves to a thread of its own, and a third opens its envelopes. No setting chooses.
+the core moves to a thread of its own, and a third opens its envelopes (`0ab89c2`). No setting chooses.
 
 Every figure is from one run on a shared 32-core machine at a load average of 35 to 220. Two clusters ran at the same moment, with one seed, so a row
 can be compared and its waits mean nothing. Wake-ups are voluntary context switches, from `/proc/PID/task/*/status`, over 8 s.
@@ -46,7 +46,10 @@ that is dearest: at a load of 134, a third of these wake-ups were on the core's 
 - **The link is a state machine with one timer** (`stream/src/link/driver.rs`), where it was three tasks, a channel and three timers. A turn reads, applies, and writes its votes and its report together.
 - **A connection pulls its streams**, so no task or channel stands between the core and the client's socket. All quiet streams get their heartbeat in one turn that was happening anyway.
 - **The loop wakes the flusher, which wakes the merger**: once a second while there are changes, and every five otherwise. A node that needs no hold has no timer for it.
-- **A calm node times one sample in five** for [its limp](machines-that-limp.md#members-that-limp), and all of them after any stall of 5 ms. A node that begins to stall is noticed a few seconds later for it.
+- **A calm node times one sample in five** (`e7f5e50`) for [its limp](machines-that-limp.md#members-that-limp), and all of them after any stall of 5 ms. A node that begins to stall is noticed a few seconds later for it.
+
+At `e640bae`, which also wakes quiet members less often, an idle consortium of 150 used **0.39 of a core**: 0.24 in participants, at 20 wake-ups a second each, and 0.14 in sequencers. That is one
+measurement of 10 s after `harbourline up`, at a load of 55. With the driver following 600 streams and making 40 reads and 2 trades a second, it was 0.60. A thousand participants were not run.
 
 ## Opening ahead
 
@@ -60,9 +63,10 @@ opens ahead in half of the batches, and tests fail when either check is removed.
 | --- | --- | --- | --- |
 | first pair | 58 | 46 | 8 |
 | second pair | 56 | 52 | 8 |
+| against a build from before the change, at a load of 225 | 50 | 47 | 7 |
 
-That is the threads' CPU time, at a load of 140, where the opener often came too late. "Alone" is the same commit with `WORTH_LOOKING_AHEAD` out of reach. The command was
-`bench --seconds 12 --rate 2500 --contracts 300000 --participants 6 --replicas 2 --seed 1 --fault 100:kill:p001:12500`. **So the core gains 7 to 20%, and 35,000 trades a second at one node has not been shown.**
+That is the threads' CPU time, at a load of 140, where the opener often came too late. In the pairs, "alone" is the same commit with `WORTH_LOOKING_AHEAD` out of reach. The command was
+`bench --seconds 12 --rate 2500 --contracts 300000 --participants 6 --replicas 2 --seed 1 --fault 100:kill:p001:12500`. **So the core gains 6 to 20%, and 35,000 trades a second at one node has not been shown.**
 It needs 28 µs a trade, which only a cheaper commit can give.
 
 ## Wrong guesses
