@@ -85,7 +85,7 @@ To compare what a range of seeds exercises, run `harbourline simulate --seeds 66
 
 ## The changes since `25e018a`
 
-Somebody who wrote none of them read every change to a test, to the simulator's checks and to the outside check's rules between `25e018a` and `ada3b70`.
+Somebody who wrote none of them read the changes to existing tests, to the simulator's checks and to the outside check's rules between `25e018a` and `3763c3f`.
 The verdicts come from reading, unless a row gives figures.
 
 ### Weaker, and made strict again
@@ -125,14 +125,16 @@ The verdicts come from reading, unless a row gives figures.
 | S7 looks for the member's id, and L4 ages its disks for 3 s (`3308fc5`, `4987016`) | Yes. The documents promise the id, and 2.5 s | Yes |
 | A forged backup after a rotation (`9322cbf`) | No. The command was fixed | The old tests are unchanged, and one is added |
 | The council's test waits for a node to list a change (`1226ebf`) | Yes. A node reads a change some time after it is in the log | Yes. It requires the same numbers |
+| The gate no longer has to lose an early verdict's votes (`a4624f7`) | It was a count of what the dice exercised | Stricter. Seeds that are drawn for it must do so over 30 times, where once was enough |
+| The tests of governors gain forgeries, and those of the store follow its new writes (`98c2b3d`, `243b902`, `801a633`) | Nothing was replaced | Yes |
 
 ### Two failures that came only sometimes
 
 **A fault struck the wrong node, and the injector was wrong.** It learned roles every 50 ms, and an election now ends within 20, so "a follower" could be the new leader.
 Polling faster only narrows that, and so does asking once, since any follower may be about to win. It now asks just before the fault, and lets an election end first.
 The first version returned as soon as a leader answered. All others then still passed for unready, and it struck the dead leader again, in 1 run of 8.
-It now waits for a ready follower too. The price is that a fault on a role no longer lands inside an election. The simulator's faults still do.
-The old injector passed 8 runs of 8 here, so only the unit tests in `roles.rs` were seen to fail without the change.
+It now waits for a ready follower too, and passed 16 runs of 16 with the second fault 0 to 40 ms after the first. The price is that a fault on a role no longer lands inside an election. The simulator's faults still do.
+The old injector failed twice in other people's runs, but passed 8 of 8 here, so only the unit tests in `roles.rs` were seen to fail without the change.
 
 **Two floods each had a call stopped at a load of 188, and the system was wrong.** The first guess was that any starved machine does that. But with 14, 22 and 40 busy loops
 on the same two cores, 20 s of trades without a flood were never stopped, and the flood of votes was, with 14 and with 40. There were two causes.
