@@ -41,3 +41,4 @@ true when it was written. [docs/](../docs) says what is true now.
 | **What a trade computes** | [the CPU that batching cannot remove](what-batching-cannot-remove.md) |
 | **Long runs** | [a driver that streams](a-driver-that-streams.md) |
 | **A back office** | [the SQL feed](the-sql-feed.md) |
+| **Governors and early verdicts, attacked** | [three faults in what one governor could do, and what held](attacking-governors-and-early-verdicts.md) |
