@@ -35,7 +35,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **After a stall** | [calls that the node holds](held-calls.md) |
 | **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [old disks, found in time](old-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
 | **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md) |
-| **The store, attacked** | [six faults in backups and restores, and what held](attacking-the-store.md) |
+| **The store, attacked** | [six faults in backups and restores, and what held](attacking-the-store.md), [pruning by files, recycled segments and old disks](attacking-pruning-by-files.md) |
 | **What a trade writes** | [the bytes that the log writes](bytes-of-the-log.md), [what the archive must keep, and how fast](what-the-archive-must-keep.md) |
 | **A participant's wake-ups** | [one thread while it is quiet, and three when it is busy](one-thread-for-a-participant.md) |
 | **What a trade computes** | [the CPU that batching cannot remove](what-batching-cannot-remove.md) |

@@ -45,8 +45,8 @@ pub struct Retention {
     /// How much more may pile up, in memory and on disk, while the object store is away. Beyond it
     /// new work is refused, and beyond one and a quarter times it, all work.
     pub backlog_bytes: usize,
-    /// The archive keeps this much of the past whatever backups cover, for [`stream::Start::Recent`].
-    /// It must be longer than a starting mediator looks back.
+    /// The archive keeps this much before its own end whatever backups cover, for [`stream::Start::Recent`]
+    /// and for a log that is resumed from there. It must be longer than a starting mediator looks back.
     pub archive_ms: u64,
 }
 

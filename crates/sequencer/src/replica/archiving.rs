@@ -308,7 +308,9 @@ impl Archiving {
             let archive_time = Duration::from_millis(self.retention.archive_ms);
             // A segment that this replica has yet to compare with its own may be an abandoned one.
             let compared = Timestamp(self.archived_through.0 + 1);
-            let older_than = history.offset().minus(archive_time).min(compared);
+            // The time counts back from the archive's end, where the log goes on if every disk is lost.
+            // Members then give up their later backups, and read on from one of those before it.
+            let older_than = history.offset().min(compared).minus(archive_time);
             let overdue_age = (archive_time * OVERDUE_FACTOR).max(LEAST_OVERDUE_AGE);
             Pruning { backups, older_than, overdue_before: history.offset().minus(overdue_age) }
         });

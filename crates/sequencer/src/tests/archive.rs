@@ -286,3 +286,25 @@ fn the_archive_has_the_envelopes_that_a_backup_covered_before_their_segment_had_
     let restored = world.join_from_the_beginning(3, 0);
     world.until("it is read", |world| world.members[restored].has_read("covered"));
 }
+
+/// A backup from after the archive's end is given up with the sequencers' disks, and then covers nothing.
+#[test]
+fn a_quiet_log_keeps_the_last_of_its_archive_however_old_that_is() {
+    let retention = Retention { segment_bytes: 256 << 10, archive_ms: 2_000, ..SMALL };
+    let mut world = World::new(3, retention, 0);
+    let [active, covered] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    trade(&mut world, active, 8);
+    world.say(covered, "covered");
+    world.send(active, submission(Class::Starts, vec![0; 256 << 10], &[2]));
+    world.run_ms(1_000);
+    for member in [active, covered] {
+        let position = world.members[member].position;
+        world.members[member].outbox.backed_up(position.offset);
+    }
+    world.run_ms(10_000);
+    assert!(pruned_through(&world) > Timestamp::ZERO);
+    let restored = world.join_from_the_beginning(3, 0);
+    world.members[restored].may_lose = true;
+    world.run_ms(1_000);
+    assert!(world.members[restored].has_read("covered"));
+}
