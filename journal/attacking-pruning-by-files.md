@@ -13,11 +13,11 @@ It showed when a cluster that had been idle for a while was wiped. [The earlier 
 
 | option | verdict |
 | --- | --- |
-| **`archive_ms` counts back from the archive's end** | built. A busy log is hardly affected, and a quiet one keeps one segment more |
+| **`archive_ms` counts back from the archive's end** | built at `a73f05a`. A busy log is hardly affected, and a quiet one keeps one segment more |
 | count only a backup that lies within the archive | argued. It is exact, and would also save a member that was down for that minute. The leader would need two promises for each member, and `PRUNING_HELD` the later one |
 | close a segment by its age | argued. It would also bound the commits that a quiet ledger can lose, at the cost of an object every few seconds |
 
-| one run each: 200 trades a second for 25 s, 12 s of quiet, and then every sequencer's disk is lost | at `455eed4` | with the change |
+| one run each: 200 trades a second for 25 s, 12 s of quiet, and then every sequencer's disk is lost | at `455eed4` | with that change |
 | --- | --- | --- |
 | participants' replicas that serve again | 0 of 5 | 5 of 5 |
 
