@@ -12,7 +12,9 @@ Each was first seen as a failing test on real processes. What held was mostly ar
 | **Nobody signed a proposal's paperwork.** It holds the host and the key for which an admission has the authority certify an API. Whoever carried the file could name another member's host and a key of their own, and then pass for that member's API and collect tokens | A signed admission with another host was enacted | Built at `50623dd`: governors are shown the hosts, the fingerprint covers the API's keys, and each governor signs the paperwork apart. A digest of it in the change would need only one signature. But a governor can send the change to the log alone, and then hand over an altered file. The submitter would find the change in force, and have no draft to check against |
 | **One governor could pad an approved change**, with trailing bytes or with signatures of nobody, up to 4 MiB. The log keeps a change for ever, and sends it to every member | The leader took a change with 1 MiB of zeros after it | Built at `243b902`: the leader takes only the canonical encoding, with no more signatures than there are seats. Requiring every signature to hold would be tighter, but a proposal with one spoilt signature and a good quorum should still pass |
 
-The guide to deployment also said that `founding/` holds no secrets, and sent it to the object servers' machines. It holds the salt. The guide now keeps it to the sequencers' machines.
+The words of a retirement also left out its serial number, so a proposer could have had one signed that comes into force only after the next reinstatement. They now show it.
+
+The guide to deployment said that `founding/` holds no secrets, and sent it to the object servers' machines. It holds the salt. The guide now keeps it to the sequencers' machines.
 
 Four things were true of the design and missing from the documents. We wrote them down, and changed no code.
 
@@ -37,10 +39,6 @@ Four things were true of the design and missing from the documents. We wrote the
 | Twins end an instruction differently under overload | Reports and the coordinator's word are in the log, and a report counts only from the node's own member | argued |
 | `OVERLOADED_UNTIL_DEADLINE` shows that a counterparty is short | It tells a side no more than the absence of an attempt does | argued |
 | A held call is sent twice, or under retired keys | It has sent nothing, and each further try begins again from the store | argued |
-
-## What is left
-
-The words of a retirement do not show its serial number. So a proposer could have one signed that comes into force only after the next reinstatement, if that is within the time that the words do show.
 
 ```sh
 cargo test --workspace --test hostile -- governors missing_legs

@@ -276,10 +276,17 @@ fn order_in_words(order: &Order) -> String {
         Order::ResumeLog { lost_after } => {
             format!("Resume the log, and give up every commit after offset {lost_after}.")
         }
-        Order::RetireSequencer { replica, is_retired: true, .. } => {
-            format!("Retire sequencer-{replica}, so that the others restart without it.")
+        Order::RetireSequencer { replica, is_retired, serial } => {
+            let what = match is_retired {
+                true => {
+                    format!("Retire sequencer-{replica}, so that the others restart without it.")
+                }
+                false => format!("Reinstate sequencer-{replica}."),
+            };
+            format!(
+                "{what}\nIt counts only after exactly {serial} earlier retirements and reinstatements."
+            )
         }
-        Order::RetireSequencer { replica, .. } => format!("Reinstate sequencer-{replica}."),
     }
 }
 

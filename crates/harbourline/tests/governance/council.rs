@@ -205,6 +205,9 @@ async fn init_sees_no_founders_key_and_the_replicas_take_orders_only_from_a_quor
     fs::copy(dir.path().join("motion"), dir.path().join("retirement")).unwrap();
     office.carry("reinstate-sequencer sequencer-4");
     assert_eq!(failure(&mut office.at_home("alice", "submit retirement")).0, "STALE_PROPOSAL");
+    success(&mut office.at_home("alice", "retire-sequencer sequencer-4 --propose again"));
+    let words = |file| success(&mut office.at_home("bob", &format!("show {file}")))["words"].take();
+    assert_ne!(words("again"), words("retirement"), "one could be signed in place of the other");
 
     // The replicas that are left have applied none of their log, and must still know who governs.
     let offset = office.carry("set-governors --remove carol")["offset"].as_u64().unwrap();
