@@ -118,10 +118,12 @@ impl World {
             meter: Meter::default(),
         };
         world.mediator.on_head(world.now);
-        let roster = world.registry.publish(&governance).expect("the keys are sound").remove(0);
-        world.sequence("roster", MemberId::GOVERNANCE, roster);
+        for change in world.registry.publish(&governance).expect("the keys are sound") {
+            world.now.0 += 1;
+            let delivery = change.delivery_to(MemberId::MEDIATOR, MemberId::GOVERNANCE, world.now);
+            world.unread.entry(MemberId::MEDIATOR).or_default().extend(delivery);
+        }
         world.mediate();
-        world.unread.clear();
         world
     }
 
