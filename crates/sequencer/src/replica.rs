@@ -511,7 +511,7 @@ impl Replica {
         });
         let head = if has_caught_up { self.history.head } else { Default::default() };
         let limp = self.consensus.limp().map(|limp| (Alarm::SequencerSlow, limp.to_string()));
-        let loss = self.consensus.halt().map(|survey| (Alarm::LogLost, survey.cause()));
+        let loss = self.consensus.confirmed_halt().map(|survey| (Alarm::LogLost, survey.cause()));
         let low = self.leader.as_ref().and_then(|leader| {
             let members = list(&leader.running_low())?;
             Some((

@@ -170,6 +170,11 @@ impl Consensus {
         self.restart.halt()
     }
 
+    /// The same, once it is sure enough to raise an alarm.
+    pub fn confirmed_halt(&self) -> Option<&Survey> {
+        self.halt().and(self.restart.confirmed_halt())
+    }
+
     /// The state of the log after its last entry, committed or not.
     pub fn last_stamp(&self) -> Stamp {
         self.node.store().stamp_at(u64::MAX)

@@ -82,14 +82,27 @@ pub struct Restart {
     term: u64,
     /// Of the last round that was complete.
     survey: Option<Survey>,
+    /// See [`Self::confirmed_halt`].
+    is_halt_confirmed: bool,
 }
 
 impl Restart {
     pub fn new(seat: Seat, retirement: Retirement, seed: u64) -> Self {
         let lines = vec![Line::default(); seat.replica_count.into()];
         let (round, floor, ask_at, survey) = Default::default();
-        let mut restart =
-            Self { seat, retirement, seed, drawn: 0, lines, round, floor, ask_at, term: 0, survey };
+        let mut restart = Self {
+            seat,
+            retirement,
+            seed,
+            drawn: 0,
+            lines,
+            round,
+            floor,
+            ask_at,
+            term: 0,
+            survey,
+            is_halt_confirmed: false,
+        };
         restart.issue_passes();
         restart.begin(Purpose::DrawLines);
         restart
@@ -157,6 +170,12 @@ impl Restart {
     /// The round for which it has halted, if it has.
     pub fn halt(&self) -> Option<&Survey> {
         self.survey().filter(|survey| survey.must_halt())
+    }
+
+    /// A halt that is worth an operator's time. A round's answers can be far apart, so its suspect disks
+    /// may never have been suspect together. They were, if two rounds in a row find the same ones.
+    pub fn confirmed_halt(&self) -> Option<&Survey> {
+        self.halt().filter(|_| self.is_halt_confirmed)
     }
 
     /// Whose answers Raft is waiting for, unless it is running.
@@ -228,7 +247,10 @@ impl Restart {
             self.begin(round.purpose);
             return None;
         }
+        let is_repeat = self.halt().is_some_and(|it| it.suspects() == round.survey.suspects());
         let survey = self.survey.insert(round.survey);
+        self.is_halt_confirmed =
+            survey.must_halt() && (self.is_halt_confirmed || is_repeat || survey.loss().is_some());
         if survey.must_halt() {
             self.begin(Purpose::Rejoin);
             self.ask_at = now + ASK_AGAIN_WHILE_HALTED;
