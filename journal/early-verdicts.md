@@ -1,6 +1,7 @@
 # Early verdicts, and a mediator on several threads
 
-**A trade now waits for two syncs of the log and not three. Votes are still logged, and a verdict is still a function of the log.**
+**A verdict no longer waits for its votes to be committed. Votes are still logged, and a verdict is still a function of the log. On one machine that took
+about 8% off the median, which is far less than the round that we had hoped for. The mediator's core takes about half as long over a large batch.**
 Modelled at `94b6ca1`, and built at `455eed4`.
 
 ## The problem
@@ -20,6 +21,27 @@ We set out to build B. Listing what it would have to undo showed that only votes
 time anyway. So C leaves the committed stream and its tallies exactly as they were, and counts previewed votes on a *copy* of a tally. Nothing is ever undone, and
 a preview that is lost, late or from a deposed leader costs only the round that it would have saved. A is better by 13% of the log's bytes, which would be about 1.7 KB of the 20 or more that a trade
 writes. We did not think that worth a second way to resend votes, and a weaker defence against thieves.
+
+## What it gained
+
+Both are release builds without link-time optimisation.
+
+| | before | after |
+| --- | --- | --- |
+| **4,000/s for 15 s**, 150 participants, a quiet machine, in turn | `00e7c68` | `9fc8280` |
+| p50 of three runs, ms | 17.2, 15.7, 18.7 | 14.0, 18.4, 15.8 |
+| CPU a trade, ms | 3.29 to 3.40 | 3.26 to 3.37 |
+| of which both mediators | 0.11 | 0.14 |
+| **200/s for 12 s**, 15 participants, a shared machine, side by side | `2f98ea1` | `9fc8280` |
+| p50 of two runs, ms | 5.5, 5.6 | 5.1, 5.1 |
+| p99 | 10.8, 10.9 | 10.6, 10.7 |
+
+**At the peak the difference is within the noise**, and we did not keep those runs' p99. At the low rate it is 0.4 to 0.5 ms, where a round is perhaps 1.5.
+
+We had counted rounds as if they could overlap freely. From the code, they cannot: the leader starts no entry within 1 ms of one that is in flight, and a disk does one sync at a time. So
+an early verdict arrives just after its votes' entry has left, and queues behind it. What is saved is the votes' replication, commit and delivery, and not their sync. That should matter
+most between sites, where it is a round trip, but we have not measured it there. The next step is to hold an entry of votes back from the disk for a moment, so that its verdicts share its write.
+Option A has no such queue, which is a point in its favour that the table above misses.
 
 ## What keeps it safe
 
@@ -52,6 +74,9 @@ We took out the leader's check of the premise at `9fc8280`, and expected the fir
 A fault seldom lands in the millisecond between an entry's stamp and its first copy. So `a4624f7` adds seeds that cut a leader off just as it previews. With the check taken out, 24 of those 60 fail, and in six of them a node
 halts because the mediator seems to have lied. With it, all pass. To repeat this, make `Leader::has_premise` return `true`.
 
+In 2,000 of the new seeds, 4,852 of 80,523 early verdicts lost their votes, and none of those was sequenced. One seed, 43000000477, failed for another reason. A restarting replica's round
+of answers was so slow that it counted a disk that had since been repaired together with one that was wiped later, and raised `LOG_LOST`. Since `7e04b18` it still halts at such a round, but raises the alarm only if the next agrees.
+
 ## The mediator's ceiling
 
 One thread needed 26 µs a trade, which is 38,000 a second. Nearly all of a request's cryptography depends on no other request.
@@ -61,6 +86,10 @@ One thread needed 26 µs a trade, which is 38,000 a second. Nearly all of a requ
 | One signature for a batch of verdicts, with a Merkle path each | Argued. It saves about 7 µs, but a path makes every verdict and stored proof larger, and replicas cut batches in different places, so their verdicts would differ |
 | Several mediators, each with a share of the requests | Argued. One envelope holds votes on many requests, so each would open nearly all envelopes, or votes would need more of them. It also needs a setting |
 | **Open in parallel, count in order, seal in parallel** | Built at `455eed4`. A batch is split only if each thread gets about a quarter of a millisecond of work. A mediator that falls behind gets larger batches, so it needs no setting |
+
+With rounds of 400 trades, the core took 19.3 µs a trade on one thread, 10.8 on four and 10.1 on eight. That was a test build at `c902089`, on a shared machine, and without the link.
+An earlier try, while the machine was busier, gave 20.4, 18.6 and 15.9, so the gain needs idle cores. If the link adds 6 µs, that is about 60,000 a second. **75,000 is not shown**, and no
+real mediator has been run near either figure.
 
 Above about 9,000 trades a second the leader sends no previews. They are about 1 KB a trade on its link for two mediators, and that link is the first thing to fill. This threshold is argued, and was not measured.
 
@@ -75,6 +104,7 @@ Above about 9,000 trades a second the leader sends no previews. They are about 1
 ```sh
 cargo test --workspace --test preview -- --nocapture
 cargo test --workspace --test seeds no_early_verdict
-harbourline bench --seconds 20 --contracts 2000000 --seed 7
+harbourline bench --seconds 15 --contracts 2000000 --seed 7
+harbourline bench --scale 0.1 --rate 200 --contracts 50000 --seconds 12 --seed 5
 RAYON_NUM_THREADS=4 cargo run --release -p harbourline-seal --example messages 400
 ```
