@@ -70,7 +70,7 @@ pub enum TradeState {
     /// The node has read past the trade's expiry without meeting it, or the instruction that the
     /// call gave has expired.
     Refused,
-    /// As [`Self::Refused`], for an instruction whose time ran out under overload.
+    /// As [`Self::Refused`], for a trade or an instruction whose time ran out under overload.
     Overloaded,
 }
 

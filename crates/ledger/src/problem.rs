@@ -69,7 +69,7 @@ codes! {
     Internal "INTERNAL" true "Try again under the same id. If it persists, tell the node's operator.",
     // The trade is over, and nothing moved.
     Expired "EXPIRED" false "The trade was not sequenced before its expiry. Submit it under a new id.",
-    OverloadedUntilDeadline "OVERLOADED_UNTIL_DEADLINE" false "The ledger was overloaded until the settle-by time had passed, and the instruction did not settle. Instruct under a new id.",
+    OverloadedUntilDeadline "OVERLOADED_UNTIL_DEADLINE" false "The ledger was overloaded until the expiry or the settle-by time had passed, and the trade did not settle. Send it under a new id.",
     NoMandate "NO_MANDATE" false "A sender or receiver has no mandate on file that gives the submitter the right to do this, or that has room for this much. Have it granted, then submit under a new id.",
     InstructionMismatch "INSTRUCTION_MISMATCH" false "The sides' instructions do not agree. Compare them, then instruct under a new id.",
     InsufficientFunds "INSUFFICIENT_FUNDS" false "A sender holds less than it must pay. Fund it, then submit under a new id.",

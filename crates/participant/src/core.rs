@@ -45,6 +45,7 @@ mod theft;
 mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -398,10 +399,9 @@ impl Participant {
         }
     }
 
-    /// Whether the link now meets overload. Tell it before each [`Self::follow_up`].
-    pub fn on_overload(&mut self, meets_overload: bool) {
-        let since = self.diary.overloaded_since.unwrap_or(self.position.offset);
-        self.diary.overloaded_since = meets_overload.then_some(since);
+    /// The overload that the link now meets, if any. Tell it before each [`Self::follow_up`].
+    pub fn on_overload(&mut self, overload: Option<Range<Offset>>) {
+        self.diary.heartbeat.observe(overload);
     }
 
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and

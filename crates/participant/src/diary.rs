@@ -20,8 +20,9 @@ use stream::{Shut, Submission, Work};
 
 use self::waitlists::Waitlists;
 use crate::dossier::{Chore, Dossier};
+use crate::overload::Heartbeat;
 use crate::schema::{Case, INSTRUCTIONS};
-use crate::{Context, Desk, DeskError, Word, overload};
+use crate::{Context, Desk, DeskError, Word};
 
 const MAX_APPOINTMENTS: usize = 16_384;
 /// Looks are taken on the thread that votes, so one batch is followed by only so many of them, and
@@ -50,10 +51,7 @@ pub struct Diary {
     wants_rescan: bool,
     period_ends: Offset,
     refusals: u32,
-    /// Since when the link has met overload, if it still does.
-    pub overloaded_since: Option<Offset>,
-    /// The log hears of overload again no sooner than this.
-    report_at: Offset,
+    pub heartbeat: Heartbeat,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,8 +73,7 @@ impl Diary {
             wants_rescan: true,
             period_ends: Offset::ZERO,
             refusals: 0,
-            overloaded_since: None,
-            report_at: Offset::ZERO,
+            heartbeat: Heartbeat::default(),
         })
     }
 
@@ -104,8 +101,7 @@ impl Diary {
     }
 
     fn owes_report(&self, now: Offset) -> bool {
-        let has_lasted = self.overloaded_since.is_some_and(|it| now.since(it) >= overload::LASTING);
-        self.report_at <= now && (has_lasted || self.waitlists.is_behind(now))
+        self.heartbeat.is_due(now, self.waitlists.is_behind(now))
     }
 
     pub fn follow_up(
@@ -129,7 +125,7 @@ impl Diary {
             && let Ok(report) = desk.report_overload()
             && send(report, Work::Unpaced).is_ok()
         {
-            self.report_at = now.plus(overload::REPORT_EVERY);
+            self.heartbeat.was_sent(now);
         }
         for _ in 0..LOOKS_PER_BATCH {
             let Some((case, has_turn)) = self.next_look(db, now)? else { break };

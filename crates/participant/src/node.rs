@@ -26,6 +26,7 @@ mod places;
 mod reader;
 mod reconciliation;
 mod recovery;
+mod saturation;
 mod server;
 mod service;
 mod shared;

@@ -51,12 +51,11 @@ pub struct Charge<'a, Part> {
 }
 
 impl<Part: AsRef<[u8]>> Charge<'_, Part> {
-    /// The credit that it needs, if it passes for votes.
+    /// The credit that it needs, if it passes for votes, or for a report of overload that travels among them.
     fn vote_bytes(&self) -> Option<u64> {
-        let (Class::Finishes, [(MemberId::MEDIATOR, part)]) = (self.class, self.parts) else {
-            return None;
-        };
-        Some(stream::weight(self.common.len() + part.as_ref().len(), 1) as u64)
+        let (Class::Finishes, [(to, part)]) = (self.class, self.parts) else { return None };
+        let bytes = stream::weight(self.common.len() + part.as_ref().len(), 1) as u64;
+        [MemberId::MEDIATOR, self.sender].contains(to).then_some(bytes)
     }
 }
 

@@ -247,6 +247,7 @@ impl Replica {
             (Request::HasRead(through), Some(leader)) => {
                 leader.has_read(now.monotonic, connection, self.history.offset(), through);
             }
+            (Request::Saturated, Some(leader)) => leader.saturated_at = Some(now.monotonic),
             (Request::Delay(delay), Some(leader)) => {
                 leader.delays.note(now.monotonic, member, delay);
             }

@@ -133,6 +133,21 @@ fn in_lasting_overload_only_those_expire_that_could_not_have_settled_without_it(
     assert_eq!(stage.instruct_until(late, term), Ok(TradeState::Overloaded));
 }
 
+/// Its client has lost the answer to its call, and asks afterwards.
+#[test]
+fn a_trade_that_overload_kept_out_of_the_log_is_not_said_to_have_expired() {
+    let mut stage = funded();
+    let in_the_calm = stage.now();
+    stage.pace("mint", Some(20));
+    pass(&mut stage, 200);
+    let state = |expiry| {
+        let status = stage.ask(&party("c"), |it| it.status(&party("c"), &key("c/t"), Some(expiry)));
+        status.unwrap().state
+    };
+    assert_eq!(state(stage.now().minus(STEP)), TradeState::Overloaded);
+    assert_eq!(state(in_the_calm), TradeState::Refused);
+}
+
 /// Nobody coordinates, so no turn ends and the node gives few.
 #[test]
 fn funded_instructions_whose_turn_has_not_come_in_time_say_so_and_those_that_are_short_expire() {

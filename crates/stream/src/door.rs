@@ -165,6 +165,8 @@ pub(crate) struct Door {
     refused: [BTreeSet<OnceTag>; 2],
     /// As the leader last gave it.
     pub log_time: Timestamp,
+    /// Calls are queueing in front of the member's API.
+    pub is_saturated: bool,
 }
 
 impl Door {
@@ -244,7 +246,8 @@ impl Door {
 
     /// Whether a [glance](Self::glance) could stop anything.
     pub fn is_pacing(&self) -> bool {
-        self.gates.values().chain([&self.own_gate]).any(|gate| gate.per_s.is_some())
+        self.is_saturated
+            || self.gates.values().chain([&self.own_gate]).any(|gate| gate.per_s.is_some())
     }
 
     /// Stops what a pace would stop at [`Self::admit`], before it has been paid for. What passes is
@@ -289,7 +292,7 @@ impl Door {
         let is_repeat = tag.is_some_and(|tag| self.refused.iter().any(|it| it.contains(&tag)));
         let is_late = matches!(work, Work::Waiting { settle_by, .. }
             if (self.log_time..self.log_time.plus(TIME_TO_SETTLE)).contains(&settle_by));
-        if is_full {
+        if is_full || is_late && self.is_saturated {
             return Err(Shut::Overloaded(self.own_gate.stop(now)));
         }
         let gates = self.gates.iter_mut().filter(|(reader, _)| is_recipient(**reader));

@@ -5,6 +5,7 @@ mod socket;
 
 use std::future::poll_fn;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::Poll;
@@ -287,9 +288,14 @@ impl Sender {
         self.link.outbox().glance(self.link.now(), outline)
     }
 
-    /// See [`Outbox::meets_overload`].
-    pub fn meets_overload(&self) -> bool {
-        self.link.outbox().meets_overload()
+    /// See [`Outbox::set_saturated`].
+    pub fn set_saturated(&self, is_saturated: bool) {
+        self.link.outbox().set_saturated(is_saturated);
+    }
+
+    /// See [`Outbox::overload`].
+    pub fn overload(&self) -> Option<Range<Timestamp>> {
+        self.link.outbox().overload()
     }
 
     /// See [`Outbox::admit`].

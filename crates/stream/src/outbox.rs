@@ -7,6 +7,7 @@
 //! for [`crate::ONCE_WINDOW`], so only an outage longer than that can sequence one twice.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::door::Door;
@@ -74,7 +75,7 @@ pub struct Outbox {
     stage: Stage,
     queues: [Queue; 2],
     shedding: bool,
-    is_overloaded: bool,
+    overloaded_since: Option<Timestamp>,
     /// As the leader last gave it, with all the new work that has yet to settle.
     usage: Option<QuotaUsage>,
     log_time: Timestamp,
@@ -97,6 +98,7 @@ pub struct Outbox {
     detector: FailSlowDetector,
     typical_delay: Option<Duration>,
     is_delay_due: bool,
+    is_saturation_due: bool,
     previews: Vec<Preview>,
 }
 
@@ -110,7 +112,7 @@ impl Outbox {
             stage: Stage::Dialled,
             queues: Default::default(),
             shedding: false,
-            is_overloaded: false,
+            overloaded_since: None,
             usage: None,
             log_time: Timestamp::ZERO,
             epoch: Default::default(),
@@ -129,6 +131,7 @@ impl Outbox {
             detector: FailSlowDetector::default(),
             typical_delay: None,
             is_delay_due: false,
+            is_saturation_due: false,
             previews: Vec::new(),
         }
     }
@@ -240,7 +243,7 @@ impl Outbox {
         work: Work,
     ) -> Result<(), Shut> {
         self.check_quota()?;
-        let is_full = self.reaches_leader() && self.is_full(Lane::Starts);
+        let is_full = self.reaches_leader() && self.is_full(submission.class.into());
         self.door.admit(now, submission, work, is_full)
     }
 
@@ -266,9 +269,17 @@ impl Outbox {
         self.door.hears(now, members.iter().copied())
     }
 
-    /// Whether overload is holding back anybody's work, as far as this member has been told.
-    pub fn meets_overload(&self) -> bool {
-        self.is_overloaded || self.door.is_pacing()
+    /// Whether calls are queueing in front of this member's API. The leader then tells every member
+    /// of an overload, since their trades may be waiting for those calls.
+    pub fn set_saturated(&mut self, is_saturated: bool) {
+        (self.door.is_saturated, self.is_saturation_due) = (is_saturated, is_saturated);
+    }
+
+    /// From when until when overload is known to have held back anybody's work, if it still does. The
+    /// leader gives the beginning, since an overloaded member may be the last to notice it.
+    pub fn overload(&self) -> Option<Range<Timestamp>> {
+        let since = self.overloaded_since.or(self.door.is_pacing().then_some(self.log_time))?;
+        Some(since..self.log_time)
     }
 
     pub(crate) fn door(&self) -> &Door {
@@ -331,6 +342,9 @@ impl Outbox {
                 Some(Request::BackedUp(self.backed_up))
             }
             Stage::Welcomed if self.synced.is_some() => self.synced.take().map(Request::Synced),
+            Stage::Welcomed if std::mem::take(&mut self.is_saturation_due) => {
+                Some(Request::Saturated)
+            }
             // With a report, so that it costs no write of its own.
             Stage::Welcomed
                 if self.is_report_due()
@@ -368,7 +382,7 @@ impl Outbox {
 
     fn pace(&mut self, now: Duration, status: &Status) {
         self.door.set_paces(now, &status.paces);
-        (self.door.log_time, self.is_overloaded) = (status.time, status.is_overloaded);
+        (self.door.log_time, self.overloaded_since) = (status.time, status.overloaded_since);
         let queue = &self.queues[Lane::Starts as usize];
         let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
         let waiting = (queue.sent.len() + queue.unsent.len()).saturating_sub(taken as usize);

@@ -64,6 +64,8 @@ pub struct Report {
     pub refusals_by_reason: BTreeMap<&'static str, usize>,
     /// Fundable trades that were left to expire. Overload alone must never do that to one with a deadline.
     pub fundable_expired: usize,
+    /// Those of them that the driver itself sent too late.
+    pub fundable_expired_sent_late: usize,
     /// Of the trades offered, at least once. They may have committed since.
     pub turned_away_share: Option<f64>,
     pub hot: Option<Hot>,

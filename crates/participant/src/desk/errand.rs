@@ -190,13 +190,7 @@ impl Desk<'_> {
             Standing::Barred(_) | Standing::Absent => {}
         }
         if self.offset >= errand.expires_at {
-            let waits = matches!(
-                errand.task,
-                Task::Instruct(_, Term::SettleBy(_)) | Task::Coordinate(_, Term::SettleBy(_))
-            );
-            let was_overloaded = waits && overload::at(self.db, errand.expires_at)?.is_some();
-            let state = if was_overloaded { TradeState::Overloaded } else { TradeState::Refused };
-            return progress(state, None, false);
+            return progress(overload::missed(self.db, errand.expires_at)?, None, false);
         }
         if is_on_its_way {
             return progress(TradeState::Pending, None, false);

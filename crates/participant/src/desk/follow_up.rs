@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledger::{Coordination, Instruction, Offset, Party, Term};
 use rand::CryptoRng;
-use stream::{Submission, Work};
+use stream::{Class, Submission, Work};
 
 use super::{Answer, Desk};
 use crate::dossier::{Chore, Dossier, may_be_dropped};
@@ -48,7 +48,10 @@ impl Desk<'_> {
     }
 
     pub(crate) fn report_overload(&self) -> Answer<Submission> {
-        Ok(self.note_to_self(Notice::Overload, &("overload", self.offset), Offset::MAX)?)
+        let report =
+            self.note_to_self(Notice::Overload, &("overload", self.offset), Offset::MAX)?;
+        // Like a vote, it must pass the new work that is being held up, and must not be shed with it.
+        Ok(Submission { class: Class::Finishes, ..report })
     }
 
     /// Has the core look at the party's funds, which have changed since it last did.

@@ -7,6 +7,7 @@ use ledger::{
 use store::StoreError;
 
 use super::{Answer, Desk};
+use crate::overload;
 use crate::schema::{
     FLIGHTS, LATEST_UPDATES, LIVES, Names, PRUNED_THROUGH, StoredUpdate, TRADES, TradeRecord,
     UPDATES, UpdatePlace,
@@ -44,8 +45,9 @@ impl Desk<'_> {
                 match is_open.map(|it| it.term) {
                     Some(Term::SettleBy(_)) => TradeState::Pending,
                     None if has_expired && *party == key.submitter && record.is_none() => {
-                        match fate {
-                            Some(InstructionState::OVERLOADED) => TradeState::Overloaded,
+                        match (fate, expires_at) {
+                            (Some(InstructionState::OVERLOADED), _) => TradeState::Overloaded,
+                            (None, Some(expires_at)) => overload::missed(self.db, expires_at)?,
                             _ => TradeState::Refused,
                         }
                     }

@@ -12,12 +12,13 @@ use ledger::Offset;
 use shell::Alarm;
 use store::Store;
 use stream::{Batch, Delivery, Driver, Event, Shut, Start, StreamError};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Handle};
 
 use super::Config;
 use super::metrics::{METRICS, Vitals};
 use super::placement::{Loop, Place};
 use super::reader::Stop;
+use super::saturation::Saturation;
 use super::shared::{Serving, Shared};
 use crate::{CommitOffsets, Fault, LookAhead, OwnVotes, Participant, Theft, VotesUnread};
 
@@ -41,6 +42,7 @@ pub struct Feed {
     place: Place,
     is_connected: bool,
     vitals: Vitals,
+    saturation: Saturation,
     heartbeat_at: Instant,
 }
 
@@ -54,6 +56,9 @@ impl Loop for Feed {
     }
 
     fn turn(&mut self, context: &mut Context, now: Instant) -> Poll<Stop> {
+        if let Some(is_saturated) = self.saturation.sample_if_due(now) {
+            self.serving.link.set_saturated(is_saturated);
+        }
         if let Err(stop) = self.read(context) {
             return Poll::Ready(stop);
         }
@@ -83,7 +88,9 @@ impl Feed {
         opener: SyncSender<LookAhead>,
         serving: Arc<Serving>,
         shared: Arc<Shared>,
+        api: Handle,
     ) -> Self {
+        let saturation = Saturation::new(api);
         let (place, vitals, is_connected) = (Place::OwnThread, Vitals::default(), false);
         // Or nodes that started together would go on flushing at the same moment.
         let heartbeat_at = Instant::now() + 2 * HEARTBEAT_EVERY.mul_f64(rand::random());
@@ -97,6 +104,7 @@ impl Feed {
             place,
             is_connected,
             vitals,
+            saturation,
             heartbeat_at,
         }
     }
@@ -229,7 +237,7 @@ fn apply(
         // A vote that cannot be sent costs its trade a timeout, and nothing more.
         let _ = serving.link.send(vote);
     }
-    core.on_overload(serving.link.meets_overload());
+    core.on_overload(serving.link.overload());
     core.follow_up(&mut rand::rng(), |submission, work| {
         serving.link.admit(&submission, work)?;
         serving.send(submission).map_err(|busy| Shut::Overloaded(busy.retry_after))

@@ -206,7 +206,15 @@ fn run_threads(
         named("opener")
             .spawn_scoped(threads, || batches.into_iter().for_each(LookAhead::run))
             .expect("a node can have a few threads");
-        let feed = Feed::new(config.clone(), core, driver, opener, serving.clone(), shared.clone());
+        let feed = Feed::new(
+            config.clone(),
+            core,
+            driver,
+            opener,
+            serving.clone(),
+            shared.clone(),
+            runtime.clone(),
+        );
         let turns = serving.stop.run_until_cancelled(placement::run(feed, runtime.clone()));
         let failure = || serving.failure.get().cloned().map(Stop::from);
         let result = this_thread.block_on(turns).or_else(failure).map_or(Ok(()), Err);

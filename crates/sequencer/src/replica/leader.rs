@@ -55,6 +55,8 @@ const QUIET_HEARTBEAT: Duration = Duration::from_millis(170);
 /// Bounds how often readers can make the leader tell everybody.
 const PACE_EVERY: Duration = Duration::from_millis(50);
 const REFUSING_FOR: Duration = Duration::from_secs(1);
+/// A member says so four times a second, or less often if it is short of processors.
+const SATURATED_FOR: Duration = Duration::from_millis(750);
 /// A mediator that is further behind than this has no use for previews.
 const PREVIEW_WITHIN: Duration = Duration::from_millis(400);
 
@@ -99,6 +101,9 @@ pub struct Leader {
     paced_at: Duration,
     /// When a member was last told to hold new work back.
     refused_at: Option<Duration>,
+    /// When a member last said that calls are queueing in front of its API.
+    pub saturated_at: Option<Duration>,
+    overloaded_since: Option<Timestamp>,
     cadence: Cadence,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
@@ -128,6 +133,8 @@ impl Leader {
             paces: Vec::new(),
             paced_at: Duration::ZERO,
             refused_at: None,
+            saturated_at: None,
+            overloaded_since: None,
             cadence: Cadence::default(),
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
@@ -443,7 +450,9 @@ impl Leader {
         time: Timestamp,
         connections: &mut Connections,
     ) {
-        let is_overloaded = self.is_refusing(now);
+        let is_overloaded =
+            self.is_refusing(now) || self.saturated_at.is_some_and(|at| now < at + SATURATED_FOR);
+        self.overloaded_since = is_overloaded.then(|| self.overloaded_since.unwrap_or(time));
         self.unanswered.remove(&connection);
         let inlet = self.inlets.get_mut(&connection).filter(|_| connections.has_room(connection));
         let Some(inlet) = inlet else { return };
@@ -456,7 +465,7 @@ impl Leader {
             epoch: self.tip.position.epoch,
             shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
             is_holding: has_waited(HOLDING_AFTER),
-            is_overloaded,
+            overloaded_since: self.overloaded_since,
             paces: self.paces.clone(),
             usage: self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy),
             lag: inlet.lag,

@@ -17,7 +17,7 @@ impl Replica {
         now: Now,
         order: Order,
         approval: &Approval,
-    ) -> Result<(), Reply> {
+    ) -> Result<(), Box<Reply>> {
         let threshold = match self.latest_charter() {
             None => None,
             Some(Charter { council: None, .. }) => return Ok(()),
@@ -28,7 +28,7 @@ impl Replica {
                 Some(council.threshold)
             }
         };
-        Err(Reply::NotApproved { threshold, serial: self.consensus.retirement_serial() })
+        Err(Reply::NotApproved { threshold, serial: self.consensus.retirement_serial() }.into())
     }
 
     /// One that has nothing to do for the order only says who is retired, which takes no approval.
@@ -42,7 +42,7 @@ impl Replica {
             let serial = self.consensus.retirement_serial();
             let order = Order::RetireSequencer { replica, is_retired, serial };
             if let Err(refusal) = self.authorise(now, order, approval) {
-                return refusal;
+                return *refusal;
             }
             self.consensus.set_retired(now.monotonic, replica, is_retired);
         }

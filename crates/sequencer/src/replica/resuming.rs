@@ -62,7 +62,7 @@ impl Replica {
             return Reply::Resumption(Resumption::Proposed { lost_after, from_archive });
         }
         if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval) {
-            return refusal;
+            return *refusal;
         }
         let Some(loss) = loss.filter(|_| survey.is_frozen()) else {
             if loss.is_none() {

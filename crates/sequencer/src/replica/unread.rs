@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stream::wire::Pace;
-use stream::{MemberId, Submission, Timestamp};
+use stream::{Class, MemberId, Submission, Timestamp};
 
 use super::pacing::Gauge;
 
@@ -139,9 +139,13 @@ pub struct Unread {
 }
 
 /// Verdicts answer requests, which are counted, and must never wait. Whatever goes to the mediator
-/// alone passes for a vote, and costs it no public-key operation.
+/// alone passes for a vote, and costs it no public-key operation. So does a member's report of overload
+/// to itself, which travels among its votes and must not hold them up.
 fn kind(sender: MemberId, submission: &Submission) -> Option<Kind> {
-    let kind = if submission.is_for_mediator_alone() { Kind::Vote } else { Kind::Request };
+    let is_report = submission.class == Class::Finishes
+        && matches!(submission.parts[..], [(to, _)] if to == sender);
+    let kind =
+        if is_report || submission.is_for_mediator_alone() { Kind::Vote } else { Kind::Request };
     (sender >= MemberId::FIRST_PARTICIPANT).then_some(kind)
 }
 
@@ -266,8 +270,6 @@ impl Unread {
 
 #[cfg(test)]
 mod tests {
-    use stream::Class;
-
     use super::*;
 
     const MAX_UNREAD: usize = 512;

@@ -340,3 +340,43 @@ fn what_a_stall_held_up_goes_in_soon_after_it_but_not_all_at_once() {
         assert!(last_ms < 250 + stall_ms / 2 && most < 600);
     }
 }
+
+#[test]
+fn every_member_learns_how_long_the_api_of_one_has_been_saturated() {
+    let Market { mut world, .. } = Market::new();
+    for _ in 0..8 {
+        world.members[BUSY].outbox.set_saturated(true);
+        world.run_ms(250);
+    }
+    let overload = world.members[WITNESS].outbox.overload().unwrap();
+    assert!(overload.end.since(overload.start) > Duration::from_millis(1500), "{overload:?}");
+
+    let request = submission(Class::Starts, "instruction", &[2]);
+    let mut is_taken = |member: usize, left_ms| {
+        let settle_by = overload.end.plus(Duration::from_millis(left_ms));
+        let work = Work::Waiting { rank: 0, settle_by };
+        world.members[member].outbox.admit(world.now, &request, work).is_ok()
+    };
+    assert_eq!(
+        [is_taken(BUSY, 1000), is_taken(BUSY, 3000), is_taken(WITNESS, 1000)],
+        [false, true, true]
+    );
+
+    world.members[BUSY].outbox.set_saturated(false);
+    world.run_ms(1000);
+    assert!(world.members.iter().all(|member| member.outbox.overload().is_none()));
+}
+
+#[test]
+fn a_report_of_overload_passes_the_work_that_is_held_up_and_holds_up_no_vote() {
+    let Market { mut world, .. } = Market::new();
+    world.members[BUSY].reads_per_s = Some(10);
+    (0..2000).for_each(|_| world.send(BUSY, submission(Class::Starts, "instruction", &[2])));
+    world.run_ms(500);
+    let report = submission(Class::Finishes, "report", &[2]);
+    assert_eq!(world.members[BUSY].outbox.admit(world.now, &report, Work::Unpaced), Ok(()));
+    world.send(BUSY, report);
+    world.send(BUSY, submission(Class::Finishes, "what follows it", &[3]));
+    world.run_ms(50);
+    assert_eq!(world.members[WITNESS].read.len(), 1);
+}

@@ -1,6 +1,7 @@
 //! A member's two connections to the sequencer.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -105,8 +106,8 @@ impl Link {
         self.outbox.admit(now, submission, work)
     }
 
-    pub fn meets_overload(&self) -> bool {
-        self.outbox.meets_overload()
+    pub fn overload(&self) -> Option<Range<Timestamp>> {
+        self.outbox.overload()
     }
 
     pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), Shut> {

@@ -1,6 +1,7 @@
 //! Admission control on the stage: each node's real door, behind paces that the test sets.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use stream::wire::{Pace, Reply, Status};
@@ -39,8 +40,8 @@ impl Door<'_> {
         self.0.admit(self.1, submission, work)
     }
 
-    pub fn meets_overload(&self) -> bool {
-        self.0.meets_overload()
+    pub fn overload(&self) -> Option<Range<Timestamp>> {
+        self.0.overload()
     }
 
     pub fn glance(&mut self, outline: Option<Outline>) -> Result<(), Shut> {

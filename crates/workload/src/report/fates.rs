@@ -65,6 +65,16 @@ impl<'a> Fate<'a> {
         seen_us.or_else(|| calls.map(|answer| answer.call.ended_us).max()).unwrap_or(0)
     }
 
+    /// When the last of its parties made its first call.
+    pub fn sent_us(&self) -> Option<u64> {
+        let calls = || self.case.answers.iter().filter(|it| it.request != Request::GetTrade);
+        let first_us = |like: &Answer| {
+            let same = calls().filter(|it| (it.party, it.request) == (like.party, like.request));
+            same.map(|it| it.call.began_us).min()
+        };
+        calls().filter_map(first_us).max()
+    }
+
     pub fn first_turned_away_us(&self) -> Option<u64> {
         self.first_said_us(|said| matches!(said, Said::TurnedAway | Said::Refused))
     }

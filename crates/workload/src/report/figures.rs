@@ -68,6 +68,7 @@ pub fn report(run: &Run) -> Report {
         fundable_expired: count(&|row| {
             row.is_fundable() && row.reason == Some(ledger::Code::Expired)
         }),
+        fundable_expired_sent_late: count(&|row| row.is_fundable() && row.expired_late),
         turned_away_share: ratio(turned_away as f64, trades.offered),
         bursts: load::bursts(rows.iter()),
         hot: run.gathered.hot.map(|(owner, instrument)| Hot {

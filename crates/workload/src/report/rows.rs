@@ -28,6 +28,9 @@ pub struct Row {
     pub status: Status,
     pub reason: Option<Code>,
     pub funding: Funding,
+    /// It expired, and the driver had not made all of its calls until most of its time had gone, and
+    /// less was left than a prompt trade may take.
+    pub expired_late: bool,
     pub hot: bool,
     pub blind: bool,
     pub wide: bool,
@@ -48,6 +51,9 @@ impl Row {
         let time_ms =
             |at_us: Option<u64>| at_us.map_or(f64::INFINITY, |at| timed.trace_time_ms(at));
         let wait_ms = |until_us| rounded(time_ms(until_us) - trade.at_ms);
+        let was_sent_late = |by_ms: f64| {
+            time_ms(fate.sent_us()) > by_ms - PROMPT_MS.min((by_ms - trade.at_ms) / 2.0)
+        };
         Self {
             due_ms: trade.at_ms,
             wait_ms: wait_ms(fate.settled_us(&parties)),
@@ -57,6 +63,8 @@ impl Row {
             status: fate.status,
             reason: fate.reason,
             funding,
+            expired_late: fate.reason == Some(Code::Expired)
+                && trade.settle_by_ms.is_some_and(was_sent_late),
             hot: debits(trade).any(|position| Some(position) == hot),
             blind: trade.blind,
             wide: parties.len() >= WIDE_PARTIES,
@@ -96,6 +104,7 @@ impl Row {
             status: if wait_ms.is_finite() { Status::Committed } else { Status::Unknown },
             reason: None,
             funding: Funding::Fundable,
+            expired_late: false,
             hot: false,
             blind: false,
             wide: false,

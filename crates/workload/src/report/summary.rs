@@ -22,7 +22,11 @@ impl fmt::Display for Report {
             writeln!(f, "  {count} {reason}")?;
         }
         if self.refusals_by_reason.contains_key("EXPIRED") {
-            writeln!(f, "  of those that expired, {} were fundable", self.fundable_expired)?;
+            let (fundable, late) = (self.fundable_expired, self.fundable_expired_sent_late);
+            writeln!(
+                f,
+                "  of those that expired, {fundable} were fundable, and the driver sent {late} of these too late"
+            )?;
         }
         for (name, waits) in [("fundable", self.wait_ms), ("committed", self.committed_wait_ms)] {
             let Percentiles { p50, p99, p999, max, .. } = waits;

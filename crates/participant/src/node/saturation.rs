@@ -1,0 +1,66 @@
+//! Utilisation sampling: tells when the API's thread is saturated, so that calls queue in front of it.
+//!
+//! That queue is in sockets and in clients' buffers, where nothing can time it, and the log may be calm
+//! meanwhile. But a thread with a standing queue never rests, and the runtime counts that.
+
+use std::time::{Duration, Instant};
+
+use tokio::runtime::Handle;
+
+const SAMPLE_EVERY: Duration = Duration::from_millis(250);
+/// The runtime does not count the time that it spends polling its sockets.
+const BUSY_SHARE: f64 = 0.85;
+/// A pause of the process, however long, is only one.
+const SAMPLES_IN_A_ROW: u32 = 2;
+
+pub struct Saturation {
+    api: Handle,
+    sampled_at: Instant,
+    /// By worker, since one client's exchange is one task.
+    busy: Vec<Duration>,
+    in_a_row: u32,
+}
+
+impl Saturation {
+    pub fn new(api: Handle) -> Self {
+        Self { sampled_at: Instant::now(), busy: busy_times(&api), in_a_row: 0, api }
+    }
+
+    /// Whether the API is saturated, if a sample was due.
+    pub fn sample_if_due(&mut self, now: Instant) -> Option<bool> {
+        let elapsed = Some(now - self.sampled_at).filter(|it| *it >= SAMPLE_EVERY)?;
+        let before = std::mem::replace(&mut self.busy, busy_times(&self.api));
+        let limit = elapsed.mul_f64(BUSY_SHARE);
+        let is_busy = self.busy.iter().zip(before).any(|(busy, before)| *busy >= before + limit);
+        self.in_a_row = if is_busy { self.in_a_row.saturating_add(1) } else { 0 };
+        self.sampled_at = now;
+        Some(self.in_a_row >= SAMPLES_IN_A_ROW)
+    }
+}
+
+fn busy_times(runtime: &Handle) -> Vec<Duration> {
+    let metrics = runtime.metrics();
+    (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_thread_that_never_rests_is_saturated_until_it_does() {
+        let mut saturation = Saturation::new(Handle::current());
+        let samples = async {
+            while saturation.sample_if_due(Instant::now()) != Some(true) {
+                std::thread::sleep(Duration::from_millis(10));
+                tokio::task::yield_now().await;
+            }
+            while saturation.sample_if_due(Instant::now()) != Some(false) {
+                sleep(SAMPLE_EVERY).await;
+            }
+        };
+        timeout(Duration::from_secs(60), samples).await.unwrap();
+    }
+}
