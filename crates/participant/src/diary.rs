@@ -20,7 +20,7 @@ use stream::{Shut, Submission, Work};
 
 use self::waitlists::Waitlists;
 use crate::dossier::{Chore, Dossier};
-use crate::overload::Heartbeat;
+use crate::overload::{Heartbeat, Report};
 use crate::schema::{Case, INSTRUCTIONS};
 use crate::{Context, Desk, DeskError, Word};
 
@@ -96,12 +96,12 @@ impl Diary {
     pub fn is_due(&self, now: Offset) -> bool {
         self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
             || self.waitlists.is_due(now)
-            || self.owes_report(now)
+            || self.report_due(now).is_some()
             || (self.wants_rescan || self.rescan_from.is_some()) && self.period_ends <= now
     }
 
-    fn owes_report(&self, now: Offset) -> bool {
-        self.heartbeat.is_due(now, self.waitlists.is_behind(now))
+    fn report_due(&self, now: Offset) -> Option<Report> {
+        self.heartbeat.due(now, self.waitlists.is_behind(now))
     }
 
     pub fn follow_up(
@@ -121,11 +121,11 @@ impl Diary {
             (self.period_ends, self.refusals) = (now.plus(PERIOD), 0);
             self.rescan(db, now)?;
         }
-        if self.owes_report(now)
-            && let Ok(report) = desk.report_overload()
-            && send(report, Work::Unpaced).is_ok()
+        if let Some(report) = self.report_due(now)
+            && let Ok(submission) = desk.report_overload(report)
+            && send(submission, Work::Unpaced).is_ok()
         {
-            self.heartbeat.was_sent(now);
+            self.heartbeat.was_sent(report, now);
         }
         for _ in 0..LOOKS_PER_BATCH {
             let Some((case, has_turn)) = self.next_look(db, now)? else { break };

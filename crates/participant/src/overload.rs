@@ -3,17 +3,21 @@
 //! A million instructions may be waiting, and under overload a message may be seconds late, so the node
 //! cannot tell each that overload is what it waits for. It tells the log once a second instead. An
 //! instruction whose time ends looks here, and so ends alike at every replica.
+//!
+//! The first report must win a race with the overload itself. So it is sent at once, and is withdrawn if
+//! the overload turns out to be a hiccup, when the log is quick again.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use ledger::{InstructionState, Obstacle, Offset, TradeState};
+use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
 
 use crate::schema::{Life, OVERLOADS};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
-/// The leader speaks of a hiccup for a second, and that is not reported.
+/// The leader speaks of a hiccup for a second, and that does not count.
 const LASTING: Duration = Duration::from_millis(1250);
 /// How late a report may be. So it speaks for this long after it, and the first for as long before.
 const MARGIN: Duration = Duration::from_secs(4);
@@ -22,12 +26,22 @@ const MARGIN: Duration = Duration::from_secs(4);
 const AFTERMATH: Duration = Duration::from_secs(12);
 const REMEMBERED: usize = 64;
 
-/// When to report. It goes by the log's time and not by the node's offset, which hardly moves while an
-/// overloaded node falls behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    /// The node meets an overload that counts from this time, which may still be to come.
+    From(Offset),
+    /// The one that was to count from this time has ended sooner.
+    Withdrawn(Offset),
+}
+
+/// What to report, and when. It goes by the log's time and not by the node's offset, which hardly moves
+/// while an overloaded node falls behind.
 #[derive(Default)]
 pub struct Heartbeat {
     /// It ends at the log's latest time, as the link knows it.
     overload: Option<Range<Offset>>,
+    /// What has been reported of an overload that has not yet lasted.
+    provisional: Option<Offset>,
     next_at: Offset,
 }
 
@@ -35,17 +49,27 @@ impl Heartbeat {
     pub fn observe(&mut self, overload: Option<Range<Offset>>) {
         let began = self.overload.as_ref().map_or(Offset::MAX, |it| it.start);
         self.overload = overload.map(|it| began.min(it.start)..it.end);
+        self.provisional.take_if(|from| self.overload.as_ref().is_some_and(|it| it.end >= *from));
     }
 
     /// With `is_queueing`, the node's own funded instructions are waiting for their turns.
-    pub fn is_due(&self, offset: Offset, is_queueing: bool) -> bool {
-        let now = self.now(offset);
-        let has_lasted = self.overload.as_ref().is_some_and(|it| now.since(it.start) >= LASTING);
-        self.next_at <= now && (has_lasted || is_queueing)
+    pub fn due(&self, offset: Offset, is_queueing: bool) -> Option<Report> {
+        match (&self.overload, self.provisional) {
+            (None, Some(from)) => Some(Report::Withdrawn(from)),
+            _ if self.now(offset) < self.next_at => None,
+            _ if is_queueing => Some(Report::From(offset)),
+            (overload, _) => Some(Report::From(overload.as_ref()?.start.plus(LASTING))),
+        }
     }
 
-    pub fn was_sent(&mut self, offset: Offset) {
-        self.next_at = self.now(offset).plus(REPORT_EVERY);
+    pub fn was_sent(&mut self, report: Report, offset: Offset) {
+        let now = self.now(offset);
+        (self.provisional, self.next_at) = match report {
+            Report::From(from) => {
+                ((from > now).then(|| self.provisional.unwrap_or(from)), now.plus(REPORT_EVERY))
+            }
+            Report::Withdrawn(_) => (None, now),
+        };
     }
 
     fn now(&self, offset: Offset) -> Offset {
@@ -53,11 +77,16 @@ impl Heartbeat {
     }
 }
 
-pub fn note(db: &mut Transaction, now: Offset) -> Result<(), StoreError> {
+pub fn note(db: &mut Transaction, report: Report, now: Offset) -> Result<(), StoreError> {
     let mut spans = OVERLOADS.get(db, &())?.unwrap_or_default();
-    match spans.back_mut().filter(|(_, until)| now <= *until) {
-        Some((from, until)) => *until = now.plus(MARGIN + AFTERMATH.min(now.since(*from) / 2)),
-        None => spans.push_back((now, now.plus(MARGIN))),
+    match (report, spans.back_mut().filter(|(_, until)| now <= *until)) {
+        (Report::Withdrawn(from), _) => spans.retain(|(it, _)| *it != from),
+        (Report::From(from), Some(_)) if from > now => {}
+        (Report::From(from), Some((began, until))) => {
+            *began = from.min(*began);
+            *until = now.plus(MARGIN + AFTERMATH.min(now.since(*began) / 2));
+        }
+        (Report::From(from), None) => spans.push_back((from, now.plus(MARGIN))),
     }
     spans.drain(..spans.len().saturating_sub(REMEMBERED));
     OVERLOADS.put(db, &(), &spans);
@@ -95,14 +124,23 @@ pub fn may_have_stopped(db: &dyn Read, life: &Life) -> Result<bool, StoreError> 
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_node_that_is_behind_reports_as_soon_as_the_log_has_had_a_lasting_overload() {
-        let (mut heartbeat, began) = (Heartbeat::default(), Offset(1_000_000));
-        let reports = (3..40).filter(|tenths| {
-            heartbeat.observe(Some(began..began.plus(Duration::from_millis(100 * tenths))));
-            let is_due = heartbeat.is_due(began, false);
-            is_due.then(|| heartbeat.was_sent(began)).is_some()
+    /// Of a node whose offset does not move, by the tenth of a second in which they are sent.
+    fn reports(lasts_tenths: u64) -> Vec<(u64, Report)> {
+        let mut heartbeat = Heartbeat::default();
+        let reports = (1..30).filter_map(|tenths| {
+            let now = Offset::ZERO.plus(Duration::from_millis(100 * tenths));
+            heartbeat.observe((tenths <= lasts_tenths).then_some(Offset::ZERO..now));
+            let report = heartbeat.due(Offset::ZERO, false)?;
+            heartbeat.was_sent(report, Offset::ZERO);
+            Some((tenths, report))
         });
-        assert_eq!(Vec::from_iter(reports), [13, 23, 33]);
+        reports.collect()
+    }
+
+    #[test]
+    fn a_node_that_is_behind_reports_at_once_and_withdraws_only_a_hiccup() {
+        let from = Offset::ZERO.plus(LASTING);
+        assert_eq!(reports(25), [1, 11, 21].map(|tenths| (tenths, Report::From(from))));
+        assert_eq!(reports(10), [(1, Report::From(from)), (11, Report::Withdrawn(from))]);
     }
 }

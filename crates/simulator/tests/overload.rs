@@ -148,6 +148,25 @@ fn a_trade_that_overload_kept_out_of_the_log_is_not_said_to_have_expired() {
     assert_eq!(state(in_the_calm), TradeState::Refused);
 }
 
+#[test]
+fn an_overload_counts_even_if_only_its_first_moment_reaches_the_log_but_a_hiccup_does_not() {
+    for (is_hiccup, expected) in
+        [(false, InstructionState::OVERLOADED), (true, InstructionState::Expired)]
+    {
+        let mut stage = funded();
+        stage.pace("mint", Some(20));
+        stage.instruct_within(DEADLINE, "a", trade("c/t", "a pays b 1 EUR")).unwrap();
+        pass(&mut stage, 50);
+        if is_hiccup {
+            stage.pace("mint", None)
+        } else {
+            stage.delay("a")
+        }
+        pass(&mut stage, 260);
+        assert_eq!(stage.instruction("a", "c/t").unwrap().state, expected);
+    }
+}
+
 /// Nobody coordinates, so no turn ends and the node gives few.
 #[test]
 fn funded_instructions_whose_turn_has_not_come_in_time_say_so_and_those_that_are_short_expire() {

@@ -21,6 +21,8 @@ use crate::{
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
 const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
+/// A leader takes this long to notice an overload that was there before it.
+const NEW_LEADER_FOR: Duration = Duration::from_secs(1);
 /// Well over an election, which new work should wait out rather than notice.
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(2);
 /// A batch that comes this long after the last report prompts the next.
@@ -76,6 +78,8 @@ pub struct Outbox {
     queues: [Queue; 2],
     shedding: bool,
     overloaded_since: Option<Timestamp>,
+    /// When the present leader first gave a status.
+    led_since: Timestamp,
     /// As the leader last gave it, with all the new work that has yet to settle.
     usage: Option<QuotaUsage>,
     log_time: Timestamp,
@@ -113,6 +117,7 @@ impl Outbox {
             queues: Default::default(),
             shedding: false,
             overloaded_since: None,
+            led_since: Timestamp::ZERO,
             usage: None,
             log_time: Timestamp::ZERO,
             epoch: Default::default(),
@@ -382,7 +387,13 @@ impl Outbox {
 
     fn pace(&mut self, now: Duration, status: &Status) {
         self.door.set_paces(now, &status.paces);
-        (self.door.log_time, self.overloaded_since) = (status.time, status.overloaded_since);
+        self.door.log_time = status.time;
+        if status.epoch != self.epoch {
+            self.led_since = status.time;
+        }
+        let is_new = status.time < self.led_since.plus(NEW_LEADER_FOR);
+        self.overloaded_since =
+            self.overloaded_since.filter(|_| is_new).or(status.overloaded_since);
         let queue = &self.queues[Lane::Starts as usize];
         let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
         let waiting = (queue.sent.len() + queue.unsent.len()).saturating_sub(taken as usize);
