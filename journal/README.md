@@ -30,7 +30,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Instructions that wait** | [one kind of instruction](one-kind-of-instruction.md) |
 | **Closing blind spots** | [waiting calls as a core](calls-as-a-core.md), [starved machines](starved-machines.md) |
 | **Attacking instructions** | [the life cycle, with fresh eyes](attacking-instructions.md) |
-| **Instructions under pressure** | [overload, and contributions that nobody asked for](instructions-under-overload.md) |
+| **Instructions under pressure** | [overload, and contributions that nobody asked for](instructions-under-overload.md), [reporting overload in time](reporting-overload-in-time.md) |
 | **Machines that limp** | [who judges, and what moves](machines-that-limp.md) |
 | **After a stall** | [calls that the node holds](held-calls.md) |
 | **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [old disks, found in time](old-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |

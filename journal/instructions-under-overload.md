@@ -50,7 +50,7 @@ one time in three on two starved cores, with 37. Reading the code for the cause 
 
 So that a hiccup does not turn an expiry into a failure, an overload must now have lasted over a second. The test has since passed six times in six on the starved cores.
 
-**One case is still open.** The run at 16,000/s has not been repeated. On a machine that others kept at a load of 150 to 170, two runs of
+**One case was still open,** and [its causes were found later](reporting-overload-in-time.md). The run at 16,000/s has not been repeated. On a machine that others kept at a load of 150 to 170, two runs of
 `bench --participants 60 --contracts 50000 --rate 12000 --seconds 15 --blind 1 --settle-within-ms 3000 --seed 7`, shortly after `0b8c16b`, left 30,757 and 3,025 of 176,364 fundable trades expired.
 In the second the driver was at most 1.1 s late, and nine in ten of the expiries were due in the 12th and 13th seconds. In a like run of a draft, most had never been filed by their coordinator's node.
 Our guess is that calls queue for seconds in front of a node's API thread while the log itself is calm. Nothing measures that queue, so nothing sheds it or reports it. The node could time its own
