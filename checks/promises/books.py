@@ -97,6 +97,7 @@ class Books:
         self.end = events["closing"][0]["offset"]
         self.extended, self.wide, self.attached = (bool(events[mode]) for mode in ("extended", "wide", "attached"))
         self.short, self.lost, self.large = (bool(events[mode]) for mode in ("short", "lost", "large"))
+        self.governance = bool(events["governance"])
         self.deals = {key: trade for key, trade in self.trades.items() if trade["way"] == "deal"}
 
     def timeout_at(self, offset):

@@ -110,14 +110,6 @@ class Cluster:
         for node in SEQUENCERS:  # So that whoever is behind must read the archive.
             self.set(node, "spare_bytes", 0)
 
-    def send_through_own_site(self):
-        """Deals the participants out among three sites, as `init` would with `relay = true`."""
-        for number, node in enumerate(PARTICIPANTS):
-            file = self.home(node) / "node.toml"
-            text = re.sub(r"(?m)^(relay|nearest_sequencer) = .*\n", "", file.read_text())
-            settings = f"[role.participant]\nnearest_sequencer = {number % len(SEQUENCERS)}\nrelay = true\n"
-            file.write_text(text.replace("[role.participant]\n", settings))
-
     def token_key(self, node):
         return bytes.fromhex((self.home(node) / "keys/token.key").read_text())
 

@@ -1,5 +1,6 @@
 """One small forgery of the record for each promise. A rule that misses its forgery has no teeth."""
 
+from rules_governance import spans, touched
 from rules_quotas import refusals
 from world import BROKER, Leg
 
@@ -157,6 +158,29 @@ class Forger:
             if answer["key"] == key:
                 self.set(answer, error="NOT_READY")
 
+    def across_a_suspension(self, kind):
+        """Needs a commit that was requested before a suspension which touches it, and decided after."""
+        return next(
+            (key, span)
+            for span in spans(self.books, True)
+            for key, (update, legs) in self.books.commits.items()
+            if update["requested_at"] < span.first < update["offset"]
+            and span.name.startswith(kind)
+            and span.name in touched(self.books, key, legs)
+        )
+
+    def commit_though_suspended(self, kind):
+        key, span = self.across_a_suspension(kind)
+        self.set(self.books.commits[key][0], requested_at=span.first + 1)
+
+    def split_by_a_restoration(self):
+        """Needs a trade that was requested during a suspension, and decided after it."""
+        ends = [span.last for span in spans(self.books, True)]
+        updates = (list(shown.values()) for shown in self.books.shown.values() if len(shown) > 1)
+        aborted = (first for first, *_ in updates if first["code"] == "SUSPENDED")
+        update = next(u for u in aborted if any(u["requested_at"] < end < u["offset"] for end in ends))
+        self.set(update, status="COMMITTED", code="")
+
     def probe(self, group, got):
         return self.first("probe", lambda p: (p["group"], p["got"]) == (group, got))
 
@@ -235,6 +259,13 @@ FORGERIES = {
     "I18": lambda f: f.unmet("I18"),
     "E4": lambda f: f.set(f.first("scripted", lambda step: step["got"] == "ID_CONFLICT"), got="OK"),
     "G4": lambda f: f.set(f.first("scripted", lambda step: step["got"] == "FOREIGN_LEG"), got="UNKNOWN_INSTRUMENT"),
+    "G5 party": lambda f: f.commit_though_suspended("party"),
+    "G5 instrument": lambda f: f.commit_though_suspended("instrument"),
+    "G5 member": lambda f: f.commit_though_suspended("member"),
+    "G5 in flight": lambda f: f.abort(f.across_a_suspension("")[0], "SUSPENDED"),
+    "G5 split": Forger.split_by_a_restoration,
+    "G5 listed": lambda f: f.set(f.first("suspended", lambda read: read["listed"]), listed=["party nobody"]),
+    "G6": lambda f: f.set(s := f.first("scripted", lambda s: s["name"] == "one signature"), got=["OK", s["got"][1]]),
     "L1": lambda f: f.unmet("L1"),
     # Needs commits that were lost, or the run has not tested the way on.
     "L2": lambda f: f.set(loss := f.first("given_up", lambda loss: loss["commits"]), kept=loss["after"] + 1),

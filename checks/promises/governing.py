@@ -2,10 +2,12 @@
 
 import json
 import subprocess
+import threading
 
 from world import HOSTED, PARTIES, nodes_of
 
 PATIENCE_S = 40
+TURN = threading.Lock()  # An episode holds this to keep the governing client out.
 
 
 def govern(cluster, *words):
@@ -39,7 +41,8 @@ class Governing:
         while not self.trading.stopping.wait(rng.uniform(2, 8)):
             words, offset, after = self._change(rng, number := number + 1), None, self.api.highest
             for _ in range(20):
-                offset, error = govern(self.cluster, *words)
+                with TURN:
+                    offset, error = govern(self.cluster, *words)
                 if offset or self.trading.stopping.wait(1):
                     break
             self.record.add("governed", words=words, after=after, offset=offset, error=error)

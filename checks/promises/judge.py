@@ -10,6 +10,7 @@ import rules_changes  # noqa: F401
 import rules_consent  # noqa: F401
 import rules_contention  # noqa: F401
 import rules_extended  # noqa: F401
+import rules_governance  # noqa: F401
 import rules_instructions  # noqa: F401
 import rules_ledger  # noqa: F401
 import rules_operation  # noqa: F401
@@ -21,7 +22,8 @@ from books import Books, load
 from forgeries import FORGERIES, Forger
 from forgeries_wide import WIDE_FORGERIES
 from promises import (
-    EXTENDED_ONLY, LARGE_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_LARGE, NOT_IN_LOST, NOT_IN_SHORT, PROMISES, WIDE_ONLY,
+    EXTENDED_ONLY, GOVERNANCE_ONLY, LARGE_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_GOVERNANCE, NOT_IN_LARGE, NOT_IN_LOST,
+    NOT_IN_SHORT, PROMISES, WIDE_ONLY,
 )  # fmt: skip
 
 SHOWN = 3
@@ -83,6 +85,8 @@ def left_out(books):
         "they need the nodes' files, or to know which fault is on": LOCAL_ONLY if books.attached else (),
         "they need a run that loses the sequencers' disks": () if books.lost else LOST_ONLY,
         "they need a large run": () if books.large else LARGE_ONLY,
+        "they need a governance run": () if books.governance else GOVERNANCE_ONLY,
+        "a governance run has no episodes for them": NOT_IN_GOVERNANCE if books.governance else (),
         "this run has no episodes or clients for them": NOT_IN_LOST if books.lost else (),
         "a large run has no episodes for them": NOT_IN_LARGE if books.large else (),
         **(NOT_IN_SHORT if books.short else {}),

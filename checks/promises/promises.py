@@ -8,6 +8,7 @@ SCRIPTED = {"I17", "I18", "E4", "G4", "M3"}
 LOCAL_ONLY |= SCRIPTED | {"C10", "Q1", "S1", "S2", "S3", "S4", "S5", "Q2", "F8", "F9"}
 LOST_ONLY, LARGE_ONLY = {"L1", "L2", "L3", "L4"}, {"F10", "S6", "S7"}
 NOT_IN_LARGE = SCRIPTED | {"H1", "H2", "A9", "F5", "F6", "Q1", "Q2", "S1", "S2", "S3", "S4", "S5"}
+GOVERNANCE_ONLY, NOT_IN_GOVERNANCE = {"G5", "G6"}, NOT_IN_LARGE | {"F2", "F3", "F8", "M2"}
 # A run that loses commits has few episodes, and no client that changes mandates.
 NOT_IN_LOST = NOT_IN_LARGE | {"C10", "A1", "A7", "A8", "F3", "F8", "F9"}
 # The short form leaves these out, as well as those of an extended run.

@@ -3,7 +3,7 @@
 from promises import expected, promise
 
 
-def _scripted(books, number):
+def scripted(books, number):
     for step in (step for step in books.events["scripted"] if step["promise"] == number):
         yield step["got"] in step["expected"], (step["name"], "got", step["got"], "not", step["expected"])
 
@@ -20,12 +20,12 @@ def smallest_first(books):
 
 @promise("E4", "The limits on sides and mandates hold, other sides conflict, and HTTP is as strict as described")
 def edges(books):
-    yield from _scripted(books, "E4")
+    yield from scripted(books, "E4")
 
 
 @promise("G4", "Governance needs this ledger's key, and a replica that lags denies no new name")
 def governed(books):
-    yield from _scripted(books, "G4")
+    yield from scripted(books, "G4")
 
 
 @promise("M3", "`status` exits with 0 if all is well, 1 if an operator is needed, and 3 if no trade can settle")

@@ -18,6 +18,7 @@ import quotas
 import scripted
 import short
 import storage
+import suspending
 from api import Api, Record
 from canaries import Canaries
 from cluster import Cluster
@@ -30,14 +31,14 @@ from wide import Wide
 from world import BROKER_CLIENTS, ISSUER, NODES, PARTICIPANTS, PARTIES, SEQUENCERS, nodes_of
 
 TRADING_CLIENTS, READING_CLIENTS, LEAST_STORMS = 20, 4, 3
-FORMS = ("extended", "short", "lost", "large")
+FORMS = ("extended", "short", "lost", "large", "governance")
 
 
 class Check:
     def __init__(self, cluster, folder, seed, modes):
         self.cluster, self.record, self.seed = cluster, cluster.record, seed
         self.api = Api(cluster, folder)
-        self.extended, self.short, self.lost, self.large = (mode in modes for mode in FORMS)
+        self.extended, self.short, self.lost, self.large, self.governance = (mode in modes for mode in FORMS)
         for mode in set(FORMS) & set(modes):
             self.record.add(mode)
         if self.short:
@@ -49,7 +50,7 @@ class Check:
         self.reading = Reading(self.api, self.trading)
         self.history = History(self.api, self.trading, self.reading)
         self.canaries = Canaries(cluster, self.trading.everything)
-        self.wide = Wide(self) if self.short or "wide" in modes else None
+        self.wide = Wide(self) if self.short or self.governance or "wide" in modes else None
         self.consent = Consent(self.api, self.trading)
         self.faults = Faults(cluster, self.trading, self.consent, self.canaries, self.rng("faults"), self.rng("probes"))
 
@@ -151,6 +152,8 @@ class Check:
             early, late = [], lost.EPISODES
         elif self.large:
             early, late = [], large.EPISODES
+        elif self.governance:
+            early, late = [], suspending.EPISODES
         episodes, only = self.rng("order").sample(early, len(early)) + late, os.environ.get("PROMISES_EPISODES", "")
         yield from (episode for episode in episodes if re.search(only, episode.__name__.replace("_", " ")))
         storms = 0
@@ -205,8 +208,6 @@ def main(folder, binary, seed, seconds, *modes):
     record = open_record(folder)
     cluster = Cluster(str(Path(binary).resolve()), folder, record)
     try:
-        if "relayed" in modes:
-            cluster.send_through_own_site()
         check = Check(cluster, folder, seed, modes)
         check.open()
         check.load_and_faults(float(seconds))
