@@ -156,3 +156,41 @@ at work in the first two failures. A machine that stops a node for 400 ms fails 
 | `one_contract_among_thousands_is_found_…` alters each byte of one contract, and takes one from a span, on the owner's disk and on the issuer's | A digest of every eighth contract, which the older test of altered rows passed |
 | `readers_stay_away_from_a_replica_that_limps_or_is_frozen_and_return_…` | A scout whose answer is ignored |
 | `uploads_that_overlap_and_fail_never_vouch_for_a_hole` interleaves three replicas' uploads, in 100 seeds | Counting segments that follow a missing one. It does not prune meanwhile |
+
+## A third reading, up to `dbbd8c1`
+
+Somebody who wrote none of them read the last reader's own changes, and every change to a test after `3763c3f`. These verdicts come from reading.
+
+| Change | Was the old test wrong? | As strict? |
+| --- | --- | --- |
+| A fault on a role waits for an election to end (`81c3c8d`) | Yes. During an election "a follower" names nobody, and it was the test's check of its own aim that failed | **A little weaker.** No assertion changed, but the second fault of `five_sequencers_order_trades_with_two_away` may now come 1 s late, and never within the election. The test accepts any commit from 0.5 s after the *first* fault, so a late second fault leaves a moment in which one with four replicas would do. Counting from the last fault would close that |
+| Random stalls excuse a move only after a long stall of the first leader (`25c8d38`) | Yes. It excused any move in 3 s | Stricter, but for one edge: a stall at the end of those 3 s now excuses a move until 3.72 s. The seed is the same, but the first millisecond draws nothing now, so the stalls differ. The bound of 7 onsets in 30 is loose beside the 1 in 60 that was seen |
+| The narrow link has jitter again, only segments are trimmed, and `flip_a_bit` passes over only an empty file (`25c8d38`) | Yes. Each excused more than its reason | Stricter. No limit changed |
+| The scan for error codes allows digits (`f5de2bc`) | Yes. It could not see `PKCS11_` codes in the source | Stricter |
+| The tests of governors, suspensions and missing legs (`98c2b3d`, `243b902`, `50623dd`, `e10eaac`, `cf5624c`) | Nothing failed | Stricter. They only add. The admission that is now spelled out must still succeed, and the split helper takes the same steps |
+| A quiet archive (`a73f05a`), and reports of overload (`41ec32a`, `3c18330`) | Nothing was replaced | They only add |
+| `LOG_LOST` needs two rounds that agree (`7e04b18`) | No. The system was fixed | No test changed, and the halt is as early as before. Only a kept seed holds the fix, and that lasts until the dice shift. If a replica goes away between the rounds, the alarm waits for its return |
+| G6 compares whole registries, after its draft failed, and the `relayed` form goes (`dbbd8c1`) | Yes. The edition does not count added parties, and `relay` has no effect | G6 is stricter. The outside check no longer shows that a file with `relay = true` loads |
+
+### Two benchmarks that were run again with a longer history
+
+[Two runs](attacking-pruning-by-files.md) with `--history 1` and `--history 2` failed, and were repeated with 20. **The setting was wrong, and not the nodes.**
+In each, the stream that ended had reached the moment at which its participant was rolled back (176.4 s and 94.1 s). The node came back, and had pruned
+updates from 0.3 s and 0.1 s after that moment before the driver had read them. It said `HISTORY_PRUNED`, [as promised](../docs/api.md#old-history), and skipped nothing.
+
+The repeats are not as strict, though. They sweep every 5 s where the first runs swept every 0.25 or 0.5 s, so far fewer sweeps meet a fault. Nor do the failed runs count
+as passes for the other parties: a report prints 20 examples of each breach, and that party's missing commits filled all 20. A driver that goes on from a listing after
+`HISTORY_PRUNED` would be as strict, and was not built.
+
+### Wrong answers that this reading found
+
+| Where | What was wrong | Evidence, and the fix |
+| --- | --- | --- |
+| A call without an expiry, since `41ec32a` | A lagging node holds back its refusal until no earlier call can commit. It did so only for `EXPIRED`, and such a trade could now end `OVERLOADED_UNTIL_DEADLINE`. A client that then took a new id could pay twice | `overload_lets_no_lagging_replica_refuse_any_sooner` got the refusal. Both answers must wait |
+| [The feed](../docs/feed.md), undoing to an offset within a gap | A gap is one movement. Undoing it left the balances of its start, but the feed went on from its middle. It takes a lost history that is longer than the node's own | With such a gap written into the tables, a balance came to 30 where the node had 37. The feed must go back to the gap's start |
+| The feed, after stolen keys commit twice under one id | `GetReceipt` speaks of the first commit. If the party was not in that, or it was pruned, the feed stopped for ever. With `--accept-gaps` it moved its offset backwards, and wrote a false movement | From reading, with no test. Both refusals must mean that this commit has no receipt |
+
+No way was found for the feed to write a row twice, or for a counterparty alone to stop it. A member's message to itself, which now uses its credit for votes, is still paid for by some sender.
+
+Two lesser things were left. If the last update that a node has pruned is a timeout among abandoned offsets, `--accept-gaps` asks for balances there and stops with `OFFSET_ABANDONED`,
+until a later update is pruned. And a report of overload can now reach back in time or be withdrawn, so two calls about one refused trade may get different codes. Both codes are final.
