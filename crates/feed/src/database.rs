@@ -23,7 +23,8 @@ const SCHEMA_VERSION: i32 = 1;
 /// After this long without an answer, a connection is given up.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The tables that grow with the party's history.
-const HISTORY: [&str; 5] = ["trades", "legs", "receipts", "instruction_changes", "movements"];
+const HISTORY: [&str; 6] =
+    ["trades", "legs", "receipts", "instruction_changes", "movements", "gaps"];
 
 pub struct DatabaseConfig {
     connection: Config,
@@ -147,7 +148,12 @@ impl Database {
 
     /// Takes back all that came after `offset`, and keeps a copy of it in `abandoned`.
     pub async fn undo_after(&mut self, offset: Offset) -> Result<(), FeedError> {
-        let offset = offset.min(self.offset);
+        // A gap is one movement, so the tables cannot stand at an offset within it.
+        let whole =
+            "SELECT least(min(after_offset), $2) FROM gaps WHERE party = $1 AND ledger_offset > $2";
+        let offset = column(offset.min(self.offset));
+        let whole = self.client.query_one(whole, &[&self.party, &offset]).await?;
+        let offset = Offset(whole.try_get::<_, i64>(0)?.cast_unsigned());
         self.move_to(offset, async |transaction, party| {
             add_to_balances(transaction, party, offset, -1).await?;
             for table in HISTORY {

@@ -151,8 +151,17 @@ impl Source<'_> {
         let key = TradeKey { submitter: update.submitter.clone(), id: update.trade_id.clone() };
         let query =
             TradeQuery { min_offset: Some(update.offset), ..TradeQuery::new(self.party, &key) };
-        let receipt = self.client.receipt(&query).await?;
-        // Stolen keys can commit twice under one id, and only the first has a receipt.
+        // Stolen keys can commit twice under one id, and the node's answer is then about the first.
+        // That may have been pruned, or the party may have had no part in it.
+        let receipt = match self.client.receipt(&query).await {
+            Err(Problem { code: Code::NotCommitted, .. }) => return Ok(None),
+            Err(Problem { code: Code::HistoryPruned, earliest_offset: Some(earliest), .. })
+                if earliest < update.offset =>
+            {
+                return Ok(None);
+            }
+            answer => answer?,
+        };
         let is_of_this_commit = receipt.finality.committed_at == update.offset;
         let json = gateway::to_json(&api::v1::Receipt::from(receipt));
         Ok(is_of_this_commit.then(|| String::from_utf8_lossy(&json).into_owned()))

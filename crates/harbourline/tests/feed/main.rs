@@ -9,6 +9,7 @@ use std::fs;
 use std::num::NonZero;
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use client::{Holdings, ReadAt};
 use cluster::Consortium;
@@ -200,12 +201,8 @@ async fn pruned_history_stops_the_feed_until_the_gap_is_accepted() {
     assert_eq!(ask(&gaps), "0|t");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn what_the_ledger_gives_up_is_undone_and_kept_aside() {
-    let office = BackOffice::open(&support::consortium(3)).await;
-    let (test, _feed) = (&office.test, office.feed("bank-c"));
-    test.nodes.kill("sequencer-2").unwrap();
-    office.has_reached("bank-c", office.pay("lost", 100).await).await;
+/// Loses whatever has been ordered since `sequencer-2` was killed.
+async fn resume_from_the_last_replica(test: &TestCluster) {
     for sequencer in ["sequencer-0", "sequencer-1"] {
         test.nodes.kill(sequencer).unwrap();
         fs::remove_dir_all(test.cluster().data_dir(sequencer)).unwrap();
@@ -219,6 +216,15 @@ async fn what_the_ledger_gives_up_is_undone_and_kept_aside() {
     };
     let proposed = eventually("the sequencers halt", async || resume("1")).await;
     assert_eq!(resume(&proposed["lost_after"].to_string()).unwrap()["resumed"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_the_ledger_gives_up_is_undone_and_kept_aside() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    let (test, _feed) = (&office.test, office.feed("bank-c"));
+    test.nodes.kill("sequencer-2").unwrap();
+    office.has_reached("bank-c", office.pay("lost", 100).await).await;
+    resume_from_the_last_replica(test).await;
 
     office.has_reached("bank-c", office.pay("again", 30).await).await;
     let ask = |sql| office.database.query(sql);
@@ -228,6 +234,31 @@ async fn what_the_ledger_gives_up_is_undone_and_kept_aside() {
         ask("SELECT content ->> 'trade_id' FROM abandoned WHERE from_table = 'trades'"),
         "lost"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gap_that_ends_in_what_the_ledger_gives_up_is_undone_whole() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    let (test, feed) = (&office.test, office.feed("bank-c"));
+    let kept = office.pay("kept", 7).await;
+    // A replica syncs an entry a moment after the majority has, so this lets it get well past.
+    office.has_reached("bank-c", kept.plus(Duration::from_secs(2))).await;
+    test.nodes.kill("sequencer-2").unwrap();
+    let lost = office.pay("lost", 100).await;
+    office.has_reached("bank-c", lost).await;
+    drop(feed);
+    // The tables become what they would be had both payments fallen in a gap.
+    office.database.query(&format!(
+        "TRUNCATE trades, legs, receipts, movements;
+         INSERT INTO gaps VALUES ('bank-c', 0, {lost});
+         INSERT INTO movements VALUES ('bank-c', {lost}, 'bank-c', 'EUR', 107, 0)"
+    ));
+    resume_from_the_last_replica(test).await;
+
+    let _feed = office.feed("bank-c");
+    office.has_reached("bank-c", office.pay("again", 30).await).await;
+    office.assert_balances_are_the_nodes("bank-c").await;
+    assert_eq!(office.database.query("SELECT count(*) FROM gaps"), "0");
 }
 
 #[tokio::test(flavor = "multi_thread")]
