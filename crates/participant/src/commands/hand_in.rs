@@ -84,7 +84,7 @@ impl Command for HandIn {
             desk.advance(errand, rng)
         })?;
         if let Some(barrier) = &mut self.before_refusal
-            && progress.status.state == TradeState::Refused
+            && matches!(progress.status.state, TradeState::Refused | TradeState::Overloaded)
             && !progress.is_sequenced
         {
             if age + MAX_LAG < DEFAULT_EXPIRY {

@@ -78,3 +78,12 @@ fn a_send_that_never_arrived_is_refused_once_no_earlier_one_can_either() {
     stage.pass_to(stage.now());
     assert_eq!(answer(&mut stage, &mut only, 30), Ok(Some(TradeState::Refused)));
 }
+
+#[test]
+fn overload_lets_no_lagging_replica_refuse_any_sooner() {
+    let mut stage = Scene::new().stage;
+    let mut retry = call(&stage);
+    stage.pace("mint", Some(20));
+    (0..62).for_each(|_| stage.pass_to(stage.now().plus(SECOND / 2)));
+    assert_eq!(answer(&mut stage, &mut retry, 1).map_err(|it| it.code), Err(Code::Unavailable));
+}

@@ -118,7 +118,13 @@ async fn issue(
             Sent::Committed => return Ok(()),
             Sent::Failed(problem)
                 if attempt < ISSUE_ATTEMPTS
-                    && matches!(problem.code, Code::TimedOut | Code::Expired | Code::Contended) =>
+                    && matches!(
+                        problem.code,
+                        Code::TimedOut
+                            | Code::Expired
+                            | Code::OverloadedUntilDeadline
+                            | Code::Contended
+                    ) =>
             {
                 attempt += 1;
             }
