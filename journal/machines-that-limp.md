@@ -110,6 +110,22 @@ The aim was to be within twice the earlier p99 from 2 s on. Three single seconds
 
 With all three replicas' packets 10 ms late for 45 s, nothing moved.
 
+### Again, with held calls and the quicker failover
+
+This is one run at `585f03b` on 13 machines with 74 cores, of which each sequencer had four. These machines were slower and far less steady than those above: with no fault the median was about 50 ms, for `25e018a` as well, and single
+seconds' p99s ranged from 21 to over 150. So "within twice" cannot be judged from this run. It had 22 faults: the five kinds above on each replica in turn, loss and a stutter at a mediator, a stutter at the cash issuer's replica and at the busiest member, and the three below.
+Every fundable trade committed, and the longest wait was 831 ms, where it had been over 1,657. Every limping leader was replaced within 1.6 s. Twice the lead also moved away from a replica that had not been struck.
+
+| the leader is | longest gap between commits, ms | aim |
+| --- | --- | --- |
+| stopped | 85 | 50, **missed** |
+| killed | 180 | 250 |
+| frozen | 263 | 250, **missed** |
+
+At `2f98ea1` the same machines ran the peak for 30 minutes with no fault, in three sites 20 ms apart. The median was 117 ms and the p99 199, and every fundable trade committed.
+**The lead moved twice**, where the aim is never: once during the set-up, for a link that was 152 ms late, and once after 49 s, for a disk that took 33 ms against 8. It then stayed for 29 minutes.
+One follower raised `SEQUENCER_SLOW` twelve times, mostly for syncs of 20 to 28 ms against 2 to 4. We did not find out whether those virtual disks really were slow.
+
 ## On one machine
 
 This is one run at `d1622ea` on 32 cores, of `bench --seconds 196 --replicas 2` with a fault of 10 s every 22 s, such as `--fault 10000:slow:sequencer-leader:10000:delay_ms=30`. Every fundable trade committed.
@@ -137,4 +153,4 @@ fault, and nothing then sent a reader back. So those two figures prove little.
 
 ## Not done
 
-The 1,657 ms above were a time to retry, which [held calls](held-calls.md) deal with. The tables of real machines are from before that, and before the three sections above them. Nobody has run 30 calm minutes, or sites 20 ms apart for as long.
+The 1,657 ms above were a time to retry, which [held calls](held-calls.md) deal with. The first tables of real machines are from before that. The lead still moves now and then without a fault, and under overload on a starved machine.
