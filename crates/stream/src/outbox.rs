@@ -82,6 +82,8 @@ pub struct Outbox {
     led_since: Timestamp,
     /// As the leader last gave it, with all the new work that has yet to settle.
     usage: Option<QuotaUsage>,
+    /// The last change of the registry that has been read. It may have changed the quota.
+    governed_at: Timestamp,
     log_time: Timestamp,
     /// Of the leader that last gave a status.
     epoch: [u8; 8],
@@ -119,6 +121,7 @@ impl Outbox {
             overloaded_since: None,
             led_since: Timestamp::ZERO,
             usage: None,
+            governed_at: Timestamp::ZERO,
             log_time: Timestamp::ZERO,
             epoch: Default::default(),
             reported_lag: Duration::ZERO,
@@ -228,6 +231,10 @@ impl Outbox {
             self.route.leave();
         }
         (self.read_through, self.position) = (batch.through.offset, batch.through);
+        if let Some(change) = batch.deliveries.iter().rfind(|it| it.sender == MemberId::GOVERNANCE)
+        {
+            (self.governed_at, self.usage) = (change.timestamp, None);
+        }
         self.unreported_deliveries += batch.deliveries.len();
         self.is_report_due()
     }
@@ -423,7 +430,8 @@ impl Outbox {
         }
         let Queue { sent, unsent, .. } = &self.queues[Lane::Starts as usize];
         let unsettled = sent.iter().chain(unsent).map(|it| it.submission.quota_bytes());
-        self.usage = status.usage.map(|usage| usage.plus(unsettled.sum()));
+        let usage = status.usage.filter(|_| status.time >= self.governed_at);
+        self.usage = usage.map(|usage| usage.plus(unsettled.sum()));
     }
 }
 
@@ -486,6 +494,27 @@ mod tests {
         assert_eq!(reconnect(&mut outbox, 0), [50, 40, 10, 30]);
         outbox.receive(NOW, Reply::Status(Status { settled: [0, 1], ..Status::default() }));
         assert_eq!(reconnect(&mut outbox, 20), [50, 30]);
+    }
+
+    #[test]
+    fn a_quota_from_before_a_change_of_the_registry_turns_nothing_away() {
+        let mut outbox = Outbox::new(Route::new(3, 0), 7);
+        reconnect(&mut outbox, 0);
+        let usage = Some(QuotaUsage { quota: Default::default(), used_bytes: u64::MAX / 2 });
+        let is_over_after_status = |outbox: &mut Outbox, time| {
+            let status = Status { time: Timestamp(time), usage, ..Status::default() };
+            outbox.receive(NOW, Reply::Status(status));
+            outbox.check_quota().is_err()
+        };
+        assert!(is_over_after_status(&mut outbox, 10));
+
+        let (common, part, recipients) = Default::default();
+        let (timestamp, sender) = (Timestamp(20), MemberId::GOVERNANCE);
+        let deliveries = vec![crate::Delivery { timestamp, sender, common, part, recipients }];
+        outbox.has_read(&Batch { deliveries, through: Position::default() });
+        assert!(outbox.check_quota().is_ok());
+        assert!(!is_over_after_status(&mut outbox, 15), "this one was on its way");
+        assert!(is_over_after_status(&mut outbox, 25));
     }
 
     #[test]
