@@ -224,12 +224,12 @@ def as_a_trade(books):
         coordinator = key.split("/")[0]
         if update and update["offset"] <= offset:
             held = status == update["status"]
-        elif state in ("EXPIRED", "CANCELLED") and (key, party) in waiting:
+        elif (state in ("EXPIRED", "CANCELLED") and (key, party) in waiting) or (
+            state == "FAILED" and books.held_back(key, party)
+        ):
             in_flight = update and update["requested_at"] <= offset  # Another trade, which can only abort.
             passed = party == coordinator and offset >= asked["expires_at"]
             held = status == ("PENDING" if in_flight else "REFUSED" if passed else "UNKNOWN")
-        elif state == "FAILED" and books.held_back(key, party):
-            held = status == "REFUSED"
         elif state and (key, party) in waiting:
             held = status == {"SETTLED": "COMMITTED", "FAILED": "ABORTED"}.get(state, "PENDING")
         elif state and state not in FINAL_STATES:

@@ -9,6 +9,8 @@ from promises import expected, promise
 from world import HOST, MEMBER, NEVER_SENT, PARTICIPANTS, stakeholders
 
 ERRORS_PAGE = Path(__file__).resolve().parents[2] / "docs/errors.md"
+# If its deadline passes as an error arrives, the check's gRPC library keeps the trailer but writes the rest itself.
+OWN_DEADLINE = ("DEADLINE_EXCEEDED", "Stream removed (Deadline Exceeded)")
 NODE_AWAY = ("grpc:UNAVAILABLE", "grpc:DEADLINE_EXCEEDED", "grpc:CANCELLED", "NOT_READY")
 NOT_TAKEN = (*NEVER_SENT, "UNAUTHENTICATED")  # The last meets a call as its stream's token runs out.
 
@@ -88,8 +90,10 @@ def late_mandates(books):
 def errors(books):
     documented = documented_errors()
     for error in books.events["error"]:
-        held = documented.get(error["code"]) == (error["retryable"], error["status"].replace("_", ""))
-        yield held and error["message"].startswith(error["code"]) and error["code"] != "INTERNAL", (error,)
+        retryable, status = documented.get(error["code"], (None, None))
+        as_sent = error["status"].replace("_", "") == status and error["message"].startswith(error["code"])
+        as_sent |= (error["status"], error["message"]) == OWN_DEADLINE
+        yield as_sent and error["retryable"] == retryable and error["code"] != "INTERNAL", (error,)
 
 
 @promise("E2", "The stated limits hold, and a call that is turned away does not use up its id")

@@ -124,7 +124,9 @@ def newest_updates(books):
 def provider_tokens(books):
     for probe in books.events["probe"]:
         if probe["group"] == "provider" and probe["got"] not in (*NODE_AWAY, "UNAVAILABLE"):
-            yield probe["got"] in probe["expected"], (probe["name"], "got", probe["got"], "not", probe["expected"])
+            # A cancellation that the token does open must go through the log, which may be full.
+            expected = probe["expected"] + ["OVERLOADED"] * (probe["name"] == "CancelInstruction, good")
+            yield probe["got"] in expected, (probe["name"], "got", probe["got"], "not", expected)
 
 
 @promise("A6", "A stream, or a call that waits for an offset, fails once its token has expired", wide=True)
