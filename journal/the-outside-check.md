@@ -43,6 +43,33 @@ checks/promises/check target/release/harbourline 904 0 lost
 PROMISES_EPISODES='quota|polite|stutter|slow link' checks/promises/check target/release/harbourline 902 0 wide
 ```
 
+## Suspensions, quorums and three stale rules
+
+The documents had come to promise suspensions and quorums of governors, so G5 and G6 were built at `dbbd8c1`, in a form of their own. The other options were argued.
+
+| choice | why | what else was weighed |
+| --- | --- | --- |
+| A new form, `governance` | Most episodes wait for a trade that needs everybody, which a suspension stops | Suspensions throughout a wide run. That would have changed the short form too |
+| The load's own parties are suspended | Every other rule then judges those trades as well. A run has about a thousand aborts as `SUSPENDED` | Parties outside the books, with a few scripted trades |
+| The mediators are frozen for a second across each change | The forgeries need trades that were requested before a change and decided after it | Thawing them when the command ends. That was tried, but the command waits 2 s for them, which is the decision timeout |
+
+**Wrong guesses.** G6 first took the registry's `edition` to count added parties, and failed. `proto/` says that it does not, so the rule now compares the whole registry
+at every replica. A second reader accepted that. The first full runs then failed three old rules, and the checker at first blamed the product for I10.
+
+| rule | what it failed | why that is allowed | now |
+| --- | --- | --- | --- |
+| I10 | `UNKNOWN` to a side, of an instruction that had failed with `OVERLOADED_UNTIL_DEADLINE`, in three runs | The page says "as if it had expired". The rule wanted `REFUSED`, and no run had met the case | It requires just what it does of an expiry |
+| E1 | A `NOT_READY` with the status `DEADLINE_EXCEEDED`, once in each of two runs | The message, "Stream removed (Deadline Exceeded)", is in the check's gRPC library and not in the binary. So the check's own deadline must have passed as the error arrived | With exactly that status and message, only the code and the retry flag are judged |
+| A5 | `OVERLOADED` to a cancellation with a good token, once | The backlog was full, and the token had opened the call | That one call may get it. No wrong token may |
+
+They were mended in `aa95697`. A reader who had not written the change found the old rules wrong and the new ones exact. The kept records were judged again, and only Q1 still
+failed. That was the product's fault, and the rule is unchanged.
+
+```sh
+checks/promises/check target/release/harbourline 1017 0 governance
+checks/promises/check target/release/harbourline 1011 240
+```
+
 ## The check's own history
 
 Earlier rounds found five breaches, which were fixed and still hold: a node answered `NOT_READY` to a trade that it had sent
