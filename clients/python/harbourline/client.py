@@ -25,7 +25,7 @@ from .messages import (
     UpdateBatch,
     parse,
 )
-from .transport import SILENCE_SECONDS, Transport, unavailable
+from .transport import SILENCE_SECONDS, Transport, server_name, unavailable
 
 LIFETIME = timedelta(seconds=30)
 
@@ -48,13 +48,19 @@ class Client:
         authority: str | PathLike[str],
         token: str | Callable[[], str],
         *,
+        participant: str | None = None,
         patience: timedelta = timedelta(minutes=2),
     ) -> None:
-        """`urls` are the replicas of one node. A `token` function is called for each request."""
+        """`urls` are the replicas of one node. A `token` function is called for each request.
+
+        The token goes only to a node that proves to be `participant`. That may be left out if the
+        party's host has the party's own name.
+        """
         self.party = party
         self.patience = patience
         urls = [urls] if isinstance(urls, str) else urls
-        self._transport = Transport(urls, authority, token if callable(token) else lambda: token)
+        name = server_name(party, participant)
+        self._transport = Transport(urls, authority, name, token if callable(token) else lambda: token)
         self._seen = 0
 
     @classmethod
@@ -62,9 +68,9 @@ class Client:
         """From a party's profile, as `harbourline init` writes it."""
         profile = tomllib.loads(Path(file).read_text())
         urls = [f"https://{endpoint}" for endpoint in profile["endpoints"]]
-        return cls(
-            profile["party"], urls, Path(file).parent / profile["authority"], profile["token"]
-        )
+        authority = Path(file).parent / profile["authority"]
+        participant = profile.get("participant")
+        return cls(profile["party"], urls, authority, profile["token"], participant=participant)
 
     def offset(self, after: timedelta = timedelta()) -> int:
         """The ledger's time, now or `after` a while. Your own clock may disagree with it."""

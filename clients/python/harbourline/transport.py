@@ -5,7 +5,7 @@ import ssl
 import time
 from collections.abc import Callable, Generator, Sequence
 from contextlib import closing
-from http.client import HTTPException, HTTPResponse, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from os import PathLike
 from urllib.parse import urlsplit
 
@@ -15,20 +15,46 @@ from .selection import SLOWEST_SECONDS, Selection
 # A node that says nothing for this long is asked again, or its other replica is.
 SILENCE_SECONDS = 10
 
+# OpenSSL's code for a certificate that the authority has issued, but for another name.
+_NAME_MISMATCH = 62
+
+
+def server_name(party: str, participant: str | None) -> str:
+    """The name that only the certificate of this party's node has. Members may share a host."""
+    owner = f"participant-{participant}" if participant else f"party-{party}"
+    return f"{owner}-api.harbourline.invalid"
+
 
 def unavailable(what: str) -> Problem:
     advice = "The outcome is not known. Try again under the same id."
     return Problem("UNAVAILABLE", f"{what}. {advice}", retryable=True)
 
 
+class _Link(HTTPSConnection):
+    """Dials `host`, and sends nothing unless the certificate there has `name`."""
+
+    def __init__(self, host: str, name: str, tls: ssl.SSLContext, timeout: float) -> None:
+        super().__init__(host, timeout=timeout, context=tls)
+        self._name, self._tls = name, tls
+
+    def connect(self) -> None:
+        HTTPConnection.connect(self)
+        self.sock = self._tls.wrap_socket(self.sock, server_hostname=self._name)
+
+
 class Transport:
     """Each request has a connection of its own, so threads can share one of these."""
 
     def __init__(
-        self, urls: Sequence[str], authority: str | PathLike[str], token: Callable[[], str]
+        self,
+        urls: Sequence[str],
+        authority: str | PathLike[str],
+        name: str,
+        token: Callable[[], str],
     ) -> None:
         self._hosts = [urlsplit(url).netloc for url in urls]
         self._tls = ssl.create_default_context(cafile=authority)
+        self._name = name
         self._token = token
         # Probes use the last request's, so that `token` is never called from another thread.
         self._headers: dict[str, str] = {}
@@ -53,6 +79,11 @@ class Transport:
                             raise unavailable(f"The client has left {host}")
         except ssl.SSLCertVerificationError as error:
             what = f"{host} is not vouched for by the authority given ({error.verify_message})."
+            if error.verify_code == _NAME_MISMATCH:
+                what = f"{host} is another member's API, or `participant` is wrong or missing"
+                if len(self._hosts) > 1:
+                    self._selection.move_on_from(replica)
+                    raise unavailable(what) from None
             raise Problem("INVALID_PROFILE", what) from None
         except (OSError, HTTPException) as error:
             self._selection.move_on_from(replica)
@@ -63,7 +94,7 @@ class Transport:
             raise
 
     def _link(self, host: str, timeout: float) -> HTTPSConnection:
-        return HTTPSConnection(host, timeout=timeout, context=self._tls)
+        return _Link(host, self._name, self._tls, timeout)
 
     def _probe(self, replica: int) -> float:
         """The time that the replica takes to answer, plus how far it is behind the log."""

@@ -127,9 +127,18 @@ class ClientTest(unittest.TestCase):
             ("UNAUTHENTICATED", AUTHORITY, "bank-a"),
             ("INVALID_PROFILE", Path(os.environ["OTHER_AUTHORITY"]), "bank-b"),
         ]:
-            stranger = Client("bank-b", url("bank-b"), authority, profile(holder)["token"])
+            token = profile(holder)["token"]
+            stranger = Client("bank-b", url("bank-b"), authority, token, participant="custodian")
             self.assert_fails(code, stranger.balances)
             self.assert_fails(code, next, stranger.follow(after=0))
+
+    def test_a_token_is_not_sent_to_another_members_api(self) -> None:
+        token, wrong, right = profile("bank-a")["token"], url("bank-c"), url("bank-a")
+        for participant in None, "bank-a":
+            # Had the token been sent, the answer would be UNAUTHENTICATED.
+            misled = Client("bank-a", wrong, AUTHORITY, token, participant=participant)
+            self.assert_fails("INVALID_PROFILE", misled.offset)
+            Client("bank-a", [wrong, right], AUTHORITY, token, participant=participant).offset()
 
     def test_a_client_and_its_stream_leave_a_replica_that_stutters(self) -> None:
         issuer, pid = client("central-bank"), int(os.environ["FIRST_REPLICA_PID"])
@@ -180,7 +189,8 @@ class ClientTest(unittest.TestCase):
             return f"{signed}.{encode(hmac.digest(secret, signed.encode(), 'sha256'))}"
 
         tokens = mock.Mock(side_effect=brief_token)
-        batches = Client("bank-b", url("bank-b"), AUTHORITY, tokens).follow(after=0)
+        reader = Client("bank-b", url("bank-b"), AUTHORITY, tokens, participant="custodian")
+        batches = reader.follow(after=0)
         while tokens.call_count < 2:
             next(batches)
         batches.close()

@@ -4,6 +4,7 @@
 //! is parsed, once. A conversion's error never echoes what it was given, which could be a memo.
 
 mod convert;
+pub mod server_name;
 mod status;
 pub mod token;
 pub mod v1;

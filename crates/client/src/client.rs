@@ -88,7 +88,9 @@ impl Client {
             1 => PATIENCE_ALONE,
             _ => PATIENCE_WITH_A_STANDBY,
         };
-        let replicas = profile.endpoints.iter().map(|at| Replica::new(at, &authority, patience));
+        let name = profile.server_name()?;
+        let replicas =
+            profile.endpoints.iter().map(|at| Replica::new(at, &authority, &name, patience));
         let shared = Shared {
             replicas: replicas.collect::<Result<_, _>>()?,
             turn: AtomicUsize::new(0),

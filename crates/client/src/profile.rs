@@ -17,6 +17,10 @@ pub struct Profile {
     pub endpoints: Vec<String>,
     /// The certificate of the consortium's authority, relative to the profile's file.
     pub authority: PathBuf,
+    /// The participant whose certificate each endpoint must show. It may be left out if the
+    /// participant has the name of `party`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub participant: Option<String>,
     pub token: String,
     /// A retry must be sealed with the same key as the first send. The node must never have it.
     pub sealing_key: SealingKey,
@@ -34,6 +38,15 @@ impl Profile {
         let mut profile: Self = toml::from_str(&text).map_err(|error| broken(&error.message()))?;
         profile.authority = path.with_file_name("").join(&profile.authority);
         Ok(profile)
+    }
+
+    /// What an endpoint's certificate must name before the token may be sent to it.
+    pub fn server_name(&self) -> Result<String, Problem> {
+        match (&self.participant, &self.party) {
+            (Some(participant), _) => Ok(api::server_name::of_participant(participant)),
+            (None, Some(party)) => Ok(api::server_name::of_party(party.as_str())),
+            (None, None) => Err(bad_profile("it names no `participant`")),
+        }
     }
 
     pub fn to_toml(&self) -> Result<String, Problem> {
@@ -64,6 +77,7 @@ mod tests {
         let profile = Profile {
             endpoints: vec!["localhost:1".into()],
             authority: "ca.pem".into(),
+            participant: None,
             token: "secret".into(),
             sealing_key: SealingKey::random(&mut rand::rng()),
             party: None,

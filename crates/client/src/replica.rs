@@ -54,13 +54,21 @@ impl Connection {
 
 impl Replica {
     /// A node that leaves a handshake or a ping unanswered for `patience` counts as unreachable.
-    pub fn new(address: &str, authority: &[u8], patience: Duration) -> Result<Self, Problem> {
+    /// So does one whose certificate lacks `server_name`.
+    pub fn new(
+        address: &str,
+        authority: &[u8],
+        server_name: &str,
+        patience: Duration,
+    ) -> Result<Self, Problem> {
         let address = address.strip_prefix("https://").unwrap_or(address);
         let has_port =
             address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         let endpoint =
             Endpoint::from_shared(format!("https://{address}")).ok().filter(|_| has_port);
-        let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(authority));
+        let tls = ClientTlsConfig::new()
+            .ca_certificate(Certificate::from_pem(authority))
+            .domain_name(server_name);
         let endpoint = endpoint
             .ok_or_else(|| problems::bad_profile(format!("`{address}` is not HOST:PORT")))?
             .tls_config(tls)

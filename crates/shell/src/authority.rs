@@ -166,15 +166,22 @@ impl Authority {
             Identity::Member(_) => vec![ClientAuth],
             Identity::Sequencer(_) => vec![ClientAuth, ServerAuth],
         };
-        self.sign(identity.to_string(), identity.dns_name(), purposes, key)
+        self.sign(identity.to_string(), vec![identity.dns_name()], purposes, key)
     }
 
-    /// For a participant's public API. It is no use as an [`Identity`].
-    pub fn certify_for_api(&self, host: &str, key: &TlsPublicKey) -> Result<String, NodeError> {
+    /// For a participant's public API. It is no use as an [`Identity`]. Members may share a `host`, so
+    /// the certificate also has `names` that no other member's has.
+    pub fn certify_for_api(
+        &self,
+        host: &str,
+        names: &[String],
+        key: &TlsPublicKey,
+    ) -> Result<String, NodeError> {
         if host.to_lowercase().contains(DOMAIN) {
             return Err(cannot_issue(format_args!("{host} is reserved for a node's identity")));
         }
-        self.sign("Harbourline API".to_owned(), host.to_owned(), vec![ServerAuth], key)
+        let names = [&[host.to_owned()], names].concat();
+        self.sign("Harbourline API".to_owned(), names, vec![ServerAuth], key)
     }
 
     /// Writes `authority.pem`, `node.pem` and `node.key` into `directory`, creating it if need be.
@@ -195,11 +202,11 @@ impl Authority {
     fn sign(
         &self,
         subject: String,
-        name: String,
+        names: Vec<String>,
         purposes: Vec<ExtendedKeyUsagePurpose>,
         key: &TlsPublicKey,
     ) -> Result<String, NodeError> {
-        let mut params = CertificateParams::new([name]).map_err(cannot_issue)?;
+        let mut params = CertificateParams::new(names).map_err(cannot_issue)?;
         params.distinguished_name.push(DnType::CommonName, subject);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = purposes;

@@ -203,6 +203,6 @@ mod tests {
     #[test]
     fn an_api_certificate_cannot_name_a_node() {
         let (name, key) = (Identity::Sequencer(0).dns_name(), crate::TlsKey::generate().unwrap());
-        assert!(Authority::generate().unwrap().certify_for_api(&name, &key.public()).is_err());
+        assert!(Authority::generate().unwrap().certify_for_api(&name, &[], &key.public()).is_err());
     }
 }

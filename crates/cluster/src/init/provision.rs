@@ -221,7 +221,8 @@ impl<'a> Provisioner<'a> {
             let (keys, tls) = self.write_certificate(node, member(id), &public.node)?;
             if let Some(key) = &public.api {
                 let host = replica.api.advertised.host();
-                keys.public("api.pem", &self.authority.certify_for_api(host, key)?)?;
+                let names = api::server_name::all_of(&plan.name, &plan.parties);
+                keys.public("api.pem", &self.authority.certify_for_api(host, &names, key)?)?;
             }
             let config = participant::Config {
                 member: id,

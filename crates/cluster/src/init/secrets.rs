@@ -80,8 +80,9 @@ pub(crate) fn write(
         write_secret(&folder.join(TOKEN_KEY), &token_key.to_hex())?;
         write_secret(&folder.join(API_KEY), &api.pem())?;
         if let Some(authority) = &authority {
+            let names = api::server_name::all_of(&plan.name, &plan.parties);
             let certificate =
-                authority.certify_for_api(replica.api.advertised.host(), &api.public())?;
+                authority.certify_for_api(replica.api.advertised.host(), &names, &api.public())?;
             files::create(&folder.join(API_CERTIFICATE), &certificate, Readers::Anyone)?;
         }
         replicas.push(ReplicaKeys { node, api: authority.is_none().then(|| api.public()) });
@@ -121,6 +122,7 @@ fn write_profiles(
         let profile = Profile {
             endpoints: plan.replicas.iter().map(|it| it.api.advertised.to_string()).collect(),
             authority: authority.into(),
+            participant: Some(plan.name.clone()),
             token: key.issue(&Claims::new(parties.clone(), parties, TOKEN_LIFETIME)),
             sealing_key: sealing_key.clone(),
             party,

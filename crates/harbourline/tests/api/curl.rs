@@ -12,6 +12,7 @@ use crate::support::{harbourline, success};
 #[derive(Clone)]
 pub struct Curl {
     url: String,
+    route: String,
     authority: String,
     token: String,
 }
@@ -38,7 +39,12 @@ impl Curl {
     pub fn of(test: &TestCluster, party: &str) -> Self {
         let found = success(harbourline().args(["env", "--as", party, "--dir"]).arg(test.dir()));
         let field = |name: &str| found[name].as_str().unwrap().to_owned();
-        Self { url: field("url"), authority: field("ca"), token: field("token") }
+        Self {
+            url: field("api"),
+            route: field("route"),
+            authority: field("ca"),
+            token: field("token"),
+        }
     }
 
     pub fn with_token(&self, token: impl Into<String>) -> Self {
@@ -74,6 +80,7 @@ impl Curl {
     fn command(&self, path: &str, options: &[&str]) -> Command {
         let mut command = Command::new("curl");
         command.args(["--disable", "--silent", "--noproxy", "*", "--cacert", &self.authority]);
+        command.args(["--connect-to", &self.route]);
         if !self.token.is_empty() {
             command.args(["--oauth2-bearer", &self.token]);
         }

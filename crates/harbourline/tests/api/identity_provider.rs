@@ -101,7 +101,7 @@ impl Server {
         std::fs::write(folder.join("provider.pem"), authority.certificate()).unwrap();
         let (certificate, key) = (folder.join("server.pem"), folder.join("server.key"));
         let secret = shell::TlsKey::generate().unwrap();
-        let issued = authority.certify_for_api("127.0.0.1", &secret.public()).unwrap();
+        let issued = authority.certify_for_api("127.0.0.1", &[], &secret.public()).unwrap();
         std::fs::write(&certificate, issued).unwrap();
         std::fs::write(&key, secret.pem()).unwrap();
         let listener = shell::listen("127.0.0.1:0").unwrap();

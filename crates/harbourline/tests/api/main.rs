@@ -17,6 +17,7 @@ mod grpc;
 mod helpers;
 mod http;
 mod identity_provider;
+mod impostors;
 mod instructions;
 mod instruments;
 mod mandates;

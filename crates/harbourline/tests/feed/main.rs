@@ -282,3 +282,22 @@ async fn a_database_that_is_untrusted_or_unfit_or_another_ledgers_is_refused() {
     fs::copy(office.test.profile("bank-c").authority, office.database.authority()).unwrap();
     refusal(office.command("bank-c"), "certificate");
 }
+
+/// Bug 402. Had the feed sent its token, the other member's node would have refused that.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_feed_does_not_take_another_members_api_for_its_own() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    let endpoints = office.test.profile("bank-c").endpoints;
+    let misled = client::Profile { endpoints, ..office.test.profile("bank-a") };
+    fs::write(office.test.cluster().party_profile("bank-a"), misled.to_toml().unwrap()).unwrap();
+    let log = office.test.dir().join("feed.log");
+    let mut command = office.command("bank-a");
+    command.env("HARBOURLINE_LOG", "warn").stderr(fs::File::create(&log).unwrap());
+    let _feed = Feed(command.spawn().unwrap());
+    let said = eventually("the feed has tried", async || {
+        fs::read_to_string(&log)
+            .ok()
+            .filter(|it| it.contains("UNAUTHENTICATED") || it.contains("UNAVAILABLE"))
+    });
+    assert!(!said.await.contains("UNAUTHENTICATED"));
+}

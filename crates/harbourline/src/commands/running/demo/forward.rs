@@ -2,6 +2,7 @@
 //! judges the token that the browser sent.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
@@ -30,13 +31,22 @@ pub fn routes(cluster: &Cluster) -> Result<Router, Failure> {
         Failure::new("BAD_TLS_FILES", message)
     };
     let pem = std::fs::read(&authority).map_err(|error| unusable(&error))?;
-    let https = reqwest::Certificate::from_pem(&pem)
-        .and_then(|it| reqwest::Client::builder().tls_certs_only([it]).no_proxy().build())
-        .map_err(|error| unusable(&error))?;
+    let trusted = reqwest::Certificate::from_pem(&pem).map_err(|error| unusable(&error))?;
+    let mut https = reqwest::Client::builder().tls_certs_only([trusted]).no_proxy();
     let mut addresses = BTreeMap::new();
     for (_, _, node) in CAST {
-        addresses.extend(cluster.node(node)?.address.clone().map(|it| (node.to_owned(), it)));
+        let cluster::Node { participant: Some(member), address: Some(address), .. } =
+            cluster.node(node)?
+        else {
+            continue;
+        };
+        // The nodes share a host, so each is called by the name that only its own certificate has.
+        let address: SocketAddr = address.parse().map_err(|error| unusable(&error))?;
+        let name = api::server_name::of_participant(member);
+        https = https.resolve(&name, address);
+        addresses.insert(node.to_owned(), format!("{name}:{}", address.port()));
     }
+    let https = https.build().map_err(|error| unusable(&error))?;
     let upstream = Arc::new(Upstream { https, addresses });
     Ok(Router::new().route("/nodes/{node}/v1/{*call}", post(forward)).with_state(upstream))
 }
