@@ -15,6 +15,7 @@ use s3s::dto::{
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use shell::Visit;
 use shell::objects::LABEL;
+use tokio::sync::RwLock;
 use tokio::time::timeout;
 
 use crate::metrics::METRICS;
@@ -28,11 +29,13 @@ pub(crate) struct Bucket {
     /// By key id. The signature has been checked by the time a call gets here.
     folders: BTreeMap<String, Path>,
     quotas: BTreeMap<Path, FolderQuota>,
+    /// Whoever labels the bucket holds this for writing.
+    puts: Arc<RwLock<()>>,
 }
 
 impl Bucket {
-    pub(crate) fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, folders: BTreeMap::new(), quotas: BTreeMap::new() }
+    pub(crate) fn new(store: Arc<dyn ObjectStore>, puts: Arc<RwLock<()>>) -> Self {
+        Self { store, folders: BTreeMap::new(), quotas: BTreeMap::new(), puts }
     }
 
     pub(crate) fn admit(&mut self, key_id: String, folder: &str, quota: FolderQuota) {
@@ -88,6 +91,7 @@ impl S3 for Bucket {
         let content = content.map_err(|_| s3_error!(IncompleteBody))?;
         // Only now, since a client that is still sending would not hear the refusal.
         quota.admit(content.len(), path.parts().count()).await?;
+        let _not_being_labelled = self.puts.read().await;
         let (began, bytes) = (Instant::now(), content.len() as u64);
         let put = self.store.put(&path, content.into()).await.map_err(failed)?;
         METRICS.put.observe(began.elapsed().as_secs_f64());

@@ -9,9 +9,12 @@
 //! that the old one is lost for good, and the server then labels it as the ledger's new store.
 
 mod bucket;
+mod labelling;
 mod metrics;
 mod quota;
+mod screen;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -22,16 +25,17 @@ use hyper_util::service::TowerToHyperService;
 use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{Body, HttpError, HttpRequest, HttpResponse, S3Error, S3ErrorCode};
 use serde::{Deserialize, Serialize};
-use shell::objects::ARCHIVE;
+use shell::objects::{ARCHIVE, Challenge, ProofKey};
 use shell::{DataDir, Health, NodeError, ObjectStoreConfig, Reception, S3Credentials};
 use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{RwLock, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
-use tower::ServiceExt;
 
 use self::bucket::Bucket;
+use self::labelling::label_if_new;
 use self::quota::{FolderQuota, Limit};
 
 /// The only bucket, and the name of its folder in the data directory.
@@ -78,16 +82,18 @@ pub async fn run(
         let data_dir = DataDir::lock(&config.data_dir)?;
         let folder = data_dir.path().join(BUCKET);
         wait_for(&folder, &health).await;
-        label_if_empty(&folder, &config.ledger).await?;
+        let puts = Arc::new(RwLock::new(()));
+        label_if_new(&folder, &config.ledger, &puts, &health).await;
         let store = ObjectStoreConfig::Directory { path: folder.clone() };
         store.remove_unfinished_uploads("");
-        let service = service(store.open()?, &folder, &config.tenants)?;
+        let bucket = Bucket::new(store.open()?, puts.clone());
+        let service = Arc::new(Service::new(bucket, &folder, &config.tenants)?);
         let listener = shell::listen(&config.listen)?;
         health.send_replace(Health { ready: true, ..Health::default() });
         let watch = async {
             loop {
                 tokio::time::sleep(RETRY_INTERVAL).await;
-                label_if_empty(&folder, &config.ledger).await?;
+                label_if_new(&folder, &config.ledger, &puts, &health).await;
             }
         };
         tokio::select! { ended = accept(listener, service) => ended, ended = watch => ended }
@@ -105,52 +111,65 @@ async fn wait_for(folder: &Path, health: &watch::Sender<Health>) {
     }
 }
 
-async fn label_if_empty(folder: &Path, ledger: &str) -> Result<(), NodeError> {
-    if !folder.read_dir().is_ok_and(|mut entries| entries.next().is_none()) {
-        return Ok(());
-    }
-    tracing::info!("labelling an empty bucket as the ledger's store");
-    ObjectStoreConfig::Directory { path: folder.to_owned() }.label_afresh(ledger).await
+struct Service {
+    s3: S3Service,
+    /// By key id.
+    proof_keys: BTreeMap<String, ProofKey>,
 }
 
-fn service(
-    store: Arc<dyn object_store::ObjectStore>,
-    root: &Path,
-    tenants: &[Tenant],
-) -> Result<S3Service, NodeError> {
-    let (mut bucket, mut auth) = (Bucket::new(store), SimpleAuth::new());
-    for tenant in tenants {
-        let S3Credentials { key_id, secret } = S3Credentials::load(&tenant.credentials)?;
-        let mut sharing = tenants.iter().filter(|other| other.folder == tenant.folder);
-        let limit = match sharing.find_map(|other| other.quota_bytes) {
-            Some(bytes) => Limit::Bytes(bytes),
-            // Members' quotas bound its growth, and to refuse it would halt the ledger.
-            None if tenant.folder == ARCHIVE => Limit::None,
-            None => Limit::ShareOfFreeSpace,
-        };
-        let quota = FolderQuota::new(root.join(&tenant.folder), limit);
-        bucket.admit(key_id.clone(), &tenant.folder, quota);
-        auth.register(key_id, secret.into());
+impl Service {
+    fn new(mut bucket: Bucket, root: &Path, tenants: &[Tenant]) -> Result<Self, NodeError> {
+        let (mut auth, mut proof_keys) = (SimpleAuth::new(), BTreeMap::new());
+        for tenant in tenants {
+            let S3Credentials { key_id, secret } = S3Credentials::load(&tenant.credentials)?;
+            let mut sharing = tenants.iter().filter(|other| other.folder == tenant.folder);
+            let limit = match sharing.find_map(|other| other.quota_bytes) {
+                Some(bytes) => Limit::Bytes(bytes),
+                // Members' quotas bound its growth, and to refuse it would halt the ledger.
+                None if tenant.folder == ARCHIVE => Limit::None,
+                None => Limit::ShareOfFreeSpace,
+            };
+            let quota = FolderQuota::new(root.join(&tenant.folder), limit);
+            bucket.admit(key_id.clone(), &tenant.folder, quota);
+            proof_keys.insert(key_id.clone(), ProofKey::new(&secret));
+            auth.register(key_id, secret.into());
+        }
+        let mut service = S3ServiceBuilder::new(bucket);
+        service.set_auth(auth);
+        let mut settings = S3Config::default();
+        settings.presigned_url_max_skew_time_secs = MAX_CLOCK_ERROR_S;
+        service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(settings))));
+        Ok(Self { s3: service.build(), proof_keys })
     }
-    let mut service = S3ServiceBuilder::new(bucket);
-    service.set_auth(auth);
-    let mut settings = S3Config::default();
-    settings.presigned_url_max_skew_time_secs = MAX_CLOCK_ERROR_S;
-    // No node uploads by form, and such a file would be held in memory whole.
-    settings.post_object_max_file_size = 0;
-    service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(settings))));
-    Ok(service.build())
+
+    async fn answer(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (mut request, body) = request.into_parts();
+        let challenge = Challenge::of(&request.headers);
+        if let Err(why) = screen::screen(&mut request) {
+            let refusal = S3Error::with_message(S3ErrorCode::InvalidRequest, why);
+            return refusal.to_http_response().map_err(|error| HttpError::new(error.into()));
+        }
+        let key = screen::key_id(&request).and_then(|key_id| self.proof_keys.get(key_id));
+        let answer = self.s3.call(HttpRequest::from_parts(request, body)).await?;
+        let Some((key, challenge)) = key.zip(challenge) else { return Ok(answer) };
+        let (mut answer, mut body) = answer.into_parts();
+        let body = body.store_all_limited(usize::MAX).await.map_err(HttpError::new)?;
+        key.prove(&challenge, &mut answer, &body);
+        Ok(HttpResponse::from_parts(answer, body.into()))
+    }
 }
 
-async fn accept(listener: TcpListener, service: S3Service) -> Result<(), NodeError> {
+async fn accept(listener: TcpListener, service: Arc<Service>) -> Result<(), NodeError> {
     let (mut reception, mut connections) =
         (Reception::new(listener, MAX_STRANGERS), JoinSet::new());
     loop {
         let connection = reception.accept().await;
         let visit = connection.visit();
-        let service = service.clone().map_request(move |mut request: http::Request<_>| {
+        let service = service.clone();
+        let service = tower::service_fn(move |mut request: http::Request<_>| {
             request.extensions_mut().insert(visit.clone());
-            request
+            let (service, request) = (service.clone(), request.map(Body::from));
+            async move { service.answer(request).await }
         });
         while connections.try_join_next().is_some() {}
         connections.spawn(async move {

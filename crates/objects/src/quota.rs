@@ -2,22 +2,24 @@
 //!
 //! Without a figure of its own, a folder has a dynamic threshold, as queues do in a switch's shared
 //! buffer: it may hold a multiple of what is still free. So the disk never fills, however large it is,
-//! and the largest tenant is the first to be refused.
+//! and the largest tenant is the first to be refused. A file system can also run out of inodes, so
+//! every folder with a quota has such a threshold for the number of its files too.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
-use shell::Disk;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 /// Twice the largest segment of the log. A folder's uploads in progress share this much memory.
 pub const MAX_OBJECT_BYTES: usize = 512 << 20;
 const FREE_SPACE_FACTOR: u64 = 2;
+/// A member needs few files, so it gets only a small part of the inodes that are still free.
+const FREE_INODES_DIVISOR: u64 = 4;
 /// What a file or a folder takes up at least.
 const BLOCK_BYTES: u64 = 4 << 10;
 /// Empty objects may go this far beyond the quota, since a node needs its marks and holds to restore.
-const MARGIN_BYTES: u64 = 4 << 20;
+const MARGIN: Room = Room { bytes: 4 << 20, files: 64 };
 const RECOUNT_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -38,8 +40,37 @@ pub struct FolderQuota {
 /// Deletions are not subtracted. The folder is counted again when it seems to be full.
 #[derive(Default)]
 struct Count {
-    bytes: u64,
+    used: Room,
     counted_at: Option<Instant>,
+}
+
+/// An amount of both the things that a disk can run out of. Folders count as files.
+#[derive(Clone, Copy, Default)]
+struct Room {
+    bytes: u64,
+    files: u64,
+}
+
+impl Room {
+    const ENDLESS: Self = Self { bytes: u64::MAX, files: u64::MAX };
+
+    fn free_under(path: &Path) -> Self {
+        let Some(disk) = path.ancestors().find_map(|it| rustix::fs::statvfs(it).ok()) else {
+            return Self::ENDLESS;
+        };
+        // A file system that makes inodes as it needs them says that it has none.
+        let files = if disk.f_files == 0 { u64::MAX } else { disk.f_favail };
+        Self { bytes: disk.f_bavail.saturating_mul(disk.f_frsize), files }
+    }
+
+    fn plus(self, other: Self) -> Self {
+        let bytes = self.bytes.saturating_add(other.bytes);
+        Self { bytes, files: self.files.saturating_add(other.files) }
+    }
+
+    fn exceeds(self, limit: Self) -> bool {
+        self.bytes > limit.bytes || self.files > limit.files
+    }
 }
 
 impl FolderQuota {
@@ -58,38 +89,42 @@ impl FolderQuota {
 
     /// Counts an upload that has begun, with the folders that it may create, or refuses it.
     pub async fn admit(&self, bytes: usize, depth: usize) -> S3Result<()> {
+        self.admit_beside(Room::free_under(&self.path), bytes, depth).await
+    }
+
+    async fn admit_beside(&self, free: Room, bytes: usize, depth: usize) -> S3Result<()> {
         let limit = match self.limit {
             Limit::None => return Ok(()),
             Limit::Bytes(limit) => limit,
-            Limit::ShareOfFreeSpace => {
-                let disk = self.path.ancestors().find_map(Disk::under);
-                disk.map_or(u64::MAX, |disk| disk.free_bytes.saturating_mul(FREE_SPACE_FACTOR))
-            }
+            Limit::ShareOfFreeSpace => free.bytes.saturating_mul(FREE_SPACE_FACTOR),
         };
-        let limit = limit.saturating_add(if bytes == 0 { MARGIN_BYTES } else { 0 });
-        let cost = blocks(bytes as u64) + BLOCK_BYTES * depth as u64;
+        let limit = Room { bytes: limit, files: free.files / FREE_INODES_DIVISOR };
+        let limit = limit.plus(if bytes == 0 { MARGIN } else { Room::default() });
+        let depth = depth as u64;
+        let cost = Room { bytes: blocks(bytes as u64) + BLOCK_BYTES * depth, files: depth };
         let mut count = self.count.lock().await;
-        let is_stale = |at: Instant| count.bytes + cost > limit && at.elapsed() >= RECOUNT_AFTER;
-        if count.counted_at.is_none_or(is_stale) {
+        let seems_full = count.used.plus(cost).exceeds(limit);
+        if count.counted_at.is_none_or(|at| seems_full && at.elapsed() >= RECOUNT_AFTER) {
             // Before the walk, so that an upload which ends during it is not missed by both.
             let uploading = MAX_OBJECT_BYTES - self.memory.available_permits();
+            let uploading = Room { bytes: uploading.saturating_sub(bytes) as u64, files: 0 };
             let path = self.path.clone();
-            let stored = tokio::task::spawn_blocking(move || bytes_under(path)).await;
+            let stored = tokio::task::spawn_blocking(move || used_under(path)).await;
             let stored = stored.map_err(|_| s3_error!(InternalError))?;
-            let bytes = stored + uploading.saturating_sub(bytes) as u64;
-            *count = Count { bytes, counted_at: Some(Instant::now()) };
+            *count = Count { used: stored.plus(uploading), counted_at: Some(Instant::now()) };
         }
-        if count.bytes + cost > limit {
-            let (code, used) = ("QUOTA_EXCEEDED", count.bytes);
+        if count.used.plus(cost).exceeds(limit) {
+            let (code, Room { bytes, files }) = ("QUOTA_EXCEEDED", count.used);
             let message = format!(
-                "this tenant's folder holds {used} bytes, and may hold {limit}; \
-                 ask the object server's operator for more room"
+                "this tenant's folder holds {bytes} bytes in {files} files, and may hold {} in {}; \
+                 ask the object server's operator for more room",
+                limit.bytes, limit.files
             );
             let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
             error.set_status_code(http::StatusCode::FORBIDDEN);
             return Err(error);
         }
-        count.bytes += cost;
+        count.used = count.used.plus(cost);
         Ok(())
     }
 }
@@ -99,14 +134,40 @@ fn blocks(bytes: u64) -> u64 {
 }
 
 /// Folders count too, since they outlast their objects. What is deleted meanwhile is passed over.
-fn bytes_under(folder: PathBuf) -> u64 {
-    let (mut bytes, mut folders) = (0, vec![folder]);
+fn used_under(folder: PathBuf) -> Room {
+    let (mut used, mut folders) = (Room::default(), vec![folder]);
     while let Some(folder) = folders.pop() {
         for entry in folder.read_dir().into_iter().flatten().flatten() {
             let Ok(metadata) = entry.metadata() else { continue };
-            bytes += blocks(metadata.len());
+            used = used.plus(Room { bytes: blocks(metadata.len()), files: 1 });
             folders.extend(metadata.is_dir().then(|| entry.path()));
         }
     }
-    bytes
+    used
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The disk has room for any number of bytes, and for 2,000 files.
+    #[tokio::test]
+    async fn a_tenant_of_empty_objects_leaves_most_inodes_to_the_others() {
+        for limit in [Limit::ShareOfFreeSpace, Limit::Bytes(1 << 40)] {
+            let root = tempfile::tempdir().unwrap();
+            let [greedy, modest] =
+                ["greedy", "modest"].map(|name| FolderQuota::new(root.path().join(name), limit));
+            let free =
+                || Room { files: 2000 - used_under(root.path().into()).files, ..Room::ENDLESS };
+            let mut puts = 0;
+            while greedy.admit_beside(free(), 0, 20).await.is_ok() {
+                puts += 1;
+                std::fs::create_dir_all(greedy.path.join(format!("{puts}{}", "/a".repeat(18))))
+                    .unwrap();
+                assert!(free().files > 1500, "it has taken {puts} times 19 inodes");
+            }
+            assert!(puts > 10);
+            modest.admit_beside(free(), 1000, 4).await.unwrap();
+        }
+    }
 }

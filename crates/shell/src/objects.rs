@@ -2,6 +2,7 @@
 
 mod label;
 mod paced;
+mod proof;
 mod uploads;
 
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::label::{Guard, LABEL, Label, WrongStore};
 use self::paced::Paced;
+pub use self::proof::{Challenge, ProofKey};
 use crate::NodeError;
 
 /// The two parts of a ledger's store. Each has a [`Label`].
@@ -39,6 +41,9 @@ pub enum ObjectStoreConfig {
         /// A file that holds `KEY_ID:SECRET`. Without one, credentials come from the usual `AWS_*`
         /// environment variables, or from the machine's role.
         credentials: Option<PathBuf>,
+        /// The endpoint is an object server, which must prove that each answer is its own.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        proves_answers: bool,
     },
 }
 
@@ -138,7 +143,7 @@ impl ObjectStoreConfig {
                 let store = LocalFileSystem::new_with_prefix(path).map_err(unusable)?;
                 Ok(Arc::new(Paced(store.with_fsync(true))))
             }
-            Self::S3 { bucket, prefix, region, endpoint, credentials } => {
+            Self::S3 { bucket, prefix, region, endpoint, credentials, proves_answers } => {
                 // Callers retry for ever, and want to say meanwhile that the store is away.
                 let retry_timeout = Duration::from_secs(5);
                 let retry = RetryConfig { max_retries: 2, retry_timeout, ..RetryConfig::default() };
@@ -155,6 +160,9 @@ impl ObjectStoreConfig {
                 }
                 if let Some(path) = credentials {
                     let S3Credentials { key_id, secret } = S3Credentials::load(path)?;
+                    if *proves_answers {
+                        s3 = s3.with_http_connector(ProofKey::new(&secret));
+                    }
                     s3 = s3.with_access_key_id(key_id).with_secret_access_key(secret);
                 }
                 let store = s3.build().map_err(unusable)?;

@@ -280,6 +280,7 @@ impl<'a> Provisioner<'a> {
             region: None,
             endpoint: Some(format!("http://{}", servers[server].address.advertised)),
             credentials: Some(file),
+            proves_answers: true,
         })
     }
 

@@ -57,6 +57,7 @@ impl S3 {
             region: Some("eu-west-1".into()),
             endpoint: Some(self.endpoint.clone()),
             credentials: None,
+            proves_answers: false,
         }
     }
 

@@ -1,6 +1,10 @@
 //! A tenant has its own folder and no other, and a stranger has nothing.
 #![allow(clippy::unwrap_used)]
 
+mod answers;
+mod labels;
+mod requests;
+
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,6 +23,10 @@ use tokio::sync::watch;
 async fn start() -> (TempDir, String, Arc<dyn ObjectStore>) {
     let dir = tempfile::tempdir().unwrap();
     fs::create_dir(dir.path().join(BUCKET)).unwrap();
+    start_in(dir).await
+}
+
+async fn start_in(dir: TempDir) -> (TempDir, String, Arc<dyn ObjectStore>) {
     let credentials = dir.path().join("tenant.key");
     fs::write(&credentials, "tenant:secret").unwrap();
     let listen = shell::listen("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
@@ -40,6 +48,7 @@ fn client(address: &str, credentials: PathBuf) -> Arc<dyn ObjectStore> {
         region: Some("local".into()),
         endpoint: Some(format!("http://{address}")),
         credentials: Some(credentials),
+        proves_answers: true,
     };
     config.open().unwrap()
 }

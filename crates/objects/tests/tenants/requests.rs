@@ -1,0 +1,110 @@
+//! Every request is answered, whatever is in it. A panic, which ends a real server, shows here as none.
+
+use object_store::aws::{AwsAuthorizer, AwsCredential};
+use object_store::client::HttpRequest;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::*;
+
+const DELETION: &str = "<Delete><Object><Key>own/other</Key></Object></Delete>";
+const ODDITIES: [&str; 16] = [
+    "",
+    "-",
+    "/",
+    "%",
+    "%00",
+    "%ff",
+    "=?=",
+    "=?",
+    "&",
+    "&#x0;",
+    "<",
+    "<![CDATA[",
+    "é",
+    "0",
+    " ",
+    "99999999999999999999",
+];
+
+/// The tenant's request as it goes over the wire, or nothing if HTTP has no room for it.
+fn signed(method: &str, target: &str, header: (&str, &str), body: &str) -> Option<String> {
+    let request = http::Request::builder().method(method).uri(format!("http://server{target}"));
+    let mut request: HttpRequest =
+        request.header(header.0, header.1).body(body.to_owned().into()).ok()?;
+    // The signer takes every header for text.
+    header.1.is_ascii().then_some(())?;
+    let key = AwsCredential { key_id: "tenant".into(), secret_key: "secret".into(), token: None };
+    AwsAuthorizer::new(&key, "s3", "local").try_authorize(&mut request, None).ok()?;
+    let mut text = format!("{method} {target} HTTP/1.1\r\nhost: server\r\n");
+    for (name, value) in request.headers() {
+        text += &format!("{name}: {}\r\n", value.to_str().ok()?);
+    }
+    Some(format!("{text}content-length: {}\r\n\r\n{body}", body.len()))
+}
+
+async fn status(address: &str, request: &str) -> u16 {
+    let mut connection = TcpStream::connect(address).await.unwrap();
+    connection.write_all(request.as_bytes()).await.unwrap();
+    let mut line = [0; 12];
+    let answer = tokio::time::timeout(Duration::from_secs(60), connection.read_exact(&mut line));
+    assert!(matches!(answer.await, Ok(Ok(_))), "this got no answer:\n{request}");
+    str::from_utf8(&line[9..]).unwrap().parse().unwrap()
+}
+
+fn mutated(text: &str, rng: &mut StdRng) -> String {
+    let from = rng.random_range(0..=text.len());
+    let to = text.len().min(from + rng.random_range(0..3));
+    format!("{}{}{}", &text[..from], ODDITIES.choose(rng).unwrap(), &text[to..])
+}
+
+#[tokio::test]
+async fn the_requests_that_once_ended_the_server_are_refused() {
+    let (_dir, address, _) = start().await;
+    let zeros = "0".repeat(64);
+    let presigned = format!(
+        "GET /?X-Amz-Date=2027-101T000000Z&X-Amz-Algorithm=a&X-Amz-Expires=1&X-Amz-SignedHeaders=host\
+         &X-Amz-Credential=a/20270101/a/s3/aws4_request&X-Amz-Signature={zeros} HTTP/1.1\r\n\r\n"
+    );
+    assert_eq!(status(&address, &presigned).await, 400);
+    let put = |header| signed("PUT", "/ledger/own/a", header, "").unwrap();
+    assert_eq!(status(&address, &put(("content-md5", "AA=="))).await, 200);
+    assert_eq!(status(&address, &put(("x-amz-meta-a", "=?="))).await, 403);
+}
+
+#[tokio::test]
+async fn no_mutation_of_a_request_goes_unanswered_before_or_after_its_signing() {
+    let (_dir, address, store) = start().await;
+    store.put(&"own/object".into(), "0123456789".into()).await.unwrap();
+    let sound = [
+        ["GET", "/ledger/own/object", "range", "bytes=2-5", ""],
+        ["GET", "/ledger/own/object", "range", "bytes=-5", ""],
+        ["PUT", "/ledger/own/other", "content-md5", "AA==", "contents"],
+        ["GET", "/ledger?list-type=2&prefix=own%2F&delimiter=%2F", "range", "bytes=0-", ""],
+        ["POST", "/ledger?delete", "content-type", "application/xml", DELETION],
+    ];
+    let rng = &mut StdRng::seed_from_u64(401);
+    for words in sound {
+        let sign = |[method, target, name, value, body]: [&str; 5]| {
+            signed(method, target, (name, value), body)
+        };
+        let whole = sign(words).unwrap();
+        assert!(status(&address, &whole).await < 300, "{whole}");
+        for _ in 0..300 {
+            let (mut words, at) = (words, *[1, 3, 4].choose(rng).unwrap());
+            let word = mutated(words[at], rng);
+            words[at] = &word;
+            if let Some(request) = sign(words) {
+                status(&address, &request).await;
+            }
+            // The length stays as it is, or the server would rightly wait for more.
+            let (head, rest) = whole.split_at(whole.find("\r\ncontent-length").unwrap());
+            let mut lines = Vec::from_iter(head.split("\r\n").map(str::to_owned));
+            let at = rng.random_range(0..lines.len());
+            lines[at] = mutated(&lines[at], rng);
+            status(&address, &(lines.join("\r\n") + rest)).await;
+        }
+    }
+}
