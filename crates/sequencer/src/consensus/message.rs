@@ -186,7 +186,7 @@ impl Call {
         }
     }
 
-    /// `None` if it is malformed. The caller fills in the sender and receiver.
+    /// `None` if it is malformed, or not for Raft. The caller fills in the sender and receiver.
     pub fn to_raft(&self, term: u64, voters: &eraftpb::ConfState) -> Option<eraftpb::Message> {
         use MessageType::*;
         let mut message = eraftpb::Message { term, ..Default::default() };
@@ -245,10 +245,7 @@ impl Call {
                 message.reject = !granted;
                 if *pre_vote { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
             }
-            Self::Head { index, context } => {
-                (message.index, message.entries) = (*index, vec![carrying(context)].into());
-                MsgReadIndexResp
-            }
+            Self::Head { .. } => return None,
             Self::TakeOver => MsgTimeoutNow,
         };
         Some(message)

@@ -7,6 +7,7 @@
 //! - The leader's word is void once the leader draws a line, just as a follower's is
 //!   ([`super::restart`]). Its disk may have lost the entry, and its floor would not cover it.
 //! - A head must cover all that the leader has synced, and not only what it knows to be committed.
+//!   So a head is no proof of a commit, and Raft is never shown one.
 
 use raft::Raft;
 

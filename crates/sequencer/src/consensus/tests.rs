@@ -198,3 +198,14 @@ fn a_leaders_word_commits_nothing_of_another_term() {
         assert_eq!(subject.committed_once_synced(), LAST);
     }
 }
+
+#[test]
+fn an_answer_about_the_head_commits_nothing() {
+    let mut subject = Subject::rejoined(1);
+    subject.is_disk_stuck = true;
+    subject.is_sent(2, NEXT);
+    let context = [subject.consensus.run, 1].map(u64::to_le_bytes).concat().into();
+    let call = Call::Head { index: NEXT.index, context };
+    subject.hear(1, subject.passes[1], Body::Raft { term: 2, call });
+    assert_eq!(subject.committed_once_synced(), LAST);
+}

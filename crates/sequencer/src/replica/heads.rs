@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::consensus::Head;
+
 const REPEAT: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
@@ -14,8 +16,8 @@ pub struct Heads {
     wanted: u64,
     asked: u64,
     repeat_at: Duration,
-    /// Questions with the index that answered each, until that index has been applied.
-    answers: VecDeque<(u64, u64)>,
+    /// Each is kept until its index has been applied, or its term is over.
+    answers: VecDeque<Head>,
     reached: u64,
 }
 
@@ -27,7 +29,7 @@ impl Heads {
     }
 
     fn answered(&self) -> u64 {
-        self.answers.back().map_or(self.reached, |(question, _)| *question)
+        self.answers.back().map_or(self.reached, |answer| answer.question)
     }
 
     pub fn next_question(&mut self, now: Duration) -> Option<u64> {
@@ -38,23 +40,47 @@ impl Heads {
         })
     }
 
-    pub fn answer(&mut self, question: u64, index: u64) {
-        if question > self.answered() {
+    pub fn answer(&mut self, answer: Head) {
+        if answer.question > self.answered() {
             // A replica that is stuck far behind need remember only the first and the latest.
             self.answers.truncate(63);
-            self.answers.push_back((question, index));
+            self.answers.push_back(answer);
         }
     }
 
-    pub fn applied(&mut self, index: u64) {
-        while let Some(&(question, _)) = self.answers.front().filter(|answer| answer.1 <= index) {
-            self.reached = question;
+    /// The log may never reach the index that another term's leader named, so such an answer is
+    /// forgotten, and the question is asked again.
+    pub fn applied(&mut self, index: u64, term: u64) {
+        while let Some(answer) = self.answers.front().filter(|answer| answer.index <= index) {
+            self.reached = answer.question;
             self.answers.pop_front();
         }
+        self.answers.retain(|answer| answer.term == term);
     }
 
     /// The last question whose answer this replica has caught up with.
     pub fn reached(&self) -> u64 {
         self.reached
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_question_is_asked_again_if_its_answer_was_never_committed() {
+        let mut heads = Heads::default();
+        let wanted = heads.want();
+        let question = heads.next_question(Duration::ZERO).unwrap();
+        heads.answer(Head { question, index: 9, term: 1 });
+        heads.applied(5, 1);
+        assert_eq!(heads.next_question(REPEAT), None);
+
+        heads.applied(6, 2);
+        let question = heads.next_question(REPEAT).expect("the new leader is asked");
+        heads.answer(Head { question, index: 6, term: 2 });
+        heads.applied(6, 2);
+        assert!(heads.reached() >= wanted);
     }
 }

@@ -6,6 +6,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::limping::{round_trip, running};
 use super::world::World;
+use crate::Retention;
 
 /// When the lead moves while `each_ms` does what it likes to the machines.
 fn moves(world: &mut World, span_ms: u64, mut each_ms: impl FnMut(&mut World, u64)) -> Vec<u64> {
@@ -103,4 +104,26 @@ fn sites_that_are_far_apart_keep_their_leader() {
         world.all_ready();
         assert_eq!(moves(&mut world, 120_000, |_, _| {}), [0; 0], "{round_trip_ms} ms apart");
     }
+}
+
+#[test]
+fn old_entries_that_bring_a_follower_up_to_date_do_not_set_its_time_back() {
+    let (mut world, member) = super::lost_disks::running(3, Retention::default());
+    world.lose_power(0);
+    for _ in 0..20 {
+        world.send(member, super::submission(stream::Class::Starts, vec![0; 200 << 10], &[2]));
+        world.run_ms(20);
+    }
+    world.say(member, "before");
+    (1..3).for_each(|replica| world.lose_power(replica));
+    world.run_ms(25_000);
+
+    // The first leader stalls once it has brought replica 0 up to date, and before it stamps anything.
+    (0..3).for_each(|replica| world.start(replica));
+    world.until("all follow", |it| (0..3).all(|r| it.is_waiting_for(r, "the leader to check")));
+    world.machines[1].is_frozen = true;
+    assert_eq!(world.leader(), 0);
+    world.say(member, "after");
+    let lag = world.true_time().since(world.members[member].position.offset);
+    assert!(lag < Duration::from_secs(1), "time is {lag:?} behind");
 }
