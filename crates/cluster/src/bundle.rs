@@ -14,7 +14,9 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use crate::files::{self, Readers};
+use ledger::Offset;
+
+use crate::files::{self, Existing, Readers};
 use crate::layout::{CLUSTER_FILE, OWNER_FILE};
 use crate::{Cluster, ClusterError, Node, Role};
 
@@ -53,6 +55,34 @@ pub(crate) fn deal_out(cluster: &Cluster, nodes: &[&Node]) -> Result<(), Cluster
 pub(crate) fn refresh(cluster: &Cluster, machine: &str) -> Result<(), ClusterError> {
     let dir = cluster.bundle_dir(machine);
     files::create_folder(&dir.join("nodes"))?;
+    write_cluster_file(cluster, machine, dir)
+}
+
+/// Makes a fresh folder to lay over the bundle that has `node`. It has the cluster's file, and those of
+/// the node's files that are named, as the change at `offset` has left them.
+///
+/// The bundle that `init` made would not do. It has the secrets of every node on that machine, and
+/// has them as they were before any was replaced.
+pub(crate) fn write_update(
+    cluster: &Cluster,
+    node: &Node,
+    changed: &[PathBuf],
+    offset: Offset,
+) -> Result<Option<PathBuf>, ClusterError> {
+    let Some(machine) = &node.machine else { return Ok(None) };
+    let dir = cluster.dir.join("updates").join(offset.to_string()).join(&node.name);
+    let (from, to) = (cluster.node_dir_anywhere(node), dir.join("nodes").join(&node.name));
+    files::remove_tree(&dir)?;
+    files::create_folder(&to)?;
+    for file in changed {
+        files::create_private_folder(&to.join(file).with_file_name(""))?;
+        files::copy_tree(&from.join(file), &to.join(file), Existing::Replace)?;
+    }
+    write_cluster_file(cluster, machine, dir.clone())?;
+    files::sync_trees(std::slice::from_ref(&dir)).map(|()| Some(dir))
+}
+
+fn write_cluster_file(cluster: &Cluster, machine: &str, dir: PathBuf) -> Result<(), ClusterError> {
     let bundle = Cluster { dir, this_machine: Some(machine.to_owned()), ..cluster.clone() };
     files::replace(&bundle.dir.join(CLUSTER_FILE), &files::to_toml(&bundle)?, Readers::Anyone)
 }

@@ -13,6 +13,7 @@ mod orders;
 mod proposal;
 mod rotation;
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -89,6 +90,8 @@ pub struct Made {
     pub governors: Vec<PathBuf>,
     /// The nodes that are new, or must start again to read their changed files.
     pub to_start: Vec<String>,
+    /// For each of those that is on a machine of its own: the folder to lay over its bundle.
+    pub updates: BTreeMap<String, PathBuf>,
     /// What the operator must still see to, though the change is in force.
     pub warning: Option<String>,
 }
@@ -279,6 +282,7 @@ impl Governance {
             }
             _ => {}
         }
+        self.check_is_latest(&next)?;
         let mut made = self.make(change, approve).await?;
         self.record(&next)?;
         if let Change::AddParty { party, host } = change {
@@ -376,6 +380,24 @@ impl Governance {
             )));
         }
         Ok(path)
+    }
+
+    /// Refuses a spare copy of the records that is out of date, since the cluster's file is made anew
+    /// from them. `next` is what they say once the change at hand is made.
+    fn check_is_latest(&self, next: &Consortium) -> Result<(), ClusterError> {
+        let Cluster { participants, instruments, .. } = &self.cluster;
+        let is_recorded = |it: &&crate::Participant| {
+            let plan = next.participants.iter().find(|plan| plan.name == it.name);
+            plan.is_some_and(|plan| it.parties.iter().all(|party| plan.parties.contains(party)))
+        };
+        let participant = participants.iter().find(|it| !is_recorded(it)).map(|it| &it.name);
+        let instrument = instruments.iter().find(|it| !next.instruments.contains(it));
+        let Some(name) = participant.or(instrument.map(|it| &it.name)) else { return Ok(()) };
+        Err(ClusterError::config(format!(
+            "{} lacks a change to {name} that {CLUSTER_FILE} has. Use the latest copy of the records, \
+             or finish that change by running its command again.",
+            self.records.join(CONSORTIUM_FILE).display()
+        )))
     }
 
     /// The cluster's file goes first, so that a change which the consortium's file has is complete.

@@ -14,9 +14,9 @@ use crate::layout::CLUSTER_FILE;
 use crate::processes::pid_file;
 use crate::{Cluster, ClusterError, Consortium, bundle};
 
-/// All that `init` makes beside the cluster file. Other things may share the folder.
-const FOLDERS: [&str; 7] =
-    ["nodes", "clients", "governance", "governors", "objects", "machines", "founding"];
+/// All that `init` and governance make beside the cluster file. Other things may share the folder.
+const FOLDERS: [&str; 8] =
+    ["nodes", "clients", "governance", "governors", "objects", "machines", "founding", "updates"];
 
 /// Makes the cluster in `dir`, or changes nothing. It never replaces a cluster, or part of one.
 pub fn init(consortium: &Consortium, dir: &Path) -> Result<Cluster, ClusterError> {

@@ -15,6 +15,7 @@
 //! ```text
 //! machines/NAME/                  a bundle: that machine's nodes, without any data
 //! founding/                       the first entries of the log, for the first start alone
+//! updates/OFFSET/NODE/            the files of one node that a change has made or changed
 //! ```
 
 use std::fmt;
@@ -142,7 +143,11 @@ impl Cluster {
 
     /// The same cluster, with the nodes, parties and instruments of `consortium`.
     pub(crate) fn as_in(&self, consortium: &Consortium) -> Self {
-        Self { id: self.id.clone(), ..Self::of(consortium, &self.dir, self.disposable) }
+        Self {
+            id: self.id.clone(),
+            this_machine: self.this_machine.clone(),
+            ..Self::of(consortium, &self.dir, self.disposable)
+        }
     }
 
     pub fn dir(&self) -> &Path {

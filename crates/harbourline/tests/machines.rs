@@ -102,22 +102,22 @@ impl Estate {
     /// Does what `govern` has left to the machines' operators.
     async fn carry_out(&mut self, made: &serde_json::Value) {
         for step in made["to_copy"].as_array().expect("a list") {
-            self.update(step["machine"].as_str().expect("a name"));
+            let field = |name: &str| step[name].as_str().expect("a string");
+            self.update(field("machine"), Path::new(field("bundle")));
         }
         self.cluster = Cluster::load(self.cluster.dir()).expect("it has been rewritten");
         self.all_ready().await;
     }
 
     /// Copies what governance has made for a machine over its bundle, and runs it afresh.
-    fn update(&mut self, machine: &str) {
+    fn update(&mut self, machine: &str, made: &Path) {
         if let Some(mut service) = self.services.remove(machine) {
             signal(service.id(), Signal::SIGTERM);
             service.wait().expect("it stops");
         }
-        let made = self.cluster.bundle_dir(machine);
-        for path in files_under(&made).keys() {
+        for path in files_under(made).keys() {
             let copy =
-                self.path(machine).join("bundle").join(path.strip_prefix(&made).expect("in it"));
+                self.path(machine).join("bundle").join(path.strip_prefix(made).expect("in it"));
             fs::create_dir_all(copy.with_file_name(""))
                 .and_then(|()| fs::copy(path, copy))
                 .expect("room");
@@ -429,4 +429,95 @@ async fn an_object_server_keeps_each_member_to_its_own_backups() {
     assert_eq!(own.get(&path).await.unwrap().bytes().await.unwrap(), "0123456789");
     own.delete(&path).await.unwrap();
     assert!(matches!(own.get(&path).await, Err(Error::NotFound { .. })));
+}
+
+impl Estate {
+    /// As [`Self::start`], but the operator keeps a copy of each bundle, where `init` left it.
+    async fn start_from_copies() -> Self {
+        let estate = Self::start().await;
+        for (machine, ..) in MACHINES {
+            let (bundle, kept) =
+                (estate.path(machine).join("bundle"), estate.cluster.bundle_dir(machine));
+            assert!(
+                Command::new("cp")
+                    .arg("-R")
+                    .args([bundle, kept])
+                    .status()
+                    .expect("cp runs")
+                    .success()
+            );
+        }
+        estate
+    }
+
+    fn govern(&self, words: &[&str]) -> serde_json::Value {
+        success(self.on("operator", &["govern"]).args(words).args(["--dir", "."]))
+    }
+}
+
+/// For each node, the files in the folder that a command says to copy for it.
+fn named_files(made: &serde_json::Value) -> BTreeMap<String, Vec<String>> {
+    let steps = made["to_copy"].as_array().expect("a list").iter().map(|step| {
+        let folder = Path::new(step["bundle"].as_str().expect("a path"));
+        let name = |path: PathBuf| path.strip_prefix(folder).expect("in it").display().to_string();
+        (
+            step["node"].as_str().expect("a name").to_owned(),
+            files_under(folder).into_keys().map(name).collect(),
+        )
+    });
+    steps.collect()
+}
+
+/// Bug 114.
+#[tokio::test]
+async fn the_folder_to_copy_after_a_move_has_only_what_changed() {
+    let mut estate = Estate::start_from_copies().await;
+    let address = estate.cluster.node("sequencer-0").unwrap().address.clone().unwrap();
+    let host = address.rsplit_once(':').unwrap().0;
+    let made = estate.govern(&["move-sequencer", "sequencer-0", &format!("{host}:9099")]);
+    assert_eq!(named_files(&made)["sequencer-0"], ["cluster.toml", "nodes/sequencer-0/node.toml"]);
+    estate.carry_out(&made).await;
+}
+
+/// Bug 403, and an admission that is run again because what it printed was lost (bug 331).
+#[tokio::test]
+async fn an_applicant_that_names_anothers_machine_is_shown_to_and_gets_only_its_own_files() {
+    let estate = Estate::start_from_copies().await;
+    let cluster::Machine { name, address, site, .. } = &estate.cluster.machines[3];
+    let applicant = format!(
+        "[[machine]]\nname = '{name}'\naddress = '{address}'\nsite = '{site}'\n\
+         [[participant]]\nname = 'newcomer'\nparties = ['newcomer']\n\
+         replicas = [{{ machine = '{name}', api = 9098, health = 9099 }}]\n"
+    );
+    fs::write(estate.path("operator/newcomer.toml"), applicant).unwrap();
+    let applied = estate.on("operator", &["apply", "newcomer.toml", "--dir", "../own"]).output();
+    fs::write(estate.path("operator/application"), applied.unwrap().stdout).unwrap();
+    let admit = ["admit", "newcomer", "--application", "application"];
+    let shown = estate.govern(&[&admit[..], &["--propose", "proposal"]].concat());
+
+    let files = named_files(&estate.govern(&["submit", "proposal"]));
+    let own =
+        ["keys/api.pem", "keys/authority.pem", "keys/node.pem", "keys/objects.key", "node.toml"];
+    assert_eq!(files["newcomer"][0], "cluster.toml");
+    assert_eq!(files["newcomer"][1..], own.map(|it| format!("nodes/newcomer/{it}")));
+    let (server, changed) = files.iter().find(|(node, _)| *node != "newcomer").unwrap();
+    let own = ["keys/tenant-newcomer-0.key", "node.toml"];
+    assert_eq!(changed[1..], own.map(|it| format!("nodes/{server}/{it}")));
+    let words = shown["words"].as_str().unwrap();
+    assert!(words.contains(name) && words.contains("which already runs"), "{words}");
+    assert_eq!(named_files(&estate.govern(&admit)), files);
+}
+
+/// Bug 331.
+#[tokio::test]
+async fn a_bundle_in_which_a_change_is_recorded_stays_a_bundle() {
+    let estate = Estate::start().await;
+    let change =
+        ["govern", "set-timeout", "30s", "--dir", "bundle", "--key", "../operator/governance"];
+    success(&mut estate.on("west-1", &change));
+    let bundle = Cluster::load(&estate.path("west-1/bundle")).unwrap();
+    assert_eq!(
+        (bundle.this_machine.as_deref(), bundle.decision_timeout_ms),
+        (Some("west-1"), 30_000)
+    );
 }

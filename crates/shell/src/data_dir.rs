@@ -2,7 +2,7 @@
 
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use crate::NodeError;
@@ -25,6 +25,8 @@ impl DataDir {
             NodeError::permanent("DATA_DIR_UNUSABLE", message)
         };
         DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(unusable)?;
+        // Also if it was there, since whoever made it may not have got this far.
+        sync_folders_above(path).map_err(unusable)?;
         let directory = File::open(path).map_err(unusable)?;
         match directory.try_lock() {
             Ok(()) => Ok(Self { path: path.to_owned(), _lock: directory }),
@@ -41,10 +43,29 @@ impl DataDir {
     }
 }
 
+/// Makes the way to `path` survive a loss of power. POSIX keeps a name only once the folder that holds
+/// it has been synced, and any of the folders on the way may be new.
+pub fn sync_folders_above(path: &Path) -> io::Result<()> {
+    let path = path.canonicalize()?;
+    let device = path.metadata()?.dev();
+    for folder in path.ancestors().skip(1) {
+        if folder.metadata()?.dev() != device {
+            break;
+        }
+        use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        match File::open(folder).and_then(|it| it.sync_all()) {
+            // Such a folder is the system's, and holds no name that was made here.
+            Err(error)
+                if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | InvalidInput) => {
+            }
+            synced => synced?,
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::MetadataExt;
-
     use super::*;
 
     #[test]

@@ -21,7 +21,7 @@ pub mod version;
 pub use alarm::Alarm;
 pub use api_tls::ApiTls;
 pub use authority::{Authority, Credentials, Identity, TlsKey, TlsPublicKey};
-pub use data_dir::DataDir;
+pub use data_dir::{DataDir, sync_folders_above};
 pub use error::NodeError;
 pub use fingerprint::Fingerprint;
 pub use health::Health;

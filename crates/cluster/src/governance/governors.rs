@@ -103,7 +103,7 @@ impl Candidate {
         let dir = cluster.dir().join("governors").join(&self.name);
         self.certify_in(&dir.join(GOVERNANCE_FOLDER), cluster, authority)?;
         files::replace(&dir.join(CLUSTER_FILE), &files::to_toml(cluster)?, Readers::Anyone)?;
-        Ok(dir)
+        files::sync_trees(std::slice::from_ref(&dir)).map(|()| dir)
     }
 
     pub(crate) fn certify_in(

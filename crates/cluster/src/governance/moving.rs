@@ -38,6 +38,7 @@ impl Governance {
         let (own_file, mut next) = (self.node_file(&node.name)?, self.consortium()?);
         next.sequencers[node.replica] = plan.clone();
         let (next, address) = (next.checked()?, plan.address.advertised.to_string());
+        self.check_is_latest(&next)?;
         self.check_others_are_ready(&node.name).await?;
         let made = self.make(change, approve).await?;
 
@@ -62,7 +63,9 @@ impl Governance {
         }
         self.record(&next)?;
         node.machine.iter().try_for_each(|machine| bundle::refresh(&self.cluster, machine))?;
-        Ok(Made { to_start: vec![node.name], ..made })
+        let update = bundle::write_update(&self.cluster, &node, &[NODE_FILE.into()], made.offset)?;
+        let updates = update.map(|it| (node.name.clone(), it)).into_iter().collect();
+        Ok(Made { to_start: vec![node.name], updates, ..made })
     }
 
     /// A replica that starts needs an answer from all the others, and may hold up ordering until then.

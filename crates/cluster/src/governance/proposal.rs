@@ -126,7 +126,12 @@ impl Proposal {
                 let subject = governor.draft(&motion.change)?.ok_or_else(in_force)?.digest();
                 let council = governor.council();
                 let signed_by = council.signers(subject, &approval).map(str::to_owned).collect();
-                (motion_in_words(motion, &governor), subject, signed_by, Some(council.threshold))
+                (
+                    motion_in_words(motion, &governor, cluster),
+                    subject,
+                    signed_by,
+                    Some(council.threshold),
+                )
             }
         };
         Ok(Review { words, valid_until: in_utc(self.valid_until), signed_by, threshold, subject })
@@ -292,7 +297,11 @@ fn order_in_words(order: &Order) -> String {
 
 /// Everything that the signatures cover. Whatever is not printable is escaped, so that no name can
 /// pass for a line of its own, or move the terminal's cursor.
-fn motion_in_words(Motion { change, paperwork }: &Motion, governor: &Governor) -> String {
+fn motion_in_words(
+    Motion { change, paperwork }: &Motion,
+    governor: &Governor,
+    cluster: &Cluster,
+) -> String {
     let span = |span| humantime::format_duration(span);
     let quota_in_words = |quota: &stream::Quota| {
         format!("{} bytes a second, and {} more in a burst", quota.bytes_per_s, quota.burst_bytes)
@@ -371,6 +380,9 @@ fn motion_in_words(Motion { change, paperwork }: &Motion, governor: &Governor) -
             removed.chain(added).chain([quorum]).collect()
         }
     };
+    if let Some(Paperwork::Application(application)) = paperwork {
+        lines.extend(application.machines_in_words(cluster));
+    }
     lines.extend(match paperwork {
         Some(Paperwork::Application(application)) => Some(format!(
             "The authority certifies its API for these hosts, which must be its own: {}.",

@@ -45,6 +45,7 @@ pub fn new_keys(node_files: &[PathBuf]) -> Result<NewKeys, ClusterError> {
     let member = seed_files.first().map(|(member, _)| *member);
     let member = member.filter(|member| seed_files.iter().all(|(other, _)| other == member));
     let member = member.ok_or_else(|| ClusterError::config("name the replicas of one member."))?;
+    let _locks = files::lock_folders_of(seed_files.iter().map(|(_, path)| path))?;
     let seed = Seed::random(&mut rand::rng());
     for (_, path) in &seed_files {
         let older = Secret::read(path)?;

@@ -1,7 +1,9 @@
 //! Each change to the consortium is one command, and no trade around it is lost.
 #![allow(clippy::unwrap_used)]
 
+mod admissions;
 mod council;
+mod durability;
 mod forged_backups;
 mod hardware;
 mod keys;

@@ -12,7 +12,7 @@ use crate::process::this_binary;
 
 /// It also starts the nodes that the change has left to be started, if they are on this machine.
 pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<ExitCode, Failure> {
-    let Made { what, offset, profiles, governors, to_start, warning } = made;
+    let Made { what, offset, profiles, governors, to_start, updates, warning } = made;
     let mut text = format!("{what}, as of offset {offset}.");
     for profile in &profiles {
         text += &format!("\nA client's profile is in {}.", profile.display());
@@ -31,7 +31,7 @@ pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<Exi
             started.push(name);
             continue;
         };
-        let bundle = cluster.bundle_dir(machine);
+        let bundle = &updates[&name];
         text += &format!(
             "\nFor {name}: copy {} over the bundle on {machine}, and `run` it afresh.",
             bundle.display()
