@@ -45,7 +45,6 @@ mod theft;
 mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,7 +55,7 @@ use rand::CryptoRng;
 use seal::Excerpt;
 use shell::version::Mismatch;
 use store::{Store, StoreError, Transaction};
-use stream::{Abandoned, Batch, MemberId, Position, Shut, Submission, Work};
+use stream::{Abandoned, Batch, Congestion, MemberId, Position, Shut, Submission, Work};
 
 pub(crate) use self::cache::Cache;
 use self::expiries::Expiries;
@@ -399,9 +398,10 @@ impl Participant {
         }
     }
 
-    /// The overload that the link now meets, if any. Tell it before each [`Self::follow_up`].
-    pub fn on_overload(&mut self, overload: Option<Range<Offset>>) {
-        self.diary.heartbeat.observe(overload);
+    /// Who cannot keep up, as the link now knows it. Tell it before each [`Self::follow_up`].
+    pub fn on_congestion(&mut self, congestion: Congestion) {
+        let is_queueing = self.diary.waitlists.is_behind(self.position.offset);
+        self.diary.reporter.observe(congestion, is_queueing, &self.context);
     }
 
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and
@@ -409,9 +409,13 @@ impl Participant {
     pub fn follow_up<R: CryptoRng>(
         &mut self,
         rng: &mut R,
-        send: impl FnMut(Submission, Work) -> Result<(), Shut>,
+        mut send: impl FnMut(Submission, Work) -> Result<(), Shut>,
     ) -> Result<(), Fault> {
         let now = self.position.offset;
+        // An overloaded node may be seconds behind the head, and its report cannot wait for that.
+        if self.has_caught_up && self.diary.reporter.is_due() {
+            self.diary.report_overload(&*self.state.snapshot(), &self.context, &mut send)?;
+        }
         if self.hold.is_none()
             && self.head.is_some_and(|head| head <= now)
             && self.diary.is_due(now)

@@ -20,7 +20,7 @@ use stream::{Shut, Submission, Work};
 
 use self::waitlists::Waitlists;
 use crate::dossier::{Chore, Dossier};
-use crate::overload::{Heartbeat, Report};
+use crate::overload::Reporter;
 use crate::schema::{Case, INSTRUCTIONS};
 use crate::{Context, Desk, DeskError, Word};
 
@@ -51,7 +51,7 @@ pub struct Diary {
     wants_rescan: bool,
     period_ends: Offset,
     refusals: u32,
-    pub heartbeat: Heartbeat,
+    pub reporter: Reporter,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,7 +73,7 @@ impl Diary {
             wants_rescan: true,
             period_ends: Offset::ZERO,
             refusals: 0,
-            heartbeat: Heartbeat::default(),
+            reporter: Reporter::default(),
         })
     }
 
@@ -96,12 +96,23 @@ impl Diary {
     pub fn is_due(&self, now: Offset) -> bool {
         self.by_due.iter().filter_map(BTreeSet::first).any(|(due, _)| *due <= now)
             || self.waitlists.is_due(now)
-            || self.report_due(now).is_some()
             || (self.wants_rescan || self.rescan_from.is_some()) && self.period_ends <= now
     }
 
-    fn report_due(&self, now: Offset) -> Option<Report> {
-        self.heartbeat.due(now, self.waitlists.is_behind(now))
+    pub fn report_overload(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+        send: impl FnOnce(Submission, Work) -> Result<(), Shut>,
+    ) -> Result<(), StoreError> {
+        match Desk::new(db, context).and_then(|it| it.report_overload(self.reporter.reports())) {
+            Ok(report) => {
+                send(report, Work::Unpaced).iter().for_each(|()| self.reporter.were_sent())
+            }
+            Err(DeskError::Problem(_)) => {}
+            Err(DeskError::Store(error)) => return Err(error),
+        }
+        Ok(())
     }
 
     pub fn follow_up(
@@ -120,12 +131,6 @@ impl Diary {
         if self.period_ends <= now {
             (self.period_ends, self.refusals) = (now.plus(PERIOD), 0);
             self.rescan(db, now)?;
-        }
-        if let Some(report) = self.report_due(now)
-            && let Ok(submission) = desk.report_overload(report)
-            && send(submission, Work::Unpaced).is_ok()
-        {
-            self.heartbeat.was_sent(report, now);
         }
         for _ in 0..LOOKS_PER_BATCH {
             let Some((case, has_turn)) = self.next_look(db, now)? else { break };

@@ -11,6 +11,7 @@ use ledger::{
 };
 use seal::Contribution;
 use store::{Read, StoreError};
+use stream::MemberId;
 
 use crate::Context;
 use crate::core::{Cache, Resource};
@@ -53,12 +54,14 @@ pub struct Assessment {
     pub lack: Option<Lack>,
     /// With the offset from which it is due.
     pub next: Option<(Offset, Chore)>,
+    /// If it has a settle-by time: the nodes that its trade is known to need.
+    pub needed_members: Vec<MemberId>,
 }
 
 impl Assessment {
     /// For a state in which an instruction waits for nothing.
     pub fn of(state: InstructionState) -> Self {
-        Self { state, waiting_for: Vec::new(), lack: None, next: None }
+        Self { state, waiting_for: Vec::new(), lack: None, next: None, needed_members: Vec::new() }
     }
 }
 
@@ -157,7 +160,19 @@ impl Dossier {
             self.allege_at().map(|at| (at, Chore::Allege)),
         ];
         let (lack, next) = (lacks.into_iter().next(), chores.into_iter().flatten().min());
-        Ok(Assessment { state, waiting_for: obstacles, lack, next })
+        let needed_members = self.needed_members(&released, context);
+        Ok(Assessment { state, waiting_for: obstacles, lack, next, needed_members })
+    }
+
+    /// A coordinator knows the confirmers of the others' legs only from their contributions.
+    fn needed_members(&self, released: &[Contribution], context: &Context) -> Vec<MemberId> {
+        if !self.life.term.retries() {
+            return Vec::new();
+        }
+        let stakeholders = self.legs().flat_map(|leg| context.directory.stakeholders(leg));
+        let parties = self.named().into_iter().chain(stakeholders);
+        let hosts = parties.filter_map(|party| context.directory.host(party).ok());
+        hosts.chain(released.iter().flat_map(|it| it.parcels.keys().copied())).collect()
     }
 
     /// Where the counterparties' instructions do not agree with the party's own.

@@ -1,30 +1,51 @@
-//! A heartbeat that records in the log when the node met overload, so that it is never shown as expiry.
+//! A heartbeat that records in the log where the node met overload, so that it is never shown as expiry.
+//!
+//! **Invariant:** an instruction fails for overload only if overload stood in the way of this very trade:
+//! its attempt was held back, it queued for its turn, or a node that it needs was overloaded. Only reports
+//! that were sequenced by its settle-by time count, so it ends alike at every replica, and whenever it is asked about.
 //!
 //! A million instructions may be waiting, and under overload a message may be seconds late, so the node
-//! cannot tell each that overload is what it waits for. It tells the log once a second instead. An
-//! instruction whose time ends looks here, and so ends alike at every replica.
+//! cannot tell each that overload is what it waits for. The log records once a second where the overload
+//! is, and an instruction whose time ends looks here for the nodes that it needs.
 //!
-//! The first report must win a race with the overload itself. So it is sent at once, and is withdrawn if
-//! the overload turns out to be a hiccup, when the log is quick again.
+//! The leader [marks](OverloadMark) the members that it knows to be overloaded. The node adds what its own
+//! admission control meets. Its first report must win a race with the overload itself, so it is sent at
+//! once, and is withdrawn if the overload turns out to be a hiccup, when the log is quick again.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::{InstructionState, Obstacle, Offset, TradeState};
+use ledger::{Code, InstructionState, Obstacle, Offset, Outcome, TradeState};
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError, Transaction};
+use stream::{Congestion, LASTING_OVERLOAD, MemberId, OverloadMark};
 
+use crate::Context;
 use crate::schema::{Life, OVERLOADS};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
-/// The leader speaks of a hiccup for a second, and that does not count.
-const LASTING: Duration = Duration::from_millis(1250);
 /// How late a report may be. So it speaks for this long after it, and the first for as long before.
 const MARGIN: Duration = Duration::from_secs(4);
 /// Those who were turned away come back the later, the longer an overload has lasted. So it also
 /// counts for half as long again, up to this.
 const AFTERMATH: Duration = Duration::from_secs(12);
 const REMEMBERED: usize = 64;
+/// News of a further bottleneck waits this long after the last report, so that many share one.
+const REPORTS_APART: Duration = Duration::from_millis(100);
+
+/// Where trades may be held up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bottleneck {
+    /// This member is overloaded. The sequencer stands for the ledger as a whole.
+    Member(MemberId),
+    /// The node's admission control holds it to a pace for some reader.
+    Admission,
+    /// The node's funded instructions are queueing for their turns.
+    Turns,
+    /// While they were, this member was silent. Those that need it would not have settled in any case.
+    Silent(MemberId),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
@@ -34,10 +55,71 @@ pub enum Report {
     Withdrawn(Offset),
 }
 
+pub type Reports = Vec<(Bottleneck, Report)>;
+
+/// A time in which one bottleneck counts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Episode {
+    /// What its first report gave.
+    from: Offset,
+    /// No earlier than that report was sequenced.
+    counts_from: Offset,
+    until: Offset,
+    /// It is known to be no hiccup, so that nobody can withdraw it.
+    has_lasted: bool,
+}
+
 /// What to report, and when. It goes by the log's time and not by the node's offset, which hardly moves
 /// while an overloaded node falls behind.
 #[derive(Default)]
-pub struct Heartbeat {
+pub struct Reporter {
+    pub congestion: Congestion,
+    heartbeats: BTreeMap<Bottleneck, Heartbeat>,
+    next_at: Offset,
+}
+
+impl Reporter {
+    /// With `is_queueing`, the node's own funded instructions are waiting for their turns.
+    pub fn observe(&mut self, congestion: Congestion, is_queueing: bool, context: &Context) {
+        let now = congestion.through;
+        let members =
+            congestion.paced.iter().copied().chain(congestion.is_own.then(|| context.me()));
+        let mut met = BTreeMap::from_iter(members.map(|it| (Bottleneck::Member(it), now)));
+        met.extend(congestion.paced.first().map(|_| (Bottleneck::Admission, now)));
+        if is_queueing {
+            let members = context.keyring.roster().members.keys().copied();
+            let silent = members.filter(|it| congestion.is_silent(*it)).map(Bottleneck::Silent);
+            // The queue has been there for a while, so these count at once.
+            met.extend(
+                silent.chain([Bottleneck::Turns]).map(|it| (it, now.minus(LASTING_OVERLOAD))),
+            );
+        }
+        met.keys().for_each(|it| _ = self.heartbeats.entry(*it).or_default());
+        self.heartbeats.retain(|it, heartbeat| {
+            heartbeat.observe(met.get(it).map(|since| *since..now));
+            heartbeat.report().is_some()
+        });
+        self.congestion = congestion;
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.next_at <= self.congestion.through && self.heartbeats.values().any(Heartbeat::is_due)
+    }
+
+    /// All of them, whichever is due, so that they go on travelling together.
+    pub fn reports(&self) -> Reports {
+        self.heartbeats.iter().filter_map(|(it, beat)| Some((*it, beat.report()?))).collect()
+    }
+
+    pub fn were_sent(&mut self) {
+        self.heartbeats.values_mut().for_each(Heartbeat::was_sent);
+        self.next_at = self.congestion.through.plus(REPORTS_APART);
+    }
+}
+
+/// Of one bottleneck.
+#[derive(Default)]
+struct Heartbeat {
     /// It ends at the log's latest time, as the link knows it.
     overload: Option<Range<Offset>>,
     /// What has been reported of an overload that has not yet lasted.
@@ -46,78 +128,116 @@ pub struct Heartbeat {
 }
 
 impl Heartbeat {
-    pub fn observe(&mut self, overload: Option<Range<Offset>>) {
+    fn observe(&mut self, overload: Option<Range<Offset>>) {
         let began = self.overload.as_ref().map_or(Offset::MAX, |it| it.start);
         self.overload = overload.map(|it| began.min(it.start)..it.end);
         self.provisional.take_if(|from| self.overload.as_ref().is_some_and(|it| it.end >= *from));
     }
 
-    /// With `is_queueing`, the node's own funded instructions are waiting for their turns.
-    pub fn due(&self, offset: Offset, is_queueing: bool) -> Option<Report> {
-        match (&self.overload, self.provisional) {
-            (None, Some(from)) => Some(Report::Withdrawn(from)),
-            _ if self.now(offset) < self.next_at => None,
-            _ if is_queueing => Some(Report::From(offset)),
-            (overload, _) => Some(Report::From(overload.as_ref()?.start.plus(LASTING))),
-        }
+    fn report(&self) -> Option<Report> {
+        let from = self.overload.as_ref().map(|it| Report::From(it.start.plus(LASTING_OVERLOAD)));
+        from.or(self.provisional.map(Report::Withdrawn))
     }
 
-    pub fn was_sent(&mut self, report: Report, offset: Offset) {
-        let now = self.now(offset);
-        (self.provisional, self.next_at) = match report {
-            Report::From(from) => {
-                ((from > now).then(|| self.provisional.unwrap_or(from)), now.plus(REPORT_EVERY))
-            }
-            Report::Withdrawn(_) => (None, now),
-        };
+    fn is_due(&self) -> bool {
+        self.overload.as_ref().map_or(self.provisional.is_some(), |it| self.next_at <= it.end)
     }
 
-    fn now(&self, offset: Offset) -> Offset {
-        self.overload.as_ref().map_or(offset, |it| it.end.max(offset))
+    fn was_sent(&mut self) {
+        let Some(Range { start, end: now }) = self.overload else { return *self = Self::default() };
+        let from = start.plus(LASTING_OVERLOAD);
+        self.provisional = (from > now).then(|| self.provisional.unwrap_or(from));
+        self.next_at = now.plus(REPORT_EVERY);
     }
 }
 
-pub fn note(db: &mut Transaction, report: Report, now: Offset) -> Result<(), StoreError> {
-    let mut spans = OVERLOADS.get(db, &())?.unwrap_or_default();
-    match (report, spans.back_mut().filter(|(_, until)| now <= *until)) {
-        (Report::Withdrawn(from), _) => spans.retain(|(it, _)| *it != from),
-        (Report::From(from), Some(_)) if from > now => {}
-        (Report::From(from), Some((began, until))) => {
-            *began = from.min(*began);
-            *until = now.plus(MARGIN + AFTERMATH.min(now.since(*began) / 2));
+pub fn note_mark(db: &mut Transaction, mark: OverloadMark, now: Offset) -> Result<(), StoreError> {
+    let report = |(it, since): (_, Offset)| {
+        (Bottleneck::Member(it), Report::From(since.plus(LASTING_OVERLOAD)))
+    };
+    note(db, &mark.0.into_iter().map(report).collect(), now)
+}
+
+/// A report changes nothing about any time before `now`, of which a client may have been told.
+pub fn note(db: &mut Transaction, reports: &Reports, now: Offset) -> Result<(), StoreError> {
+    for (bottleneck, report) in reports {
+        let mut episodes = OVERLOADS.get(db, bottleneck)?.unwrap_or_default();
+        match (*report, episodes.back_mut().filter(|it| now <= it.until)) {
+            (Report::Withdrawn(from), Some(last)) if last.from == from && !last.has_lasted => {
+                last.until = Offset(now.0 - 1);
+            }
+            (Report::Withdrawn(_), _) => {}
+            (Report::From(from), Some(_)) if from > now => {}
+            (Report::From(_), Some(last)) => {
+                (last.counts_from, last.has_lasted) = (last.counts_from.min(now), true);
+                last.until = now.plus(MARGIN + AFTERMATH.min(now.since(last.from) / 2));
+            }
+            (Report::From(from), None) => {
+                episodes.push_back(Episode {
+                    from,
+                    counts_from: from.max(now),
+                    until: now.plus(MARGIN),
+                    has_lasted: from <= now,
+                });
+            }
         }
-        (Report::From(from), None) => spans.push_back((from, now.plus(MARGIN))),
+        episodes.retain(|it| it.counts_from <= it.until);
+        episodes.drain(..episodes.len().saturating_sub(REMEMBERED));
+        OVERLOADS.put(db, bottleneck, &episodes);
     }
-    spans.drain(..spans.len().saturating_sub(REMEMBERED));
-    OVERLOADS.put(db, &(), &spans);
     Ok(())
 }
 
-/// If there was overload at that offset, about when it began.
-fn at(db: &dyn Read, offset: Offset) -> Result<Option<Offset>, StoreError> {
-    let spans = OVERLOADS.get(db, &())?.unwrap_or_default();
-    let span = spans.into_iter().find(|(from, until)| (*from..=*until).contains(&offset));
-    Ok(span.map(|(from, _)| from.minus(MARGIN)))
+/// If one of these counted at that offset, about when the earliest began.
+fn began(
+    db: &dyn Read,
+    bottlenecks: impl IntoIterator<Item = Bottleneck>,
+    offset: Offset,
+) -> Result<Option<Offset>, StoreError> {
+    let mut beginnings = Vec::new();
+    for bottleneck in bottlenecks {
+        let mut episodes = OVERLOADS.get(db, &bottleneck)?.unwrap_or_default().into_iter();
+        let episode = episodes.find(|it| (it.counts_from..=it.until).contains(&offset));
+        beginnings.extend(episode.map(|it| it.from.minus(MARGIN)));
+    }
+    Ok(beginnings.into_iter().min())
 }
 
 /// What has become of a trade that was not in the log by that offset, its expiry or settle-by time.
-pub fn missed(db: &dyn Read, offset: Offset) -> Result<TradeState, StoreError> {
-    Ok(if at(db, offset)?.is_some() { TradeState::Overloaded } else { TradeState::Refused })
+/// Nothing is known of such a trade, so all counts that could have kept this node's sends out.
+pub fn missed(db: &dyn Read, me: MemberId, offset: Offset) -> Result<TradeState, StoreError> {
+    let members = [me, MemberId::SEQUENCER].map(Bottleneck::Member);
+    let began = began(db, members.into_iter().chain([Bottleneck::Admission]), offset)?;
+    Ok(if began.is_some() { TradeState::Overloaded } else { TradeState::Refused })
 }
 
 /// Whether overload may be why an open instruction's time has ended, unless its party is short. One
 /// that waited for others counts only if the overload lasted all of its life, since they may have been
 /// turned away, or their messages may be late.
 pub fn may_have_stopped(db: &dyn Read, life: &Life) -> Result<bool, StoreError> {
-    let is_the_cause = |it: &Obstacle| it.is_objection() || matches!(it, Obstacle::Side(_));
+    // After an attempt that a slow node let time out, every side is unready until it has released the next.
+    let last = life.attempts.last().and_then(|it| it.outcome);
+    let has_timed_out = matches!(last, Some((Outcome::Aborted(Code::TimedOut), _)));
+    let is_the_cause =
+        |it: &Obstacle| it.is_objection() || matches!(it, Obstacle::Side(_)) && !has_timed_out;
     if life.state.is_final() || !life.term.retries() || life.waiting_for.iter().any(is_the_cause) {
         return Ok(false);
     }
-    let awaits_its_turn = life.waiting_for.contains(&Obstacle::NextAttempt)
-        || life.state == InstructionState::InFlight
-        || life.state == InstructionState::Pending && life.lack.is_some();
-    let has_met_it = |began| awaits_its_turn || began <= life.filed_at;
-    Ok(life.is_held_back || at(db, life.term.end())?.is_some_and(has_met_it))
+    let (end, needed) = (life.term.end(), life.needed_members.iter().copied());
+    let is_in_line = life.state == InstructionState::Pending && life.lack.is_some();
+    if life.is_held_back
+        || is_in_line
+            && began(db, [Bottleneck::Turns], end)?.is_some()
+            && began(db, needed.clone().map(Bottleneck::Silent), end)?.is_none()
+    {
+        return Ok(true);
+    }
+    let was_ready = is_in_line
+        || has_timed_out
+        || life.waiting_for.contains(&Obstacle::NextAttempt)
+        || life.state == InstructionState::InFlight;
+    let needed = needed.chain([MemberId::SEQUENCER, MemberId::MEDIATOR]).map(Bottleneck::Member);
+    Ok(began(db, needed, end)?.is_some_and(|began| was_ready || began <= life.filed_at))
 }
 
 #[cfg(test)]
@@ -130,8 +250,8 @@ mod tests {
         let reports = (1..30).filter_map(|tenths| {
             let now = Offset::ZERO.plus(Duration::from_millis(100 * tenths));
             heartbeat.observe((tenths <= lasts_tenths).then_some(Offset::ZERO..now));
-            let report = heartbeat.due(Offset::ZERO, false)?;
-            heartbeat.was_sent(report, Offset::ZERO);
+            let report = heartbeat.report().filter(|_| heartbeat.is_due())?;
+            heartbeat.was_sent();
             Some((tenths, report))
         });
         reports.collect()
@@ -139,7 +259,7 @@ mod tests {
 
     #[test]
     fn a_node_that_is_behind_reports_at_once_and_withdraws_only_a_hiccup() {
-        let from = Offset::ZERO.plus(LASTING);
+        let from = Offset::ZERO.plus(LASTING_OVERLOAD);
         assert_eq!(reports(25), [1, 11, 21].map(|tenths| (tenths, Report::From(from))));
         assert_eq!(reports(10), [(1, Report::From(from)), (11, Report::Withdrawn(from))]);
     }

@@ -25,6 +25,7 @@ pub use self::names::{Names, Number};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
 use crate::core::{Flight, Resource};
+use crate::overload::{Bottleneck, Episode};
 use crate::table::Table;
 
 /// The store's format version, as raw bytes. Its key never changes, and every store that was written
@@ -102,8 +103,8 @@ pub const CHANGE_COUNTS: Table<Party, u64> = Table::new(b'C');
 pub const CHANGES_PRUNED: Table<Party, (u64, Offset)> = Table::new(b'g');
 /// The open instructions that lack funds, by what they lack and how much of it they need.
 pub const WAITLISTS: Table<(Resource, (u128, TradeKey)), ()> = Table::new(b'q');
-/// The latest spans of time in which the node met overload.
-pub const OVERLOADS: Table<(), VecDeque<(Offset, Offset)>> = Table::new(b'Q');
+/// The latest spans of time in which the node met overload, by where it was.
+pub const OVERLOADS: Table<Bottleneck, VecDeque<Episode>> = Table::new(b'Q');
 /// The open instructions, the allegements and the contributions, by their last offset.
 pub const EXPIRIES: Table<Expiry, ()> = Table::new(b'e');
 /// The leaky bucket that spreads out expiries which fall due together.

@@ -11,6 +11,7 @@ use store::{Change, Read, StoreError, Transaction};
 use stream::{MemberId, OnceTag};
 
 use crate::core::Resource;
+use crate::overload::Bottleneck;
 
 pub struct Table<K, V> {
     tag: u8,
@@ -226,6 +227,16 @@ impl Key for Resource {
     fn read(bytes: &mut &[u8]) -> Option<Self> {
         let length = u16::read(bytes)?;
         decode(bytes.split_off(..usize::from(length))?).ok()
+    }
+}
+
+impl Key for Bottleneck {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(&encode(self));
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        decode(std::mem::take(bytes)).ok()
     }
 }
 

@@ -494,7 +494,7 @@ impl Node {
                 core.on_head(batch.through.offset);
                 continue;
             }
-            core.on_overload(door.overload());
+            core.on_congestion(door.congestion());
             core.follow_up(rng, |submission, work| {
                 door.admit(&submission, work).map(|()| answers.push(submission))
             })?;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use harbourline_simulator::stage::{Stage, key, legs, party, trade};
+use harbourline_simulator::stage::{Stage, key, legs, member, party, trade};
 use ledger::{Code, Instruction, InstructionState, Offset, Problem, Term, TradeState};
+use stream::{MemberId, OverloadMark};
 
 const DEADLINE: Option<Duration> = Some(Duration::from_secs(3));
 const STEP: Duration = Duration::from_millis(10);
@@ -183,4 +184,95 @@ fn funded_instructions_whose_turn_has_not_come_in_time_say_so_and_those_that_are
     pass(&mut stage, 110);
     assert_eq!(stage.instruction("a", "c/t299").unwrap().state, InstructionState::OVERLOADED);
     assert_eq!(stage.instruction("a", "c/short").unwrap().state, InstructionState::Expired);
+}
+
+#[test]
+fn an_attempt_that_times_out_at_an_overloaded_issuer_is_no_expiry_but_at_a_paused_one_it_is() {
+    for (pace, expected) in
+        [(Some(20), InstructionState::OVERLOADED), (None, InstructionState::Expired)]
+    {
+        let mut stage = funded();
+        stage.pace("mint", pace);
+        stage.pause("mint");
+        assert_eq!(offer(&mut stage, "c/t"), [true; 3]);
+        // Its next release is still on its way when the time ends.
+        stage.delay("a");
+        pass(&mut stage, 310);
+        for asker in ["a", "b", "c"] {
+            let status = stage.instruction(asker, "c/t").unwrap();
+            assert_eq!((status.state, status.attempts.len()), (expected, 1), "{asker}");
+        }
+    }
+}
+
+#[test]
+fn the_leaders_mark_serves_a_node_that_gets_no_word_into_the_log_and_only_for_trades_that_it_concerns()
+ {
+    for (marked, expected) in [
+        (member("b"), InstructionState::OVERLOADED),
+        (member("mint"), InstructionState::OVERLOADED),
+        (MemberId::SEQUENCER, InstructionState::OVERLOADED),
+        (member("registrar"), InstructionState::Expired),
+    ] {
+        let mut stage = funded();
+        stage.instruct_within(DEADLINE, "a", trade("c/t", "a pays b 1 EUR")).unwrap();
+        let mark = OverloadMark(vec![(marked, stage.now())]).submission([member("a")].into_iter());
+        stage.delay("a");
+        pass(&mut stage, 130);
+        stage.send(MemberId::SEQUENCER, mark);
+        pass(&mut stage, 180);
+        assert_eq!(stage.instruction("a", "c/t").unwrap().state, expected, "{marked}");
+    }
+}
+
+#[test]
+fn the_overload_of_a_node_that_the_trade_does_not_need_or_a_forged_mark_leaves_an_expiry_as_it_is()
+{
+    let mut stage = funded();
+    stage.pace("registrar", Some(20));
+    stage.instruct_within(DEADLINE, "a", trade("c/t", "a pays b 1 EUR")).unwrap();
+    let mark = OverloadMark(vec![(MemberId::SEQUENCER, stage.now())]);
+    pass(&mut stage, 130);
+    stage.send(member("mallory"), mark.submission([member("a")].into_iter()));
+    pass(&mut stage, 180);
+    assert_eq!(stage.instruction("a", "c/t").unwrap().state, InstructionState::Expired);
+}
+
+#[test]
+fn a_queue_for_turns_is_no_overload_to_an_instruction_that_does_not_stand_in_it() {
+    let mut stage = Stage::default();
+    for number in 0..300 {
+        let (name, hour) = (format!("b/t{number}"), Some(Duration::from_secs(3600)));
+        stage.instruct_within(hour, "a", trade(&name, "a pays b 1 EUR")).unwrap();
+    }
+    stage.pause("b");
+    stage.fund("a", "300 EUR");
+    stage.instruct_within(DEADLINE, "a", trade("c/lone", "c pays a 1 EUR")).unwrap();
+    pass(&mut stage, 310);
+    assert_eq!(stage.instruction("a", "c/lone").unwrap().state, InstructionState::Expired);
+}
+
+/// So many end together that the core comes to the last only after the report.
+#[test]
+fn a_late_report_of_overload_changes_nothing_that_has_been_shown_as_expired() {
+    let mut stage = funded();
+    let end = stage.now().plus(Duration::from_secs(3));
+    for number in 0..1100 {
+        let (key, legs) = (key(&format!("c/t{number:04}")), legs("b pays a 1 EUR"));
+        let side = Instruction { party: party("a"), key, legs, sides: None };
+        stage.instruct_until(side, Term::SettleBy(end)).unwrap();
+    }
+    pass(&mut stage, 60);
+    stage.delay("a");
+    stage.pace("mint", Some(20));
+    pass(&mut stage, 200);
+    stage.pass_to(end);
+    let shown = |stage: &Stage| {
+        let status = stage.ask(&party("a"), |it| it.status(&party("a"), &key("a/t"), Some(end)));
+        (stage.instruction("a", "c/t1099").unwrap().state, status.unwrap().state)
+    };
+    assert_eq!(shown(&stage), (InstructionState::Expired, TradeState::Refused));
+    stage.let_through("a");
+    pass(&mut stage, 10);
+    assert_eq!(shown(&stage), (InstructionState::Expired, TradeState::Refused));
 }

@@ -250,6 +250,10 @@ impl Door {
             || self.gates.values().chain([&self.own_gate]).any(|gate| gate.per_s.is_some())
     }
 
+    pub fn is_own_overloaded(&self) -> bool {
+        self.is_saturated || self.own_gate.per_s.is_some()
+    }
+
     /// Stops what a pace would stop at [`Self::admit`], before it has been paid for. What passes is
     /// charged nothing, and must still be admitted.
     pub fn glance(&mut self, now: Duration, outline: &Outline) -> Result<(), Shut> {

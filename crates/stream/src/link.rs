@@ -5,7 +5,6 @@ mod socket;
 
 use std::future::poll_fn;
 use std::io;
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::Poll;
@@ -293,9 +292,9 @@ impl Sender {
         self.link.outbox().set_saturated(is_saturated);
     }
 
-    /// See [`Outbox::overload`].
-    pub fn overload(&self) -> Option<Range<Timestamp>> {
-        self.link.outbox().overload()
+    /// See [`Outbox::congestion`].
+    pub fn congestion(&self) -> crate::Congestion {
+        self.link.outbox().congestion()
     }
 
     /// See [`Outbox::admit`].

@@ -7,7 +7,6 @@
 //! for [`crate::ONCE_WINDOW`], so only an outage longer than that can sequence one twice.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use crate::door::Door;
@@ -15,14 +14,12 @@ use crate::fail_slow::{FailSlowDetector, Limp, Sample};
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
-    Batch, MemberId, Outline, Position, Premise, Preview, QuotaUsage, Route, Shut, Submission,
-    Timestamp, Work,
+    Attendance, Batch, MemberId, Outline, Position, Premise, Preview, QuotaUsage, Route, Shut,
+    Submission, Timestamp, Work,
 };
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
 const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
-/// A leader takes this long to notice an overload that was there before it.
-const NEW_LEADER_FOR: Duration = Duration::from_secs(1);
 /// Well over an election, which new work should wait out rather than notice.
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(2);
 /// A batch that comes this long after the last report prompts the next.
@@ -31,6 +28,26 @@ const REPORT_AFTER: Duration = Duration::from_millis(75);
 const MAX_PREVIEWS: usize = 64;
 /// A member reports after this long even if no batch has come, by when one is overdue.
 const REPEAT_REPORT_AFTER: Duration = Duration::from_millis(175);
+/// While overload makes it turn work away, a member tells the leader so this often.
+const TELL_REFUSALS_EVERY: Duration = Duration::from_millis(250);
+
+/// What a member knows of who cannot keep up.
+#[derive(Clone, Debug, Default)]
+pub struct Congestion {
+    /// The log's latest time, as the link knows it.
+    pub through: Timestamp,
+    /// The readers for which this member is held to a pace.
+    pub paced: Vec<MemberId>,
+    /// This member's own API, or its share of the log, is full.
+    pub is_own: bool,
+    pub attendance: Option<Attendance>,
+}
+
+impl Congestion {
+    pub fn is_silent(&self, member: MemberId) -> bool {
+        self.attendance.as_ref().is_some_and(|it| !it.has(member))
+    }
+}
 
 /// This send was not taken. It says nothing about earlier sends of the same thing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,9 +94,7 @@ pub struct Outbox {
     stage: Stage,
     queues: [Queue; 2],
     shedding: bool,
-    overloaded_since: Option<Timestamp>,
-    /// When the present leader first gave a status.
-    led_since: Timestamp,
+    next_refusal_told_at: Duration,
     /// As the leader last gave it, with all the new work that has yet to settle.
     usage: Option<QuotaUsage>,
     /// The last change of the registry that has been read. It may have changed the quota.
@@ -118,8 +133,7 @@ impl Outbox {
             stage: Stage::Dialled,
             queues: Default::default(),
             shedding: false,
-            overloaded_since: None,
-            led_since: Timestamp::ZERO,
+            next_refusal_told_at: Duration::ZERO,
             usage: None,
             governed_at: Timestamp::ZERO,
             log_time: Timestamp::ZERO,
@@ -256,7 +270,9 @@ impl Outbox {
     ) -> Result<(), Shut> {
         self.check_quota()?;
         let is_full = self.reaches_leader() && self.is_full(submission.class.into());
-        self.door.admit(now, submission, work, is_full)
+        self.door
+            .admit(now, submission, work, is_full)
+            .inspect_err(|it| self.note_refusal(now, *it))
     }
 
     /// Turns work away early, if [`Self::admit`] would. `outline` is asked only while there is a pace.
@@ -267,7 +283,8 @@ impl Outbox {
     ) -> Result<(), Shut> {
         self.check_quota()?;
         let outline = self.door.is_pacing().then(outline).flatten();
-        outline.map_or(Ok(()), |outline| self.door.glance(now, &outline))
+        let passed = outline.map_or(Ok(()), |outline| self.door.glance(now, &outline));
+        passed.inspect_err(|shut| self.note_refusal(now, *shut))
     }
 
     /// The leader enforces the quota, by making work wait. This is so that clients are told instead.
@@ -281,17 +298,28 @@ impl Outbox {
         self.door.hears(now, members.iter().copied())
     }
 
-    /// Whether calls are queueing in front of this member's API. The leader then tells every member
-    /// of an overload, since their trades may be waiting for those calls.
+    /// Whether calls are queueing in front of this member's API. The leader then marks in the log
+    /// that this one is overloaded, since their trades may be waiting for those calls.
     pub fn set_saturated(&mut self, is_saturated: bool) {
-        (self.door.is_saturated, self.is_saturation_due) = (is_saturated, is_saturated);
+        self.door.is_saturated = is_saturated;
+        self.is_saturation_due |= is_saturated;
     }
 
-    /// From when until when overload is known to have held back anybody's work, if it still does. The
-    /// leader gives the beginning, since an overloaded member may be the last to notice it.
-    pub fn overload(&self) -> Option<Range<Timestamp>> {
-        let since = self.overloaded_since.or(self.door.is_pacing().then_some(self.log_time))?;
-        Some(since..self.log_time)
+    /// What this member's own admission control knows of who cannot keep up.
+    pub fn congestion(&self) -> Congestion {
+        Congestion {
+            through: self.log_time,
+            paced: self.door.paced(),
+            is_own: self.door.is_own_overloaded() && self.check_quota().is_ok(),
+            attendance: self.door.attendance(),
+        }
+    }
+
+    /// The other sides of a trade that was turned away here would otherwise not know why it never came.
+    fn note_refusal(&mut self, now: Duration, shut: Shut) {
+        if matches!(shut, Shut::Overloaded(_)) && now >= self.next_refusal_told_at {
+            (self.is_saturation_due, self.next_refusal_told_at) = (true, now + TELL_REFUSALS_EVERY);
+        }
     }
 
     pub(crate) fn door(&self) -> &Door {
@@ -395,12 +423,6 @@ impl Outbox {
     fn pace(&mut self, now: Duration, status: &Status) {
         self.door.set_paces(now, &status.paces);
         self.door.log_time = status.time;
-        if status.epoch != self.epoch {
-            self.led_since = status.time;
-        }
-        let is_new = status.time < self.led_since.plus(NEW_LEADER_FOR);
-        self.overloaded_since =
-            self.overloaded_since.filter(|_| is_new).or(status.overloaded_since);
         let queue = &self.queues[Lane::Starts as usize];
         let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
         let waiting = (queue.sent.len() + queue.unsent.len()).saturating_sub(taken as usize);

@@ -76,7 +76,8 @@ pub enum Request {
     /// From a reader, after its head: whether nothing of its own waits for the log's time to pass. A
     /// quiet reader gets its envelopes as soon as any other, but empty batches half as often.
     Quiet(bool),
-    /// Calls are queueing in front of the member's API. It is repeated while they do, for [`Status::overloaded_since`].
+    /// Calls are queueing in front of the member's API, or it is turning them away for overload. It is
+    /// repeated while that lasts, for the leader's [`OverloadMark`](crate::OverloadMark).
     Saturated,
 }
 
@@ -146,8 +147,6 @@ pub struct Status {
     pub shedding: bool,
     /// Some of this member's new work is waiting for its turn, or for a reader.
     pub is_holding: bool,
-    /// Since when some reader has had a pace, or some member has been saturated or told to shed new work.
-    pub overloaded_since: Option<Timestamp>,
     /// For the readers that cannot keep up, in ascending order.
     pub paces: Vec<Pace>,
     /// Without what is still waiting. `None` for a member that has no quota.

@@ -358,7 +358,7 @@ impl Step<'_> {
         &mut self,
         case @ (party, key): &Case,
         mut life: Life,
-        Assessment { state, waiting_for, lack, next }: Assessment,
+        Assessment { state, waiting_for, lack, next, needed_members }: Assessment,
         now: Offset,
     ) -> Result<(), StoreError> {
         if (state, &waiting_for) != (life.state, &life.waiting_for) {
@@ -368,6 +368,10 @@ impl Step<'_> {
             CHANGES.put(&mut self.db, &(party.clone(), number), &change);
             self.effects.touched.push(Topic::Instructions(party.clone()));
             (life.state, life.waiting_for) = (state, change.waiting_for);
+        }
+        life.needed_members.extend(needed_members);
+        if state.is_final() {
+            life.needed_members.clear();
         }
         self.diary.set(case, next.map(|(due, _)| due.max(now)));
         if let Some((resource, need)) = life.lack.take() {

@@ -52,8 +52,8 @@ impl Step<'_> {
                 Notice::ToSides { key, to, word } if speaks_for(&key.submitter) => {
                     self.on_word(key, to, *word, delivery.timestamp)?;
                 }
-                Notice::Overload(report) if delivery.sender == self.context.me() => {
-                    overload::note(&mut self.db, *report, delivery.timestamp)?;
+                Notice::Overload(reports) if delivery.sender == self.context.me() => {
+                    overload::note(&mut self.db, reports, delivery.timestamp)?;
                 }
                 // One about the future would wait in the reconciler's queue, and hold up the rest.
                 Notice::Statement(statement) if statement.at < delivery.timestamp => {

@@ -7,6 +7,7 @@
 //! | a notice that is copied to its sender | `mandates.rs` |
 //! | any other notice | `notices.rs`, and from there `instructions.rs`, `contributions.rs` and `allegements.rs` |
 //! | the end of an instruction's time | `expiries.rs` |
+//! | the leader's mark of an overload | `overload.rs`, beside the core |
 //! | a change to the registry | `registry.rs` |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +18,7 @@ use envelope::PublicKeys;
 use ledger::Offset;
 use seal::Excerpt;
 use store::{Overlay, Read, StoreError, Transaction};
-use stream::{Batch, Delivery, MemberId};
+use stream::{Batch, Delivery, MemberId, OverloadMark};
 
 use super::cache::Cache;
 use super::expiries::Expiries;
@@ -28,9 +29,9 @@ use super::needs::Resource;
 use super::queues::Queues;
 use super::retransmit::Question;
 use super::{Effects, Fault, OwnVotes};
-use crate::Context;
 use crate::diary::Diary;
 use crate::schema::{LAST_DELIVERY, POSITION};
+use crate::{Context, overload};
 
 pub struct Step<'a> {
     pub db: Transaction<'static>,
@@ -87,6 +88,9 @@ impl Step<'_> {
     fn read(&mut self, delivery: &Delivery, governance: &PublicKeys) -> Result<(), Fault> {
         if let Some(keyring) = self.context.keyring.lapsed_by(delivery.timestamp) {
             self.context.keyring = keyring.into();
+        }
+        if let Some(mark) = OverloadMark::of(delivery) {
+            return Ok(overload::note_mark(&mut self.db, mark, delivery.timestamp)?);
         }
         match decode(&delivery.common) {
             Ok(Message::Request) => self.on_request(delivery)?,

@@ -190,7 +190,11 @@ impl Desk<'_> {
             Standing::Barred(_) | Standing::Absent => {}
         }
         if self.offset >= errand.expires_at {
-            return progress(overload::missed(self.db, errand.expires_at)?, None, false);
+            return progress(
+                overload::missed(self.db, self.context.me(), errand.expires_at)?,
+                None,
+                false,
+            );
         }
         if is_on_its_way {
             return progress(TradeState::Pending, None, false);

@@ -11,7 +11,7 @@ use stream::{Class, Submission, Work};
 use super::{Answer, Desk};
 use crate::dossier::{Chore, Dossier, may_be_dropped};
 use crate::notice::{Notice, SharedLegs, Word};
-use crate::overload::Report;
+use crate::overload::Reports;
 
 impl Desk<'_> {
     /// `None` if the chore cannot be done after all.
@@ -48,10 +48,10 @@ impl Desk<'_> {
         self.tell_sides(&case.1, sides.iter().chain([&case.0]), word)
     }
 
-    pub(crate) fn report_overload(&self, report: Report) -> Answer<Submission> {
+    pub(crate) fn report_overload(&self, reports: Reports) -> Answer<Submission> {
         let report = self.note_to_self(
-            Notice::Overload(report),
-            &("overload", report, self.offset),
+            Notice::Overload(reports.clone()),
+            &("overload", reports, self.offset),
             Offset::MAX,
         )?;
         // Like a vote, it must pass the new work that is being held up, and must not be shed with it.

@@ -47,7 +47,9 @@ impl Desk<'_> {
                     None if has_expired && *party == key.submitter && record.is_none() => {
                         match (fate, expires_at) {
                             (Some(InstructionState::OVERLOADED), _) => TradeState::Overloaded,
-                            (None, Some(expires_at)) => overload::missed(self.db, expires_at)?,
+                            (None, Some(expires_at)) => {
+                                overload::missed(self.db, self.context.me(), expires_at)?
+                            }
                             _ => TradeState::Refused,
                         }
                     }

@@ -237,7 +237,7 @@ fn apply(
         // A vote that cannot be sent costs its trade a timeout, and nothing more.
         let _ = serving.link.send(vote);
     }
-    core.on_overload(serving.link.overload());
+    core.on_congestion(serving.link.congestion());
     core.follow_up(&mut rand::rng(), |submission, work| {
         serving.link.admit(&submission, work)?;
         serving.send(submission).map_err(|busy| Shut::Overloaded(busy.retry_after))

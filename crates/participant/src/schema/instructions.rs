@@ -72,6 +72,8 @@ pub struct Life {
     pub is_cancelling: bool,
     /// The coordinator's node has said that overload holds back the last attempt that there is time for.
     pub is_held_back: bool,
+    /// While it is open and waits: the nodes that its trade is known to need.
+    pub needed_members: BTreeSet<MemberId>,
     /// As the coordinator: it has yet to recall the contributions that its node had no room for.
     pub must_recall: bool,
     /// As a side: how often its contribution has been recalled.
@@ -94,6 +96,7 @@ impl Life {
             lack: None,
             is_cancelling: false,
             is_held_back: false,
+            needed_members: BTreeSet::new(),
             must_recall: false,
             recalls: 0,
         }

@@ -21,6 +21,7 @@ use super::delays::Delays;
 use super::fair::{FairQueue, Waiting};
 use super::history::History;
 use super::once::OnceTags;
+use super::overloads::Overloads;
 use super::previews::Previews;
 use super::resends::Resends;
 use super::roll::Roll;
@@ -55,8 +56,6 @@ const QUIET_HEARTBEAT: Duration = Duration::from_millis(170);
 /// Bounds how often readers can make the leader tell everybody.
 const PACE_EVERY: Duration = Duration::from_millis(50);
 const REFUSING_FOR: Duration = Duration::from_secs(1);
-/// A member says so four times a second, or less often if it is short of processors.
-const SATURATED_FOR: Duration = Duration::from_millis(750);
 /// A mediator that is further behind than this has no use for previews.
 const PREVIEW_WITHIN: Duration = Duration::from_millis(400);
 
@@ -101,9 +100,7 @@ pub struct Leader {
     paced_at: Duration,
     /// When a member was last told to hold new work back.
     refused_at: Option<Duration>,
-    /// When a member last said that calls are queueing in front of its API.
-    pub saturated_at: Option<Duration>,
-    overloaded_since: Option<Timestamp>,
+    pub overloads: Overloads,
     cadence: Cadence,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
@@ -133,8 +130,7 @@ impl Leader {
             paces: Vec::new(),
             paced_at: Duration::ZERO,
             refused_at: None,
-            saturated_at: None,
-            overloaded_since: None,
+            overloads: Overloads::default(),
             cadence: Cadence::default(),
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
@@ -248,6 +244,9 @@ impl Leader {
         (inlet.heard_at, inlet.lag) = (Some(now), head.since(through));
         self.unanswered.extend((now >= inlet.reported_at + ANSWER_AFTER).then_some(connection));
         self.roll.hear(now, inlet.member, inlet.lag);
+        if !self.roll.is_present(inlet.member) {
+            self.overloads.prolong(now, inlet.member);
+        }
         // A follower's reader may have read what this leader does not yet know to be committed.
         let through = through.min(self.tip.position.offset);
         self.unread.has_read(now, head.max(through), inlet.member, through);
@@ -302,6 +301,11 @@ impl Leader {
         self.choose_previews(history, connections);
         let (mut draft, mut settles, mut taken_weight) =
             (Draft::new(self.tip, time), Vec::new(), 0);
+        if self.backlog < Backlog::Full
+            && let Some(mark) = self.overloads.mark(now, draft.next_timestamp())
+        {
+            draft.push(Origin { sender: MemberId::SEQUENCER, outbox: 0, number: 0 }, &mark);
+        }
         while self.backlog < Backlog::Full
             && taken_weight < MAX_ENTRY_WEIGHT
             && !draft.is_ended()
@@ -413,6 +417,11 @@ impl Leader {
             let is_known = |pace: &Pace| old.binary_search_by_key(&pace.reader, |it| it.reader);
             has_news = new.iter().any(|pace| is_known(pace).is_err());
             (self.paces, self.paced_at) = (new, now);
+            let whole = (self.backlog != Backlog::Clear).then_some(MemberId::SEQUENCER);
+            for member in self.paces.iter().map(|pace| pace.reader).chain(whole) {
+                self.overloads.note(now, time, member);
+            }
+            self.overloads.review(now);
         }
         for (connection, inlet) in &self.inlets {
             if inlet.heard_at.is_some_and(|heard_at| now >= heard_at + HANG_UP_AFTER) {
@@ -450,24 +459,26 @@ impl Leader {
         time: Timestamp,
         connections: &mut Connections,
     ) {
-        let is_overloaded =
-            self.is_refusing(now) || self.saturated_at.is_some_and(|at| now < at + SATURATED_FOR);
-        self.overloaded_since = is_overloaded.then(|| self.overloaded_since.unwrap_or(time));
         self.unanswered.remove(&connection);
         let inlet = self.inlets.get_mut(&connection).filter(|_| connections.has_room(connection));
         let Some(inlet) = inlet else { return };
         (inlet.reported_at, inlet.unreported_weight, inlet.has_unreported_starts) = (now, 0, false);
+        self.overloads.add_reader(now, inlet.member);
         let oldest = self.queue.oldest_starts(inlet.member);
         let has_waited = |span| oldest.is_some_and(|since| now >= since + span);
+        let usage = self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy);
+        // Work that waits for its sender's own quota is no sign of overload.
+        if has_waited(SHED_AFTER) && usage.and_then(|it| it.wait()).is_none() {
+            self.overloads.note(now, time, inlet.member);
+        }
         let status = Status {
             settled: inlet.settled,
             time,
             epoch: self.tip.position.epoch,
             shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
             is_holding: has_waited(HOLDING_AFTER),
-            overloaded_since: self.overloaded_since,
             paces: self.paces.clone(),
-            usage: self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy),
+            usage,
             lag: inlet.lag,
             typical_delay: self.delays.median(),
         };

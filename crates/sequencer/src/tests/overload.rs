@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Buf;
 use rand::RngExt;
-use stream::{Class, OnceTag, Shut, Submission, Work};
+use stream::{Class, MemberId, OnceTag, OverloadMark, Shut, Submission, Work};
 
 use super::submission;
 use super::world::World;
@@ -100,6 +100,9 @@ impl Market {
             self.now_ms += 1;
             for reader in [BUSY, WITNESS] {
                 for mut delivery in self.world.members[reader].read.drain(..) {
+                    if delivery.sender == MemberId::SEQUENCER {
+                        continue;
+                    }
                     let Ok(number) = delivery.common.try_get_u64() else { continue };
                     let trade = &mut self.trades[number as usize];
                     if trade.needs_busy == (reader == BUSY) {
@@ -348,7 +351,12 @@ fn every_member_learns_how_long_the_api_of_one_has_been_saturated() {
         world.members[BUSY].outbox.set_saturated(true);
         world.run_ms(250);
     }
-    let overload = world.members[WITNESS].outbox.overload().unwrap();
+    world.run_ms(400);
+    let last = world.members[WITNESS].read.last().unwrap();
+    let OverloadMark(named) = OverloadMark::of(last).unwrap();
+    assert_eq!(Vec::from_iter(named.iter().map(|it| it.0)), [world.members[BUSY].id]);
+    let overload = named[0].1..last.timestamp;
+    assert!(world.members.iter().all(|member| member.read.last().unwrap().common == last.common));
     assert!(overload.end.since(overload.start) > Duration::from_millis(1500), "{overload:?}");
 
     let request = submission(Class::Starts, "instruction", &[2]);
@@ -364,7 +372,9 @@ fn every_member_learns_how_long_the_api_of_one_has_been_saturated() {
 
     world.members[BUSY].outbox.set_saturated(false);
     world.run_ms(1000);
-    assert!(world.members.iter().all(|member| member.outbox.overload().is_none()));
+    world.members.iter_mut().for_each(|member| member.read.clear());
+    world.run_ms(3000);
+    assert!(world.members.iter().all(|member| member.read.is_empty()));
 }
 
 #[test]
@@ -379,4 +389,18 @@ fn a_report_of_overload_passes_the_work_that_is_held_up_and_holds_up_no_vote() {
     world.send(BUSY, submission(Class::Finishes, "what follows it", &[3]));
     world.run_ms(50);
     assert_eq!(world.members[WITNESS].read.len(), 1);
+}
+
+#[test]
+fn the_leader_marks_the_whole_ledger_once_many_members_are_overloaded_but_never_for_a_hiccup() {
+    for (members, quarters, expected) in [(2, 8, Some(false)), (6, 8, Some(true)), (6, 1, None)] {
+        let Market { mut world, .. } = Market::new();
+        for _ in 0..quarters {
+            world.members[..members].iter_mut().for_each(|it| it.outbox.set_saturated(true));
+            world.run_ms(250);
+        }
+        world.run_ms(2000);
+        let last = world.members[SENDERS].read.last().and_then(OverloadMark::of);
+        assert_eq!(last.map(|it| it.0.iter().any(|it| it.0 == MemberId::SEQUENCER)), expected);
+    }
 }

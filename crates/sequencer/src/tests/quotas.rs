@@ -37,6 +37,16 @@ fn flood(world: &mut World, member: usize, junk: &Submission) {
 }
 
 #[test]
+fn a_member_that_waits_for_its_own_quota_is_not_marked_as_overloaded() {
+    let mut world = with_a_small_quota();
+    let [member, reader] = [3, 2].map(|id| world.join_from_the_beginning(id, 0));
+    flood(&mut world, member, &submission(Class::Starts, vec![0; JUNK_BYTES], &[2]));
+    world.run_ms(6_000);
+    assert!(!world.members[member].outbox.is_empty());
+    assert!(world.members[reader].read.iter().all(|it| it.sender != MemberId::SEQUENCER));
+}
+
+#[test]
 fn a_member_keeps_to_its_quota_whatever_it_calls_its_bytes_and_whoever_leads() {
     for (class, recipient) in [(Class::Starts, 2), (Class::Finishes, 2), (Class::Finishes, 1)] {
         let mut world = with_a_small_quota();

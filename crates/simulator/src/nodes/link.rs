@@ -1,7 +1,6 @@
 //! A member's two connections to the sequencer.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -106,8 +105,8 @@ impl Link {
         self.outbox.admit(now, submission, work)
     }
 
-    pub fn overload(&self) -> Option<Range<Timestamp>> {
-        self.outbox.overload()
+    pub fn congestion(&self) -> stream::Congestion {
+        self.outbox.congestion()
     }
 
     pub fn hears(&mut self, now: Duration, members: &[MemberId]) -> Result<(), Shut> {

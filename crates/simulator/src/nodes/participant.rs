@@ -545,7 +545,7 @@ impl ParticipantNode {
         env.tally.add(Group::Attacks, "commits that a thief approved", effects.thefts.len() as u64);
         self.touched.extend(effects.touched);
         let now = env.schedule.uptime(self.process);
-        core.on_overload(link.overload());
+        core.on_congestion(link.congestion());
         let followed = core.follow_up(&mut self.salts, |submission, work| {
             env.tally.count(Group::Instructions, "sends by the nodes themselves");
             link.admit(now, &submission, work)?;

@@ -1,7 +1,6 @@
 //! Admission control on the stage: each node's real door, behind paces that the test sets.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use stream::wire::{Pace, Reply, Status};
@@ -40,8 +39,8 @@ impl Door<'_> {
         self.0.admit(self.1, submission, work)
     }
 
-    pub fn overload(&self) -> Option<Range<Timestamp>> {
-        self.0.overload()
+    pub fn congestion(&self) -> stream::Congestion {
+        self.0.congestion()
     }
 
     pub fn glance(&mut self, outline: Option<Outline>) -> Result<(), Shut> {
