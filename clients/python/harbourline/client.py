@@ -25,9 +25,27 @@ from .messages import (
     UpdateBatch,
     parse,
 )
-from .transport import SILENCE_SECONDS, Transport, server_name, unavailable
+from .transport import SILENCE_SECONDS, NotDialled, Transport, server_name, unavailable
 
 LIFETIME = timedelta(seconds=30)
+# The calls that change something.
+CHANGES = {
+    "/v1/submit",
+    "/v1/submit-sealed",
+    "/v1/instruct",
+    "/v1/coordinate",
+    "/v1/cancel-instruction",
+    "/v1/set-mandates",
+}
+# These say what the log holds under an id, and not what became of one try.
+ABOUT_EVERY_TRY = {
+    "ID_CONFLICT",
+    "CANCELLED",
+    "TOO_LATE",
+    "INSTRUCTION_MISMATCH",
+    "UNKNOWN_INSTRUCTION",
+    "EXPIRED",
+}
 
 
 class Client:
@@ -35,7 +53,8 @@ class Client:
 
     That is safe because a call's id and expiry are fixed before its first send. To carry on after
     a crash of your own, choose `expires_at` yourself, store it with the id and the legs, and make
-    the same call again. Do that too after any `Problem`, since an earlier send may have gone out.
+    the same call again. Once any try may have taken effect, a call fails with `UNAVAILABLE`,
+    whatever its last try met, and the message has the id and the expiry to make it again with.
 
     A read reflects at least what this client has already seen. To see what another node has told
     you, give that answer's offset as `at_least`.
@@ -73,21 +92,24 @@ class Client:
         return cls(profile["party"], urls, authority, profile["token"], participant=participant)
 
     def offset(self, after: timedelta = timedelta()) -> int:
-        """The ledger's time, now or `after` a while. Your own clock may disagree with it."""
-        return int(self.call("/v1/offset")["offset"]) + after // timedelta(microseconds=1)
+        """How far the node has read or, for a deadline, the ledger's time `after` a while from now.
+
+        Your own clock may disagree with the ledger's, and a node that lags has not read up to now.
+        """
+        answer = self.call("/v1/offset")
+        return int(answer["now" if after else "offset"]) + after // timedelta(microseconds=1)
 
     def submit(self, trade_id: str, legs: Sequence[Leg], *, expires_at: int = 0) -> TradeStatus:
         """Hands in a whole trade under the others' mandates, and returns its outcome.
 
         The node sees every leg, so it takes only legs that concern a party that it hosts.
         """
-        return self._settle(
-            "/v1/submit",
-            submitter=self.party,
-            trade_id=trade_id,
-            legs=[leg.to_json() for leg in legs],
-            **self._deadline(expires_at),
-        )
+        request: Json = {
+            "submitter": self.party,
+            "trade_id": trade_id,
+            "legs": [leg.to_json() for leg in legs],
+        }
+        return self._hand_in("/v1/submit", request, expires_at, waits=True)
 
     def instruct(
         self,
@@ -107,17 +129,15 @@ class Client:
         With `sides`, which lists every party that sends or receives in the whole trade, it commits
         only if exactly those have instructed it, each with the same `sides` and `sides_secret`.
         """
-        answer = self.call(
-            "/v1/instruct",
-            party=self.party,
-            coordinator=coordinator,
-            trade_id=trade_id,
-            legs=[leg.to_json() for leg in legs],
-            sides=list(sides),
-            sides_secret=sides_secret,
-            **self._deadline(expires_at, settle_by),
-        )
-        return parse(TradeStatus, answer)
+        request: Json = {
+            "party": self.party,
+            "coordinator": coordinator,
+            "trade_id": trade_id,
+            "legs": [leg.to_json() for leg in legs],
+            "sides": list(sides),
+            "sides_secret": sides_secret,
+        }
+        return self._hand_in("/v1/instruct", request, expires_at, settle_by, waits=False)
 
     def coordinate(
         self, trade_id: str, sides: Sequence[str], *, expires_at: int = 0, settle_by: int = 0
@@ -126,16 +146,8 @@ class Client:
 
         With `settle_by` it returns at once, and the node sees it through. Follow the updates.
         """
-        deadline = self._deadline(expires_at, settle_by)
-        request = {
-            "coordinator": self.party,
-            "trade_id": trade_id,
-            "sides": list(sides),
-            **deadline,
-        }
-        if settle_by:
-            return parse(TradeStatus, self.call("/v1/coordinate", **request))
-        return self._settle("/v1/coordinate", **request)
+        request: Json = {"coordinator": self.party, "trade_id": trade_id, "sides": list(sides)}
+        return self._hand_in("/v1/coordinate", request, expires_at, settle_by, waits=not settle_by)
 
     def cancel(self, coordinator: str, trade_id: str) -> InstructionStatus:
         """Withdraws an instruction, or raises `TOO_LATE` if its trade is in flight or settled."""
@@ -210,9 +222,11 @@ class Client:
         """Without `instruments`, for all. Returns the offset from which `grantee` may no longer."""
         return self._set_mandates(revoke=[{"grantee": grantee, "instruments": instruments}])
 
-    def mandates(self, grantee: str = "") -> list[Mandate]:
+    def mandates(self, grantee: str = "", *, at_least: int = 0) -> list[Mandate]:
         """What this party has granted, with what has been used of each total limit."""
-        answer = self.call("/v1/mandates", grantor=self.party, grantee=grantee)
+        min_offset = max(at_least, self._seen)
+        request = {"grantor": self.party, "grantee": grantee, "min_offset": min_offset}
+        answer = self.call("/v1/mandates", **request)
         return parse(list[Mandate], answer["mandates"])
 
     def follow(
@@ -252,14 +266,42 @@ class Client:
         """Any call in /openapi.json but a stream. Give an id and an expiry if it takes them."""
         return self._persist(path, request, lambda answer: True)
 
-    def _settle(self, path: str, /, **request: Any) -> TradeStatus:
-        def is_final(answer: Json) -> bool:
-            return parse(TradeStatus, answer).is_final
+    def _hand_in(
+        self, path: str, request: Json, expires_at: int, settle_by: int = 0, *, waits: bool
+    ) -> TradeStatus:
+        """Sends the request with its deadline, which it chooses if the caller gave none.
 
-        return parse(TradeStatus, self._persist(path, request | {"wait": True}, is_final))
+        A refusal is final only if no earlier send of the id had a later expiry, and a clock that
+        was behind gives one that is too early. So a refusal at an expiry of this client's choosing
+        is passed on only once the clock, read afresh, agrees that the whole lifetime has passed.
+        """
+
+        def will_do(answer: Json) -> bool:
+            return not waits or parse(TradeStatus, answer).is_final
+
+        def send(expires_at: int) -> TradeStatus:
+            times = {"expires_at": expires_at} | ({"settle_by": settle_by} if settle_by else {})
+            answer = self._persist(path, request | times | {"wait": waits}, will_do)
+            return parse(TradeStatus, answer)
+
+        if expires_at or settle_by:
+            return send(expires_at)
+        expires_at, began = self.offset(LIFETIME), time.monotonic()
+        while (status := send(expires_at)).status == "refused":
+            try:
+                afresh = self.offset(LIFETIME)
+            except Problem as problem:
+                raise _in_doubt(problem, request | {"expires_at": expires_at}) from problem
+            due = afresh - int((time.monotonic() - began) * 1e6)
+            if due <= status.offset:
+                break
+            expires_at = max(expires_at, due)
+            time.sleep(0.25)
+        return status
 
     def _persist(self, path: str, request: Json, will_do: Callable[[Json], bool]) -> Json:
         backoff, gives_up_at = Backoff(), time.monotonic() + self.patience.total_seconds()
+        may_be_out = False
         while True:
             try:
                 with closing(self._transport.lines(path, request)) as lines:
@@ -269,20 +311,27 @@ class Client:
                     return answer
                 raise unavailable("The trade is not decided yet")
             except Problem as problem:
-                if not problem.retryable:
+                if path in CHANGES and not isinstance(problem, NotDialled):
+                    may_be_out |= problem.code in ("UNAVAILABLE", "INTERNAL")
+                if problem.retryable and time.monotonic() < gives_up_at:
+                    backoff.wait(problem)
+                elif problem.retryable:
+                    gave_up = unavailable(f"Gave up after {self.patience}")
+                    gave_up.message += _subject(request) if path in CHANGES else ""
+                    raise gave_up from problem
+                elif may_be_out and problem.code not in ABOUT_EVERY_TRY:
+                    raise _in_doubt(problem, request) from problem
+                else:
+                    problem.message += _subject(request) if may_be_out else ""
                     raise
-                if time.monotonic() >= gives_up_at:
-                    # The last problem may say that its own send did not go out, but not of the rest.
-                    raise unavailable(f"Gave up after {self.patience}") from problem
-                backoff.wait(problem)
-
-    def _deadline(self, expires_at: int, settle_by: int = 0) -> Json:
-        if settle_by:
-            return {"expires_at": expires_at, "settle_by": settle_by}
-        return {"expires_at": expires_at or self.offset(LIFETIME)}
+            except Exception as error:
+                # The function that fetches a token may fail between two tries.
+                if may_be_out:
+                    raise _in_doubt(error, request) from error
+                raise
 
     def _set_mandates(self, **change: list[Json]) -> int:
-        once = {"change_id": uuid.uuid4().hex, **self._deadline(0)}
+        once = {"change_id": uuid.uuid4().hex, "expires_at": self.offset(LIFETIME)}
         return int(self.call("/v1/set-mandates", grantor=self.party, **change, **once)["offset"])
 
     def _ask(self, path: str, at_least: int, **request: str) -> Json:
@@ -298,6 +347,19 @@ class Client:
             yield page
             if not (token := page["next_page_token"]):
                 return
+
+
+def _in_doubt(last: Exception, request: Json) -> Problem:
+    """A refusal speaks only for the try that it answers."""
+    what = "The outcome is not known, as an earlier try may have taken effect."
+    return Problem("UNAVAILABLE", f"{what} The last met {last}{_subject(request)}", retryable=True)
+
+
+def _subject(request: Json) -> str:
+    """What a caller needs in order to find out what became of a request."""
+    names = ("coordinator", "trade_id", "change_id", "expires_at", "settle_by")
+    given = ", ".join(f"{name}={request[name]}" for name in names if request.get(name))
+    return f" The request has {given}." if given else ""
 
 
 class Backoff:

@@ -42,6 +42,13 @@ class _Link(HTTPSConnection):
         self.sock = self._tls.wrap_socket(self.sock, server_hostname=self._name)
 
 
+class NotDialled(Problem):
+    """The code is UNAVAILABLE, but no node can have seen this request."""
+
+    def __init__(self, what: str) -> None:
+        super().__init__("UNAVAILABLE", unavailable(what).message, retryable=True)
+
+
 class Transport:
     """Each request has a connection of its own, so threads can share one of these."""
 
@@ -69,6 +76,12 @@ class Transport:
         self._headers = headers
         try:
             with closing(self._link(host, SILENCE_SECONDS)) as link:
+                try:
+                    link.connect()
+                except ssl.SSLCertVerificationError:
+                    raise
+                except OSError as error:
+                    raise NotDialled(f"{host} does not answer ({error})") from None
                 link.request("POST", path, body, headers)
                 with link.getresponse() as response:
                     while True:
@@ -83,7 +96,7 @@ class Transport:
                 what = f"{host} is another member's API, or `participant` is wrong or missing"
                 if len(self._hosts) > 1:
                     self._selection.move_on_from(replica)
-                    raise unavailable(what) from None
+                    raise NotDialled(what) from None
             raise Problem("INVALID_PROFILE", what) from None
         except (OSError, HTTPException) as error:
             self._selection.move_on_from(replica)

@@ -22,6 +22,7 @@ from unittest import mock
 
 import harbourline
 from harbourline import Client, Leg, Problem, UpdateBatch
+from harbourline.client import LIFETIME
 from harbourline.messages import Json
 from harbourline.transport import Transport, unavailable
 
@@ -105,6 +106,48 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(len(set(sent[path])), 1)
             self.assertTrue(json.loads(sent[path][0])[fixed])
         self.assertEqual(held("bank-c", "LU0001", offset), amount)
+
+    def test_after_a_try_that_may_have_gone_out_every_error_says_so(self) -> None:
+        payer, legs = client("bank-a"), [Leg("bank-a", "bank-c", "EUR", 1)]
+        real = Transport.lines
+        calls: list[tuple[Any, list[str]]] = [
+            (lambda: payer.submit("doubtful", legs), ["doubtful", "expires_at="]),
+            (lambda: payer.cancel("bank-a", "doubtful"), ["doubtful"]),
+            (lambda: payer.revoke("bank-c"), ["change_id=", "expires_at="]),
+        ]
+        for (call, names), last in itertools.product(
+            calls, [Problem("UNAUTHENTICATED", "It has run out."), OSError("No token is to be had")]
+        ):
+            errors = [unavailable("The answer was lost"), last]
+
+            def failing(transport: Transport, path: str, request: Json) -> Iterator[Json]:
+                if path != "/v1/offset":
+                    raise errors.pop(0)
+                return real(transport, path, request)
+
+            with mock.patch.object(Transport, "lines", failing):
+                with self.assertRaises(Problem) as caught:
+                    call()
+            self.assertEqual(caught.exception.code, "UNAVAILABLE")
+            for name in [*names, str(last)]:
+                self.assertIn(name, caught.exception.message)
+
+    def test_a_dial_that_fails_leaves_no_doubt(self) -> None:
+        stranger = Client("bank-a", ["https://127.0.0.1:1", url("bank-a")], AUTHORITY, "nonsense")
+        self.assert_fails("UNAUTHENTICATED", stranger.cancel, "bank-a", "doubtful")
+
+    def test_a_refusal_at_an_expiry_that_was_reckoned_too_early_is_not_passed_on(self) -> None:
+        real, lags = Transport.lines, [LIFETIME // timedelta(microseconds=1)]
+
+        def stale(transport: Transport, path: str, request: Json) -> Generator[Json, None, None]:
+            for line in real(transport, path, request):
+                if path == "/v1/offset" and lags:
+                    line["now"] = line["offset"] = int(line["offset"]) - lags.pop()
+                yield line
+
+        issuer, leg = client("registrar"), Leg("registrar", "registrar", "LU0001", 1, "issue")
+        with mock.patch.object(Transport, "lines", stale):
+            self.assertEqual(issuer.submit("reckoned", [leg]).status, "committed")
 
     def test_an_abort_is_an_outcome_and_a_refused_call_is_a_problem(self) -> None:
         payer, legs = client("bank-a"), [Leg("bank-a", "bank-c", "EUR", 1, memo="canary")]

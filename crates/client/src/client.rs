@@ -19,6 +19,7 @@ use tonic::{Request, Response, Status};
 
 use crate::cached::Cached;
 use crate::clock::Reading;
+use crate::doubt::Doubt;
 use crate::replica::{Connection, Replica};
 use crate::{Profile, problems, selection};
 
@@ -133,6 +134,7 @@ impl Client {
         self.shared.has_resumed.store(true, Relaxed);
     }
 
+    /// For a call that changes nothing.
     pub(crate) async fn call<Q: Message + Clone, A, F>(
         &self,
         message: Q,
@@ -141,17 +143,34 @@ impl Client {
     where
         F: Future<Output = Result<Response<A>, Status>>,
     {
-        self.within_bounds(message.encoded_len(), move |connection| {
+        self.change(message, &Doubt::default(), method).await
+    }
+
+    /// For a call that changes something. Its error must pass through `doubt` on its way to the caller.
+    pub(crate) async fn change<Q: Message + Clone, A, F>(
+        &self,
+        message: Q,
+        doubt: &Doubt,
+        method: impl Fn(LedgerClient<Channel>, Request<Q>) -> F,
+    ) -> Result<A, Problem>
+    where
+        F: Future<Output = Result<Response<A>, Status>>,
+    {
+        self.within_bounds(message.encoded_len(), doubt, move |connection| {
             let answer = method(connection.stub(), self.authorized(message.clone()));
             async { Ok(answer.await?.into_inner()) }
         })
         .await
     }
 
-    /// As [`Self::call`], on the stream that the connection keeps for trades.
-    pub(crate) async fn hand_in(&self, call: Call) -> Result<v1::TradeStatus, Problem> {
+    /// As [`Self::change`], on the stream that the connection keeps for trades.
+    pub(crate) async fn hand_in(
+        &self,
+        call: Call,
+        doubt: &Doubt,
+    ) -> Result<v1::TradeStatus, Problem> {
         let request = v1::ExchangeRequest { number: 0, call: Some(call), brief: self.brief };
-        self.within_bounds(request.encoded_len() + NUMBER_BYTES, move |connection| {
+        self.within_bounds(request.encoded_len() + NUMBER_BYTES, doubt, move |connection| {
             let (exchange, request) =
                 (connection.exchange(|| self.authorized(())), request.clone());
             async move { exchange.call(request).await }
@@ -168,6 +187,7 @@ impl Client {
     async fn within_bounds<A, F: Future<Output = Result<A, Miss>>>(
         &self,
         request_bytes: usize,
+        doubt: &Doubt,
         send: impl Fn(&Connection) -> F,
     ) -> Result<A, Problem> {
         if request_bytes > api::MAX_REQUEST_BYTES {
@@ -175,20 +195,22 @@ impl Client {
         }
         let turn = self.turn();
         // Boxed, so that callers' futures stay small.
-        let answer = Box::pin(self.try_each_replica(turn, send));
+        let answer = Box::pin(self.try_each_replica(turn, doubt, send));
         tokio::time::timeout(self.timeout, answer).await.unwrap_or_else(|_| {
             self.move_over(turn);
+            doubt.raise();
             Err(problems::unreachable(format!("{:?} have passed", self.timeout)))
         })
     }
 
+    /// Fails with the problem of the last try.
     async fn try_each_replica<A, F: Future<Output = Result<A, Miss>>>(
         &self,
         mut turn: usize,
+        doubt: &Doubt,
         send: impl Fn(&Connection) -> F,
     ) -> Result<A, Problem> {
-        let mut tries_left = self.shared.replicas.len();
-        let mut lost_send = None;
+        let (mut tries_left, mut has_broken) = (self.shared.replicas.len(), false);
         loop {
             let replica = &self.shared.replicas[turn % self.shared.replicas.len()];
             let miss = match replica.connection().await {
@@ -196,6 +218,10 @@ impl Client {
                 Ok(connection) => match send(&connection).await {
                     Ok(answer) => return Ok(answer),
                     Err(miss) => {
+                        let (Miss::Broken(problem)
+                        | Miss::CannotServe(problem)
+                        | Miss::Final(problem)) = &miss;
+                        doubt.note(problem);
                         if matches!(miss, Miss::Broken(_)) {
                             replica.discard(&connection);
                         }
@@ -204,12 +230,10 @@ impl Client {
                 },
             };
             let problem = match miss {
-                Miss::Final(problem) => {
-                    return Err(lost_send.filter(|_| problem.retryable()).unwrap_or(problem));
-                }
+                Miss::Final(problem) => return Err(problem),
                 // The first break is free, so that a node which has restarted is dialled afresh.
-                Miss::Broken(problem) if lost_send.is_none() => {
-                    lost_send = Some(problem.clone());
+                Miss::Broken(problem) if !has_broken => {
+                    has_broken = true;
                     problem
                 }
                 Miss::Broken(problem) | Miss::CannotServe(problem) => {
@@ -220,10 +244,7 @@ impl Client {
             self.move_over(turn);
             turn += 1;
             if tries_left == 0 {
-                // "This send did not go out" would hide that the earlier one may have.
-                return Err(lost_send
-                    .filter(|_| problem.code != Code::Unavailable)
-                    .unwrap_or(problem));
+                return Err(problem);
             }
         }
     }

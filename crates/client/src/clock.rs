@@ -27,8 +27,8 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    /// An offset that stands still means that the node is not hearing from the log, whose time
-    /// runs on. To start counting afresh would give new trades an expiry that has already passed.
+    /// A time that is no later than the last comes from a node that has lost track of the log, whose
+    /// time runs on. To start counting afresh would give new trades an expiry that has already passed.
     fn new(offset: Offset, now: Instant, previous: Option<Self>) -> Self {
         match previous {
             Some(previous) if offset <= previous.offset => Self { taken_at: now, ..previous },
@@ -47,11 +47,17 @@ impl Client {
         Ok(self.observe(self.call(v1::GetOffsetRequest {}, rpc!(get_offset)).await?.offset))
     }
 
+    /// Asks the node what time it is at the sequencer. That is later than its offset if it lags.
+    pub(crate) async fn read_clock(&self) -> Result<Offset, Problem> {
+        let answer = self.call(v1::GetOffsetRequest {}, rpc!(get_offset)).await?;
+        Ok(self.observe(answer.offset).max(Offset(answer.now)))
+    }
+
     /// About what time it is at the sequencer.
     pub async fn now(&self) -> Result<Offset, Problem> {
         let (client, previous) = (self.clone(), self.shared.clock.get());
         let fetch =
-            async move { Ok(Reading::new(client.offset().await?, Instant::now(), previous)) };
+            async move { Ok(Reading::new(client.read_clock().await?, Instant::now(), previous)) };
         let reading = match previous.map(|it| (it, it.taken_at.elapsed())) {
             Some((reading, age)) if age < RENEW_AFTER => reading,
             Some((reading, age)) if age < STALE_AFTER => {

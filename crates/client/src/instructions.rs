@@ -5,6 +5,7 @@ use bytes::Bytes;
 use ledger::{InstructionStatus, Party, Problem, TradeKey};
 
 use crate::client::rpc;
+use crate::doubt::Doubt;
 use crate::{AsOf, Client};
 
 /// Which of a party's instructions to list.
@@ -71,7 +72,15 @@ impl Client {
             trade_id: key.id.to_string(),
             min_offset: self.floor().unwrap_or_default().0,
         };
-        let status = self.call(request, rpc!(cancel_instruction)).await?;
+        let (doubt, TradeKey { submitter, id }) = (Doubt::default(), key);
+        let status = self.change(request, &doubt, rpc!(cancel_instruction)).await;
+        let status = status.map_err(|last| {
+            let subject = format_args!(
+                "Cancel the instruction {id} of {submitter} again, or read its status, to find out \
+                 where it stands."
+            );
+            doubt.explain(last, subject)
+        })?;
         self.observe(status.offset);
         status.try_into()
     }

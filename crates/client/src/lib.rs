@@ -28,11 +28,13 @@
 //! ```
 //!
 //! Every failure is a [`Problem`](ledger::Problem), an unreachable node included. A trade that
-//! aborts is no failure of the call, but an outcome.
+//! aborts is no failure of the call, but an outcome. Once any try of a call may have taken effect, the
+//! call fails with `UNAVAILABLE`, whatever its last try met, and the message has the id and the expiry.
 
 mod cached;
 mod client;
 mod clock;
+mod doubt;
 mod exchange;
 mod follow;
 mod instructions;

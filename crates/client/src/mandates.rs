@@ -6,6 +6,7 @@ use api::{convert_all, try_convert_all, v1};
 use ledger::{Code, Mandate, MandateStatus, Offset, Party, Problem, Revocation};
 
 use crate::client::rpc;
+use crate::doubt::Doubt;
 use crate::{AsOf, Client};
 
 /// How long after a call begins its change can still take effect.
@@ -26,20 +27,29 @@ impl Client {
         if grant.iter().any(|mandate| mandate.terms.rights.is_empty()) {
             return Err(Problem::new(Code::InvalidRequest, "A mandate needs at least one right"));
         }
+        let (id, expires_at) = (rand::random::<u128>(), self.now().await?.plus(CHANGE_LIFETIME));
         let request = v1::SetMandatesRequest {
             grantor: grantor.to_string(),
             grant: convert_all(grant.iter().cloned()),
             revoke: convert_all(revoke.iter().cloned()),
-            change_id: rand::random::<u128>().to_string(),
-            expires_at: self.now().await?.plus(CHANGE_LIFETIME).0,
+            change_id: id.to_string(),
+            expires_at: expires_at.0,
         };
-        match self.call(request, rpc!(set_mandates)).await {
+        let doubt = Doubt::default();
+        match self.change(request, &doubt, rpc!(set_mandates)).await {
             Ok(answer) => Ok(self.observe(answer.offset)),
             // The expiry is ours, and the caller's next call gets a new one.
             Err(Problem { code: Code::Expired, message, .. }) => {
+                self.shared.clock.forget_if(|_| true);
                 Err(Problem { message, ..Code::Unavailable.into() })
             }
-            Err(problem) => Err(problem),
+            Err(last) => {
+                let subject = format_args!(
+                    "The change has the id {id}, and its expiry is {expires_at}. To find out, list \
+                     the mandates with that as the minimum offset."
+                );
+                Err(doubt.explain(last, subject))
+            }
         }
     }
 
@@ -50,7 +60,8 @@ impl Client {
         grantee: Option<&Party>,
     ) -> Result<AsOf<Vec<MandateStatus>>, Problem> {
         let grantee = grantee.map(Party::to_string).unwrap_or_default();
-        let request = v1::ListMandatesRequest { grantor: grantor.to_string(), grantee };
+        let min_offset = self.floor().unwrap_or_default().0;
+        let request = v1::ListMandatesRequest { grantor: grantor.to_string(), grantee, min_offset };
         let answer = self.call(request, rpc!(list_mandates)).await?;
         Ok(AsOf { offset: self.observe(answer.offset), value: try_convert_all(answer.mandates)? })
     }

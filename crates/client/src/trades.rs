@@ -1,17 +1,21 @@
 //! The three ways in, and a trade's status.
 
+use std::time::{Duration, Instant};
+
 use api::v1::exchange_request::Call;
 use api::{convert_all, term_fields, v1};
 use bytes::Bytes;
 use ledger::{
-    Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeStatus,
+    Code, Coordination, Instruction, Offset, Party, Problem, Term, Trade, TradeKey, TradeState,
+    TradeStatus,
 };
 use parking_lot::Mutex;
 use seal::Registry;
 
-use crate::Client;
 use crate::client::rpc;
+use crate::doubt::Doubt;
 use crate::retry::Backoff;
+use crate::{Client, DEFAULT_LIFETIME};
 
 /// When a call that hands in a trade returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,12 +87,52 @@ impl TradeQuery {
 impl Client {
     /// Hands in an order, and sends it again under the same id until its outcome is final.
     ///
-    /// It outlasts any outage, so wrap it in a timeout if you must give up. It fails only with a
-    /// problem that no retry can cure. To carry on after a restart of your own, store an
-    /// [`expiry`](Self::expiry) with the order, and use [`settle_with_expiry`](Self::settle_with_expiry).
+    /// It outlasts any outage, so wrap it in a timeout if you must give up. It fails only when a try
+    /// meets a problem that no retry can cure, such as a token that has run out. If an earlier try may
+    /// have gone out, the code is then `UNAVAILABLE`, and the message has the cause, the id and the expiry.
+    /// To carry on after a restart of your own, store an [`expiry`](Self::expiry) with the order, and
+    /// use [`settle_with_expiry`](Self::settle_with_expiry).
     pub async fn settle(&self, order: impl Into<Order>) -> Result<TradeStatus, Problem> {
-        let expires_at = persist(|| self.expiry()).await?;
-        self.settle_with_expiry(&order.into(), expires_at).await
+        let (order, expires_at) = (order.into(), persist(|| self.expiry()).await?);
+        let send = |expires_at| self.settle_with_expiry(&order, expires_at);
+        self.give_time(order.key(), DEFAULT_LIFETIME, expires_at, send).await
+    }
+
+    /// Calls `send` with a `deadline` that has just been reckoned as `span` from [now](Self::now).
+    ///
+    /// A refusal is final only if no earlier send of the id had a later deadline, and a clock that
+    /// was behind gives one that is too early. So a refusal is passed on only once the clock, read
+    /// afresh, agrees that the node has read through all of `span`. Otherwise `send` is called again,
+    /// with the deadline that it should have had.
+    pub async fn give_time<F>(
+        &self,
+        key: &TradeKey,
+        span: Duration,
+        mut deadline: Offset,
+        send: impl Fn(Offset) -> F,
+    ) -> Result<TradeStatus, Problem>
+    where
+        F: Future<Output = Result<TradeStatus, Problem>>,
+    {
+        let (began, mut backoff) = (Instant::now(), Backoff::default());
+        loop {
+            let status = send(deadline).await?;
+            if !matches!(status.state, TradeState::Refused | TradeState::Overloaded) {
+                return Ok(status);
+            }
+            let now = persist(|| self.read_clock()).await.map_err(|last| {
+                let doubt = Doubt::default();
+                doubt.raise();
+                doubt.explain_order(last, key, deadline.into())
+            })?;
+            let due = now.minus(began.elapsed()).plus(span);
+            if due <= status.offset {
+                return Ok(status);
+            }
+            deadline = deadline.max(due);
+            self.shared.clock.forget_if(|_| true);
+            backoff.wait(None).await;
+        }
     }
 
     /// [`settle`](Self::settle), with an expiry that the caller has fixed. The nodes do not try again
@@ -98,13 +142,20 @@ impl Client {
         order: &Order,
         expires_at: Offset,
     ) -> Result<TradeStatus, Problem> {
-        let wait = Wait::ForOutcome;
-        let Order::Sealed(trade) = order else {
-            return until_final(|| self.send(order, expires_at, wait)).await;
-        };
         // Sealing is the costly part, and retries come when time is short.
-        let kept = Mutex::new(None);
-        until_final(|| self.send_kept(trade, &kept, expires_at, wait)).await
+        let (kept, doubt, wait) = (Mutex::new(None), Doubt::default(), Wait::ForOutcome);
+        let send = || self.try_order(order, &kept, expires_at, wait, &doubt);
+        let mut backoff = Backoff::default();
+        // It sends again rather than ask by id, since only a send tells this order from another that
+        // has taken its id.
+        loop {
+            match persist(&send).await {
+                Ok(status) if status.state.is_final() => return Ok(status),
+                Ok(_) => doubt.raise(),
+                Err(last) => return Err(doubt.explain_order(last, order.key(), expires_at.into())),
+            }
+            backoff.wait(None).await;
+        }
     }
 
     /// Hands in an order once. To retry, give the same order and the same expiry.
@@ -114,12 +165,9 @@ impl Client {
         expires_at: Offset,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
-        match order {
-            Order::Sealed(trade) => self.submit_sealed(trade, expires_at, wait).await,
-            Order::Plain(trade) => self.submit_plain(trade, expires_at, wait).await,
-            Order::Instruction(side) => self.instruct(side, expires_at, wait).await,
-            Order::Coordination(sides) => self.coordinate(sides, expires_at, wait).await,
-        }
+        let doubt = Doubt::default();
+        let answer = self.try_order(order, &Mutex::new(None), expires_at, wait, &doubt).await;
+        answer.map_err(|last| doubt.explain_order(last, order.key(), expires_at.into()))
     }
 
     /// Sends an [`Order::Sealed`].
@@ -129,31 +177,9 @@ impl Client {
         expires_at: Offset,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
-        self.send_kept(trade, &Mutex::new(None), expires_at, wait).await
-    }
-
-    /// Sends what is `kept` of an earlier sealing, if there is any and its keys are still good.
-    async fn send_kept(
-        &self,
-        trade: &Trade,
-        kept: &Mutex<Option<Bytes>>,
-        expires_at: Offset,
-        wait: Wait,
-    ) -> Result<TradeStatus, Problem> {
-        let mut may_seal_again = true;
-        loop {
-            let earlier = kept.lock().clone();
-            let sealed = match earlier {
-                Some(sealed) => sealed,
-                None => self.seal(trade, expires_at).await?,
-            };
-            *kept.lock() = Some(sealed.clone());
-            let answer = self.send_sealed(&trade.key.submitter, sealed, wait).await;
-            if !is_stale(&answer) || !std::mem::take(&mut may_seal_again) {
-                return answer;
-            }
-            *kept.lock() = None;
-        }
+        let doubt = Doubt::default();
+        let answer = self.try_kept(trade, &Mutex::new(None), expires_at, wait, &doubt).await;
+        answer.map_err(|last| doubt.explain_order(last, &trade.key, expires_at.into()))
     }
 
     /// Sends an [`Order::Plain`].
@@ -163,14 +189,7 @@ impl Client {
         expires_at: Offset,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
-        let request = v1::SubmitRequest {
-            submitter: trade.key.submitter.to_string(),
-            trade_id: trade.key.id.to_string(),
-            legs: convert_all(trade.legs.iter().cloned()),
-            expires_at: fixed(expires_at),
-            wait: wait == Wait::ForOutcome,
-        };
-        self.status(self.hand_in(Call::Submit(request)).await?)
+        self.send_call(submit_call(trade, expires_at, wait), &trade.key, expires_at.into()).await
     }
 
     /// Sends an [`Order::Instruction`], with an expiry or with [`Term::SettleBy`].
@@ -180,22 +199,8 @@ impl Client {
         term: impl Into<Term>,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
-        // A leg that is not the party's own must not reach its node, even to be refused there.
-        instruction.check()?;
-        let (expires_at, settle_by) = term_fields(term.into());
-        let sides = instruction.sides.as_ref();
-        let request = v1::InstructRequest {
-            party: instruction.party.to_string(),
-            coordinator: instruction.key.submitter.to_string(),
-            trade_id: instruction.key.id.to_string(),
-            legs: convert_all(instruction.legs.iter().cloned()),
-            sides: sides.iter().flat_map(|it| &it.parties).map(Party::to_string).collect(),
-            sides_secret: sides.map(|it| it.secret.as_str().into()).unwrap_or_default(),
-            expires_at,
-            settle_by,
-            wait: wait == Wait::ForOutcome,
-        };
-        self.status(self.hand_in(Call::Instruct(request)).await?)
+        let term = term.into();
+        self.send_call(instruct_call(instruction, term, wait)?, &instruction.key, term).await
     }
 
     /// Sends an [`Order::Coordination`], with an expiry or with [`Term::SettleBy`].
@@ -205,16 +210,8 @@ impl Client {
         term: impl Into<Term>,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
-        let (expires_at, settle_by) = term_fields(term.into());
-        let request = v1::CoordinateRequest {
-            coordinator: coordination.key.submitter.to_string(),
-            trade_id: coordination.key.id.to_string(),
-            sides: coordination.sides.iter().map(Party::to_string).collect(),
-            expires_at,
-            settle_by,
-            wait: wait == Wait::ForOutcome,
-        };
-        self.status(self.hand_in(Call::Coordinate(request)).await?)
+        let term = term.into();
+        self.send_call(coordinate_call(coordination, term, wait), &coordination.key, term).await
     }
 
     pub async fn trade(&self, query: &TradeQuery) -> Result<TradeStatus, Problem> {
@@ -253,15 +250,86 @@ impl Client {
     }
 
     /// Hands in what [`seal`](Self::seal) made. After [`Code::StaleRegistry`], seal it again.
+    /// That code comes with the next call, if this one must say that its outcome is not known.
     pub async fn send_sealed(
         &self,
         submitter: &Party,
         sealed: Bytes,
         wait: Wait,
     ) -> Result<TradeStatus, Problem> {
+        let doubt = Doubt::default();
+        let answer = self.try_sealed(submitter, sealed, wait, &doubt).await;
+        answer.map_err(|last| {
+            doubt.explain(last, "Its id and its expiry are those that it was sealed with.")
+        })
+    }
+
+    async fn send_call(
+        &self,
+        call: Call,
+        key: &TradeKey,
+        term: Term,
+    ) -> Result<TradeStatus, Problem> {
+        let doubt = Doubt::default();
+        let answer = self.hand_in(call, &doubt).await;
+        self.status(answer.map_err(|last| doubt.explain_order(last, key, term))?)
+    }
+
+    /// This and the next two fail with the problem of their last try.
+    async fn try_order(
+        &self,
+        order: &Order,
+        kept: &Mutex<Option<Bytes>>,
+        expires_at: Offset,
+        wait: Wait,
+        doubt: &Doubt,
+    ) -> Result<TradeStatus, Problem> {
+        let call = match order {
+            Order::Sealed(trade) => {
+                return self.try_kept(trade, kept, expires_at, wait, doubt).await;
+            }
+            Order::Plain(trade) => submit_call(trade, expires_at, wait),
+            Order::Instruction(side) => instruct_call(side, expires_at.into(), wait)?,
+            Order::Coordination(sides) => coordinate_call(sides, expires_at.into(), wait),
+        };
+        self.status(self.hand_in(call, doubt).await?)
+    }
+
+    /// Sends what is `kept` of an earlier sealing, if there is any and its keys are still good.
+    async fn try_kept(
+        &self,
+        trade: &Trade,
+        kept: &Mutex<Option<Bytes>>,
+        expires_at: Offset,
+        wait: Wait,
+        doubt: &Doubt,
+    ) -> Result<TradeStatus, Problem> {
+        let mut may_seal_again = true;
+        loop {
+            let earlier = kept.lock().clone();
+            let sealed = match earlier {
+                Some(sealed) => sealed,
+                None => self.seal(trade, expires_at).await?,
+            };
+            *kept.lock() = Some(sealed.clone());
+            let answer = self.try_sealed(&trade.key.submitter, sealed, wait, doubt).await;
+            if !is_stale(&answer) || !std::mem::take(&mut may_seal_again) {
+                return answer;
+            }
+            *kept.lock() = None;
+        }
+    }
+
+    async fn try_sealed(
+        &self,
+        submitter: &Party,
+        sealed: Bytes,
+        wait: Wait,
+        doubt: &Doubt,
+    ) -> Result<TradeStatus, Problem> {
         let (submitter, wait) = (submitter.to_string(), wait == Wait::ForOutcome);
         let request = v1::SubmitSealedRequest { submitter, sealed, wait };
-        let answer = self.hand_in(Call::SubmitSealed(request)).await;
+        let answer = self.hand_in(Call::SubmitSealed(request), doubt).await;
         if is_stale(&answer) {
             self.shared.registry.forget_if(|_| true);
         }
@@ -272,6 +340,46 @@ impl Client {
         self.observe(answer.offset);
         answer.try_into()
     }
+}
+
+fn submit_call(trade: &Trade, expires_at: Offset, wait: Wait) -> Call {
+    Call::Submit(v1::SubmitRequest {
+        submitter: trade.key.submitter.to_string(),
+        trade_id: trade.key.id.to_string(),
+        legs: convert_all(trade.legs.iter().cloned()),
+        expires_at: fixed(expires_at),
+        wait: wait == Wait::ForOutcome,
+    })
+}
+
+fn instruct_call(instruction: &Instruction, term: Term, wait: Wait) -> Result<Call, Problem> {
+    // A leg that is not the party's own must not reach its node, even to be refused there.
+    instruction.check()?;
+    let (expires_at, settle_by) = term_fields(term);
+    let sides = instruction.sides.as_ref();
+    Ok(Call::Instruct(v1::InstructRequest {
+        party: instruction.party.to_string(),
+        coordinator: instruction.key.submitter.to_string(),
+        trade_id: instruction.key.id.to_string(),
+        legs: convert_all(instruction.legs.iter().cloned()),
+        sides: sides.iter().flat_map(|it| &it.parties).map(Party::to_string).collect(),
+        sides_secret: sides.map(|it| it.secret.as_str().into()).unwrap_or_default(),
+        expires_at,
+        settle_by,
+        wait: wait == Wait::ForOutcome,
+    }))
+}
+
+fn coordinate_call(coordination: &Coordination, term: Term, wait: Wait) -> Call {
+    let (expires_at, settle_by) = term_fields(term);
+    Call::Coordinate(v1::CoordinateRequest {
+        coordinator: coordination.key.submitter.to_string(),
+        trade_id: coordination.key.id.to_string(),
+        sides: coordination.sides.iter().map(Party::to_string).collect(),
+        expires_at,
+        settle_by,
+        wait: wait == Wait::ForOutcome,
+    })
 }
 
 fn is_stale<T>(answer: &Result<T, Problem>) -> bool {
@@ -296,21 +404,6 @@ where
                 backoff.wait(problem.retry_after).await;
             }
             result => return result,
-        }
-    }
-}
-
-/// Sends again rather than asking by id, since only a send tells this order from another that has
-/// taken its id.
-async fn until_final<F>(send: impl Fn() -> F) -> Result<TradeStatus, Problem>
-where
-    F: Future<Output = Result<TradeStatus, Problem>>,
-{
-    let mut backoff = Backoff::default();
-    loop {
-        match persist(&send).await? {
-            status if status.state.is_final() => return Ok(status),
-            _ => backoff.wait(None).await,
         }
     }
 }

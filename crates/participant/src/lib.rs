@@ -11,6 +11,7 @@
 //!
 //! A client's call never touches the state. It goes out to the log, and counts when it comes back.
 
+mod clock;
 mod commands;
 mod context;
 mod core;

@@ -1,5 +1,7 @@
 //! Handing in an order, and showing what became of it.
 
+use std::cell::Cell;
+use std::fmt::Display;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use client::{Order, Wait};
@@ -48,23 +50,34 @@ impl Instructing {
         connection: &Connection,
         output: Output,
     ) -> Result<(), Failure> {
-        let client = &connection.client;
-        let term = Term::SettleBy(match (self.settle_within, self.settle_by) {
-            (Some(span), _) => client.now().await?.plus(span),
+        let (client, key) = (&connection.client, order.key());
+        let deadline = match (self.settle_within, self.settle_by) {
+            (Some(span), _) => Deadline::Within(span),
             (_, Some(time)) => {
-                Offset::ZERO.plus(time.duration_since(UNIX_EPOCH).unwrap_or_default())
+                Deadline::At(Offset::ZERO.plus(time.duration_since(UNIX_EPOCH).unwrap_or_default()))
             }
             (None, None) => return self.sending.send(order, connection, output).await,
-        });
-        let taken = match &order {
-            Order::Instruction(side) => client.instruct(side, term, Wait::No).await?,
-            Order::Coordination(sides) => client.coordinate(sides, term, Wait::No).await?,
+        };
+        let send = async |settle_by| match &order {
+            Order::Instruction(side) => {
+                client.instruct(side, Term::SettleBy(settle_by), Wait::No).await
+            }
+            Order::Coordination(sides) => {
+                client.coordinate(sides, Term::SettleBy(settle_by), Wait::No).await
+            }
             Order::Sealed(_) | Order::Plain(_) => unreachable!("a whole trade is not instructed"),
         };
+        let (settle_by, taken) = deadline.hand_in(key, connection, &send).await?;
+        let advise =
+            |problem| advise(problem, key, format_args!("--settle-by {}", exact_time(settle_by)));
+        let taken = taken.map_err(advise)?;
         if matches!(taken.state, TradeState::Refused | TradeState::Overloaded) {
-            return show(order.key(), Some(term.end()), &taken, output);
+            return show(key, Some(settle_by), &taken, output);
         }
-        let status = client.instruction(connection.party()?, order.key()).await?;
+        let status = client.instruction(connection.party()?, key).await.map_err(|problem| {
+            let message = format!("It has been taken, but its status cannot be read: {problem}");
+            advise(Problem { message, ..Code::Unavailable.into() })
+        })?;
         output.print(instructions::status_text(&status), instructions::status_json(&status))?;
         match status.state {
             InstructionState::Failed(code) => Err(Problem::from(code).into()),
@@ -108,28 +121,68 @@ impl Sending {
         connection: &Connection,
         output: Output,
     ) -> Result<(), Failure> {
-        let Connection { client, timeout, .. } = connection;
-        let expires_at = match self.expires_at {
-            Some(offset) => Offset(offset),
-            None => client.now().await?.plus(self.expires_in),
+        let (client, key) = (&connection.client, order.key());
+        let deadline = match self.expires_at {
+            Some(offset) => Deadline::At(Offset(offset)),
+            None => Deadline::Within(self.expires_in),
         };
-        let status = if self.no_wait {
-            client.send(&order, expires_at, Wait::No).await
-        } else {
-            let settled =
-                tokio::time::timeout(*timeout, client.settle_with_expiry(&order, expires_at));
-            let late = |_| Err(Problem::new(Code::Unavailable, "No outcome came in time"));
-            settled.await.unwrap_or_else(late)
+        let send = async |expires_at| match self.no_wait {
+            true => client.send(&order, expires_at, Wait::No).await,
+            false => client.settle_with_expiry(&order, expires_at).await,
         };
-        let status = status.map_err(|mut problem| {
-            if problem.retryable() {
-                let id = &order.key().id;
-                problem.message += &format!(" Give --id {id} --expires-at {expires_at}.");
-            }
-            problem
-        })?;
-        show(order.key(), Some(expires_at), &status, output)
+        let (expires_at, status) = deadline.hand_in(key, connection, &send).await?;
+        let status =
+            status.map_err(|it| advise(it, key, format_args!("--expires-at {expires_at}")))?;
+        show(key, Some(expires_at), &status, output)
     }
+}
+
+/// An expiry or a settle-by time, as the caller gave it.
+enum Deadline {
+    At(Offset),
+    Within(Duration),
+}
+
+impl Deadline {
+    /// Returns the deadline of the last send, and its answer. It fails only if nothing was sent.
+    async fn hand_in<F: Future<Output = Result<TradeStatus, Problem>>>(
+        self,
+        key: &TradeKey,
+        Connection { client, timeout, .. }: &Connection,
+        send: impl Fn(Offset) -> F,
+    ) -> Result<(Offset, Result<TradeStatus, Problem>), Problem> {
+        let last = Cell::new(match self {
+            Self::At(offset) => offset,
+            Self::Within(span) => client.now().await?.plus(span),
+        });
+        let send = |deadline| {
+            last.set(deadline);
+            send(deadline)
+        };
+        let answer = async {
+            match self {
+                Self::At(offset) => send(offset).await,
+                Self::Within(span) => client.give_time(key, span, last.get(), send).await,
+            }
+        };
+        let late = |_| Err(Problem::new(Code::Unavailable, "No outcome came in time"));
+        let answer = tokio::time::timeout(*timeout, answer).await.unwrap_or_else(late);
+        Ok((last.get(), answer))
+    }
+}
+
+/// Adds the options with which to try again. Every problem that leaves the outcome open gets them.
+fn advise(mut problem: Problem, key: &TradeKey, deadline: impl Display) -> Problem {
+    if problem.retryable() {
+        problem.message += &format!(" Give --id {} {deadline}.", key.id);
+    }
+    problem
+}
+
+/// As `--settle-by` takes it. No later time can be written so.
+fn exact_time(offset: Offset) -> impl Display {
+    const LATEST: Duration = Duration::from_secs(253_402_300_799);
+    humantime::format_rfc3339_micros(UNIX_EPOCH + offset.since(Offset::ZERO).min(LATEST))
 }
 
 /// Fails, once it has printed the status, if the trade has aborted or was refused.

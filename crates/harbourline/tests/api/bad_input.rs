@@ -65,7 +65,7 @@ async fn a_node_turns_away_a_bad_request_and_keeps_nothing_of_it() {
     let path = "/harbourline.v1.Ledger/Submit".parse().unwrap();
     let codec = tonic_prost::ProstCodec::<_, v1::TradeStatus>::default();
     let answer = untyped
-        .unary(raw.request(v1::GetOffsetResponse { offset: 1, lag_ms: 0 }), path, codec)
+        .unary(raw.request(v1::GetOffsetResponse { offset: 1, lag_ms: 0, now: 0 }), path, codec)
         .await;
     assert_eq!(trailer(answer).code, Code::InvalidRequest);
     let list = v1::ListContractsRequest { party: "bank-a".into(), ..Default::default() };

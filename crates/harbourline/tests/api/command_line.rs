@@ -9,7 +9,7 @@ use crate::helpers::*;
 use crate::support::{failure, harbourline, success};
 
 /// `words` are split at spaces, and each of `legs` is one argument.
-fn command(test: &TestCluster, words: &str, legs: &[&str]) -> Command {
+pub fn command(test: &TestCluster, words: &str, legs: &[&str]) -> Command {
     let mut command = harbourline();
     command.env("HARBOURLINE_DIR", test.dir()).args(words.split(' ')).args(legs);
     command

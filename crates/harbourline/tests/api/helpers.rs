@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use api::v1::ledger_client::LedgerClient;
 use client::{Client, Holdings, Order, Profile, ReadAt, TradeQuery};
-use cluster::Cluster;
+use cluster::{Cluster, ClusterError, Consortium, Role, Supervisor};
 use futures::TryStreamExt;
 pub use ledger::{Code, Leg, Offset, Outcome, TradeState, Update};
 use ledger::{Contract, LegKind, Problem, TradeKey, TradeStatus};
@@ -163,4 +163,27 @@ impl Raw {
 pub fn trailer(result: Result<impl Debug, tonic::Status>) -> Problem {
     let status = result.unwrap_err();
     api::to_problem(&status).unwrap_or_else(|| panic!("no problem in the trailer of {status:?}"))
+}
+
+/// As [`market`], but `bank-a` has a twin, `bank-a-1`.
+pub async fn market_with_a_twin() -> TestCluster {
+    let mut participants = crate::support::participants();
+    participants.iter_mut().find(|it| it.name == "bank-a").unwrap().replicas = 2;
+    let local = Consortium::local(3, participants, crate::support::instruments()).unwrap();
+    let test = TestCluster::start_with(&Consortium { decision_timeout_ms: 20_000, ..local }).await;
+    fund(test.cluster(), "bank-a", "EUR", 10_000).await;
+    fund(test.cluster(), "bank-b", "XS0001", 1_000).await;
+    trust(test.cluster(), "bank-b", "bank-a", &["EUR", "XS0001"]).await;
+    test
+}
+
+/// The profile of `bank-a` with one of its two replicas alone.
+pub fn only_replica(test: &TestCluster, replica: usize) -> Profile {
+    let profile = test.profile("bank-a");
+    Profile { endpoints: vec![profile.endpoints[replica].clone()], ..profile }
+}
+
+/// Pauses or resumes them all.
+pub fn sequencers(test: &TestCluster, act: fn(&Supervisor, &str) -> Result<(), ClusterError>) {
+    test.cluster().nodes_with(Role::Sequencer).for_each(|it| act(&test.nodes, &it.name).unwrap());
 }

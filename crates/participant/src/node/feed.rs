@@ -177,6 +177,7 @@ impl Feed {
             (true, true) => None,
         };
         let (position, head) = (core.position().offset, serving.link.log_time());
+        shared.set_clock(position, head);
         shared.report(position, waiting_for);
         shared.set_need(Need::of_reader(&serving.store, core.has_caught_up(), position, head));
         Ok(self.vitals.take_if_due(core, &serving.link, shared)?)

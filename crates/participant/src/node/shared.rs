@@ -19,6 +19,7 @@ use super::reconciliation::Reconciliation;
 use super::signals::Signals;
 use super::sweeper::Sweeper;
 use super::threads::block_until;
+use crate::clock::LedgerClock;
 use crate::desk::outline;
 use crate::{Context, Desk, DeskError, State};
 
@@ -38,6 +39,7 @@ pub struct Shared {
     /// When the last read barrier that calls share was begun, and how it ended.
     pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
     started: Instant,
+    clock: Mutex<LedgerClock>,
 }
 
 /// One opening of the store, with its link to the sequencer.
@@ -94,6 +96,7 @@ impl Shared {
             signals,
             last_barrier: Arc::new((Duration::ZERO, Ok(())).into()),
             started: Instant::now(),
+            clock: Mutex::default(),
             need: Mutex::default(),
             holder: Default::default(),
             need_has_changed: Notify::new(),
@@ -102,6 +105,15 @@ impl Shared {
 
     pub fn uptime(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    pub fn set_clock(&self, position: Offset, log_time: Offset) {
+        self.clock.lock().observe(position, log_time, self.uptime());
+    }
+
+    /// About what time it is at the sequencer, even if the node has just been paused or is cut off.
+    pub fn now(&self) -> Offset {
+        self.clock.lock().now(self.uptime())
     }
 
     pub fn health(&self) -> watch::Receiver<Health> {

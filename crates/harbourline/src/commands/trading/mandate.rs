@@ -82,6 +82,9 @@ struct Revoke {
 struct List {
     /// Only this party's
     grantee: Option<Party>,
+    /// Wait until the node has read at least this far
+    #[arg(long, value_name = "OFFSET")]
+    min_offset: Option<u64>,
     #[command(flatten)]
     caller: Caller,
 }
@@ -121,8 +124,9 @@ fn revoke(arguments: Revoke, output: Output) -> Result<ExitCode, Failure> {
     })
 }
 
-fn list(List { grantee, caller }: List, output: Output) -> Result<ExitCode, Failure> {
+fn list(List { grantee, min_offset, caller }: List, output: Output) -> Result<ExitCode, Failure> {
     caller.call(async |connection| {
+        connection.client.resume_from(Offset(min_offset.unwrap_or_default()));
         let AsOf { offset, value: mandates } =
             connection.client.mandates(connection.party()?, grantee.as_ref()).await?;
         let mut rows = table(["grantee", "instruments", "limit", "expires", "rights", "total limit", "sent", "received"]);

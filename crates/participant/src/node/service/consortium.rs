@@ -57,5 +57,5 @@ pub async fn get_offset(
 ) -> Result<v1::GetOffsetResponse, Problem> {
     let offset = shared.ask(|desk| Ok(desk.offset()))?;
     let lag_ms = shared.lag(offset)?.as_millis().try_into().unwrap_or(u32::MAX);
-    Ok(v1::GetOffsetResponse { offset: offset.0, lag_ms })
+    Ok(v1::GetOffsetResponse { offset: offset.0, lag_ms, now: shared.now().max(offset).0 })
 }

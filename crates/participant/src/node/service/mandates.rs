@@ -5,7 +5,7 @@ use std::sync::Arc;
 use api::{ReadAt, convert_all, optional, try_convert_all, v1};
 use ledger::{Mandate, Offset, Problem};
 
-use super::Caller;
+use super::{Caller, reach};
 use crate::node::shared::Shared;
 use crate::{ChangeMandates, Desk, MandateChange};
 
@@ -34,6 +34,7 @@ pub async fn list_mandates(
     body: v1::ListMandatesRequest,
 ) -> Result<v1::ListMandatesResponse, Problem> {
     let (grantor, grantee) = (caller.reading(&body.grantor)?, optional(&body.grantee)?);
+    reach(shared, &caller, body.min_offset).await?;
     let list = move |desk: &Desk, _| desk.mandates(&grantor, grantee.as_ref());
     let (offset, mandates) = shared.read(ReadAt::Latest, list).await?;
     Ok(v1::ListMandatesResponse { offset: offset.0, mandates: convert_all(mandates) })

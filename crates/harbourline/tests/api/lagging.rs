@@ -1,0 +1,55 @@
+//! What a replica tells its clients when it has been paused, or hears nothing from the log.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use client::{Client, DEFAULT_LIFETIME, Wait};
+use cluster::Supervisor;
+use tokio::time::{Instant, sleep};
+
+use crate::helpers::*;
+
+/// The time that a test lets pass. It is no wait for anything to happen.
+const LAG: Duration = Duration::from_secs(6);
+
+#[tokio::test]
+async fn a_new_client_reckons_the_present_from_a_node_whose_offset_stands_still() {
+    let test = market().await;
+    let before = test.client("bank-a").await.offset().await.unwrap();
+    let began = Instant::now();
+    sequencers(&test, Supervisor::pause);
+    sleep(LAG).await;
+    let least = before.plus(began.elapsed() - Duration::from_secs(1));
+    let now = test.client("bank-a").await.now().await.unwrap();
+    assert!(now >= least, "it is {:?} behind", least.since(now));
+}
+
+/// This is what a clock leads to that could not tell how far behind it was, as on a machine that slept.
+#[tokio::test]
+async fn a_refusal_at_an_expiry_that_was_reckoned_too_early_is_not_passed_on() {
+    let test = market().await;
+    let (client, order) = (test.client("bank-a").await, purchase("t1", 1).into());
+    let (stale, sends) = (client.offset().await.unwrap(), Cell::new(0));
+    let send = |expires_at| {
+        sends.set(sends.get() + 1);
+        client.settle_with_expiry(&order, expires_at)
+    };
+    committed(in_time(client.give_time(order.key(), 4 * DEFAULT_LIFETIME, stale, send)).await);
+    assert_eq!(sends.get(), 2);
+
+    // One that has had all of its time is.
+    let (late, span) = (purchase("t2", 1).into(), Duration::ZERO);
+    let send = |_| client.send(&late, stale, Wait::No);
+    let status = in_time(client.give_time(late.key(), span, stale, send)).await;
+    assert!(matches!(status.unwrap().state, TradeState::Refused | TradeState::Overloaded));
+}
+
+#[tokio::test]
+async fn a_listing_of_mandates_waits_for_an_offset_that_the_client_has_seen() {
+    let test = market().await;
+    let client: Client = test.client("bank-b").await;
+    let seen = client.now().await.unwrap().plus(Duration::from_secs(2));
+    client.resume_from(seen);
+    let listing = async || client.mandates(&party("bank-b"), None).await.ok();
+    assert!(eventually("the mandates are listed", listing).await.offset >= seen);
+}
