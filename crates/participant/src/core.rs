@@ -161,7 +161,9 @@ impl Participant {
         governance: PublicKeys,
         store: Arc<dyn Store>,
     ) -> Result<Self, Fault> {
-        Self::load(me, keys.into(), governance, State::new(store).into())
+        let this = Self::load(me, keys.into(), governance, State::new(store).into())?;
+        this.state.set_context(&this.context);
+        Ok(this)
     }
 
     fn load(
@@ -250,6 +252,7 @@ impl Participant {
 
     pub fn on_abandoned(&mut self, ranges: Vec<Abandoned>) {
         self.context.abandoned = ranges.into();
+        self.state.set_context(&self.context);
     }
 
     /// Whether it will soon have something to do even if no envelope comes. Batches are its only clock.
@@ -361,7 +364,12 @@ impl Participant {
         }
         let (changes, effects) = step.finish(batch);
         let undecided = self.flights.iter().next().map(|it| Offset(it.requested_at.0 - 1));
-        self.state.stage(changes, batch.through.offset, undecided.unwrap_or(batch.through.offset));
+        self.state.stage(
+            changes,
+            &self.context,
+            batch.through.offset,
+            undecided.unwrap_or(batch.through.offset),
+        );
         self.position = batch.through;
         self.recovered.retain(|committed_at, _| *committed_at > batch.through.offset);
         Ok(Effects { votes: self.votes_due(), ..effects })
@@ -422,7 +430,10 @@ impl Participant {
         {
             self.diary.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;
         }
-        self.context.backlog = self.diary.backlog(now);
+        let backlog = self.diary.backlog(now);
+        if std::mem::replace(&mut self.context.backlog, backlog) != backlog {
+            self.state.set_context(&self.context);
+        }
         Ok(())
     }
 

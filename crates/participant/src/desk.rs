@@ -71,7 +71,7 @@ impl<'a> Desk<'a> {
         self.context
     }
 
-    /// As of [`Self::offset`]. The context's may be a batch older or newer than that.
+    /// As of [`Self::offset`].
     pub fn registry(&self) -> Answer<Registry> {
         let roster = ROSTER.get(self.db, &())?.ok_or(Problem::from(Code::NotReady))?;
         Ok(Registry { roster, directory: DIRECTORY.get(self.db, &())?.unwrap_or_default() })

@@ -2,13 +2,18 @@
 //!
 //! The log is the node's write-ahead log, so nothing waits for a flush. A crash loses what came
 //! after the last sync of its disk, and the node reads that from the log again.
+//!
+//! **Invariant:** the rows and the registry that [`State::view`] gives are of the same batch. It holds
+//! because a batch changes both under one lock.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use ledger::Offset;
+use parking_lot::RwLock;
 use store::{Overlay, Read, StagedStore, Store, StoreError};
 
+use crate::Context;
 use crate::schema::{CHANGES, CONTRACTS, LIVES, POSITION, TRADES, UNDO, UPDATES};
 
 /// The first bytes of the keys of the tables that grow with every trade, with those that no vote reads
@@ -18,20 +23,36 @@ pub const GROWING_TABLES: &[u8] =
 
 pub struct State {
     store: StagedStore,
+    /// It is there from when the core has opened the store.
+    context: RwLock<Option<Context>>,
     decided_through: AtomicU64,
     changed_at: AtomicU64,
 }
 
 impl State {
     pub(crate) fn new(disk: Arc<dyn Store>) -> Self {
-        Self { store: StagedStore::new(disk), decided_through: 0.into(), changed_at: 0.into() }
+        Self {
+            store: StagedStore::new(disk),
+            context: RwLock::default(),
+            decided_through: 0.into(),
+            changed_at: 0.into(),
+        }
     }
 
-    pub(crate) fn stage(&self, changes: Overlay, through: Offset, decided_through: Offset) {
+    pub(crate) fn stage(
+        &self,
+        changes: Overlay,
+        context: &Context,
+        through: Offset,
+        decided_through: Offset,
+    ) {
         if changes.count() > 1 {
             self.changed_at.store(through.0, Ordering::Relaxed);
         }
+        let mut published = self.context.write();
         self.store.stage(changes);
+        *published = Some(context.clone());
+        drop(published);
         self.decided_through.store(decided_through.0, Ordering::Release);
     }
 
@@ -49,6 +70,22 @@ impl State {
     /// As of the last whole batch.
     pub fn snapshot(&self) -> Box<dyn Read + Send> {
         self.store.snapshot()
+    }
+
+    /// For a change to the context that leaves the registry as the last batch made it.
+    pub(crate) fn set_context(&self, context: &Context) {
+        *self.context.write() = Some(context.clone());
+    }
+
+    /// As of the last whole batch. To read rows by it, take a [view](Self::view).
+    pub fn context(&self) -> Context {
+        self.context.read().clone().expect("the core sets it when it opens the store")
+    }
+
+    /// The rows and the context as of the last whole batch, which is what a [`Desk`](crate::Desk) needs.
+    pub fn view(&self) -> (Box<dyn Read + Send>, Context) {
+        let context = self.context.read();
+        (self.snapshot(), context.clone().expect("the core sets it when it opens the store"))
     }
 
     /// As of the last flush.

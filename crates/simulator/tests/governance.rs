@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use commit::codec::encode;
 use commit::{Announcement, Member};
-use harbourline_simulator::stage::{Stage, keys, member, party, trade};
-use ledger::{Amount, Code, InstrumentKind, Offset, Outcome, Revocation};
-use participant::{Desk, Participant};
+use harbourline_simulator::stage::{Stage, keys, member, own_votes, party, trade};
+use ledger::{Amount, Code, InstrumentKind, Offset, Outcome, Revocation, TradeKey};
+use participant::{Desk, Holdings, Participant};
 use seal::{Change, Listing, Registry, Sealed, SealingKey, Standing};
 use store::{MemoryStore, Store};
 use stream::{Batch, MemberId, Position, Submission};
@@ -134,7 +134,6 @@ fn a_change_of_mandates_that_is_sent_again_after_a_rotation_is_known_for_the_sam
     );
 }
 
-/// A node's shell gives its callers the new context a moment after the batch that made it.
 #[test]
 fn the_registry_that_a_client_reads_is_that_of_the_offset_beside_it() {
     let mut stage = Stage::default();
@@ -144,6 +143,37 @@ fn the_registry_that_a_client_reads_is_that_of_the_offset_beside_it() {
     let disk = stage.disk("a");
     let snapshot = disk.snapshot();
     assert_eq!(Desk::new(&*snapshot, &before).unwrap().registry().unwrap(), stage.registry);
+}
+
+/// Calls run on other threads, and so may come at the very moment at which the core has applied a batch,
+/// before its shell has done anything more. One that began before the batch must see none of it.
+#[test]
+fn a_call_that_sees_the_first_commit_in_an_instrument_sees_the_instrument() {
+    let (mut stage, mint) = (Stage::default(), party("mint"));
+    let (me, governance) = (member("mint"), keys(MemberId::GOVERNANCE).public());
+    let mut twin =
+        Participant::open(me, keys(me), governance, Arc::new(stage.disk("mint"))).unwrap();
+    let listing = Listing { kind: InstrumentKind::Cash, issuer: mint.clone() };
+    stage.govern(&Change::AddInstrument { instrument: "USD".parse().unwrap(), listing }).unwrap();
+    stage.fund("mint", "5 USD");
+    let id = stage.updates("mint", Offset::ZERO).pop().unwrap().trade_id;
+
+    let unread = stage.log.iter().filter(|it| it.timestamp > twin.position().offset);
+    let unread = unread.filter_map(|it| it.submission.delivery_to(me, it.sender, it.timestamp));
+    let through = Position { offset: stage.now(), ..Position::default() };
+    let batch = Batch { deliveries: unread.collect(), through };
+    let before = twin.state().view();
+    twin.on_batch(&batch, &own_votes(&stage.log, me)).unwrap();
+    let after = twin.state().view();
+
+    let issued = Holdings { party: mint.clone(), instrument: None, as_issuer: true };
+    let desk = Desk::new(&*after.0, &after.1).unwrap();
+    let receipt = desk.receipt(&mint, &TradeKey { submitter: mint.clone(), id }).map(drop);
+    let balances = desk.balances(&issued, desk.offset()).unwrap().len();
+    assert_eq!((desk.offset(), balances, receipt.is_ok()), (stage.now(), 1, true), "{receipt:?}");
+    let desk = Desk::new(&*before.0, &before.1).unwrap();
+    assert_eq!(desk.registry().unwrap(), before.1.registry());
+    assert_eq!(desk.balances(&issued, desk.offset()).unwrap(), []);
 }
 
 /// 150 members and 5,000 instruments. Run it with `--nocapture` for the bytes.

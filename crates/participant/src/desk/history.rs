@@ -210,7 +210,7 @@ impl Desk<'_> {
         self.with_names(|names| entry.to_update(place, names))
     }
 
-    /// The context may be a batch older than the snapshot, and lack a name that is new.
+    /// A desk that was given an older context than its snapshot's may lack a name that is new.
     pub(super) fn with_names<T>(
         &self,
         read: impl Fn(&Names) -> Result<T, StoreError>,

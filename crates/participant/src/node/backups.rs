@@ -101,7 +101,7 @@ pub async fn keep_backing_up(config: &Config, serving: &Serving, shared: &Shared
     loop {
         // These are read before the flush, so that the backup is at least as late as they are.
         let decided_through = serving.state.decided_through();
-        let keyring = serving.context.read().keyring.clone();
+        let keyring = serving.state.context().keyring;
         if !keeper.is_midway() {
             if let Err(error) = serving.state.flush().and_then(|()| serving.store.sync()) {
                 return error;

@@ -77,7 +77,7 @@ impl Shared {
         let shared = self.clone();
         let passing = tokio::spawn(async move {
             let began = shared.uptime();
-            // The store may be a batch ahead of the registry that calls are given, until it is reported.
+            // The store may be a batch ahead of the offset that the node has reported.
             let passed = async {
                 shared.reach(shared.run(&Account::default(), ReadBarrier::default()).await?).await
             };

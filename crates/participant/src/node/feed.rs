@@ -129,10 +129,7 @@ impl Feed {
                 self.is_connected = true;
                 self.core.on_head(head);
             }
-            Event::Abandoned(ranges) => {
-                self.core.on_abandoned(ranges);
-                *self.serving.context.write() = self.core.context().clone();
-            }
+            Event::Abandoned(ranges) => self.core.on_abandoned(ranges),
             Event::Batch(_) => unreachable!("batches are merged"),
             Event::Disconnected => self.is_connected = false,
             Event::Broken(StreamError::Pruned { through }) => return Err(Stop::Pruned(through)),
@@ -247,7 +244,6 @@ fn apply(
         serving.reconciliation.deliver(sender, statement);
     }
     serving.link.has_read(batch);
-    *serving.context.write() = core.context().clone();
     if core.has_caught_up() && !had_caught_up {
         // So a node whose disk is full does not serve for a moment after each attempt.
         serving.state.flush()?;

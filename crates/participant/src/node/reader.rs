@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use envelope::Keychain;
 use ledger::Offset;
-use parking_lot::RwLock;
 use shell::NodeError;
 use shell::version::Mismatch;
 use store::{LsmStore, Store, StoreError};
@@ -161,7 +160,6 @@ fn run_threads(
         start,
     )?;
     link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
-    let context = RwLock::new(core.context().clone());
     let (state, flusher, failure) = (core.state().clone(), Flusher::new(), OnceLock::new());
     let serving = Arc::new(Serving {
         state,
@@ -170,7 +168,6 @@ fn run_threads(
         sweeper: Sweeper::default(),
         reconciliation: Reconciliation::default(),
         link,
-        context,
         has_rotated: Default::default(),
         failure,
         stop,

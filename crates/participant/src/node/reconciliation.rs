@@ -80,7 +80,7 @@ impl Reconciliation {
         serving: &Serving,
         shared: &Shared,
     ) -> Result<Duration, StoreError> {
-        let (db, keyring) = (disk.uncached_snapshot(), serving.context.read().keyring.clone());
+        let (db, keyring) = (disk.uncached_snapshot(), serving.state.context().keyring);
         if begins_round {
             reconciler.begin_round(&*db)?;
         }

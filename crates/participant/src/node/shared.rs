@@ -50,7 +50,6 @@ pub struct Serving {
     pub sweeper: Sweeper,
     pub reconciliation: Reconciliation,
     pub link: stream::Sender,
-    pub context: RwLock<Context>,
     /// The context has new keys for this member.
     pub has_rotated: Notify,
     /// What a client's read or a backup ran into. The reader deals with it as if it had met it itself.
@@ -167,7 +166,7 @@ impl Shared {
         question: impl FnOnce(&Desk) -> Result<T, DeskError>,
     ) -> Result<T, Problem> {
         let serving = self.serving()?;
-        let (snapshot, context) = (serving.state.snapshot(), serving.context.read().clone());
+        let (snapshot, context) = serving.state.view();
         match Desk::new(&*snapshot, &context).and_then(|desk| question(&desk)) {
             Ok(answer) => Ok(answer),
             Err(DeskError::Problem(problem)) => Err(problem),
@@ -224,7 +223,7 @@ impl Shared {
         outline: impl FnOnce(&Context) -> Option<stream::Outline>,
     ) -> Result<(), Problem> {
         let serving = self.serving()?;
-        let context = serving.context.read().clone();
+        let context = serving.state.context();
         match serving.link.glance(|| outline(&context)).inspect_err(count_stop) {
             Err(shut) if !shut.is_brief() => Err(outline::refusal(shut, &mut rand::rng())),
             _ => Ok(()),
@@ -241,12 +240,12 @@ impl Shared {
 
     /// A directory only grows, so this tells whether it has changed. Zero unless the node is serving.
     pub fn directory_size(&self) -> usize {
-        self.serving.read().as_ref().map_or(0, |serving| serving.context.read().directory.size())
+        self.serving.read().as_ref().map_or(0, |serving| serving.state.context().directory.size())
     }
 
     /// For the times that a client gives.
     pub fn timeline(&self) -> Result<Timeline, Problem> {
-        let founded_at = self.serving()?.context.read().keyring.roster().founded_at;
+        let founded_at = self.serving()?.state.context().keyring.roster().founded_at;
         Ok(Timeline { founded_at, now: *self.offset.borrow() })
     }
 
@@ -270,7 +269,7 @@ impl Shared {
             }
         })?;
         offsets.wait_for(|reached| *reached >= offset).await.expect("`self` holds the sender");
-        self.serving()?.context.read().check_not_abandoned(offset)
+        self.serving()?.state.context().check_not_abandoned(offset)
     }
 
     fn serving(&self) -> Result<Arc<Serving>, Problem> {

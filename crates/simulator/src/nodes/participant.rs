@@ -174,8 +174,8 @@ impl ParticipantNode {
             Phase::Reading(reading) if reading.core.has_caught_up() => reading,
             _ => return Ok(Err(Code::NotReady.into())),
         };
-        let snapshot = reading.core.state().snapshot();
-        match Desk::new(&*snapshot, reading.core.context()).and_then(|desk| question(&desk)) {
+        let (snapshot, context) = reading.core.state().view();
+        match Desk::new(&*snapshot, &context).and_then(|desk| question(&desk)) {
             Ok(answer) => Ok(Ok(answer)),
             Err(DeskError::Problem(problem)) => Ok(Err(problem)),
             Err(DeskError::Store(_)) if !reading.store.is_whole() => Ok(Err(Code::NotReady.into())),
