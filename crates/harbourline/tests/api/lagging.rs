@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use api::v1;
 use client::{Client, DEFAULT_LIFETIME, Wait};
 use cluster::Supervisor;
 use tokio::time::{Instant, sleep};
@@ -52,4 +53,32 @@ async fn a_listing_of_mandates_waits_for_an_offset_that_the_client_has_seen() {
     client.resume_from(seen);
     let listing = async || client.mandates(&party("bank-b"), None).await.ok();
     assert!(eventually("the mandates are listed", listing).await.offset >= seen);
+}
+
+/// The sequencers stay paused while the node wakes, so that it surely takes the call at its old offset.
+#[tokio::test]
+async fn a_node_that_was_paused_gives_no_instruction_a_short_expiry() {
+    let test = market().await;
+    let (raw, client) = (Raw::connect(test.profile("bank-a")).await, test.client("bank-a").await);
+    let before = client.offset().await.unwrap();
+    test.nodes.pause("bank-a").unwrap();
+    sequencers(&test, Supervisor::pause);
+    sleep(LAG).await;
+    test.nodes.resume("bank-a").unwrap();
+    let request = v1::InstructRequest {
+        party: "bank-a".into(),
+        coordinator: "bank-b".into(),
+        trade_id: "t1".into(),
+        legs: vec![leg("bank-a", "bank-b", "EUR", 1).into()],
+        ..Default::default()
+    };
+    let instruct = async || raw.stub().instruct(raw.request(request.clone())).await;
+    assert!(trailer(in_time(instruct()).await).retryable());
+
+    sequencers(&test, Supervisor::resume);
+    eventually("the instruction is taken", async || instruct().await.ok()).await;
+    let read = async || client.instruction(&party("bank-a"), &key("bank-b", "t1")).await.ok();
+    let status = v1::InstructionStatus::from(eventually("it is shown", read).await);
+    let lifetime = Offset(status.expires_at).since(before.plus(LAG));
+    assert!(lifetime >= DEFAULT_LIFETIME - Duration::from_secs(3), "it had {lifetime:?}");
 }

@@ -7,16 +7,16 @@
 
 use std::time::Duration;
 
-use ledger::{Code, Problem, TradeState, TradeStatus};
+use ledger::{Code, Offset, Problem, TradeState, TradeStatus};
 use rand::CryptoRng;
 
-use super::{Command, Node, PendingCommand, ReadBarrier, Step};
+use super::{Command, LOOK_AGAIN, Node, PendingCommand, ReadBarrier, Step};
 use crate::desk::DEFAULT_EXPIRY;
 use crate::desk::outline::refusal;
 use crate::{Errand, Topic};
 
-/// If an expiry of the node's choosing passes earlier than it should by more than this, the caller is
-/// not kept waiting, but told to try again.
+/// If an expiry of the node's choosing is earlier than it should be by more than this, the caller is
+/// told to try again.
 const MAX_LAG: Duration = Duration::from_secs(3);
 
 pub struct HandIn {
@@ -53,7 +53,18 @@ impl HandIn {
         Self { errand, until, before_refusal: None }
     }
 
-    /// For an errand whose expiry is [the node's default](crate::Desk::default_expiry).
+    /// The expiry for a call that gives none. The log is known to have `reached` one time, and is
+    /// reckoned to be at `now`. The expiry counts from the first, so that it is never later than a
+    /// twin allows for. It must not be short either, as an instruction's is recorded, and closes its id.
+    pub fn default_expiry(reached: Offset, now: Offset) -> Result<Offset, Problem> {
+        if now.since(reached) > MAX_LAG {
+            let what = "The node lags too far to choose an expiry";
+            return Err(Problem::new(Code::Unavailable, what).retry_after(LOOK_AGAIN));
+        }
+        Ok(reached.plus(DEFAULT_EXPIRY))
+    }
+
+    /// For an errand whose expiry is [the node's default](Self::default_expiry).
     pub fn with_default_expiry(self) -> Self {
         Self { before_refusal: Some(ReadBarrier::for_trade(self.errand.key())), ..self }
     }

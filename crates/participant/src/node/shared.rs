@@ -21,7 +21,7 @@ use super::sweeper::Sweeper;
 use super::threads::block_until;
 use crate::clock::LedgerClock;
 use crate::desk::outline;
-use crate::{Context, Desk, DeskError, State};
+use crate::{Context, Desk, DeskError, HandIn, State};
 
 const NOT_READY_DELAY: Duration = Duration::from_millis(200);
 
@@ -113,6 +113,13 @@ impl Shared {
     /// About what time it is at the sequencer, even if the node has just been paused or is cut off.
     pub fn now(&self) -> Offset {
         self.clock.lock().now(self.uptime())
+    }
+
+    /// For a call that gives none.
+    pub fn default_expiry(&self) -> Result<Offset, Problem> {
+        let (serving, now) = (self.serving()?, self.now());
+        let read = self.ask(|desk| Ok(desk.offset()))?;
+        HandIn::default_expiry(read.max(serving.link.log_time()), now)
     }
 
     pub fn health(&self) -> watch::Receiver<Health> {

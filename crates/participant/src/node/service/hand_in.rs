@@ -10,13 +10,14 @@ use seal::Sealed;
 use super::{Caller, Taken};
 use crate::desk::outline;
 use crate::node::shared::Shared;
-use crate::{Desk, Errand, HandIn, PendingCommand};
+use crate::{Errand, HandIn, PendingCommand};
 
 pub async fn submit(shared: &Arc<Shared>, caller: Caller, body: v1::SubmitRequest) -> Taken {
     caller.acting_for(&body.submitter)?;
     let (waits, given) = (body.wait, body.expires_at);
     let trade = Trade::try_from(body)?;
-    let errand = shared.ask(|desk| desk.submit(&trade, expiry(given, desk), &mut rand::rng()))?;
+    let expires_at = expiry(given, shared)?;
+    let errand = shared.ask(|desk| desk.submit(&trade, expires_at, &mut rand::rng()))?;
     run(shared, caller, errand, waits, given == 0).await
 }
 
@@ -38,7 +39,8 @@ pub async fn instruct(shared: &Arc<Shared>, caller: Caller, body: v1::InstructRe
     let instruction = Instruction::try_from(body)?;
     let term = term(given)?;
     shared.glance(|context| outline::of_instruction(&instruction, term, context))?;
-    let errand = shared.ask(|desk| desk.instruct(instruction, or_default(term, desk)))?;
+    let term = or_default(term, shared)?;
+    let errand = shared.ask(|desk| desk.instruct(instruction, term))?;
     run(shared, caller, errand, waits, given == (0, 0)).await
 }
 
@@ -52,7 +54,8 @@ pub async fn coordinate(
     let coordination = Coordination::try_from(body)?;
     let term = term(given)?;
     shared.glance(|context| outline::of_coordination(&coordination, term, context))?;
-    let errand = shared.ask(|desk| desk.coordinate(coordination, or_default(term, desk)))?;
+    let term = or_default(term, shared)?;
+    let errand = shared.ask(|desk| desk.coordinate(coordination, term))?;
     run(shared, caller, errand, waits, given == (0, 0)).await
 }
 
@@ -80,12 +83,12 @@ async fn run(
     Ok(answer.status)
 }
 
-fn expiry(given: u64, desk: &Desk) -> Offset {
-    if given == 0 { desk.default_expiry() } else { Offset(given) }
+fn expiry(given: u64, shared: &Shared) -> Result<Offset, Problem> {
+    if given == 0 { shared.default_expiry() } else { Ok(Offset(given)) }
 }
 
-fn or_default(term: Term, desk: &Desk) -> Term {
-    if let Term::Once(given) = term { Term::Once(expiry(given.0, desk)) } else { term }
+fn or_default(term: Term, shared: &Shared) -> Result<Term, Problem> {
+    if let Term::Once(given) = term { expiry(given.0, shared).map(Term::Once) } else { Ok(term) }
 }
 
 fn term(expiry_and_settle_by: (u64, u64)) -> Result<Term, Problem> {
