@@ -133,11 +133,13 @@ impl Command for HandIn {
 }
 
 impl PendingCommand<HandIn> {
-    /// What the node must still do after this answer. A coordination is answered before its sides
-    /// have instructed, so the node sees it into the log, and retries in its client's place.
+    /// What the node must still do after this answer. A call that does not wait is answered before its
+    /// request is in the log, and a coordination even before its sides have instructed. A send lapses
+    /// after ten seconds of the log, counted from how far the node had read. So the node sees the request
+    /// into the log, and sends it again in its client's place.
     pub fn remainder(self, answer: &HandedIn, now: Duration) -> Option<Self> {
         let errand = self.command.errand;
-        (errand.is_coordination() && !answer.is_complete).then(|| Self {
+        (!answer.is_complete).then(|| Self {
             retry_at: Some(now),
             ..Self::new(HandIn { errand, until: Until::Sequenced, before_refusal: None }, now)
         })

@@ -71,10 +71,6 @@ impl Errand {
         !matches!(self.task, Task::Submit { .. } | Task::Coordinate(_, Term::Once(_)))
     }
 
-    pub(crate) fn is_coordination(&self) -> bool {
-        matches!(self.task, Task::Coordinate(..))
-    }
-
     /// Whether what it last sent has gone out, for all that the node knows.
     pub(crate) fn was_sent(&self) -> bool {
         self.sent_until.is_some()

@@ -12,7 +12,7 @@ use api::token::Claims;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Calls in progress, streams and unattended coordinations together.
+/// Calls in progress, streams and unattended requests together.
 pub const COMMON_PLACES: usize = 32_768;
 const SPARE_PLACES_EACH: usize = 256;
 /// How many callers can be using their spare places at once.

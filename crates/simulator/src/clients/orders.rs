@@ -246,7 +246,7 @@ impl Clients {
         due.into_iter().try_for_each(|id| self.advance(env, nodes, id))
     }
 
-    /// Polls the coordinations that their nodes have answered, and now see through by themselves.
+    /// Polls the calls that their nodes have answered, and now see through by themselves.
     pub(super) fn advance_remainders(
         &mut self,
         env: &mut Environment,

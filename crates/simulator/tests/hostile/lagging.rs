@@ -87,3 +87,26 @@ fn overload_lets_no_lagging_replica_refuse_any_sooner() {
     (0..62).for_each(|_| stage.pass_to(stage.now().plus(SECOND / 2)));
     assert_eq!(answer(&mut stage, &mut retry, 1).map_err(|it| it.code), Err(Code::Unavailable));
 }
+
+#[test]
+fn a_trade_that_a_paused_node_has_called_pending_reaches_the_log() {
+    let mut stage = Scene::new().stage;
+    stage.pause("a");
+    stage.pass_to(stage.now().plus(20 * SECOND));
+    let (payment, mut rng) = (trade("a/t1", "a pays b 10 EUR"), stage.rng.clone());
+    let expires_at = stage.now().plus(60 * SECOND);
+    let errand = stage.ask(&party("a"), |it| it.submit(&payment, expires_at, &mut rng));
+    let mut call = PendingCommand::new(HandIn::new(errand.unwrap(), false), Duration::ZERO);
+    let Ok(Poll::Ready(taken)) = stage.poll_at(member("a"), &mut call, Duration::ZERO) else {
+        panic!("the trade is not taken");
+    };
+    assert_eq!(taken.status.state, TradeState::Pending);
+
+    stage.wake("a");
+    assert_eq!(stage.outcome("b", "a/t1"), None);
+    if let Some(mut remainder) = call.remainder(&taken, Duration::ZERO) {
+        answer(&mut stage, &mut remainder, 1).unwrap();
+    }
+    stage.pass_to(stage.now());
+    assert_eq!(stage.outcome("b", "a/t1"), Some(Outcome::Committed));
+}
