@@ -82,3 +82,32 @@ async fn a_node_that_was_paused_gives_no_instruction_a_short_expiry() {
     let lifetime = Offset(status.expires_at).since(before.plus(LAG));
     assert!(lifetime >= DEFAULT_LIFETIME - Duration::from_secs(3), "it had {lifetime:?}");
 }
+
+#[tokio::test]
+async fn the_next_page_of_updates_is_not_cut_short_at_a_twin_that_lags() {
+    let test = market_with_a_twin().await;
+    let (ahead, behind) = (only_replica(&test, 0), only_replica(&test, 1));
+    let client = Client::connect(&ahead).await.unwrap();
+    let (ahead, behind) = (Raw::connect(ahead).await, Raw::connect(behind).await);
+    let page = async |raw: &Raw, page_size, page_token| {
+        let request = v1::ListUpdatesRequest { party: "bank-a".into(), page_size, page_token };
+        raw.stub().list_updates(raw.request(request)).await.map(tonic::Response::into_inner)
+    };
+    test.nodes.pause("bank-a-1").unwrap();
+    // So that the twin has hung up on its stream, and none of these waits in its socket.
+    sleep(LAG).await;
+    for number in 0..4 {
+        committed(settle(&client, purchase(&format!("t{number}"), 1)).await);
+    }
+    let first =
+        eventually("it is listed", async || page(&ahead, 2, Default::default()).await.ok()).await;
+
+    sequencers(&test, Supervisor::pause);
+    test.nodes.resume("bank-a-1").unwrap();
+    let rest = async || page(&behind, 100, first.next_page_token.clone()).await.ok();
+    let (rest, ()) = tokio::join!(in_time(eventually("the rest is listed", rest)), async {
+        sleep(Duration::from_secs(1)).await;
+        sequencers(&test, Supervisor::resume);
+    });
+    assert_eq!((first.updates.len() + rest.updates.len(), rest.offset), (5, first.offset));
+}

@@ -66,14 +66,20 @@ pub async fn list_updates(
     caller: Caller,
     body: v1::ListUpdatesRequest,
 ) -> Result<v1::ListUpdatesResponse, Problem> {
-    let (party, from) = (caller.reading(&body.party)?, page_start(&body.page_token)?);
+    let party = caller.reading(&body.party)?;
+    // A token has the offset of the first page, which this replica may have yet to reach.
+    let (listed_at, from) = page_start::<(Offset, _)>(&body.page_token)?.unzip();
+    if let Some(listed_at) = listed_at {
+        reach(shared, &caller, listed_at.0).await?;
+    }
     let page_size = PAGE_SIZES.choose(body.page_size);
     let read = move |desk: &Desk, _| desk.updates_backwards(&party, from, page_size);
     let (offset, (updates, next)) = shared.read(ReadAt::Latest, read).await?;
+    let offset = listed_at.unwrap_or(offset);
     Ok(v1::ListUpdatesResponse {
         offset: offset.0,
         updates: convert_all(updates),
-        next_page_token: page_token(next).into(),
+        next_page_token: page_token(next.map(|next| (offset, next))).into(),
     })
 }
 
