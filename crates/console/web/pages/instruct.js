@@ -82,8 +82,8 @@ function sides({ legs, otherSides }) {
 
 /** In the log's time, and never this computer's. */
 async function termOf(api, { way, seconds }) {
-  const { offset } = await api.call("offset");
-  const after = (seconds) => String(Number(offset) + seconds * 1e6);
+  const { now } = await api.call("offset");
+  const after = (seconds) => String(Number(now) + seconds * 1e6);
   return way === "mandates"
     ? { expires_at: after(SUBMIT_WITHIN_SECONDS) }
     : { settle_by: after(seconds) };
