@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use api::v1;
 use client::{Client, DEFAULT_LIFETIME, Wait};
-use cluster::Supervisor;
+use cluster::{Role, Supervisor};
 use tokio::time::{Instant, sleep};
 
 use crate::helpers::*;
@@ -94,8 +94,11 @@ async fn the_next_page_of_updates_is_not_cut_short_at_a_twin_that_lags() {
         raw.stub().list_updates(raw.request(request)).await.map(tonic::Response::into_inner)
     };
     test.nodes.pause("bank-a-1").unwrap();
-    // So that the twin has hung up on its stream, and none of these waits in its socket.
-    sleep(LAG).await;
+    // This ends the twin's connections, so that none of the trades can wait in its socket.
+    for sequencer in test.cluster().nodes_with(Role::Sequencer) {
+        test.nodes.kill(&sequencer.name).unwrap();
+        test.bring_up(&sequencer.name).await;
+    }
     for number in 0..4 {
         committed(settle(&client, purchase(&format!("t{number}"), 1)).await);
     }
