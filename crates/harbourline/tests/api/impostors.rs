@@ -25,7 +25,9 @@ async fn is_trusted(test: &TestCluster, holder: &str, address: &str, caller: imp
     let keys = test.cluster().node_dir(holder).join("keys");
     let tls = shell::ApiTls::load(&keys.join("api.pem"), &keys.join("api.key")).unwrap();
     // A relay sees the connection end, which the server does not report if the handshake failed.
-    let (relay, server) = (shell::listen(address).unwrap(), shell::listen("127.0.0.1:0").unwrap());
+    // A process that another test is just starting can still hold the previous relay's socket.
+    let relay = eventually("the port is free", async || shell::listen(address).ok()).await;
+    let server = shell::listen("127.0.0.1:0").unwrap();
     let inner = server.local_addr().unwrap();
     let has_hung_up = async {
         let mut outer = relay.accept().await.unwrap().0;
