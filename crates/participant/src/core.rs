@@ -37,6 +37,7 @@ mod needs;
 mod notices;
 mod queues;
 mod registry;
+mod reminders;
 mod reserve;
 mod retransmit;
 mod small_map;
@@ -66,6 +67,7 @@ use self::look_ahead::Results;
 use self::missing_legs::Hold;
 pub(crate) use self::needs::Resource;
 use self::queues::Queues;
+use self::reminders::Reminders;
 use self::retransmit::{Question, Retransmitter};
 use self::step::Step;
 pub use self::theft::{OwnVotes, Theft, VotesUnread};
@@ -138,6 +140,7 @@ pub struct Participant {
     cache: Cache,
     expiries: Expiries,
     diary: Diary,
+    reminders: Reminders,
     last_theft: Option<Offset>,
     /// The head of the log when the link last connected.
     head: Option<Offset>,
@@ -208,6 +211,7 @@ impl Participant {
             cache,
             expiries,
             diary,
+            reminders: Reminders::default(),
             last_theft,
             head: None,
             has_caught_up: false,
@@ -320,9 +324,9 @@ impl Participant {
             self.recovered.insert(gap.committed_at, gap.found);
             (self.head, effects.rewinds) = (None, true);
         }
-        effects
-            .notices
-            .extend(self.hold.as_mut().zip(self.head).and_then(|(it, head)| it.ask(head)));
+        if let Some((hold, head)) = self.hold.as_mut().zip(self.head) {
+            effects.notices.extend(hold.ask(head));
+        }
         Ok(effects)
     }
 
@@ -343,6 +347,7 @@ impl Participant {
             cache: &mut self.cache,
             expiries: &mut self.expiries,
             diary: &mut self.diary,
+            reminders: &mut self.reminders,
             ahead,
             own_votes,
             last_theft: &mut self.last_theft,
@@ -424,10 +429,12 @@ impl Participant {
         if self.has_caught_up && self.diary.reporter.is_due() {
             self.diary.report_overload(&*self.state.snapshot(), &self.context, &mut send)?;
         }
-        if self.hold.is_none()
-            && self.head.is_some_and(|head| head <= now)
-            && self.diary.is_due(now)
-        {
+        let is_current = self.hold.is_none() && self.head.is_some_and(|head| head <= now);
+        if is_current && self.reminders.is_due(now) {
+            let reminders = self.reminders.take(&*self.state.snapshot(), &self.context)?;
+            reminders.into_iter().for_each(|it| _ = send(it, Work::Unpaced));
+        }
+        if is_current && self.diary.is_due(now) {
             self.diary.follow_up(&*self.state.snapshot(), &self.context, rng, send)?;
         }
         let backlog = self.diary.backlog(now);

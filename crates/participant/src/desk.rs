@@ -14,6 +14,7 @@ mod news;
 mod notices;
 pub mod outline;
 mod receipts;
+mod reminders;
 mod request;
 mod standing;
 
@@ -32,6 +33,7 @@ pub use self::holdings::{Cursor, Holdings, Page};
 pub use self::instructions::InstructionQuery;
 pub use self::mandates::MandateChange;
 pub use self::news::{News, Subscription};
+pub(crate) use self::notices::Withdrawal;
 pub(crate) use self::receipts::stored_commit;
 use crate::Context;
 use crate::schema::{DIRECTORY, POSITION, ROSTER};

@@ -46,6 +46,13 @@ pub enum Notice {
     LegsWanted(CommitOffsets),
     /// The answer of a node that has some of them.
     Legs(Box<Excerpt>),
+    /// From a party's host to itself, in place of a cancellation for which some other node had no room.
+    /// `to` has the parties on every node.
+    CancelledAlone { from: Party, key: TradeKey, term: Term, to: BTreeSet<Party> },
+    /// The same for a change of mandates that only revokes.
+    RevokedAlone { grantor: Party, revoke: Vec<Revocation>, tag: OnceTag },
+    /// From a party's host to itself, with the cancellation that it owed to `member`.
+    Told { member: MemberId, from: Party, key: TradeKey },
 }
 
 /// Names a commit, even for a node that does not know its trade's id.

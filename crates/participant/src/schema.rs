@@ -13,7 +13,7 @@ use bytes::Bytes;
 use commit::Roster;
 use ledger::{
     Instruction, InstructionChange, Instrument, LotLabel, LotName, MandateTerms, Offset, Party,
-    TradeKey,
+    Term, TradeKey,
 };
 use seal::{Contribution, Directory, DirectoryKey, Era};
 use stream::{MemberId, OnceTag, Position};
@@ -88,6 +88,10 @@ pub const MANDATE_CHANGES: Table<OnceTag, Offset> = Table::new(b'r');
 pub const LAST_MANDATE_CHANGE: Table<Party, Offset> = Table::new(b'M');
 /// The nonces of the latest read barriers that this node has sent itself, oldest first.
 pub const BARRIERS: Table<(), VecDeque<u64>> = Table::new(b'W');
+/// The revocations that have taken effect here, and that the issuer's node has yet to be told.
+pub const UNTOLD_REVOCATIONS: Table<(MemberId, MandateKey), ()> = Table::new(b'v');
+/// The same for cancellations, each with its term and the parties of that node that it concerns.
+pub const UNTOLD_CANCELLATIONS: Table<(MemberId, Case), (Term, BTreeSet<Party>)> = Table::new(b'V');
 
 /// Where each instruction or coordination of a party here stands. A row is also the party's claim on
 /// the id, so none is ever pruned.

@@ -4,6 +4,10 @@
 //! [`Quota`] allows and one submission, besides votes that are covered by credit. The buckets are a
 //! function of the log, so neither a restart nor a new leader empties them.
 //!
+//! Urgent submissions may go beyond that by the quota's [overdraft](Quota::overdraft), which has a bucket
+//! of its own. They count against the quota too, so the member repays them before it sends anything else.
+//! Half of the overdraft is kept for those that it sends to itself alone, which no other member can prompt.
+//!
 //! The sequencer cannot tell a vote from anything else that goes to the mediator alone. So each request
 //! gives each of its recipients credit for votes, which is no more than the request's sender was
 //! charged for that envelope. An honest member votes only on requests, and so never runs out. What
@@ -32,6 +36,7 @@ struct Account {
     /// Under another quota the member starts afresh, since a lower rate could take days to drain the bucket.
     quota: Quota,
     bucket: LeakyBucket,
+    overdraft: LeakyBucket,
     vote_credit_bytes: u64,
 }
 
@@ -51,6 +56,14 @@ pub struct Charge<'a, Part> {
 }
 
 impl<Part: AsRef<[u8]>> Charge<'_, Part> {
+    fn quota_bytes(&self) -> u64 {
+        stream::quota_bytes(self.common.len(), self.parts.iter().map(|it| it.1.as_ref().len()))
+    }
+
+    fn is_for_sender_alone(&self) -> bool {
+        matches!(self.parts, [(to, _)] if *to == self.sender)
+    }
+
     /// The credit that it needs, if it passes for votes, or for a report of overload that travels among them.
     fn vote_bytes(&self) -> Option<u64> {
         let (Class::Finishes, [(to, part)]) = (self.class, self.parts) else { return None };
@@ -84,25 +97,35 @@ impl Quotas {
     }
 
     pub fn allows(&self, charge: &Charge<impl AsRef<[u8]>>, policy: &Policy) -> bool {
-        self.credit_left_after(charge).is_some()
-            || self
-                .usage(charge.timestamp, charge.sender, policy)
-                .and_then(|it| it.wait())
-                .is_none()
+        let usage = self.usage(charge.timestamp, charge.sender, policy);
+        let Some(used_up) = usage.filter(|it| it.wait().is_some()) else { return true };
+        self.credit_left_after(charge).is_some() || self.may_overdraw(charge, used_up.quota)
+    }
+
+    fn may_overdraw(&self, charge: &Charge<impl AsRef<[u8]>>, quota: Quota) -> bool {
+        let limit = quota.overdraft();
+        let usage = self.account(charge.sender).overdraft.usage(charge.timestamp, limit);
+        charge.class == Class::Urgent
+            && match charge.is_for_sender_alone() {
+                true => usage.wait().is_none(),
+                false => usage.plus(charge.quota_bytes()).used_bytes <= limit.burst_bytes.get() / 2,
+            }
     }
 
     /// For each submission that the log takes, in order.
     pub fn count(&mut self, charge: &Charge<impl AsRef<[u8]>>, policy: &Policy) {
-        let Charge { timestamp, sender, common, parts, .. } = *charge;
+        let Charge { timestamp, sender, class, parts, .. } = *charge;
         let Some(quota) = policy.quota(sender).filter(|_| timestamp > self.through) else { return };
         self.through = timestamp;
         if let Some(left) = self.credit_left_after(charge) {
             self.account_mut(sender).vote_credit_bytes = left;
             return;
         }
-        let bytes = stream::quota_bytes(common.len(), parts.iter().map(|it| it.1.as_ref().len()));
-        let account = self.account_mut(sender);
+        let (bytes, account) = (charge.quota_bytes(), self.account_mut(sender));
         (account.bucket, account.quota) = (account.bucket_under(quota), quota);
+        if class == Class::Urgent && account.bucket.usage(timestamp, quota).wait().is_some() {
+            account.overdraft.add(timestamp, quota.overdraft(), bytes);
+        }
         account.bucket.add(timestamp, quota, bytes);
         // Even a request that leaves the mediator out is answered, so every envelope gives credit.
         for (recipient, _) in parts {

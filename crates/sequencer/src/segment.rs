@@ -42,6 +42,7 @@ struct Slot {
 struct Located {
     timestamp: Timestamp,
     sender: MemberId,
+    is_urgent: bool,
     entry: u32,
     common: Range<u32>,
     parts: Range<u32>,
@@ -100,6 +101,7 @@ impl Segment {
             self.submissions.push(Located {
                 timestamp: record.timestamp,
                 sender: record.origin.sender,
+                is_urgent: record.class == Class::Urgent,
                 entry: self.entries.len() as u32,
                 common: locate(record.common),
                 parts: first_part..self.parts.len() as u32,
@@ -151,13 +153,13 @@ impl Segment {
                 None => self.boundary.last_envelopes.get(&member).copied().unwrap_or_default(),
             };
             for &Slot { timestamp, submission, part } in &slots[first..] {
-                let &Located { sender, entry, ref common, .. } =
+                let &Located { sender, is_urgent, entry, ref common, .. } =
                     &self.submissions[submission as usize];
                 let data = &self.entries[entry as usize].1;
                 let (previous, submissions) = by_entry.entry(entry).or_default();
                 previous.entry(member).or_insert(std::mem::replace(&mut last, timestamp));
                 let (common, parts) = (&data[widen(common)], Vec::new());
-                let none = Envelopes { timestamp, sender, common, parts };
+                let none = Envelopes { timestamp, sender, is_urgent, common, parts };
                 let part = &data[widen(&self.parts[part as usize].1)];
                 submissions.entry(submission).or_insert(none).parts.push((member, part));
             }

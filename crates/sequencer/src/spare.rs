@@ -10,13 +10,16 @@ use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stream::{Batch, Delivery, MemberId, Position, Submission, Timestamp};
+use stream::{Batch, Class, Delivery, MemberId, Position, Submission, Timestamp};
 
 use crate::entry::LastEnvelopes;
 use crate::segment::Segment;
 
 /// Each sender may have this much kept, however much the others have.
 const SENDERS_SHARE: usize = 1 << 20;
+/// And beyond that, this much of its urgent envelopes for each recipient. So a member that is behind
+/// stops nothing urgent but what is for itself.
+const URGENT_SHARE: usize = 256 << 10;
 
 /// Some of the envelopes of one committed entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +42,7 @@ pub struct Contents<'a> {
 pub struct Envelopes<'a> {
     pub timestamp: Timestamp,
     pub sender: MemberId,
+    pub is_urgent: bool,
     pub common: &'a [u8],
     #[serde(borrow)]
     pub parts: Vec<(MemberId, &'a [u8])>,
@@ -48,6 +52,16 @@ impl Envelopes<'_> {
     fn weight(&self) -> usize {
         let parts: usize = self.parts.iter().map(|(_, part)| part.len()).sum();
         stream::weight(self.common.len() + parts, self.parts.len())
+    }
+}
+
+impl Contents<'_> {
+    /// The sender and the weight of each urgent envelope for `recipient`.
+    fn urgent_for(&self, recipient: MemberId) -> impl Iterator<Item = (MemberId, usize)> {
+        self.submissions.iter().filter(|it| it.is_urgent).filter_map(move |it| {
+            let (_, part) = it.parts.iter().find(|(to, _)| *to == recipient)?;
+            Some((it.sender, stream::weight(it.common.len() + part.len(), 1)))
+        })
     }
 }
 
@@ -71,6 +85,8 @@ pub struct Spare {
     needed: BTreeSet<(MemberId, Timestamp)>,
     weight: usize,
     weight_by_sender: BTreeMap<MemberId, usize>,
+    /// By recipient and sender, until that recipient needs them no more.
+    urgent_weight: BTreeMap<(MemberId, MemberId), usize>,
     /// Not replicated: a replica that knows less only keeps more.
     synced: Synced,
 }
@@ -84,6 +100,11 @@ impl Spare {
         for envelopes in &contents.submissions {
             self.weight += envelopes.weight();
             *self.weight_by_sender.entry(envelopes.sender).or_default() += envelopes.weight();
+        }
+        for recipient in contents.previous.keys() {
+            for (sender, weight) in contents.urgent_for(*recipient) {
+                *self.urgent_weight.entry((*recipient, sender)).or_default() += weight;
+            }
         }
         self.needed.extend(contents.previous.keys().map(|member| (*member, offset)));
         let recipients = contents.previous.len();
@@ -110,9 +131,13 @@ impl Spare {
         let released = (member, Timestamp::ZERO)..=(member, *synced);
         for (_, offset) in self.needed.extract_if(released, |_| true) {
             let (excerpt, recipients) = self.excerpts.get_mut(&offset).expect("it is needed");
+            let contents = excerpt.contents();
+            for (sender, weight) in contents.urgent_for(member) {
+                *self.urgent_weight.entry((member, sender)).or_default() -= weight;
+            }
             *recipients -= 1;
             if *recipients == 0 {
-                for envelopes in excerpt.contents().submissions {
+                for envelopes in contents.submissions {
                     self.weight -= envelopes.weight();
                     *self.weight_by_sender.entry(envelopes.sender).or_default() -=
                         envelopes.weight();
@@ -136,7 +161,8 @@ impl Spare {
         let excerpt = self.next_for(reader, from)?;
         let Contents { previous, submissions } = excerpt.contents();
         let later = submissions.iter().filter(|envelopes| envelopes.timestamp > from);
-        let deliveries = later.filter_map(|&Envelopes { timestamp, sender, common, ref parts }| {
+        let deliveries = later.filter_map(|envelopes| {
+            let &Envelopes { timestamp, sender, common, ref parts, .. } = envelopes;
             let (_, part) = parts.iter().find(|(recipient, _)| *recipient == reader)?;
             let (common, part) = (excerpt.data.slice_ref(common), excerpt.data.slice_ref(part));
             Some(Delivery { timestamp, sender, common, part, recipients: Vec::new() })
@@ -146,7 +172,8 @@ impl Spare {
     }
 
     /// Once more than `room` is kept, a participant that has used up its share may write only to members
-    /// that keep up. Verdicts are never refused, as they answer requests that were let in.
+    /// that keep up. Verdicts are never refused, as they answer requests that were let in. What is urgent
+    /// is refused only for a member that has its [share](URGENT_SHARE) of that from this sender.
     pub fn refuses(
         &self,
         room: usize,
@@ -158,9 +185,13 @@ impl Spare {
             member >= MemberId::FIRST_PARTICIPANT
                 && (!is_present(member) || self.next_for(member, Timestamp::ZERO).is_some())
         };
+        let has_no_share = |member| {
+            submission.class != Class::Urgent
+                || self.urgent_weight.get(&(member, sender)) > Some(&URGENT_SHARE)
+        };
         self.weight > room
             && sender >= MemberId::FIRST_PARTICIPANT
             && self.weight_by_sender.get(&sender) > Some(&SENDERS_SHARE)
-            && submission.parts.iter().any(|(recipient, _)| is_behind(*recipient))
+            && submission.parts.iter().any(|(to, _)| is_behind(*to) && has_no_share(*to))
     }
 }

@@ -98,6 +98,8 @@ pub struct Stage {
     doors: Doors,
     /// Members that read nothing for now.
     paused: Vec<MemberId>,
+    /// Members for which the sequencer takes nothing but verdicts.
+    without_room: Vec<MemberId>,
     /// What members have sent that is still on its way.
     delayed: BTreeMap<MemberId, Vec<Submission>>,
     /// Calls that a node sees through, until it restarts.
@@ -146,6 +148,7 @@ impl Stage {
             mediator: Mediator::new(keys(MemberId::MEDIATOR), keys(MemberId::GOVERNANCE).public()),
             doors: Doors::default(),
             paused: Vec::new(),
+            without_room: Vec::new(),
             delayed: BTreeMap::new(),
             calls: Vec::new(),
             mandate_calls: Vec::new(),
@@ -272,6 +275,11 @@ impl Stage {
         self.run();
     }
 
+    /// From now on the sequencer passes over whatever a participant sends to one of these nodes.
+    pub fn have_no_room_for(&mut self, names: &[&str]) {
+        self.without_room = names.iter().copied().map(member).collect();
+    }
+
     /// It goes on reading, but what it sends stays on its way.
     pub fn delay(&mut self, name: &str) {
         self.delayed.entry(member(name)).or_default();
@@ -356,7 +364,9 @@ impl Stage {
             (it.sender, it.submission.once) == (sender, submission.once)
                 && timestamp <= it.timestamp.plus(ONCE_WINDOW)
         };
+        let lacks_room = submission.parts.iter().any(|(to, _)| self.without_room.contains(to));
         if submission.check(sender).is_err()
+            || (lacks_room && sender >= MemberId::FIRST_PARTICIPANT)
             || timestamp > submission.expires_at
             || (submission.once.is_some() && self.log.iter().any(is_rival))
         {
@@ -439,9 +449,9 @@ impl Stage {
         now: Duration,
     ) -> Result<Poll<C::Answer>, Problem> {
         let door = self.doors.of(member, self.now);
-        let mut host = Host { node: &self.nodes[&member], door, sent: None };
+        let mut host = Host { node: &self.nodes[&member], door, sent: Vec::new() };
         let polled = command.poll(&mut host, now, &mut self.rng);
-        host.sent.and_then(|submission| self.sequence(member, submission));
+        host.sent.into_iter().for_each(|submission| _ = self.sequence(member, submission));
         polled
     }
 }
@@ -450,7 +460,7 @@ impl Stage {
 struct Host<'a> {
     node: &'a Node,
     door: Door<'a>,
-    sent: Option<Submission>,
+    sent: Vec<Submission>,
 }
 
 impl participant::Node for Host<'_> {
@@ -470,7 +480,7 @@ impl participant::Node for Host<'_> {
     }
 
     fn send(&mut self, submission: Submission) -> Result<(), Problem> {
-        self.sent = Some(submission);
+        self.sent.push(submission);
         Ok(())
     }
 }

@@ -84,6 +84,10 @@ pub enum Class {
     /// A change to the registry. Only governance may send one, and it is never pruned. Every reader
     /// receives it, whether or not it has a part for that reader, and however late the reader joins.
     Registry,
+    /// What a member needs to protect itself: a cancellation, a revocation, or a question or an answer
+    /// about missing legs. It is never shed, and may [overdraw](crate::Quota::overdraft) its sender's quota.
+    /// It never waits for another member: if one has no room for it, the sequencer passes it over.
+    Urgent,
 }
 
 /// Marks submissions as alternatives: the log holds at most one with the same sender and tag in any
@@ -145,6 +149,10 @@ impl Submission {
     /// The sequencer cannot read a message, so to it this is what a vote is.
     pub fn is_for_mediator_alone(&self) -> bool {
         matches!(self.parts[..], [(MemberId::MEDIATOR, _)])
+    }
+
+    pub fn urgent(self) -> Self {
+        Self { class: Class::Urgent, ..self }
     }
 
     /// Whether the sequencer takes this from `sender` at all.

@@ -1,7 +1,7 @@
 //! What a member has sent and cannot yet forget.
 //!
 //! **Invariant.** A submission that was taken is sequenced at least once, or expires, or loses to another
-//! with its tag, or its premise is false. It holds because it leaves only when a leader reports it
+//! with its tag, or its premise is false, or a recipient has no room for it. It holds because it leaves only when a leader reports it
 //! settled, or reports a committed time past its expiry; and whatever a lost connection leaves
 //! unsettled is sent again, in its old order, on the next. The sequencer knows a resend by its number
 //! for [`crate::ONCE_WINDOW`], so only an outage longer than that can sequence one twice.
@@ -14,12 +14,12 @@ use crate::fail_slow::{FailSlowDetector, Limp, Sample};
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
-    Attendance, Batch, MemberId, Outline, Position, Premise, Preview, QuotaUsage, Route, Shut,
-    Submission, Timestamp, Work,
+    Attendance, Batch, Class, MemberId, Outline, Position, Premise, Preview, QuotaUsage, Route,
+    Shut, Submission, Timestamp, Work,
 };
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
-const CAPACITY_WEIGHT: [usize; 2] = [32 << 20, 8 << 20];
+const CAPACITY_WEIGHT: [usize; 3] = [32 << 20, 8 << 20, 8 << 20];
 /// Well over an election, which new work should wait out rather than notice.
 const LEADERLESS_LIMIT: Duration = Duration::from_secs(2);
 /// A batch that comes this long after the last report prompts the next.
@@ -92,7 +92,7 @@ pub struct Outbox {
     taken: u64,
     route: Route,
     stage: Stage,
-    queues: [Queue; 2],
+    queues: [Queue; 3],
     shedding: bool,
     next_refusal_told_at: Duration,
     /// As the leader last gave it, with all the new work that has yet to settle.
@@ -175,7 +175,7 @@ impl Outbox {
         submission: Submission,
     ) -> Result<(), Busy> {
         let lane = Lane::from(submission.class);
-        if lane == Lane::Starts && !self.reaches_leader() {
+        if lane != Lane::Finishes && !self.reaches_leader() {
             return Err(Busy::UNREACHABLE);
         }
         if self.is_full(lane) {
@@ -268,6 +268,9 @@ impl Outbox {
         submission: &Submission,
         work: Work,
     ) -> Result<(), Shut> {
+        if submission.class == Class::Urgent {
+            return Ok(());
+        }
         self.check_quota()?;
         let is_full = self.reaches_leader() && self.is_full(submission.class.into());
         self.door
@@ -326,10 +329,12 @@ impl Outbox {
         &self.door
     }
 
+    /// Over the quota, [`Self::admit`] turns new work away. What is sent without asking there may wait
+    /// at the leader, and is not shed for the wait that the quota itself causes.
     fn is_full(&self, lane: Lane) -> bool {
         let queue = &self.queues[lane as usize];
         queue.unsent_weight + queue.sent_weight >= CAPACITY_WEIGHT[lane as usize]
-            || (lane == Lane::Starts && self.shedding)
+            || (lane == Lane::Starts && self.shedding && self.check_quota().is_ok())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -477,7 +482,7 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Class, MemberId, TICK};
+    use crate::{MemberId, TICK};
 
     const NOW: Duration = Duration::ZERO;
 
@@ -514,7 +519,7 @@ mod tests {
         }
         outbox.send(submission(Class::Finishes, 50, 1)).unwrap();
         assert_eq!(reconnect(&mut outbox, 0), [50, 40, 10, 30]);
-        outbox.receive(NOW, Reply::Status(Status { settled: [0, 1], ..Status::default() }));
+        outbox.receive(NOW, Reply::Status(Status { settled: [0, 1, 0], ..Status::default() }));
         assert_eq!(reconnect(&mut outbox, 20), [50, 30]);
     }
 
@@ -540,6 +545,18 @@ mod tests {
     }
 
     #[test]
+    fn over_its_quota_a_member_turns_away_new_work_and_nothing_else() {
+        let mut outbox = Outbox::new(Route::new(3, 0), 7);
+        reconnect(&mut outbox, 0);
+        let usage = Some(QuotaUsage { quota: Default::default(), used_bytes: u64::MAX / 2 });
+        outbox.receive(NOW, Reply::Status(Status { shedding: true, usage, ..Status::default() }));
+        let [starts, urgent] = [Class::Starts, Class::Urgent].map(|it| submission(it, 1, 1));
+        assert!(matches!(outbox.admit(NOW, &starts, Work::New), Err(Shut::OverQuota(_))));
+        assert_eq!(outbox.admit(NOW, &urgent, Work::Unpaced), Ok(()));
+        assert_eq!([outbox.send(starts), outbox.send(urgent)], [Ok(()); 2]);
+    }
+
+    #[test]
     fn an_outbox_full_of_starts_still_takes_and_sends_finishes() {
         let mut outbox = Outbox::new(Route::new(3, 0), 7);
         while outbox.send(submission(Class::Starts, 1, WINDOW_WEIGHT)).is_ok() {}
@@ -557,5 +574,6 @@ mod tests {
         outbox.receive(NOW, Reply::Status(Status { shedding: true, ..Status::default() }));
         assert_eq!(outbox.send(submission(Class::Starts, 1, 1)), Err(Busy::OVERLOADED));
         assert_eq!(outbox.send(submission(Class::Finishes, 1, 1)), Ok(()));
+        assert_eq!(outbox.send(submission(Class::Urgent, 1, 1)), Ok(()));
     }
 }

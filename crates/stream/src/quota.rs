@@ -14,6 +14,10 @@ use crate::{Submission, Timestamp};
 /// short, and for the votes that answer it.
 pub const LEAST_ENVELOPE_BYTES: u64 = 512;
 
+/// Some 8,000 cancellations that a member sends to itself alone.
+const OVERDRAFT_BYTES: u64 = 4 << 20;
+const LEAST_OVERDRAFT_BYTES_PER_S: u64 = 1 << 10;
+
 const MICROS_PER_S: u128 = 1_000_000;
 
 /// In any span of time, at most `burst_bytes` and `bytes_per_s` for each second.
@@ -38,6 +42,11 @@ impl Quota {
         let [bytes_per_s, burst_bytes] =
             [bytes_per_s, burst_bytes].map(|it| NonZero::new(it).unwrap_or(NonZero::<u64>::MIN));
         Self { bytes_per_s, burst_bytes }
+    }
+
+    /// How far [urgent](crate::Class::Urgent) submissions may go beyond this quota once it is used up.
+    pub fn overdraft(self) -> Self {
+        Self::new(self.bytes_per_s.get().max(LEAST_OVERDRAFT_BYTES_PER_S), OVERDRAFT_BYTES)
     }
 }
 

@@ -22,17 +22,19 @@ pub const WINDOW_WEIGHT: usize = 1 << 20;
 /// A member tells the leader how far it has read after this many deliveries, or a tenth of a second.
 pub const REPORT_READ_EVERY: usize = 64;
 
-/// Submissions keep their order within a lane, and neither lane waits for the other.
+/// Submissions keep their order within a lane, and no lane waits for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Finishes = 0,
     Starts = 1,
+    Urgent = 2,
 }
 
 impl From<Class> for Lane {
     fn from(class: Class) -> Self {
         match class {
             Class::Starts => Self::Starts,
+            Class::Urgent => Self::Urgent,
             Class::Finishes | Class::Registry => Self::Finishes,
         }
     }
@@ -138,7 +140,8 @@ pub enum Resumption {
 pub struct Status {
     /// By [`Lane`], how many need never be sent again: committed, expired, addressed to somebody
     /// who is no member, on a false [`Premise`], or beaten by a committed submission with the same tag.
-    pub settled: [u64; 2],
+    /// So too is one that was passed over because a recipient had no room for it.
+    pub settled: [u64; 3],
     /// A committed timestamp.
     pub time: Timestamp,
     /// That of the [`Position`]s which this leader stamps.

@@ -31,7 +31,7 @@ async fn submit(addresses: &[String], tls: &TlsFiles, submission: &Submission) -
         frame::flush(&mut writer, &mut bytes).await.ok()?;
         loop {
             match replies.next().await.ok()? {
-                Reply::Status(status) if status.settled != [0, 0] => return Some(None),
+                Reply::Status(status) if status.settled != [0; 3] => return Some(None),
                 Reply::Status(_) | Reply::Attendance(_) => {}
                 Reply::Refused(refusal) => return Some(Some(refusal)),
                 _ => return None,

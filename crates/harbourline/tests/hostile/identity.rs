@@ -107,7 +107,7 @@ async fn a_member_cannot_send_as_governance() {
         frame::flush(&mut writer, &mut submit.clone()).await.ok()?;
         loop {
             match replies.next().await.ok()? {
-                Reply::Status(status) => assert_eq!(status.settled, [0, 0], "it was taken"),
+                Reply::Status(status) => assert_eq!(status.settled, [0; 3], "it was taken"),
                 Reply::Attendance(_) => {}
                 Reply::Refused(refusal) => return Some(refusal),
                 _ => return None,

@@ -4,13 +4,13 @@ use std::time::{Duration, Instant};
 
 use client::Wait;
 use cluster::{Consortium, ObjectStoreConfig, Quota, Role, RoleConfig};
-use ledger::{Code, Problem};
+use ledger::{Code, Instruction, InstructionState, Problem, Revocation, Term, Trade};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use stream::{Class, Event, MemberId, Submission, Timestamp};
 
 use crate::flood::link;
-use crate::support::trading::{balance, fund, leg, trade, trust};
+use crate::support::trading::{balance, fund, leg, party, trade, trust};
 use crate::support::{self, TestCluster, eventually, failure, harbourline, success};
 use crate::{market_of, member, pay, role};
 
@@ -86,6 +86,32 @@ async fn a_member_over_its_quota_tells_its_clients_and_still_confirms_until_it_i
     success(&mut govern(&market, &format!("set-quota {}", member(&market, "bank-a"))));
     let update = pay(&market, &format!("t{paid}")).await;
     assert_eq!(balance(market.cluster(), "bank-b", "EUR", update.offset).await, paid + 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_over_its_quota_still_cancels_and_revokes() {
+    let market = market_of(&support::consortium(3)).await;
+    trust(market.cluster(), "bank-a", "bank-b", &["EUR"]).await;
+    let (client, bank_a) = (market.client("bank-a").await, party("bank-a"));
+    let Trade { key, legs } = trade("bank-b", "regretted", vec![leg("bank-a", "bank-b", "EUR", 1)]);
+    let side = Instruction { party: bank_a.clone(), key, legs, sides: None };
+    let term = Term::SettleBy(client.now().await.unwrap().plus(Duration::from_secs(3600)));
+    eventually("it is instructed", async || client.instruct(&side, term, Wait::No).await.ok())
+        .await;
+    let expiry = client.now().await.unwrap().plus(Duration::from_secs(600));
+    success(&mut govern(&market, "set-quota bank-a --bytes-per-s 1 --burst-bytes 10000"));
+    let is_refused = async || {
+        let id = format!("t{}", rand::random::<u64>());
+        let trade = trade("bank-a", &id, vec![leg("bank-a", "bank-b", "EUR", 1); 20]);
+        let answer = client.submit_sealed(&trade, expiry, Wait::No).await;
+        answer.err().filter(|it| it.code == Code::QuotaExceeded)
+    };
+    eventually("the quota is used up", is_refused).await;
+
+    let cancel = async || client.cancel_instruction(&bank_a, &side.key).await.ok();
+    assert_eq!(eventually("it is cancelled", cancel).await.state, InstructionState::Cancelled);
+    let all = [Revocation { grantee: party("bank-b"), instruments: Vec::new() }];
+    eventually("it is revoked", async || client.set_mandates(&bank_a, &[], &all).await.ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

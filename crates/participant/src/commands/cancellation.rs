@@ -9,7 +9,7 @@ use ledger::{Code, InstructionStatus, Offset, Party, Problem, TradeKey};
 use rand::CryptoRng;
 
 use super::{Command, Node, ReadBarrier, Step};
-use crate::desk::Cancelling;
+use crate::desk::{Cancelling, Withdrawal};
 use crate::{DeskError, Topic};
 
 pub struct Cancellation {
@@ -57,11 +57,14 @@ impl Command for Cancellation {
         };
         match cancelling {
             Cancelling::Done(status) => return Ok(Step::Done(*status)),
-            Cancelling::Send(submission) if self.sent_until.is_none_or(|it| it <= offset) => {
-                let expires_at = submission.expires_at;
+            Cancelling::Send(Withdrawal { whole, alone })
+                if self.sent_until.is_none_or(|it| it <= offset) =>
+            {
+                let expires_at = whole.expires_at;
                 self.sent_until = None;
-                node.send(submission)?;
+                node.send(whole)?;
                 self.sent_until = Some(expires_at);
+                alone.map_or(Ok(()), |it| node.send(it))?;
             }
             Cancelling::Send(_) | Cancelling::AwaitsOutcome => {}
         }

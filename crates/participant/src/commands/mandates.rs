@@ -6,6 +6,7 @@ use ledger::{Code, Offset, Problem};
 use rand::CryptoRng;
 
 use super::{Command, Node, Step};
+use crate::desk::Withdrawal;
 use crate::{MandateChange, Topic};
 
 pub struct ChangeMandates {
@@ -63,14 +64,15 @@ impl Command for ChangeMandates {
             let is_on_its_way = |it: &Sent| it.follows == follows && offset < it.expires_at;
             let send = match self.sent.as_ref().is_some_and(is_on_its_way) {
                 true => None,
-                false => Some((follows, desk.change_mandates(&self.change)?)),
+                false => Some((follows, desk.change_or_withdrawal(&self.change)?)),
             };
             Ok((Step::WaitingAt(offset), send))
         })?;
-        if let Some((follows, submission)) = send {
-            let expires_at = submission.expires_at;
-            node.send(submission)?;
+        if let Some((follows, Withdrawal { whole, alone })) = send {
+            let expires_at = whole.expires_at;
+            node.send(whole)?;
             self.sent = Some(Sent { follows, expires_at });
+            alone.map_or(Ok(()), |it| node.send(it))?;
         }
         Ok(step)
     }

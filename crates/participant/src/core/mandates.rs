@@ -6,7 +6,8 @@
 //!
 //! **Invariant:** an issuer's node has a mandate on file exactly if the grantor's node has, whoever
 //! holds the grantor's keys. It holds because a change counts only if the sequencer has copied it to
-//! its sender, and both nodes file the same bytes by the same rule.
+//! its sender, and both nodes file the same bytes by the same rule. The one exception is a revocation for
+//! which an issuer's node had no room. The grantor's node then keeps a row until it has told it (`reminders.rs`).
 //!
 //! **Invariant:** a request is approved only if a total limit covers it together with all that has
 //! committed and all that is in flight. So the limit holds whichever of those in flight commit. A
@@ -17,14 +18,17 @@ use commit::Reason;
 use ledger::{Instrument, MAX_MANDATE_CHANGES, Mandate, Offset, Party, Revocation, Right, Rights};
 use serde::{Deserialize, Serialize};
 use store::StoreError;
-use stream::{Delivery, MemberId};
+use stream::{Delivery, MemberId, OnceTag};
 
 use super::confirm::Objection;
 use super::flights::LocalTrade;
 use super::notices::MAX_NOTICES;
 use super::small_map::SmallMap;
 use super::{Flight, Step, Topic};
-use crate::schema::{BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MandateKey};
+use crate::schema::{
+    BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MandateKey,
+    UNTOLD_REVOCATIONS,
+};
 use crate::{Context, Notice};
 
 /// A trade's share of a total limit.
@@ -44,14 +48,42 @@ impl Step<'_> {
                 {
                     self.file_mandates(recipient, grantor, revoke, grant, delivery.timestamp)?;
                     if self.context.hosts(grantor) {
-                        MANDATE_CHANGES.put(&mut self.db, tag, &delivery.timestamp);
-                        LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &delivery.timestamp);
-                        self.effects.touched.push(Topic::Mandates(grantor.clone()));
+                        self.note_change(grantor, tag, delivery.timestamp);
                     }
                 }
             }
         }
         Ok(())
+    }
+
+    /// No trade commits without the grantor's node, so the mandates end here and now.
+    pub(super) fn revoke_alone(
+        &mut self,
+        grantor: &Party,
+        revoke: &[Revocation],
+        tag: &OnceTag,
+        now: Offset,
+    ) -> Result<(), StoreError> {
+        if crate::notice::count_changes(revoke, &[]) > MAX_MANDATE_CHANGES {
+            return Ok(());
+        }
+        for Revocation { grantee, instruments } in revoke {
+            for instrument in instruments {
+                let key = (grantor.clone(), grantee.clone(), instrument.clone());
+                if self.cache.mandates.get(&self.db, &key)?.is_some() {
+                    self.cache.mandates.set(&mut self.db, &key, None);
+                    self.owe_revocation(key);
+                }
+            }
+        }
+        self.note_change(grantor, tag, now);
+        Ok(())
+    }
+
+    fn note_change(&mut self, grantor: &Party, tag: &OnceTag, now: Offset) {
+        MANDATE_CHANGES.put(&mut self.db, tag, &now);
+        LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &now);
+        self.effects.touched.push(Topic::Mandates(grantor.clone()));
     }
 
     /// A notice counts only for the instruments whose issuers its recipient hosts.
@@ -90,6 +122,13 @@ impl Step<'_> {
                     }
                 }
                 self.cache.mandates.set(&mut self.db, &key, terms);
+                let untold = (recipient, key);
+                if recipient != self.context.me()
+                    && UNTOLD_REVOCATIONS.get(&self.db, &untold)?.is_some()
+                {
+                    UNTOLD_REVOCATIONS.delete(&mut self.db, &untold);
+                    self.reminders.wake();
+                }
             }
         }
         Ok(())

@@ -148,19 +148,23 @@ impl Hold {
         Ok(())
     }
 
-    /// The question, if it is due. Short of the `head`, the log may have the answer already.
-    pub fn ask(&mut self, head: Offset) -> Option<Submission> {
+    /// The question, if it is due. Short of the `head`, the log may have the answer already. Each
+    /// member is asked by itself, so that one which has no room keeps the question from no other.
+    pub fn ask(&mut self, head: Offset) -> Vec<Submission> {
         let (now, me) = (self.read_through, self.context.me());
         if now < head.max(self.ask_at) {
-            return None;
+            return Vec::new();
         }
         self.ask_at = now.plus(self.backoff);
         self.backoff = MAX_BACKOFF.min(2 * self.backoff);
         let (commit, keyring) = (self.gap.offsets(), &self.context.keyring);
         let members = keyring.roster().members.range(MemberId::FIRST_PARTICIPANT..);
         let others = members.filter(|(member, _)| **member != me);
-        let notices = others.map(|(member, _)| (*member, Notice::LegsWanted(commit)));
-        let once = once_tag(&(commit, now), keyring);
-        Notice::submission(notices, once, now.plus(QUESTION_LIFETIME), keyring).ok()
+        let ask = |(member, _): (&MemberId, _)| {
+            let (notice, once) =
+                (Notice::LegsWanted(commit), once_tag(&(commit, now, member), keyring));
+            Notice::submission([(*member, notice)], once, now.plus(QUESTION_LIFETIME), keyring).ok()
+        };
+        others.filter_map(ask).map(Submission::urgent).collect()
     }
 }

@@ -44,6 +44,16 @@ impl Step<'_> {
                 Notice::Cancellation { from, key, term, to } if speaks_for(from) => {
                     self.on_cancellation(from, key, *term, to, delivery)?;
                 }
+                Notice::CancelledAlone { from, key, term, to } if is_own(from) => {
+                    self.on_cancellation(from, key, *term, to, delivery)?;
+                    self.owe_cancellation(&(from.clone(), key.clone()), *term, to);
+                }
+                Notice::RevokedAlone { grantor, revoke, tag } if is_own(grantor) => {
+                    self.revoke_alone(grantor, revoke, tag, delivery.timestamp)?;
+                }
+                Notice::Told { member, from, key } if is_own(from) => {
+                    self.on_told(*member, (from.clone(), key.clone()));
+                }
                 Notice::Contribution(side)
                     if speaks_for(&side.party) && self.context.hosts(&side.key.submitter) =>
                 {

@@ -73,7 +73,9 @@ impl Retransmitter {
         let answer = known.and_then(|it| it.narrow_to_member(asker, directory)).and_then(|legs| {
             let once = once_tag(&(asker, asked_at), &context.keyring);
             let notices = [(asker, Notice::Legs(legs.into()))];
-            Notice::submission(notices, once, expires_at, &context.keyring).ok()
+            Notice::submission(notices, once, expires_at, &context.keyring)
+                .ok()
+                .map(Submission::urgent)
         });
         // The cost does not depend on whether this node took part, which the asker must not learn.
         let bytes = answer.as_ref().map_or(0, Submission::payload_bytes) as u32;

@@ -5,7 +5,7 @@
 //! | a request | `confirm.rs`, and from there `authority.rs`, `mandates.rs`, `needs.rs` and `reserve.rs` |
 //! | a verdict, or a deadline without one | `apply.rs`, and `theft.rs` if the node did not approve a commit |
 //! | a notice that is copied to its sender | `mandates.rs` |
-//! | any other notice | `notices.rs`, and from there `instructions.rs`, `contributions.rs` and `allegements.rs` |
+//! | any other notice | `notices.rs`, and from there `instructions.rs`, `contributions.rs`, `allegements.rs` and `reminders.rs` |
 //! | the end of an instruction's time | `expiries.rs` |
 //! | the leader's mark of an overload | `overload.rs`, beside the core |
 //! | a change to the registry | `registry.rs` |
@@ -27,6 +27,7 @@ use super::look_ahead::{Opened, Results};
 use super::missing_legs::Gap;
 use super::needs::Resource;
 use super::queues::Queues;
+use super::reminders::Reminders;
 use super::retransmit::Question;
 use super::{Effects, Fault, OwnVotes};
 use crate::diary::Diary;
@@ -43,6 +44,7 @@ pub struct Step<'a> {
     pub cache: &'a mut Cache,
     pub expiries: &'a mut Expiries,
     pub diary: &'a mut Diary,
+    pub reminders: &'a mut Reminders,
     pub ahead: Option<&'a Results>,
     pub own_votes: OwnVotes<'a>,
     /// As [`LAST_THEFT`](crate::schema::LAST_THEFT) has it.

@@ -4,7 +4,7 @@ use ledger::{Code, InstructionState, InstructionStatus, Offset, Party, Problem, 
 use stream::Submission;
 
 use super::instructions::unknown;
-use super::{Answer, Desk};
+use super::{Answer, Desk, Withdrawal};
 use crate::Notice;
 use crate::dossier::Dossier;
 use crate::schema::BARRIERS;
@@ -13,7 +13,7 @@ pub enum Cancelling {
     /// The instruction can never settle.
     Done(Box<InstructionStatus>),
     /// It may be sent any number of times.
-    Send(Submission),
+    Send(Withdrawal),
     /// The cancellation came during an attempt. It holds if that aborts.
     AwaitsOutcome,
 }
@@ -55,18 +55,21 @@ impl Desk<'_> {
         Ok(BARRIERS.get(self.db, &())?.is_some_and(|nonces| nonces.contains(&nonce)))
     }
 
-    fn cancellation(&self, dossier: &Dossier) -> Answer<Submission> {
+    fn cancellation(&self, dossier: &Dossier) -> Answer<Withdrawal> {
         let ((party, key), term) = (&dossier.case, dossier.life.term);
         let (mut told, directory) = (dossier.named(), &self.context.directory);
         for leg in dossier.legs().filter(|leg| leg.sender == *party) {
             told.insert(directory.issuer(&leg.instrument)?);
         }
+        let to = told.iter().copied().cloned().collect();
+        let alone = Notice::CancelledAlone { from: party.clone(), key: key.clone(), term, to };
         let notices = self.to_hosts(told, |to| Notice::Cancellation {
             from: party.clone(),
             key: key.clone(),
             term,
             to,
         })?;
-        Ok(self.notices(notices, &("cancellation", key, party), term.end())?)
+        let whole = self.notices(notices, &("cancellation", key, party), term.end())?;
+        self.withdrawal(whole, alone)
     }
 }

@@ -11,11 +11,14 @@ use ledger::{
     Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateUsage, Offset, Party,
     Problem, Revocation,
 };
+use serde::Serialize;
 use stream::{MemberId, OnceTag, Submission};
 
-use super::{Answer, Desk, check_size};
+use super::{Answer, Desk, Withdrawal, check_size};
 use crate::notice::{Notice, count_changes};
-use crate::schema::{Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES};
+use crate::schema::{
+    Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES, UNTOLD_REVOCATIONS,
+};
 
 /// One call's changes. The revocations apply first.
 pub struct MandateChange {
@@ -33,6 +36,11 @@ impl Desk<'_> {
     /// Each issuer's node is told of the changes to its own instruments, and of no others. This node
     /// reads them from its copies, and has a share even if it is empty, to bring the tag back.
     pub fn change_mandates(&self, change: &MandateChange) -> Answer<Submission> {
+        Ok(self.change_or_withdrawal(change)?.whole)
+    }
+
+    /// The same, and if the change only revokes, its alternative for this node alone.
+    pub(crate) fn change_or_withdrawal(&self, change: &MandateChange) -> Answer<Withdrawal> {
         let MandateChange { grantor, revoke, grant, expires_at, .. } = change;
         self.check_hosts(grantor)?;
         let (mut spelt_out, mut changes) = (Vec::new(), count_changes(&[], grant));
@@ -43,6 +51,10 @@ impl Desk<'_> {
             if changes > MAX_MANDATE_CHANGES {
                 break;
             }
+        }
+        if changes <= MAX_MANDATE_CHANGES {
+            spelt_out.extend(self.untold_revocations(grantor, grant)?);
+            changes = count_changes(&spelt_out, grant);
         }
         if changes > MAX_MANDATE_CHANGES {
             let what = "One call changes at most 10,000 pairs of grantee and instrument";
@@ -72,11 +84,37 @@ impl Desk<'_> {
         let notices = shares.into_iter().map(|(host, (revoke, grant))| {
             (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, tag })
         });
-        let subject = ("mandates after", grantor, self.last_mandate_change(grantor)?);
+        let subject = self.next_mandate_change(grantor)?;
         // A replica refuses a grant that has lapsed, and then no copy from its twin may take effect.
         let expires_at = grant.iter().map(|it| it.terms.expires_at).fold(*expires_at, Offset::min);
         let submission = self.notices(notices, &subject, expires_at)?;
-        Ok(check_size(submission.with_copies_for(self.context.me()))?)
+        let whole = check_size(submission.with_copies_for(self.context.me()))?;
+        if !grant.is_empty() {
+            return Ok(Withdrawal { whole, alone: None });
+        }
+        let alone = Notice::RevokedAlone { grantor: grantor.clone(), revoke: spelt_out, tag };
+        self.withdrawal(whole, alone)
+    }
+
+    /// The subject of every change that is made from this snapshot.
+    pub(super) fn next_mandate_change(&self, grantor: &Party) -> Answer<impl Serialize + use<>> {
+        Ok(("mandates after", grantor.clone(), self.last_mandate_change(grantor)?))
+    }
+
+    /// Those that an issuer's node must hear before these grants, or it would not start their totals afresh.
+    fn untold_revocations(&self, grantor: &Party, grant: &[Mandate]) -> Answer<Vec<Revocation>> {
+        let (directory, mut untold) = (&self.context.directory, Vec::new());
+        for Mandate { grantee, instruments, .. } in grant {
+            for instrument in instruments {
+                let host = directory.host(directory.issuer(instrument)?)?;
+                let key = (grantor.clone(), grantee.clone(), instrument.clone());
+                if UNTOLD_REVOCATIONS.get(self.db, &(host, key))?.is_some() {
+                    let (grantee, instruments) = (grantee.clone(), vec![instrument.clone()]);
+                    untold.push(Revocation { grantee, instruments });
+                }
+            }
+        }
+        Ok(untold)
     }
 
     fn spell_out(&self, grantor: &Party, revocation: &Revocation) -> Answer<Revocation> {

@@ -11,7 +11,24 @@ use super::{Answer, Desk, check_size};
 use crate::dossier::lacks;
 use crate::{Notice, Word};
 
+/// A cancellation or a revocation, as alternatives under one tag. They must be sent in this order.
+pub struct Withdrawal {
+    /// For every node that it concerns.
+    pub whole: Submission,
+    /// For this node alone. The sequencer takes it only if it has passed over the other.
+    pub alone: Option<Submission>,
+}
+
 impl Desk<'_> {
+    pub(super) fn withdrawal(&self, whole: Submission, alone: Notice) -> Answer<Withdrawal> {
+        let alone = match whole.parts.len() {
+            1 => None,
+            _ => Some(self.note_to_self(alone, &(), whole.expires_at)?),
+        };
+        let alone = alone.map(|it| Submission { once: whole.once, ..it }.urgent());
+        Ok(Withdrawal { whole: whole.urgent(), alone })
+    }
+
     /// One that waits holds its legs back while they cannot be paid for, so that no abort gives that away.
     pub(super) fn instruction_notice(
         &self,

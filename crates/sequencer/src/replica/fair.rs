@@ -3,13 +3,15 @@
 //! **Invariant.** No member can hold up another by more than its own fair share. Within a lane,
 //! members take turns by weight (self-clocked fair queueing). Between the lanes, Finishes go first,
 //! but past a burst they yield a quarter to Starts, since anybody can call a flood Finishes.
+//! Urgent submissions take turns among the Finishes, but in queues of their own, so that a member's
+//! votes never stand behind one.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use stream::wire::Lane;
-use stream::{MemberId, Premise, Submission};
+use stream::{Class, MemberId, Premise, Submission};
 
 use super::ConnectionId;
 use crate::entry::Origin;
@@ -36,6 +38,23 @@ impl Waiting {
     }
 }
 
+/// One member's submissions in one lane.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Flow {
+    member: MemberId,
+    is_urgent: bool,
+}
+
+impl Flow {
+    fn of(waiting: &Waiting) -> Self {
+        Self { member: waiting.origin.sender, is_urgent: waiting.submission.class == Class::Urgent }
+    }
+
+    fn index(self) -> usize {
+        2 * usize::from(self.member.0) + usize::from(self.is_urgent)
+    }
+}
+
 /// What an emptied queue keeps of its memory.
 const IDLE_CAPACITY: usize = 16;
 
@@ -43,17 +62,17 @@ const IDLE_CAPACITY: usize = 16;
 struct Turns {
     /// The turn that was served last.
     clock: u64,
-    /// By member. One that is not empty is either in `order` or `held`.
+    /// By flow. One that is not empty is either in `order` or `held`.
     queues: Vec<VecDeque<Waiting>>,
     /// With the turn of each one's first.
-    order: BinaryHeap<Reverse<(u64, MemberId)>>,
-    /// Members that for now have no turn, each with the reader that it waits for.
-    held: Vec<(MemberId, MemberId)>,
+    order: BinaryHeap<Reverse<(u64, Flow)>>,
+    /// Flows that for now have no turn, each with the reader that it waits for.
+    held: Vec<(Flow, MemberId)>,
 }
 
 impl Turns {
-    fn queue(&mut self, member: MemberId) -> &mut VecDeque<Waiting> {
-        let index = usize::from(member.0);
+    fn queue(&mut self, flow: Flow) -> &mut VecDeque<Waiting> {
+        let index = flow.index();
         if index >= self.queues.len() {
             self.queues.resize_with(index + 1, VecDeque::new);
         }
@@ -61,57 +80,64 @@ impl Turns {
     }
 
     fn push(&mut self, waiting: Waiting) {
-        let member = waiting.origin.sender;
-        let queue = self.queue(member);
+        let flow = Flow::of(&waiting);
+        let queue = self.queue(flow);
         queue.push_back(waiting);
         if queue.len() == 1 {
-            self.give_turn(member);
+            self.give_turn(flow);
         }
     }
 
     fn pop(&mut self) -> Option<Waiting> {
-        let Reverse((turn, member)) = self.order.pop()?;
+        let Reverse((turn, flow)) = self.order.pop()?;
         self.clock = turn;
-        let waiting = self.queue(member).pop_front();
-        self.give_turn(member);
+        let waiting = self.queue(flow).pop_front();
+        self.give_turn(flow);
         waiting
     }
 
     fn hold(&mut self, waiting: Waiting, reader: MemberId) {
-        let member = waiting.origin.sender;
-        self.order.retain(|Reverse((_, other))| *other != member);
-        self.queue(member).push_front(waiting);
-        self.held.push((member, reader));
+        let flow = Flow::of(&waiting);
+        self.order.retain(|Reverse((_, other))| *other != flow);
+        self.queue(flow).push_front(waiting);
+        self.held.push((flow, reader));
     }
 
     fn release(&mut self, reader: Option<MemberId>) {
         let is_free = |(_, awaited): &mut (_, _)| reader.is_none_or(|reader| reader == *awaited);
         let freed: Vec<_> = self.held.extract_if(.., is_free).collect();
-        freed.into_iter().for_each(|(member, _)| self.give_turn(member));
+        freed.into_iter().for_each(|(flow, _)| self.give_turn(flow));
     }
 
-    fn give_turn(&mut self, member: MemberId) {
-        match self.queue(member).front().map(Waiting::cost) {
-            Some(cost) => self.order.push(Reverse((self.clock + cost, member))),
-            None => self.queue(member).shrink_to(IDLE_CAPACITY),
+    fn give_turn(&mut self, flow: Flow) {
+        match self.queue(flow).front().map(Waiting::cost) {
+            Some(cost) => self.order.push(Reverse((self.clock + cost, flow))),
+            None => self.queue(flow).shrink_to(IDLE_CAPACITY),
         }
     }
 }
 
 #[derive(Default)]
 pub struct FairQueue {
+    /// Of the Finishes and the Starts.
     lanes: [Turns; 2],
     /// How far Finishes have got ahead of waiting Starts.
     lead_weight: i64,
 }
 
 impl FairQueue {
-    pub fn push(&mut self, waiting: Waiting) {
-        self.lanes[Lane::from(waiting.submission.class) as usize].push(waiting);
+    fn turns(&mut self, class: Class) -> &mut Turns {
+        let lane = if class == Class::Starts { Lane::Starts } else { Lane::Finishes };
+        &mut self.lanes[lane as usize]
     }
 
+    pub fn push(&mut self, waiting: Waiting) {
+        self.turns(waiting.submission.class).push(waiting);
+    }
+
+    /// Finishes and urgent submissions count as one lane here.
     pub fn has(&self, lane: Lane) -> bool {
-        !self.lanes[lane as usize].order.is_empty()
+        !self.lanes[usize::from(lane == Lane::Starts)].order.is_empty()
     }
 
     pub fn pop(&mut self, allow_starts: bool) -> Option<Waiting> {
@@ -123,7 +149,7 @@ impl FairQueue {
         let weight = waiting.submission.weight() as i64;
         self.lead_weight = match lane {
             _ if !is_contested => 0,
-            Lane::Finishes => self.lead_weight + weight,
+            Lane::Finishes | Lane::Urgent => self.lead_weight + weight,
             Lane::Starts => self.lead_weight - FINISHES_PER_STARTS * weight,
         };
         Some(waiting)
@@ -131,7 +157,7 @@ impl FairQueue {
 
     /// Puts back what was just popped. Its sender has no turn in that lane until [`Self::release`].
     pub fn hold(&mut self, waiting: Waiting, reader: MemberId) {
-        self.lanes[Lane::from(waiting.submission.class) as usize].hold(waiting, reader);
+        self.turns(waiting.submission.class).hold(waiting, reader);
     }
 
     /// Those that wait for `reader`, or else all.
@@ -141,16 +167,19 @@ impl FairQueue {
 
     /// When `member`'s oldest waiting Starts arrived.
     pub fn oldest_starts(&self, member: MemberId) -> Option<Duration> {
-        let queue = self.lanes[Lane::Starts as usize].queues.get(usize::from(member.0))?;
+        let flow = Flow { member, is_urgent: false };
+        let queue = self.lanes[Lane::Starts as usize].queues.get(flow.index())?;
         queue.front().map(|waiting| waiting.since)
     }
 
     pub fn remove(&mut self, member: MemberId, connection: ConnectionId) {
         for lane in &mut self.lanes {
-            lane.order.retain(|Reverse((_, other))| *other != member);
-            lane.held.retain(|(other, _)| *other != member);
-            lane.queue(member).retain(|waiting| waiting.connection != connection);
-            lane.give_turn(member);
+            lane.order.retain(|Reverse((_, flow))| flow.member != member);
+            lane.held.retain(|(flow, _)| flow.member != member);
+            for flow in [false, true].map(|is_urgent| Flow { member, is_urgent }) {
+                lane.queue(flow).retain(|waiting| waiting.connection != connection);
+                lane.give_turn(flow);
+            }
         }
     }
 }

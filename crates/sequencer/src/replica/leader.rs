@@ -67,8 +67,8 @@ const HANG_UP_AFTER: Duration = Duration::from_secs(2);
 struct Inlet {
     member: MemberId,
     outbox: u64,
-    settled: [u64; 2],
-    unsettled_weight: [usize; 2],
+    settled: [u64; 3],
+    unsettled_weight: [usize; 3],
     unreported_weight: usize,
     has_unreported_starts: bool,
     reported_at: Duration,
@@ -312,7 +312,8 @@ impl Leader {
             && let Some(waiting) = self.queue.pop(self.backlog == Backlog::Clear)
         {
             let (timestamp, sender) = (draft.next_timestamp(), waiting.origin.sender);
-            if let Err(awaited) = self.find_room(timestamp, sender, &waiting.submission) {
+            let awaited = self.find_room(timestamp, sender, &waiting.submission).err();
+            if let Some(awaited) = awaited.filter(|it| may_wait_for(*it, &waiting)) {
                 self.queue.hold(waiting, awaited);
                 continue;
             }
@@ -327,6 +328,7 @@ impl Leader {
                 || submission.parts.iter().all(|(recipient, _)| self.policy.knows(*recipient));
             let (room, is_present) = (self.retention.spare_bytes, |it| self.roll.is_present(it));
             if timestamp <= submission.expires_at
+                && awaited.is_none()
                 && is_deliverable
                 && premise.is_none_or(|it| self.has_premise(it, history))
                 && (sender != MemberId::GOVERNANCE
@@ -373,16 +375,17 @@ impl Leader {
     }
 
     /// Fails with the reader that the submission must wait for, or with the sequencer if it must wait
-    /// for its sender's quota. One that has expired needs no quota, since it will be passed over.
+    /// for its sender's quota. One that has expired needs no room, since it will be passed over.
     fn find_room(
         &mut self,
         timestamp: Timestamp,
         sender: MemberId,
         submission: &Submission,
     ) -> Result<(), MemberId> {
-        if timestamp <= submission.expires_at
-            && !self.quotas.allows(&charge(timestamp, sender, submission), &self.policy)
-        {
+        if timestamp > submission.expires_at {
+            return Ok(());
+        }
+        if !self.quotas.allows(&charge(timestamp, sender, submission), &self.policy) {
             return Err(MemberId::SEQUENCER);
         }
         self.unread.admit_to_entry(timestamp, sender, submission)
@@ -493,6 +496,14 @@ impl Leader {
             connections.send(connection, Reply::Attendance(attendance.clone()));
         }
     }
+}
+
+/// An urgent submission waits only for what is its sender's own, or another member could hold up all
+/// that are behind it. One that names another is passed over instead, and its sender tells that one later.
+fn may_wait_for(awaited: MemberId, Waiting { origin, submission, .. }: &Waiting) -> bool {
+    submission.class != Class::Urgent
+        || awaited == origin.sender
+        || matches!(submission.parts[..], [(to, _)] if to == origin.sender)
 }
 
 fn charge(timestamp: Timestamp, sender: MemberId, submission: &Submission) -> Charge<'_, Bytes> {

@@ -45,6 +45,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// keep to their paces. It grows while the reader is less than half as far behind.
 const SLOW_LAG: Duration = Duration::from_millis(400);
 const MIN_WINDOW: u16 = 16;
+/// An urgent submission may go this far beyond a window, which its sender's new work may keep full.
+const URGENT_HEADROOM: u16 = 16;
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -204,19 +206,18 @@ impl Unread {
         self.requests_in_entry.clear();
     }
 
-    /// As [`Self::admit`], and only if its sender has not had its fill of the entry being made.
+    /// As [`Self::admit`], and only if its sender has not had its fill of the entry being made. If it
+    /// has, this names the sender itself.
     pub fn admit_to_entry(
         &mut self,
         time: Timestamp,
         sender: MemberId,
         submission: &Submission,
     ) -> Result<(), MemberId> {
-        if let (Some(Kind::Request), Some((first, _))) =
-            (kind(sender, submission), submission.parts.first())
-        {
+        if let Some(Kind::Request) = kind(sender, submission) {
             let (count, bytes) = self.requests_in_entry.entry(sender).or_default();
             if *count == MAX_REQUESTS_PER_ENTRY || *bytes >= MAX_REQUEST_BYTES_PER_ENTRY {
-                return Err(*first);
+                return Err(sender);
             }
             *count += 1;
             *bytes += weight(submission) * submission.payload_bytes();
@@ -241,9 +242,10 @@ impl Unread {
             }
         }
         let units = units(kind, submission);
+        let headroom = if submission.class == Class::Urgent { URGENT_HEADROOM } else { 0 };
         for (recipient, _) in &submission.parts {
             let reader = self.reader(*recipient);
-            let allowance = reader.allowance(kind, sender);
+            let allowance = reader.allowance(kind, sender) + headroom;
             let line = &mut reader.lines[kind as usize];
             line.forget_through(horizon);
             if line.by_sender.get(&sender).is_some_and(|it| it.fills(kind, allowance)) {

@@ -25,7 +25,7 @@ fn govern(world: &mut World, terms: Terms) {
     world.members[governance].is_frozen = true;
 }
 
-fn with_a_small_quota() -> World {
+pub fn with_a_small_quota() -> World {
     let mut world = World::new(3, SMALL, 0);
     let quota = Quota::new(BYTES_PER_S, BURST_BYTES);
     govern(&mut world, Terms { quota, ..Terms::default() });

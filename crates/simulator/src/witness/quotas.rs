@@ -6,7 +6,8 @@ use super::TrueLog;
 use crate::environment::{Checked, require};
 
 /// Looks at every span between two of a member's submissions, and counts only their payloads. What may
-/// be votes is left out for as long as the envelopes that the member was sent make up for it.
+/// be votes is left out for as long as the envelopes that the member was sent make up for it. A span that
+/// ends in an urgent submission may also have the quota's overdraft.
 ///
 /// Returns whether the member came close to its quota.
 pub fn check_quota(log: &TrueLog, member: MemberId, quota: Quota) -> Checked<bool> {
@@ -18,12 +19,14 @@ pub fn check_quota(log: &TrueLog, member: MemberId, quota: Quota) -> Checked<boo
                 credit -= bytes;
                 continue;
             }
-            let mut total = 0;
+            let overdraft = (it.submission.class == Class::Urgent).then(|| quota.overdraft());
+            let burst_bytes =
+                quota.burst_bytes.get() + overdraft.map_or(0, |it| it.burst_bytes.get());
+            let (bytes_per_s, mut total) = (overdraft.unwrap_or(quota).bytes_per_s.get(), 0);
             for (since, bytes) in sent.iter().rev() {
                 total += bytes;
                 let span_s = it.timestamp.since(*since).as_secs_f64();
-                let allowed =
-                    quota.burst_bytes.get() + (quota.bytes_per_s.get() as f64 * span_s) as u64;
+                let allowed = burst_bytes + (bytes_per_s as f64 * span_s) as u64;
                 require!(total <= allowed + 1, "{it:?} follows {total} bytes since {since}");
                 is_close |= 2 * total > allowed;
             }

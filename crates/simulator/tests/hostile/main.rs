@@ -19,6 +19,7 @@ mod tags;
 mod thieves;
 mod trees;
 mod versions;
+mod withdrawals;
 
 use commit::Ballot;
 use harbourline_simulator::hostile::{Aim, Attack};

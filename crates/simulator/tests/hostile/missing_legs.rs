@@ -208,6 +208,16 @@ fn a_node_answers_no_read_until_it_has_every_leg_even_across_a_restart_and_a_rot
 }
 
 #[test]
+fn a_member_that_has_no_room_keeps_a_held_node_from_asking_no_other() {
+    let mut scene = scene();
+    commit_unseen(&mut scene, "mallory/t1", TWO_LEGS, &[("a", Shown::Nothing)]);
+    scene.stage.have_no_room_for(&["mallory", "c"]);
+    scene.stage.wake("a");
+    assert!(!is_held(&scene.stage, "a"));
+    assert_committed(&scene.stage, "mallory/t1", &["a"]);
+}
+
+#[test]
 fn two_nodes_that_are_both_held_give_each_other_what_they_have() {
     let mut scene = scene();
     let both = [("a", Shown::AllBut(1)), ("mint", Shown::AllBut(2))];

@@ -1,0 +1,103 @@
+//! Cancellations and revocations, which nothing may block, and which are bounded all the same.
+
+use stream::{Class, OnceTag, Quota, Submission};
+
+use super::archive::trade;
+use super::quotas::with_a_small_quota;
+use super::world::World;
+use super::{SMALL, submission};
+use crate::Retention;
+
+fn urgent_bytes(world: &World, reader: usize, length: usize) -> usize {
+    world.members[reader].read.iter().filter(|it| it.common.len() == length).count() * length
+}
+
+/// Sends both alternatives, as a participant does, and returns whether the whole one was taken.
+fn withdraw(world: &mut World, member: usize, me: u16, other: u16, number: u8) -> bool {
+    let [whole, alone] = ["whole", "alone"].map(|it| format!("{it} {number}"));
+    for (text, recipients) in [(&whole, &[me.min(other), me.max(other)][..]), (&alone, &[me])] {
+        let once = Some(OnceTag([number; 16]));
+        world.send(
+            member,
+            Submission { once, ..submission(Class::Urgent, text.clone(), recipients) },
+        );
+    }
+    world.run_ms(300);
+    let [whole, alone] = [whole, alone].map(|it| world.members[member].has_read(&it));
+    assert_ne!(whole, alone, "one of the two is taken, and at once");
+    whole
+}
+
+#[test]
+fn over_its_quota_a_member_still_withdraws_and_what_it_tells_others_cannot_use_that_up() {
+    let mut world = with_a_small_quota();
+    let [reader, member] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.send(member, submission(Class::Starts, vec![0; 3 << 20], &[3]));
+    world.send(member, submission(Class::Starts, "held", &[3]));
+    world.run_ms(1_000);
+    assert!(withdraw(&mut world, member, 3, 2, 1));
+
+    (0..400).for_each(|_| world.send(member, submission(Class::Urgent, vec![0; 10_000], &[2])));
+    world.run_ms(1_000);
+    let half = Quota::default().overdraft().burst_bytes.get() as usize / 2;
+    assert!((half * 9 / 10..=half + 10_000).contains(&urgent_bytes(&world, reader, 10_000)));
+    withdraw(&mut world, member, 3, 2, 2);
+    assert!(!world.members[member].has_read("held"));
+}
+
+#[test]
+fn a_flood_of_urgent_submissions_ends_with_the_overdraft_and_holds_up_no_vote() {
+    let mut world = with_a_small_quota();
+    let [mediator, submitter, member] = [1, 2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    (0..700).for_each(|_| world.send(member, submission(Class::Urgent, vec![0; 10_000], &[3])));
+    world.run_ms(2_000);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.all_ready();
+    world.send(submitter, submission(Class::Starts, "request", &[1, 3]));
+    world.until("the request is read", |world| world.members[member].has_read("request"));
+    world.send(member, submission(Class::Finishes, "vote", &[1]));
+    world.run_ms(300);
+    assert!(world.members[mediator].has_read("vote"));
+    let bytes = urgent_bytes(&world, member, 10_000);
+    let allowed = 200_000 + (4 << 20) + 10_000 * (world.now.as_secs() as usize + 2);
+    assert!((4 << 20..=allowed).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn a_reader_that_does_not_report_holds_up_no_withdrawal() {
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "first");
+    world.send(member, submission(Class::Starts, vec![0; 3 << 20], &[3]));
+    world.send(member, submission(Class::Starts, "held", &[3]));
+    world.run_ms(200);
+    withdraw(&mut world, member, 2, 3, 1);
+    assert!(!world.members[member].has_read("held"));
+}
+
+#[test]
+fn a_member_that_fills_the_spare_room_blocks_no_withdrawal_and_is_kept_only_so_many() {
+    let mut world = World::new(3, Retention { spare_bytes: 16 << 10, ..SMALL }, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    let fill = |world: &mut World, class, bytes| {
+        for _ in 0..40 {
+            world.send(member, submission(class, vec![0; bytes], &[3]));
+            trade(world, member, 1);
+        }
+    };
+    fill(&mut world, Class::Finishes, 100 << 10);
+    world.send(member, submission(Class::Starts, "refused", &[2, 3]));
+    assert!(withdraw(&mut world, member, 2, 3, 1));
+    assert!(!world.members[member].has_read("refused"));
+    fill(&mut world, Class::Urgent, 30_000);
+    assert!(!withdraw(&mut world, member, 2, 3, 2));
+
+    let stopped = world.join_from_the_beginning(3, 0);
+    let head = world.members[member].position.offset;
+    world.until("it has caught up", |world| world.members[stopped].position.offset > head);
+    assert!(urgent_bytes(&world, stopped, 30_000) < 25 * 30_000);
+    let position = world.members[stopped].position;
+    world.members[stopped].outbox.synced(position.offset);
+    trade(&mut world, member, 3);
+    assert!(withdraw(&mut world, member, 2, 3, 3));
+}
