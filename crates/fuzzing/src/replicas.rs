@@ -167,7 +167,7 @@ pub mod archive_objects {
     use sequencer::archive::{Job, Outcome, Pruning, Session, Stretch, Task};
 
     use super::*;
-    use crate::trio::{LEDGER, empty_archive};
+    use crate::trio::{ARCHIVE_KEY, LEDGER, empty_archive};
 
     const FIRST: &str = "segments/00000000000000000000";
 
@@ -186,7 +186,7 @@ pub mod archive_objects {
             let store = empty_archive();
             block_on(store.put(&name.into(), with_checksums(input, false).into()))
                 .expect("it is memory");
-            let session = Session::new(LEDGER, 0);
+            let session = Session::new(LEDGER, 0, ARCHIVE_KEY);
             [&read, &prune, &read].map(|job| block_on(session.perform(&store, job)))
         });
         matches!(as_segment[0], Outcome::Read(_, Ok(Stretch::Batches(_))))

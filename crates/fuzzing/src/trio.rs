@@ -23,6 +23,8 @@ pub fn empty_archive() -> InMemory {
     store
 }
 
+pub const ARCHIVE_KEY: archive::Key = archive::Key::new([7; 32]);
+
 /// Small enough that a few submissions fill a segment, which is then archived.
 pub const RETENTION: Retention = Retention {
     segment_bytes: 2 << 10,
@@ -169,7 +171,7 @@ impl Trio {
                         (from, Input::Written(write.number()))
                     }
                     Output::Archive(job) => {
-                        let session = archive::Session::new(LEDGER, from as u8);
+                        let session = archive::Session::new(LEDGER, from as u8, ARCHIVE_KEY);
                         let outcome = block_on(session.perform(&self.archive, &job));
                         (from, Input::Archive(outcome))
                     }

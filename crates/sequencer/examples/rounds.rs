@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use harbourline_sequencer::archive::Key;
 use harbourline_sequencer::{Config, Retention, found, run};
 use shell::{Authority, Health, Identity, ObjectStoreConfig};
 use stream::{
@@ -79,6 +80,8 @@ fn start_replicas(home: &Path, authority: &Authority) -> Result<Vec<String>, Box
     let unused = || Ok(std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string());
     let replicas = (0..3).map(|_| unused()).collect::<std::io::Result<Vec<_>>>()?;
     std::fs::create_dir_all(home.join("backups"))?;
+    let archive_key = home.join("archive.key");
+    std::fs::write(&archive_key, Key::new(rand::random()).to_file("rounds"))?;
     let mut healths = Vec::new();
     for (replica, listen) in (0..).zip(replicas.clone()) {
         let keys = home.join(format!("sequencer-{replica}"));
@@ -91,6 +94,7 @@ fn start_replicas(home: &Path, authority: &Authority) -> Result<Vec<String>, Box
             data_dir: keys.join("data"),
             ledger: "rounds".to_owned(),
             archive: ObjectStoreConfig::Directory { path: home.join("archive") },
+            archive_key: archive_key.clone(),
             retention: Retention::default(),
         };
         found(&config.data_dir, replica, 3, &[], Timestamp(1))?;

@@ -9,12 +9,15 @@
 //! released the archive from that member. Either way a reader is told rather than served a gap.
 //! Nothing counts as stored until a guard has seen it in the ledger's own store. Every segment is a
 //! function of the committed log and never changes, so replicas that race, or a deposed leader, can
-//! only repeat each other's work.
+//! only repeat each other's work. Nothing is believed that is not [authentic](key), or that belongs to a
+//! history which has been given up, so the store's keeper can withhold envelopes but never hide that.
 
 mod ends;
 mod jobs;
+mod key;
 mod layout;
 mod pruning;
+mod records;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -30,12 +33,16 @@ use shell::version::Mismatch;
 use stream::{Batch, MemberId, StreamError, Timestamp};
 
 pub use self::ends::End;
-pub use self::jobs::{Job, Outcome, Review, Session, Stored, Stretch, Task};
+pub use self::jobs::{Job, Local, Outcome, Review, Session, Stored, Stretch, Task};
+pub use self::key::Key;
+use self::key::Place;
 use self::layout::{Chunk, Directory};
 pub(crate) use self::pruning::is_covered;
 pub use self::pruning::{Backups, Findings, Pruning};
+use self::records::{if_found, if_sound};
 use crate::checked;
 pub use crate::entry::Boundary;
+use crate::lineage::Lineage;
 use crate::segment::Segment;
 
 const ARCHIVE: &str = "the archive";
@@ -82,6 +89,7 @@ struct Opened {
     path: Path,
     directory: Directory,
     body_start: u64,
+    is_cut_short: bool,
 }
 
 impl Opened {
@@ -104,11 +112,13 @@ enum Presence {
 struct Archive<'a> {
     store: &'a dyn ObjectStore,
     guard: &'a Guard,
+    key: &'a Key,
     /// Of the label that the job began with.
     serial: u64,
     directories: &'a Directories,
     /// Where this replica's own segments begin.
     local: &'a Boundary,
+    lineage: &'a Lineage,
 }
 
 impl Archive<'_> {
@@ -137,12 +147,15 @@ impl Archive<'_> {
         let (after, through) = (segment.after().offset(), segment.through());
         let path = path(SEGMENTS, after);
         match self.open_if_sound(after).await? {
-            Some(opened) if opened.directory.through == through => {}
-            Some(_) => return Err(Error::Foreign(path)),
-            None if self.is_needless(through.offset).await? => return Ok(Presence::Pruned),
-            None if !may_upload => return Ok(Presence::Missing),
-            None => {
-                _ = self.store.put(&path, layout::encode(segment).into_iter().collect()).await?
+            Some(opened) if opened.directory.through != through => {
+                return Err(Error::Foreign(path));
+            }
+            Some(opened) if !opened.is_cut_short => {}
+            _ if self.is_needless(through.offset).await? => return Ok(Presence::Pruned),
+            _ if !may_upload => return Ok(Presence::Missing),
+            _ => {
+                let encoded = layout::encode(segment, self.key, &path);
+                self.store.put(&path, encoded.into_iter().collect()).await?;
             }
         }
         Ok(Presence::At(path))
@@ -158,12 +171,33 @@ impl Archive<'_> {
         for share in shares {
             match share {
                 Ok(share) => batches.extend(share),
+                Err(Error::Damaged(_)) if batches.is_empty() => {
+                    return self.confirm_damage(member, from).await;
+                }
                 Err(error) if batches.is_empty() => return Err(error),
                 // The next read begins there, and finds out why.
                 Err(_) => break,
             }
         }
         Ok(Stretch::Batches(batches))
+    }
+
+    /// The reader's share seemed damaged. It is lost if it still does under a fresh directory, since the
+    /// segment may have been replaced meanwhile. Other members' shares may well be sound.
+    async fn confirm_damage(&self, member: MemberId, from: Timestamp) -> Result<Stretch, Error> {
+        self.guard.check_unchanged(self.store, self.serial).await?;
+        let Some(opened) = self.open_containing(from).await? else {
+            return self.skip(member, from).await;
+        };
+        if let Some(batches) = if_sound(self.share(&opened, member, from).await)? {
+            return Ok(Stretch::Batches(batches));
+        }
+        let through = opened.directory.shares[&member].last_envelope;
+        // The reader must be told even if the store has no room for the note.
+        if let Err(error) = self.note_damage(&opened, member, through).await {
+            tracing::warn!(%error, "cannot note a gap in the archive");
+        }
+        Ok(Stretch::Broken(StreamError::Pruned { through }))
     }
 
     /// One segment at a time would cost a reader three round trips for every half second at peak.
@@ -194,14 +228,10 @@ impl Archive<'_> {
         from: Timestamp,
     ) -> Result<Vec<Batch>, Error> {
         let Directory { boundary, through, shares, commons } = &opened.directory;
-        let mut batches = match shares.get(&member) {
+        let mut batches = match shares.get(&member).filter(|share| share.last_envelope > from) {
             Some(share) => self.section(opened, &share.batches).await?,
             None => vec![Batch { deliveries: Vec::new(), through: *through }],
         };
-        // The directory may be that of an abandoned segment, and then point at another member's share.
-        if batches.last().map(|batch| batch.through) != Some(*through) {
-            return Err(Error::Damaged(opened.path.clone()));
-        }
         batches.retain(|batch| batch.through.offset > from);
         let mut chunk = Chunk::new();
         for batch in &mut batches {
@@ -250,7 +280,7 @@ impl Archive<'_> {
         for after in self.list(SEGMENTS).await? {
             if from < after
                 && after < self.local.at
-                && let Some(opened) = self.open_if_sound(after).await?
+                && let Some(opened) = self.open_on_log(after).await?
             {
                 return Ok(opened.directory.boundary.clone());
             }
@@ -268,32 +298,40 @@ impl Archive<'_> {
 
     /// Only a reader's first fetch needs a listing. The later ones begin where a segment does.
     async fn open_containing(&self, from: Timestamp) -> Result<Option<Arc<Opened>>, Error> {
-        if let Some(opened) = self.open_if_sound(from).await? {
+        if let Some(opened) = self.open_on_log(from).await? {
             return Ok(Some(opened));
         }
         let Some(after) = self.list(SEGMENTS).await?.into_iter().rfind(|after| *after <= from)
         else {
             return Ok(None);
         };
-        Ok(self.open_if_sound(after).await?.filter(|opened| from < opened.directory.through.offset))
+        Ok(self.open_on_log(after).await?.filter(|opened| from < opened.directory.through.offset))
+    }
+
+    /// A segment of a history that was given up is authentic too, and anybody may have put it back.
+    async fn open_on_log(&self, after: Timestamp) -> Result<Option<Arc<Opened>>, Error> {
+        let opened = self.open_if_sound(after).await?;
+        Ok(opened.filter(|opened| {
+            let through = opened.directory.through;
+            !self.lineage.has_given_up(through.epoch, through.offset)
+        }))
     }
 
     /// A segment whose directory is damaged is as good as lost.
     async fn open_if_sound(&self, after: Timestamp) -> Result<Option<Arc<Opened>>, Error> {
-        match self.open(after).await {
-            Err(Error::Damaged(_)) => Ok(None),
-            opened => opened,
-        }
+        Ok(if_sound(self.open(after).await)?.flatten())
     }
 
     /// Always asks the store, so it also tells whether the segment is still there.
     async fn open(&self, after: Timestamp) -> Result<Option<Arc<Opened>>, Error> {
         let path = path(SEGMENTS, after);
-        let header = self.store.get_range(&path, 0..checked::HEADER_BYTES as u64).await;
-        let Some(header) = if_found(header)? else { return Ok(None) };
+        let header = self.fetch(&path, Some(0..checked::HEADER_BYTES as u64)).await;
+        let Some((header, size)) = if_found(header)? else { return Ok(None) };
         let Some(length) = checked::record_bytes(&header) else { return Err(Error::Damaged(path)) };
-        let directory = self.value(&path, 0..length as u64).await?;
-        let opened = Arc::new(Opened { path, directory, body_start: length as u64 });
+        let body_start = length as u64;
+        let directory: Directory = self.record(Place::start_of(&path), Some(0..body_start)).await?;
+        let is_cut_short = size < body_start.saturating_add(directory.body_bytes());
+        let opened = Arc::new(Opened { path, directory, body_start, is_cut_short });
         self.directories.insert(after, opened.clone());
         Ok(Some(opened))
     }
@@ -304,19 +342,8 @@ impl Archive<'_> {
         range: &Range<u64>,
     ) -> Result<T, Error> {
         let absolute = |offset: u64| opened.body_start.saturating_add(offset);
-        self.value(&opened.path, absolute(range.start)..absolute(range.end)).await
-    }
-
-    async fn value<T: DeserializeOwned>(&self, path: &Path, range: Range<u64>) -> Result<T, Error> {
-        let mut bytes = self.store.get_range(path, range).await?;
-        checked::take_value(&mut bytes, ARCHIVE)?.ok_or_else(|| Error::Damaged(path.clone()))
-    }
-}
-
-fn if_found<T>(result: object_store::Result<T>) -> Result<Option<T>, Error> {
-    match result {
-        Ok(value) => Ok(Some(value)),
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
-        Err(error) => Err(error.into()),
+        let section = Some((opened.directory.through, range.start));
+        let place = Place { object: &opened.path, section };
+        self.record(place, Some(absolute(range.start)..absolute(range.end))).await
     }
 }

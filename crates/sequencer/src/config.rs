@@ -23,8 +23,18 @@ pub struct Config {
     pub ledger: String,
     /// Where old segments go: one place that all the replicas share, and nothing else uses.
     pub archive: ObjectStoreConfig,
+    /// The file with the [key](crate::archive::Key) that authenticates the archive. All the replicas
+    /// have the same one, and it must not be on the data disk.
+    #[serde(default = "Config::default_archive_key")]
+    pub archive_key: PathBuf,
     #[serde(default)]
     pub retention: Retention,
+}
+
+impl Config {
+    fn default_archive_key() -> PathBuf {
+        "keys/archive.key".into()
+    }
 }
 
 /// How much of the log stays where. Bytes are counted as [`stream::Submission::weight`] does.

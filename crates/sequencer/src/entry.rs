@@ -235,15 +235,17 @@ pub type LastEnvelopes = BTreeMap<MemberId, Timestamp>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Boundary {
     pub at: Timestamp,
+    /// That of the entry at that time, which says what history this is a point of.
+    pub epoch: [u8; 8],
     pub last_envelopes: LastEnvelopes,
 }
 
 impl Boundary {
-    /// The end of the segment that begins here, given when it ends and its recipients' last envelopes.
-    pub fn next(&self, at: Timestamp, later: impl Iterator<Item = (MemberId, Timestamp)>) -> Self {
+    /// The end of the segment that begins here, given where it ends and its recipients' last envelopes.
+    pub fn next(&self, end: Position, later: impl Iterator<Item = (MemberId, Timestamp)>) -> Self {
         let mut last_envelopes = self.last_envelopes.clone();
         last_envelopes.extend(later);
-        Self { at, last_envelopes }
+        Self { at: end.offset, epoch: end.epoch, last_envelopes }
     }
 }
 

@@ -34,6 +34,28 @@ pub enum Placement {
     },
 }
 
+/// What tells the archive's objects from those of a history that an operator has given up.
+#[derive(Default)]
+pub struct Lineage {
+    /// Empty if no history has been.
+    epochs: Vec<Epoch>,
+    head: Stamp,
+}
+
+impl Lineage {
+    pub fn new(epochs: &[Epoch], head: Stamp) -> Self {
+        let has_loss = epochs.iter().any(|epoch| epoch.follows_loss);
+        Self { epochs: if has_loss { epochs.to_vec() } else { Vec::new() }, head }
+    }
+
+    /// Whether the log has passed `timestamp`, and by another way than through this epoch.
+    pub fn has_given_up(&self, epoch: [u8; 8], timestamp: Timestamp) -> bool {
+        !self.epochs.is_empty()
+            && (Timestamp(1)..=self.head.position.offset).contains(&timestamp)
+            && !has_premise(&self.epochs, &self.head, Premise { epoch, timestamp })
+    }
+}
+
 /// Adds to `epochs` what `next` changes, as the stamp of the entry that follows `previous`.
 pub fn extend(epochs: &mut Vec<Epoch>, previous: &Stamp, next: &Stamp) {
     if next.epoch_count == previous.epoch_count {

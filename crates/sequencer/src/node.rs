@@ -29,6 +29,7 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::archive::Key;
 use crate::{Config, ConnectionId, Directory, Input, Log, Now, Output, Replica, Seat, TICK};
 
 /// Senders wait their turn when a queue is full, and the wait reaches the far end through TCP.
@@ -65,14 +66,21 @@ pub async fn run(
     let disk = Directory::new(data_dir.path());
     let opened = tokio::task::spawn_blocking(move || Log::open(disk, seat)).await;
     let (log, recovered) = opened.expect("recovery does not panic")?;
+    // After the disk, so that a folder of another version is refused by name.
+    let key = Key::load(&config.archive_key, &config.ledger)?;
 
     // Replicas and the disk have a queue of their own, which no flood from members can fill.
     let (inputs, from_inside) = mpsc::channel(QUEUE_CAPACITY);
     let (member_inputs, from_members) = mpsc::channel(QUEUE_CAPACITY);
     let pool = Pool::start()?;
     let offloader = pool.offloader();
-    let archiver =
-        Archiver::new(&config, recovered.is_just_founded(), inputs.clone(), offloader.pool.clone());
+    let archiver = Archiver::new(
+        &config,
+        key,
+        recovered.is_just_founded(),
+        inputs.clone(),
+        offloader.pool.clone(),
+    );
     let mut tasks = JoinSet::new();
     let dialler =
         Dialler { tls, addresses: Addresses::new(config.replicas), moved_to: config.moved_to };

@@ -164,6 +164,7 @@ impl<'a> Provisioner<'a> {
         founded_at: Timestamp,
     ) -> Result<(), ClusterError> {
         let count = self.consortium.sequencers.len() as u8;
+        let archive_key = sequencer::archive::Key::new(rand::random()).to_file(&self.cluster.id);
 
         let nodes = self.cluster.nodes_with(Role::Sequencer).zip(&self.consortium.sequencers);
         for (replica, (node, plan)) in (0..count).zip(nodes) {
@@ -181,6 +182,7 @@ impl<'a> Provisioner<'a> {
                 data_dir: "data".into(),
                 ledger: self.cluster.id.clone(),
                 archive: self.objects(node, &keys, None)?,
+                archive_key: keys.secret("archive.key", &archive_key)?,
                 retention: self.consortium.retention,
             };
             self.write_node_file(node, &plan.health, RoleConfig::Sequencer(config))?;

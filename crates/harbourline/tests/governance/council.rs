@@ -177,8 +177,13 @@ async fn init_sees_no_founders_key_and_the_replicas_take_orders_only_from_a_quor
     assert_eq!(made["keys_made_here"], serde_json::json!([]));
     let secrets =
         Command::new("find").arg(&estate).args(["-type", "f", "-perm", "600"]).output().unwrap();
-    let authority = estate.join("governance/authority.key");
-    assert_eq!(String::from_utf8(secrets.stdout).unwrap().trim(), authority.to_str().unwrap());
+    let secrets = String::from_utf8(secrets.stdout).unwrap();
+    let mut secrets = Vec::from_iter(secrets.lines().map(std::path::PathBuf::from));
+    secrets.sort();
+    // The archive's key is the ledger's, as the founding entries are, and no founder's.
+    let mut expected = vec![estate.join("governance/authority.key")];
+    expected.extend((0..5).map(|it| estate.join(format!("nodes/sequencer-{it}/keys/archive.key"))));
+    assert_eq!(secrets, expected);
 
     ["first", "others"]
         .iter()

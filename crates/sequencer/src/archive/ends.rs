@@ -8,15 +8,16 @@
 //! `heads/N` holds the last committed position that replica `N` noted while it led. It proves how far
 //! the log went beyond the newest segment.
 
+use std::time::Duration;
+
 use object_store::ObjectStoreExt;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use object_store::path::Path;
 use stream::{Position, Timestamp};
 
 use super::pruning::PRUNED;
-use super::{ARCHIVE, Archive, Error, SEGMENTS, if_found, path};
-use crate::checked;
-use crate::entry::Base;
+use super::records::if_found;
+use super::{Archive, Error, SEGMENTS, path};
+use crate::entry::{Base, RegistryChange};
 use crate::lineage::{self, Placement};
 use crate::segment::Segment;
 
@@ -24,6 +25,8 @@ const ENDS: &str = "ends";
 const HEADS: &str = "heads";
 const REGISTRIES: &str = "registries";
 const ABANDONED: &str = "abandoned";
+/// How often, in the log's time, the registry is read back, so that damage is mended before it is needed.
+const SCRUB_EVERY: Duration = Duration::from_secs(10);
 
 /// How far the archive reaches.
 pub struct End {
@@ -32,6 +35,8 @@ pub struct End {
     pub(crate) position: Position,
     /// What the leaders have noted.
     pub(crate) heads: Vec<Position>,
+    /// An object without which `base` is earlier than it should be, or missing.
+    pub(crate) damaged: Option<Path>,
 }
 
 impl End {
@@ -42,53 +47,83 @@ impl End {
 }
 
 impl Archive<'_> {
+    /// It takes the place of the earlier ends, and of any that are damaged.
     pub(super) async fn store_end(&self, end: &Base) -> Result<(), Error> {
-        let (through, earlier) = (end.checkpoint.offset(), self.list(ENDS).await?);
-        if earlier.last().is_some_and(|newest| *newest >= through) {
-            return Ok(());
+        let (through, others) = (end.checkpoint.offset(), self.list(ENDS).await?);
+        for &later in others.iter().rev().take_while(|time| **time >= through) {
+            // One that is gone has just been replaced by a still later one.
+            if !matches!(if_found(self.get_end(later).await)?, Some(None)) {
+                return Ok(());
+            }
         }
         let changed_at = end.registry.last().map_or(Timestamp::ZERO, |it| it.position.offset);
         let registries = self.list(REGISTRIES).await?;
-        if !registries.contains(&changed_at) {
-            self.put_value(REGISTRIES, changed_at, &end.registry).await?;
+        let period = |time: &Timestamp| u128::from(time.0) / SCRUB_EVERY.as_micros();
+        let is_scrub_due = others.last().map(period) != Some(period(&through));
+        if !registries.contains(&changed_at)
+            || (is_scrub_due && self.get_registry(changed_at).await?.is_none())
+        {
+            self.put_value(&path(REGISTRIES, changed_at), &end.registry).await?;
         }
-        let rest = Base { registry: Vec::new(), ..end.clone() };
-        self.put_value(ENDS, through, &(rest, changed_at)).await?;
+        let mut rest = Base { registry: Vec::new(), ..end.clone() };
+        self.key.mask(&mut rest.checkpoint.stamp.key);
+        self.put_value(&path(ENDS, through), &(rest, changed_at)).await?;
         let older = registries.into_iter().filter(|time| *time < changed_at);
-        let needless = earlier.into_iter().map(|it| path(ENDS, it));
+        let needless = others.into_iter().filter(|time| *time != through).map(|it| path(ENDS, it));
         for path in needless.chain(older.map(|it| path(REGISTRIES, it))) {
-            if_found(self.store.delete(&path).await)?;
+            self.delete(&path).await?;
         }
         Ok(())
     }
 
+    /// The base without its registry, and when that last changed. `None` if it is damaged.
+    async fn get_end(&self, time: Timestamp) -> Result<Option<(Base, Timestamp)>, Error> {
+        let mut end = self.get_value::<(Base, Timestamp)>(&path(ENDS, time)).await?;
+        end.iter_mut().for_each(|(base, _)| self.key.mask(&mut base.checkpoint.stamp.key));
+        Ok(end)
+    }
+
+    /// `None` if it is damaged or missing.
+    async fn get_registry(&self, time: Timestamp) -> Result<Option<Vec<RegistryChange>>, Error> {
+        Ok(if_found(self.get_value(&path(REGISTRIES, time)).await)?.flatten())
+    }
+
+    /// Whatever is damaged, all the rest still bears witness.
     pub(super) async fn end(&self) -> Result<End, Error> {
-        let mut base = None;
-        if let Some(&newest) = self.list(ENDS).await?.last() {
-            let (rest, changed_at) = self.get_value(ENDS, newest).await?;
-            base = Some(Base { registry: self.get_value(REGISTRIES, changed_at).await?, ..rest });
+        let (mut base, mut position, mut damaged) = (None, Position::default(), None);
+        for time in self.list(ENDS).await?.into_iter().rev() {
+            let Some((rest, changed_at)) = self.get_end(time).await? else {
+                damaged.get_or_insert(path(ENDS, time));
+                continue;
+            };
+            position = rest.checkpoint.stamp.position;
+            match self.get_registry(changed_at).await? {
+                Some(registry) => base = Some(Base { registry, ..rest }),
+                None => _ = damaged.get_or_insert(path(REGISTRIES, changed_at)),
+            }
+            break;
         }
-        let mut position = base.as_ref().map(|it| it.checkpoint.stamp.position).unwrap_or_default();
         // Segments are uploaded side by side, so those beyond the base need not join up.
         let reached = position.offset;
-        for after in self.list(SEGMENTS).await?.into_iter().filter(|after| *after >= reached) {
+        for after in self.list(SEGMENTS).await?.into_iter().rev().take_while(|it| *it >= reached) {
             if let Some(beyond) = self.open_if_sound(after).await? {
                 position = std::cmp::max_by_key(position, beyond.directory.through, |it| it.offset);
+                if reached == Timestamp::ZERO {
+                    // Without an end to begin from, this would read the whole archive.
+                    break;
+                }
             }
         }
         let mut heads = Vec::new();
         for replica in self.list(HEADS).await? {
-            match self.get_value(HEADS, replica).await {
-                Err(Error::Damaged(path)) => tracing::warn!(%path, "ignoring a damaged object"),
-                head => heads.push(head?),
-            }
+            heads.extend(self.get_value::<Position>(&path(HEADS, replica)).await?);
         }
-        Ok(End { base, position, heads })
+        Ok(End { base, position, heads, damaged })
     }
 
     /// Each replica has an object of its own, so none overwrites a proof that it has not looked at.
     pub(super) async fn note_head(&self, replica: u8, head: Position) -> Result<(), Error> {
-        self.put_value(HEADS, Timestamp(replica.into()), &head).await
+        self.put_value(&path(HEADS, Timestamp(replica.into())), &head).await
     }
 
     /// An abandoned history may have been archived, and even pruned, over the same stretch of time
@@ -109,36 +144,15 @@ impl Archive<'_> {
             {
                 let bytes = self.store.get(&opened.path).await?.bytes().await?;
                 self.store.put(&path(ABANDONED, after), bytes.into()).await?;
-                if_found(self.store.delete(&opened.path).await)?;
+                self.delete(&opened.path).await?;
             }
         }
         for time in self.list(PRUNED).await? {
             if span.start < time && time < span.end {
                 self.put_boundary(PRUNED, segment.boundary()).await?;
-                if_found(self.store.delete(&path(PRUNED, time)).await)?;
+                self.delete(&path(PRUNED, time)).await?;
             }
         }
         Ok(())
-    }
-
-    pub(super) async fn put_value(
-        &self,
-        folder: &str,
-        time: Timestamp,
-        value: &impl Serialize,
-    ) -> Result<(), Error> {
-        let mut bytes = Vec::new();
-        checked::put_value(&mut bytes, value);
-        Ok(self.store.put(&path(folder, time), bytes.into()).await.map(drop)?)
-    }
-
-    pub(super) async fn get_value<T: DeserializeOwned>(
-        &self,
-        folder: &str,
-        time: Timestamp,
-    ) -> Result<T, Error> {
-        let path = path(folder, time);
-        let mut bytes = self.store.get(&path).await?.bytes().await?;
-        checked::take_value(&mut bytes, ARCHIVE)?.ok_or(Error::Damaged(path))
     }
 }

@@ -7,17 +7,25 @@ use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
 use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
-use super::{Archive, Boundary, Directories, End, Error, Findings, Pruning};
+use super::{Archive, Boundary, Directories, End, Error, Findings, Key, Pruning};
 use crate::ConnectionId;
 use crate::entry::Base;
+use crate::lineage::Lineage;
 use crate::segment::Segment;
 
 /// Work for [`Session::perform`].
 #[derive(Clone)]
 pub struct Job {
-    /// Where the replica's own segments begin. It has seen all before there in the archive.
-    pub local: Arc<Boundary>,
+    pub local: Arc<Local>,
     pub task: Task,
+}
+
+/// What a job needs to know of its replica's log.
+#[derive(Default)]
+pub struct Local {
+    /// Where the replica's own segments begin. It has seen all before there in the archive.
+    pub(crate) boundary: Arc<Boundary>,
+    pub(crate) lineage: Lineage,
 }
 
 /// A `serial` is that of the store's label, as the last review found it.
@@ -82,12 +90,13 @@ impl Job {
 /// What the jobs of one run of one replica share.
 pub struct Session {
     guard: Guard,
+    key: Key,
     directories: Directories,
 }
 
 impl Session {
-    pub fn new(ledger: &str, replica: u8) -> Self {
-        Self { guard: Guard::new(ledger, "", replica), directories: Directories::default() }
+    pub fn new(ledger: &str, replica: u8, key: Key) -> Self {
+        Self { guard: Guard::new(ledger, "", replica), key, directories: Directories::default() }
     }
 
     /// It needs no runtime of its own, so over an in-memory store it can be run to its end in one poll.
@@ -96,9 +105,10 @@ impl Session {
     }
 
     async fn try_to_perform(&self, store: &dyn ObjectStore, job: &Job) -> Result<Outcome, Error> {
-        let (Self { guard, directories }, local) = (self, &*job.local);
+        let Self { guard, key, directories } = self;
+        let Local { boundary: local, lineage } = &*job.local;
         let found = guard.check_against(store, local.at.0, local.at.0).await?;
-        let archive = Archive { store, guard, serial: found, directories, local };
+        let archive = Archive { store, guard, key, serial: found, directories, local, lineage };
         match &job.task {
             Task::Store { serial, .. } if *serial != found => {
                 Err(Error::Store(WrongStore::Changed.into()))

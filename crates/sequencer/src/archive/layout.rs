@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use stream::{MemberId, Position, Timestamp};
 
-use crate::checked;
+use super::key::{Key, Place};
 use crate::entry::Boundary;
 use crate::segment::Segment;
 
@@ -44,6 +45,16 @@ pub struct Share {
 }
 
 impl Directory {
+    /// The length of what follows it.
+    pub fn body_bytes(&self) -> u64 {
+        self.shares.values().map(|share| share.batches.end).max().unwrap_or(0)
+    }
+
+    /// Where the segment ends.
+    pub fn end(&self) -> Boundary {
+        self.boundary.next(self.through, self.recipients())
+    }
+
     pub fn recipients(&self) -> impl Iterator<Item = (MemberId, Timestamp)> {
         self.shares.iter().map(|(member, share)| (*member, share.last_envelope))
     }
@@ -57,21 +68,32 @@ pub fn absolute(boundary: &Boundary, time: Timestamp) -> Timestamp {
     Timestamp(boundary.at.0.saturating_add(time.0))
 }
 
-fn put_section(body: &mut Vec<u8>, value: &impl Serialize) -> Range<u64> {
-    let start = body.len() as u64;
-    checked::put_value(body, value);
-    start..body.len() as u64
+/// What follows a directory, while it is being written.
+struct Body<'a> {
+    bytes: Vec<u8>,
+    key: &'a Key,
+    object: &'a Path,
+    through: Position,
+}
+
+impl Body<'_> {
+    fn put_section(&mut self, value: &impl Serialize) -> Range<u64> {
+        let start = self.bytes.len() as u64;
+        let place = Place { object: self.object, section: Some((self.through, start)) };
+        self.key.put(&mut self.bytes, place, value);
+        start..self.bytes.len() as u64
+    }
 }
 
 /// The directory, and what follows it.
-pub fn encode(segment: &Segment) -> [Bytes; 2] {
+pub fn encode(segment: &Segment, key: &Key, object: &Path) -> [Bytes; 2] {
     let (boundary, through) = (Boundary::clone(segment.boundary()), segment.through());
     let shared = segment.commons().filter(|(_, common, recipients)| {
         common.is_empty() || common.len() * recipients.saturating_sub(1) > MAX_COPIED_BYTES
     });
     let shared = Chunk::from_iter(shared.map(|(time, it, _)| (relative(&boundary, time), it)));
-    let mut body = Vec::with_capacity(segment.weight());
-    let commons = chunks(&shared).map(|(first, chunk)| (first, put_section(&mut body, &chunk)));
+    let mut body = Body { bytes: Vec::with_capacity(segment.weight()), key, object, through };
+    let commons = chunks(&shared).map(|(first, chunk)| (first, body.put_section(&chunk)));
     let commons = commons.collect();
 
     let mut shares = BTreeMap::new();
@@ -89,12 +111,12 @@ pub fn encode(segment: &Segment) -> [Bytes; 2] {
             from = batch.through.offset;
             batches.push(batch);
         }
-        let batches = put_section(&mut body, &batches);
+        let batches = body.put_section(&batches);
         shares.insert(member, Share { batches, weight, last_envelope });
     }
     let mut head = Vec::new();
-    checked::put_value(&mut head, &Directory { boundary, through, shares, commons });
-    [head.into(), body.into()]
+    key.put(&mut head, Place::start_of(object), &Directory { boundary, through, shares, commons });
+    [head.into(), body.bytes.into()]
 }
 
 /// Each with its first time. A part that is larger than a chunk has one to itself.

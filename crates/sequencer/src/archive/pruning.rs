@@ -3,19 +3,27 @@
 //! `pruned/T` says that the segments up to `T` are gone, and when each member's last envelope in
 //! them was. `gaps/T` says the same of segments before `T` that were lost and not pruned. It stays
 //! for as long as it names an envelope that no backup covers, and meanwhile whatever is left or put
-//! back before `T` stays too.
+//! back before `T` stays too. A marker that is damaged counts as missing, since the next segment's
+//! directory says all that it did.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
-use object_store::ObjectStoreExt;
+use futures::future::join_all;
+use futures::stream::iter;
+use futures::{StreamExt, TryStreamExt};
 use stream::{MemberId, Timestamp};
 
-use super::{Archive, Error, SEGMENTS, if_found, path};
+use super::records::if_found;
+use super::{Archive, Error, Opened, SEGMENTS, path};
 use crate::entry::Boundary;
 
 pub(super) const PRUNED: &str = "pruned";
 const GAPS: &str = "gaps";
 const MAX_PRUNED_AT_ONCE: usize = 256;
+/// Several times as many as there are uploads, so that pruning outruns them however far off the store is.
+const REQUESTS_IN_FLIGHT: usize = 32;
 
 /// How far each member has said that its backups reach. One from which governance has released the
 /// archive counts as covered for ever.
@@ -38,12 +46,51 @@ pub struct Findings {
     pub exposed: Vec<MemberId>,
     /// The oldest segment is overdue, and their backups do not cover it.
     pub holding: Vec<MemberId>,
+    /// It stopped only because it had done enough for one job.
+    pub has_more: bool,
+    /// It did, and what is left is overdue.
+    pub is_overdue: bool,
 }
 
 pub fn is_covered(backups: &Backups, member: MemberId, envelope: Timestamp) -> bool {
     // The mediator and governance keep no disk, and need nothing but the recent past.
     member < MemberId::FIRST_PARTICIPANT
         || envelope <= backups.get(&member).copied().unwrap_or_default()
+}
+
+/// Opens the segments that pruning will come to next side by side. One after another, it would take
+/// two round trips for each.
+#[derive(Default)]
+struct ReadAhead {
+    listed: Option<Vec<Timestamp>>,
+    opened: Vec<Arc<Opened>>,
+}
+
+impl ReadAhead {
+    /// The segment that begins at `after`. None that begins at `until` or later is opened ahead.
+    async fn open(
+        &mut self,
+        archive: &Archive<'_>,
+        after: Timestamp,
+        until: Timestamp,
+    ) -> Result<Option<Arc<Opened>>, Error> {
+        self.opened.retain(|opened| opened.directory.boundary.at >= after);
+        if self.opened.is_empty() {
+            let listed = match self.listed.take() {
+                Some(listed) => listed,
+                None => archive.list(SEGMENTS).await?,
+            };
+            let next = listed.iter().filter(|time| (after..until).contains(time));
+            let each = next.take(REQUESTS_IN_FLIGHT).map(|time| archive.open_on_log(*time));
+            // One that fails is opened again in its turn, so that it does not stop those before it.
+            self.opened = join_all(each).await.into_iter().flatten().flatten().collect();
+            self.listed = Some(listed);
+        }
+        match self.opened.first().filter(|opened| opened.directory.boundary.at == after) {
+            Some(opened) => Ok(Some(opened.clone())),
+            None => archive.open_on_log(after).await,
+        }
+    }
 }
 
 impl Archive<'_> {
@@ -53,42 +100,57 @@ impl Archive<'_> {
         Pruning { backups, older_than, overdue_before }: &Pruning,
     ) -> Result<Findings, Error> {
         let mut pruned = self.pruned().await?;
-        let (before, mut holding) = (pruned.at, Vec::new());
-        for _ in 0..MAX_PRUNED_AT_ONCE {
-            let Some(opened) = self.open_if_sound(pruned.at).await? else {
-                if pruned.at < self.local.at {
-                    pruned = self.note_gap(pruned.at).await?;
-                    continue;
-                }
-                break;
+        let (before, mut ahead) = (pruned.at, ReadAhead::default());
+        let (mut holding, mut budget) = (Vec::new(), MAX_PRUNED_AT_ONCE);
+        while budget > 0 {
+            // While nothing can go, nothing but the oldest segment is looked at.
+            let next = match pruned.at == before {
+                true => self.open_on_log(pruned.at).await?,
+                false => ahead.open(self, pruned.at, *older_than).await?,
             };
-            let directory = &opened.directory;
-            if directory.through.offset >= *older_than {
-                break;
-            }
-            let uncovered = directory.recipients().filter(|it| !is_covered(backups, it.0, it.1));
-            let uncovered = Vec::from_iter(uncovered.map(|(member, _)| member));
-            if !uncovered.is_empty() {
-                if directory.through.offset < *overdue_before {
-                    holding = uncovered;
+            if let Some(opened) = next {
+                let directory = &opened.directory;
+                if directory.through.offset >= *older_than {
+                    break;
                 }
+                let uncovered =
+                    directory.recipients().filter(|it| !is_covered(backups, it.0, it.1));
+                let uncovered = Vec::from_iter(uncovered.map(|(member, _)| member));
+                if !uncovered.is_empty() {
+                    if directory.through.offset < *overdue_before {
+                        holding = uncovered;
+                    }
+                    break;
+                }
+                pruned = directory.end();
+            } else if pruned.at < self.local.at {
+                pruned = self.note_gap(pruned.at).await?;
+            } else {
                 break;
             }
-            pruned = directory.boundary.next(directory.through.offset, directory.recipients());
+            budget -= 1;
         }
         let (exposed, kept_before) = self.review_gaps(backups).await?;
         if pruned.at > before {
             self.put_boundary(PRUNED, &pruned).await?;
-            // By listing, so that what an interrupted pruning left behind goes too.
-            for (folder, first) in [(SEGMENTS, kept_before), (PRUNED, Timestamp::ZERO)] {
-                for time in self.list(folder).await? {
-                    if (first..pruned.at).contains(&time) {
-                        if_found(self.store.delete(&path(folder, time)).await)?;
-                    }
-                }
-            }
+            self.delete_all(SEGMENTS, kept_before..pruned.at).await?;
+            self.delete_all(PRUNED, Timestamp::ZERO..pruned.at).await?;
         }
-        Ok(Findings { exposed, holding })
+        let has_more = budget == 0;
+        Ok(Findings {
+            exposed,
+            holding,
+            has_more,
+            is_overdue: has_more && pruned.at < *overdue_before,
+        })
+    }
+
+    /// By listing, so that what an interrupted pruning left behind goes too.
+    async fn delete_all(&self, folder: &str, times: Range<Timestamp>) -> Result<(), Error> {
+        let listed = self.list(folder).await?.into_iter().filter(|time| times.contains(time));
+        let paths = Vec::from_iter(listed.map(|time| path(folder, time)));
+        let deletions = Vec::from_iter(paths.iter().map(|path| self.delete(path)));
+        iter(deletions).buffered(REQUESTS_IN_FLIGHT).try_collect().await
     }
 
     /// Looks for a gap just before the segments that this replica holds. Pruning would find it too,
@@ -96,7 +158,7 @@ impl Archive<'_> {
     pub(super) async fn look_for_gap(&self) -> Result<(), Error> {
         let mut reached = Timestamp::ZERO;
         if let Some(after) = self.list(SEGMENTS).await?.into_iter().rfind(|it| *it < self.local.at)
-            && let Some(opened) = self.open_if_sound(after).await?
+            && let Some(opened) = self.open_on_log(after).await?
         {
             reached = opened.directory.through.offset;
         }
@@ -122,15 +184,38 @@ impl Archive<'_> {
         Ok(end)
     }
 
+    /// The segment is there, but `member`'s envelopes in it, up to `last`, cannot be read.
+    pub(super) async fn note_damage(
+        &self,
+        opened: &Opened,
+        member: MemberId,
+        last: Timestamp,
+    ) -> Result<(), Error> {
+        tracing::error!(code = "ARCHIVE_GAP", segment = %opened.path, %member, "a share is damaged");
+        let mut lost = opened.directory.end();
+        let noted = if_found(self.get_value::<Boundary>(&path(GAPS, lost.at)).await)?.flatten();
+        lost.last_envelopes = noted.map(|gap| gap.last_envelopes).unwrap_or_default();
+        lost.last_envelopes.insert(member, last);
+        self.put_boundary(GAPS, &lost).await
+    }
+
     /// Forgets the gaps that backups cover. Returns the members that the others expose, and where
     /// the last of those ends.
     async fn review_gaps(&self, backups: &Backups) -> Result<(Vec<MemberId>, Timestamp), Error> {
         let (mut exposed, mut end) = (Vec::new(), Timestamp::ZERO);
         for time in self.list(GAPS).await? {
-            let mut lost = self.get_value::<Boundary>(GAPS, time).await?.last_envelopes;
+            let mut lost = match self.get_value::<Boundary>(&path(GAPS, time)).await? {
+                Some(gap) => gap.last_envelopes,
+                None if time > self.local.at => continue,
+                // The note is damaged, so anybody may have lost anything before that time.
+                None => {
+                    let all = self.local.last_envelopes.iter();
+                    all.map(|(member, last)| (*member, time.min(*last))).collect()
+                }
+            };
             lost.retain(|member, last| !is_covered(backups, *member, *last));
             if lost.is_empty() {
-                if_found(self.store.delete(&path(GAPS, time)).await)?;
+                self.delete(&path(GAPS, time)).await?;
             } else {
                 end = time;
             }
@@ -147,10 +232,15 @@ impl Archive<'_> {
     }
 
     pub(super) async fn pruned(&self) -> Result<Boundary, Error> {
-        match self.list(PRUNED).await?.last() {
-            Some(latest) => self.get_value(PRUNED, *latest).await,
-            None => Ok(Boundary::default()),
+        for time in self.list(PRUNED).await?.into_iter().rev() {
+            // Beyond this replica's start, one of an abandoned history has yet to be set aside.
+            if let Some(marker) = self.get_value::<Boundary>(&path(PRUNED, time)).await?
+                && (time > self.local.at || !self.lineage.has_given_up(marker.epoch, time))
+            {
+                return Ok(marker);
+            }
         }
+        Ok(Boundary::default())
     }
 
     pub(super) async fn put_boundary(
@@ -158,8 +248,8 @@ impl Archive<'_> {
         folder: &str,
         boundary: &Boundary,
     ) -> Result<(), Error> {
-        self.put_value(folder, boundary.at, boundary).await?;
         let path = path(folder, boundary.at);
+        self.put_value(&path, boundary).await?;
         Ok(self.guard.confirm(self.store, self.serial, self.local.at.0, &[path]).await?)
     }
 }

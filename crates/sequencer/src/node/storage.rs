@@ -12,7 +12,7 @@ use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::metrics::METRICS;
-use crate::archive::{Job, Session, Task};
+use crate::archive::{Job, Key, Session, Task};
 use crate::{Config, ConnectionId, Directory, Input, Log, Write};
 
 const RETRY_WRITE: Duration = Duration::from_millis(100);
@@ -115,12 +115,13 @@ impl Shared {
 impl Archiver {
     pub fn new(
         config: &Config,
+        key: Key,
         is_first_start: bool,
         inputs: mpsc::Sender<Input>,
         runtime: Handle,
     ) -> Self {
         let (store, reads) = (OnceCell::new(), Arc::new(Semaphore::new(MAX_ARCHIVE_READS)));
-        let session = Session::new(&config.ledger, config.replica);
+        let session = Session::new(&config.ledger, config.replica, key);
         let (config, ledger) = (config.archive.clone(), config.ledger.clone());
         let shared = Shared { config, ledger, is_first_start, store, session, reads, inputs };
         Self { shared: Arc::new(shared), runtime, jobs: JoinSet::new(), reads: HashMap::new() }

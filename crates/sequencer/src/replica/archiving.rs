@@ -17,7 +17,7 @@ use stream::{MemberId, ONCE_WINDOW, Timestamp};
 
 use super::history::History;
 use super::list;
-use crate::archive::{Backups, Findings, Job, Pruning, Review, Stored, Task, is_covered};
+use crate::archive::{Backups, Findings, Pruning, Review, Stored, Task, is_covered};
 use crate::entry::{Boundary, Checkpoint};
 use crate::{Output, Retention, Write};
 
@@ -151,7 +151,9 @@ impl Archiving {
         let failing = match (self.problem(), &self.findings) {
             (Some(problem), _) => Some(format!("old segments are not being archived ({problem})")),
             (None, Err(problem)) => Some(format!("the archive is not being pruned ({problem})")),
-            (None, Ok(_)) => None,
+            (None, Ok(findings)) => findings
+                .is_overdue
+                .then(|| "the archive is being pruned more slowly than it grows".to_owned()),
         };
         let findings = self.findings.as_ref().ok();
         let held = findings.and_then(|it| list(&it.holding)).map(|members| {
@@ -196,6 +198,9 @@ impl Archiving {
         self.review_at = Some(now + if review.is_ok() { REVIEW_EVERY } else { RETRY });
         self.absence = review.as_ref().err().cloned();
         let Ok(Review { serial, findings }) = review else { return self.backups.clear() };
+        if findings.as_ref().is_ok_and(|it| it.has_more) {
+            self.review_at = Some(now);
+        }
         self.findings = findings;
         let earlier = self.serial.replace(serial);
         if earlier != Some(serial) {
@@ -248,7 +253,7 @@ impl Archiving {
             self.review(now, duties.is_leader && duties.may_archive, history),
         ];
         for task in tasks.into_iter().flatten() {
-            outputs.push(Output::Archive(Job { local: history.boundary().clone(), task }));
+            outputs.push(Output::Archive(history.archive_job(task)));
         }
         moved
     }

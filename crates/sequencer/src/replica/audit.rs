@@ -18,7 +18,7 @@ use stream::{MemberId, Position};
 use super::Replica;
 use super::heads::Heads;
 use crate::Output;
-use crate::archive::{End, Job, Task};
+use crate::archive::{End, Task};
 use crate::lineage::Placement;
 
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
@@ -159,8 +159,7 @@ impl Replica {
         } else {
             return;
         };
-        let job = Job { local: self.history.boundary().clone(), task };
-        self.connections.outputs.push(Output::Archive(job));
+        self.connections.outputs.push(Output::Archive(self.history.archive_job(task)));
     }
 
     fn hear_the_members(&mut self, now: Duration) {

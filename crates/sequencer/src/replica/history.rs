@@ -9,8 +9,9 @@ use stream::{Abandoned, Class, MemberId, ONCE_WINDOW, Policy, Position, Premise,
 
 use super::once::OnceTags;
 use super::resends::Resends;
+use crate::archive::{Job, Local, Task};
 use crate::entry::{Base, Boundary, Checkpoint, Entry, Reached, RegistryChange, Stamp, Tagged};
-use crate::lineage::{self, Epoch, Placement};
+use crate::lineage::{self, Epoch, Lineage, Placement};
 use crate::quotas::{Charge, Quotas};
 use crate::segment::Segment;
 use crate::spare::Spare;
@@ -45,8 +46,8 @@ impl History {
         let place = |position| lineage::place(&base.epochs, &base.checkpoint.stamp, position);
         let on_log = base.spare.into_iter().filter(|it| place(it.position) == Placement::OnLog);
         on_log.for_each(|excerpt| spare.insert(excerpt));
-        let boundary =
-            Boundary { at: base.checkpoint.offset(), last_envelopes: base.last_envelopes };
+        let Position { offset: at, epoch, .. } = base.checkpoint.stamp.position;
+        let boundary = Boundary { at, epoch, last_envelopes: base.last_envelopes };
         Self {
             applied_index: base.checkpoint.id.index,
             head: base.checkpoint.stamp,
@@ -104,7 +105,7 @@ impl History {
         self.open.push(stamp.position, &entry.data, &records, addressed);
         if stamp.closes_segment {
             self.resends.forget_idle(stamp.position.offset);
-            let boundary = self.open.boundary().next(stamp.position.offset, self.open.recipients());
+            let boundary = self.open.boundary().next(stamp.position, self.open.recipients());
             let next = Segment::new(Checkpoint { id: entry.id, stamp }, boundary);
             self.closed_weight += self.open.weight();
             self.closed.push_back(Arc::new(std::mem::replace(&mut self.open, next)));
@@ -128,6 +129,11 @@ impl History {
     /// At [`Self::start`].
     pub fn boundary(&self) -> &Arc<Boundary> {
         self.closed.front().map_or(self.open.boundary(), |segment| segment.boundary())
+    }
+
+    pub fn archive_job(&self, task: Task) -> Job {
+        let lineage = Lineage::new(&self.epochs, self.head);
+        Job { local: Arc::new(Local { boundary: self.boundary().clone(), lineage }), task }
     }
 
     pub fn base_at(&self, checkpoint: Checkpoint, boundary: &Boundary) -> Base {

@@ -19,7 +19,7 @@ use super::history::History;
 use super::roll::FAR_BEHIND;
 use super::{HEARTBEAT, TICK};
 use crate::Output;
-use crate::archive::{Job, Stretch, Task};
+use crate::archive::{Stretch, Task};
 use crate::lineage::Placement;
 
 /// For a reader that has said that it is quiet. It leaves a quarter of a second of the reader's
@@ -266,8 +266,7 @@ impl Readers {
                 } else if reader.from < history.start().offset() {
                     reader.is_fetching = true;
                     let task = Task::Read { connection, member: reader.member, from: reader.from };
-                    let job = Job { local: history.boundary().clone(), task };
-                    connections.outputs.push(Output::Archive(job));
+                    connections.outputs.push(Output::Archive(history.archive_job(task)));
                 } else {
                     break;
                 }

@@ -41,7 +41,10 @@ impl Replica {
         }
         let last = self.consensus.last_stamp().position;
         let found = match self.audit.archive_end() {
-            Some(Ok(found)) => found,
+            Some(Ok(found)) => match &found.damaged {
+                Some(end) => return waiting(&format!("{end}, which is damaged, to be put back")),
+                None => found,
+            },
             Some(Err(problem)) => return waiting(&format!("the archive ({problem})")),
             None => return waiting("the archive"),
         };

@@ -10,7 +10,7 @@ use shell::objects::Label;
 use stream::{Class, MemberId, Start, Timestamp};
 
 use super::disk::FakeDisk;
-use super::world::{LEDGER, World};
+use super::world::{KEY, LEDGER, World};
 use super::{SMALL, submission};
 use crate::archive::{Job, Outcome, Session, Stretch, Task};
 use crate::entry::{Boundary, Checkpoint, Draft, Entry, Origin};
@@ -181,7 +181,7 @@ pub fn segment(after: Checkpoint, epoch: u64, recipient: u16) -> (Arc<Segment>, 
 fn the_directory_of_an_abandoned_segment_is_not_used_to_read_the_one_that_took_its_place() {
     let store = InMemory::new();
     block_on(Label::first(LEDGER).write(&store, "")).unwrap();
-    let sessions = [0, 1].map(|replica| Session::new(LEDGER, replica));
+    let sessions = [0, 1].map(|replica| Session::new(LEDGER, replica, KEY));
     let perform = |replica: usize, task| {
         block_on(sessions[replica].perform(&store, &Job { local: Default::default(), task }))
     };
@@ -262,7 +262,7 @@ fn a_log_that_outgrows_the_spare_room_between_two_backups_refuses_nothing() {
 
 #[test]
 fn a_segment_proves_how_far_the_log_went_though_the_upload_of_the_one_before_it_never_ended() {
-    let (store, session) = (InMemory::new(), Session::new(LEDGER, 0));
+    let (store, session) = (InMemory::new(), Session::new(LEDGER, 0, KEY));
     block_on(Label::first(LEDGER).write(&store, "")).unwrap();
     let perform =
         |task| block_on(session.perform(&store, &Job { local: Default::default(), task }));

@@ -200,7 +200,9 @@ fn one_read_of_the_archive_covers_many_segments_but_only_a_few_megabytes() {
     let (connection, member, from) = (ConnectionId(0), MemberId(2), Timestamp::ZERO);
     let task = Task::Read { connection, member, from };
     let job = Job { local: Default::default(), task };
-    let read = block_on(Session::new(super::world::LEDGER, 0).perform(&world.store, &job));
+    let read = block_on(
+        Session::new(super::world::LEDGER, 0, super::world::KEY).perform(&world.store, &job),
+    );
     let Outcome::Read(_, Ok(Stretch::Batches(batches))) = read else { panic!("it is all there") };
     let deliveries: Vec<_> = batches.into_iter().flat_map(|batch| batch.deliveries).collect();
     // The founding entry comes first, and is not in the archive.

@@ -259,7 +259,7 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
         block_on(Label::first("test").write(&store, "")).unwrap();
         let wanted = version.check("the archive").unwrap_err().to_string();
         for job in &jobs {
-            match block_on(Session::new("test", 0).perform(&store, job)) {
+            match block_on(Session::new("test", 0, super::world::KEY).perform(&store, job)) {
                 Outcome::Stored(result) => assert_eq!(result.err().unwrap(), wanted),
                 Outcome::Read(_, result) => assert_eq!(result.err().unwrap(), wanted),
                 Outcome::Reviewed(result) => {

@@ -21,7 +21,7 @@ use shell::objects::Label;
 use stream::{MemberId, Timestamp};
 
 use super::archive::segment;
-use super::world::LEDGER;
+use super::world::{KEY, LEDGER};
 use crate::ConnectionId;
 use crate::archive::{Job, Outcome, Session, Stretch, Task};
 use crate::entry::{Base, Checkpoint};
@@ -110,7 +110,7 @@ async fn perform(session: &Session, store: &dyn ObjectStore, task: Task) -> Outc
 
 /// How many segments a member can read from the beginning. Each must come once, and in order.
 async fn readable(store: &InMemory, chain: &Chain) -> usize {
-    let (session, mut from, mut count) = (Session::new(LEDGER, 0), Timestamp::ZERO, 0);
+    let (session, mut from, mut count) = (Session::new(LEDGER, 0, KEY), Timestamp::ZERO, 0);
     while count < chain.len() {
         let read = Task::Read { connection: ConnectionId(0), member: MemberId(READER), from };
         let Outcome::Read(_, Ok(Stretch::Batches(batches))) = perform(&session, store, read).await
@@ -128,7 +128,7 @@ async fn readable(store: &InMemory, chain: &Chain) -> usize {
 /// Stores the whole chain, and returns how often a failure left a segment beyond a hole.
 async fn upload(replica: u8, store: &Unsteady, chain: &Chain) -> usize {
     let count_through = |offset| chain.partition_point(|(_, end)| end.offset() <= offset);
-    let (session, mut stored, mut holes) = (Session::new(LEDGER, replica), 0, 0);
+    let (session, mut stored, mut holes) = (Session::new(LEDGER, replica, KEY), 0, 0);
     while stored < chain.len() {
         let end = chain.len().min(stored + store.rng.lock().unwrap().random_range(1..=8));
         let task = Task::Store {

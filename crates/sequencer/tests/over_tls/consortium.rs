@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bytes::Bytes;
+use harbourline_sequencer::archive::Key;
 use harbourline_sequencer::{Config, Retention, found, run};
 use shell::{Authority, Health, Identity, NodeError, ObjectStoreConfig, TlsFiles};
 use stream::{
@@ -71,6 +72,8 @@ impl Consortium {
         std::fs::create_dir(directory.path().join("backups")).unwrap();
         let replicas: Vec<_> = (0..replica_count).map(|_| unused_address()).collect();
         let founding = [submission(Class::Registry, "founding", &[1, 2, 3, 4])];
+        let archive_key = directory.path().join("archive.key");
+        std::fs::write(&archive_key, Key::new([7; 32]).to_file("test")).unwrap();
         let configs = (0..replica_count).map(|replica| {
             let home = directory.path().join(format!("sequencer-{replica}"));
             found(home.join("data"), replica, replica_count, &founding, Timestamp(1)).unwrap();
@@ -83,6 +86,7 @@ impl Consortium {
                 data_dir: home.join("data"),
                 ledger: "test".to_owned(),
                 archive: ObjectStoreConfig::Directory { path: directory.path().join("archive") },
+                archive_key: archive_key.clone(),
                 retention,
             }
         });

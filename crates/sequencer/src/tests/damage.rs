@@ -1,0 +1,374 @@
+//! An archive whose objects are forged, damaged or slow to come.
+
+use std::cell::Cell;
+use std::fmt;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::executor::block_on;
+use futures::future::poll_fn;
+use futures::stream::{BoxStream, StreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use shell::objects::{Guard, Label};
+use stream::{Class, MemberId, StreamError, Timestamp};
+
+use super::archive::{alarm, pruned_through, segment, trade};
+use super::disk::FakeDisk;
+use super::lost_disks::stays_halted;
+use super::world::{KEY, LEDGER, World};
+use super::{SMALL, submission};
+use crate::archive::{Job, Key, Local, Outcome, Pruning, Session, Stretch, Task};
+use crate::entry::{Boundary, Checkpoint};
+use crate::lineage::{self, Lineage};
+use crate::{ConnectionId, checked};
+
+pub fn names(world: &World, folder: &str) -> Vec<Path> {
+    let objects = world.store.list(Some(&folder.into())).map_ok(|it| it.location);
+    block_on(objects.try_collect()).unwrap()
+}
+
+fn get(world: &World, path: &Path) -> Bytes {
+    block_on(async { world.store.get(path).await?.bytes().await }).unwrap()
+}
+
+fn put(world: &World, path: &Path, bytes: impl Into<Bytes>) {
+    block_on(world.store.put(path, bytes.into().into())).unwrap();
+}
+
+fn find(bytes: &[u8], text: &[u8]) -> Option<usize> {
+    bytes.windows(text.len()).position(|window| window == text)
+}
+
+fn flip_last_bit(world: &World, path: &Path) {
+    let mut bytes = get(world, path).to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    put(world, path, bytes);
+}
+
+/// As the store's keeper could: it changes the records, and gives each a good checksum.
+fn forge(world: &World, path: &Path, change: impl FnOnce(&mut Vec<Vec<u8>>)) {
+    let (mut bytes, mut forged) = (get(world, path), Vec::new());
+    let mut records = std::iter::from_fn(|| checked::take(&mut bytes)).map(Vec::from).collect();
+    change(&mut records);
+    records.iter().for_each(|record| checked::put(&mut forged, &[record]));
+    put(world, path, forged);
+}
+
+/// Member 3 is stopped, and only the archive has what it was sent. Returns that segment.
+fn with_a_stopped_member() -> (World, usize, Path) {
+    let mut world = World::new(3, SMALL, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    trade(&mut world, active, 1);
+    for (text, recipient) in [("commit", 3), ("reject", 4)] {
+        world.send(active, submission(Class::Starts, text, &[recipient]));
+    }
+    trade(&mut world, active, 3);
+    let mut segments = names(&world, "segments").into_iter();
+    let segment = segments.find(|it| find(&get(&world, it), b"commit").is_some()).unwrap();
+    (world, active, segment)
+}
+
+/// Member 3 starts, and is told that it has lost something before it is served anything.
+fn is_told_of_a_loss(world: &mut World) {
+    let stopped = world.join_from_the_beginning(3, 0);
+    world.members[stopped].may_lose = true;
+    world.until("it has an answer", |world| {
+        world.members[stopped].lost_through.is_some() || world.members[stopped].read.len() > 1
+    });
+    assert_eq!(world.members[stopped].texts(), ["founding"]);
+}
+
+#[test]
+fn an_envelope_that_was_altered_in_the_archive_is_never_served() {
+    let (mut world, _, segment) = with_a_stopped_member();
+    forge(&world, &segment, |records| {
+        for record in records {
+            if let Some(at) = find(record, b"commit") {
+                record[at..at + 6].copy_from_slice(b"cancel");
+            }
+        }
+    });
+    is_told_of_a_loss(&mut world);
+}
+
+#[test]
+fn a_share_that_was_moved_to_another_members_place_is_never_served() {
+    let (mut world, _, segment) = with_a_stopped_member();
+    forge(&world, &segment, |records| {
+        let holding = |text| records.iter().position(|it| find(it, text).is_some()).unwrap();
+        let (own, other) = (holding(b"commit"), holding(b"reject"));
+        records.swap(own, other);
+    });
+    is_told_of_a_loss(&mut world);
+}
+
+#[test]
+fn a_later_segment_under_an_earlier_ones_name_hides_no_envelope() {
+    let (mut world, active, segment) = with_a_stopped_member();
+    let later = names(&world, "segments").into_iter().find(|it| *it > segment).unwrap();
+    put(&world, &segment, get(&world, &later));
+    world.say(active, "after the hidden one");
+    is_told_of_a_loss(&mut world);
+}
+
+#[test]
+fn a_segment_of_an_abandoned_history_that_is_put_back_hides_no_envelope() {
+    // Both histories go on from `fork`, over the same time. Only the real one has anything for member 4.
+    let (kept, fork) = segment(Checkpoint::default(), 1, 2);
+    let (abandoned, _) = segment(segment(fork, 2, 2).1, 2, 2);
+    let (_, mut hidden) = segment(fork, 3, 4);
+    hidden.stamp.resumed.at = hidden.offset();
+    let head = segment(segment(hidden, 3, 2).1, 3, 2).1;
+    let mut epochs = Vec::new();
+    lineage::extend(&mut epochs, &Default::default(), &fork.stamp);
+    lineage::extend(&mut epochs, &fork.stamp, &hidden.stamp);
+    let last_envelopes = [(MemberId(4), hidden.offset())].into();
+    let boundary = Boundary { at: head.offset(), last_envelopes, ..Boundary::default() }.into();
+    let local = Local { boundary, lineage: Lineage::new(&epochs, head.stamp) }.into();
+
+    let (store, session) = (InMemory::new(), Session::new(LEDGER, 0, KEY));
+    block_on(Label::first(LEDGER).write(&store, "")).unwrap();
+    let segments = vec![kept, abandoned];
+    let task = Task::Store { serial: 0, segments, end: Box::default(), may_upload: true };
+    block_on(session.perform(&store, &Job { local: Default::default(), task }));
+    block_on(Guard::new(LEDGER, "", 1).confirm(&store, 0, head.offset().0, &[])).unwrap();
+    let task = Task::Read { connection: ConnectionId(0), member: MemberId(4), from: fork.offset() };
+    let read = block_on(session.perform(&store, &Job { local, task }));
+    assert!(matches!(read, Outcome::Read(_, Ok(Stretch::Broken(StreamError::Pruned { .. })))));
+}
+
+#[test]
+fn a_forged_note_of_the_head_halts_nobody_and_the_store_never_sees_the_key_for_positions() {
+    let (mut world, active, _) = with_a_stopped_member();
+    let (_, recovered) =
+        crate::Log::open(world.machines[0].disk.copy(), crate::Seat::new(0, 3).unwrap()).unwrap();
+    let stamp = recovered.entries().iter().rev().find_map(|entry| entry.stamp()).unwrap();
+    for path in names(&world, "") {
+        assert_eq!(find(&get(&world, &path), &stamp.key), None, "{path}");
+    }
+    let far = crate::entry::Draft::new(stamp, world.true_time().plus(100 * stream::ONCE_WINDOW));
+    let mut note = Vec::new();
+    checked::put_value(&mut note, &far.finish(false).0.position);
+    put(&world, &format!("heads/{:020}", 9).into(), note);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.all_ready();
+    world.say(active, "end");
+}
+
+#[test]
+fn a_key_that_is_damaged_or_another_ledgers_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, text) = (folder.path().join("archive.key"), KEY.to_file(LEDGER));
+    let refusal = |text: &str, ledger| {
+        std::fs::write(&path, text).unwrap();
+        Key::load(&path, ledger).err().map(|error| error.code.to_string())
+    };
+    assert_eq!(refusal(&text, LEDGER), None);
+    assert_eq!(refusal(&text, "another").unwrap(), "BAD_KEY_FILE");
+    assert_eq!(refusal(&text.replacen('7', "6", 1), LEDGER).unwrap(), "BAD_KEY_FILE");
+}
+
+#[test]
+fn a_reader_whose_share_is_damaged_is_told_and_named_and_no_other_is() {
+    let (mut world, _, segment) = with_a_stopped_member();
+    let mut bytes = get(&world, &segment).to_vec();
+    let at = find(&bytes, b"commit").unwrap();
+    bytes[at] ^= 1;
+    put(&world, &segment, bytes);
+    is_told_of_a_loss(&mut world);
+    world.until("it is named", |world| {
+        alarm(world, "ARCHIVE_GAP").is_some_and(|it| it.ends_with("of member-3"))
+    });
+    let other = world.join_from_the_beginning(4, 0);
+    world.until("it is read", |world| world.members[other].has_read("reject"));
+}
+
+/// Members 3 and 4 back up, so that nothing holds the archive. It must then be pruned, and go on growing.
+fn pruning_goes_on(world: &mut World, active: usize) {
+    let now = world.members[active].position.offset;
+    for id in [3, 4] {
+        let member = world.join(id, stream::Start::After(world.members[active].position), 0);
+        world.members[member].outbox.backed_up(now);
+    }
+    trade(world, active, 5);
+    assert!(pruned_through(world) > now);
+    assert_eq!([alarm(world, "ARCHIVE_FAILING"), alarm(world, "ARCHIVE_GAP")], [None, None]);
+}
+
+#[test]
+fn pruning_goes_on_past_a_segment_that_is_cut_short() {
+    for length in [0, 5, 8, 20] {
+        let (mut world, active, segment) = with_a_stopped_member();
+        put(&world, &segment, get(&world, &segment).slice(..length));
+        pruning_goes_on(&mut world, active);
+    }
+}
+
+#[test]
+fn a_damaged_marker_or_note_of_a_gap_stops_neither_uploads_nor_pruning() {
+    for folder in ["pruned", "gaps"] {
+        let (mut world, active, segment) = with_a_stopped_member();
+        if folder == "gaps" {
+            block_on(world.store.delete(&segment)).unwrap();
+            world.until("it is noted", |world| !names(world, "gaps").is_empty());
+        }
+        flip_last_bit(&world, names(&world, folder).last().unwrap());
+        trade(&mut world, active, 2);
+        assert_eq!(alarm(&mut world, "ARCHIVE_GAP").is_some(), folder == "gaps");
+        pruning_goes_on(&mut world, active);
+    }
+}
+
+#[test]
+fn the_archive_bears_witness_against_old_disks_though_its_checkpoint_is_damaged() {
+    for folder in ["ends", "registries"] {
+        let (mut world, active, _) = with_a_stopped_member();
+        let old = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
+        trade(&mut world, active, 3);
+        world.members[active].is_frozen = true;
+        (0..3).for_each(|replica| world.lose_power(replica));
+        flip_last_bit(&world, names(&world, folder).last().unwrap());
+        (0..3).zip(old).for_each(|(replica, old)| world.restart(replica, |disk, _| *disk = old));
+        stays_halted(&mut world);
+    }
+}
+
+#[test]
+fn a_damaged_checkpoint_is_mended_before_it_is_needed() {
+    let (mut world, active, _) = with_a_stopped_member();
+    flip_last_bit(&world, &names(&world, "registries")[0]);
+    put(&world, &format!("ends/{}", u64::MAX).into(), "not a checkpoint");
+    trade(&mut world, active, 12);
+    let recent = world.members[active].position.offset.minus(stream::ONCE_WINDOW / 10);
+    world.members[active].is_frozen = true;
+    (0..3).for_each(|replica| world.lose_power(replica));
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    world.resume_log();
+    world.all_ready();
+    let end = names(&world, "segments").pop().unwrap();
+    assert!(end.filename().unwrap().parse::<u64>().unwrap() > recent.0);
+}
+
+/// Each request takes one turn, and one object may have a bad sector.
+#[derive(Debug)]
+struct Distant {
+    inner: InMemory,
+    unreadable: Option<Path>,
+}
+
+/// Enough for every request that is under way to make its progress.
+const POLLS_PER_TURN: usize = 500;
+
+thread_local! {
+    static POLLS: Cell<usize> = const { Cell::new(0) };
+}
+
+fn turn() -> usize {
+    POLLS.get() / POLLS_PER_TURN
+}
+
+async fn round_trip() {
+    let began = turn();
+    poll_fn(|context| {
+        context.waker().wake_by_ref();
+        if turn() > began { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+}
+
+impl fmt::Display for Distant {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.fmt(f)
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Distant {
+    async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
+        round_trip().await;
+        self.inner.put_opts(path, body, how).await
+    }
+
+    async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
+        round_trip().await;
+        if self.unreadable.as_ref() == Some(path) {
+            return Err(Error::Generic { store: "test", source: "a bad sector".into() });
+        }
+        self.inner.get_opts(path, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let late = paths.then(async |path| {
+            round_trip().await;
+            path
+        });
+        self.inner.delete_stream(late.boxed())
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.inner.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.inner.list_with_delimiter(prefix).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        unreachable!("an object is one put")
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("an object never moves")
+    }
+}
+
+/// Prunes a copy of the archive as if backups covered everything. Returns how many turns that took.
+fn prune_all(world: &mut World, unreadable: Option<Path>) -> usize {
+    let backups = (2..5).map(|id| (MemberId(id), Timestamp::MAX)).collect();
+    let pruning = Pruning { backups, older_than: Timestamp::MAX, overdue_before: Timestamp::ZERO };
+    let task = Task::Review { serial: Some(0), pruning: Some(pruning) };
+    let job = Job { local: Default::default(), task };
+    let (store, session) =
+        (Distant { inner: world.store.fork(), unreadable }, Session::new(LEDGER, 0, KEY));
+    let (mut pruning, began) = (pin!(session.perform(&store, &job)), turn());
+    let outcome = loop {
+        match pruning.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(outcome) => break outcome,
+            Poll::Pending => POLLS.set(POLLS.get() + 1),
+        }
+    };
+    let Outcome::Reviewed(Ok(review)) = outcome else { panic!("the store is there") };
+    assert_eq!(review.findings.err(), None);
+    world.store = store.inner.fork();
+    turn() - began
+}
+
+#[test]
+fn pruning_takes_far_fewer_round_trips_than_there_are_segments() {
+    let (mut world, active, _) = with_a_stopped_member();
+    trade(&mut world, active, 10);
+    let (segments, turns) = (names(&world, "segments").len(), prune_all(&mut world, None));
+    assert_eq!(names(&world, "segments"), []);
+    assert!(turns < segments / 2, "{segments} segments took {turns} round trips");
+}
+
+#[test]
+fn a_marker_with_a_bad_sector_is_not_taken_for_a_store_that_is_away() {
+    let (mut world, ..) = with_a_stopped_member();
+    let marker = names(&world, "pruned").pop();
+    prune_all(&mut world, marker);
+}
