@@ -1,0 +1,12 @@
+# Bug 319: one empty segment ended pruning
+
+**How it showed.** After one archived segment had been cut to nothing, the archive grew for good, although backups covered all of it.
+
+**What caused it.** A read of a range that an object lacks fails just as a store that is away does, and only "not found" or a bad checksum counted as a loss. A bad sector looked the same.
+
+**How it was fixed.** All reads of the archive go through `archive/records.rs`. An object that fails three reads in a row, while the store's label can be read after each, is damaged. It is named in the log, and counts as missing.
+Nothing is deleted for that reason: a segment that a member still needs stays behind its note of a gap, and is served if it can be read again. A replica that still has a segment uploads it again if it finds the archive's copy cut short.
+
+**Which tests show it.** `pruning_goes_on_past_a_segment_that_is_cut_short` and `a_marker_with_a_bad_sector_is_not_taken_for_a_store_that_is_away`, in `sequencer/src/tests/damage.rs`. The script 319 holds.
+
+**What it cost.** A store that fails one object three times in a row, and then recovers, can raise `ARCHIVE_GAP` until the members' next backups.

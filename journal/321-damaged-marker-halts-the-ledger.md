@@ -1,0 +1,15 @@
+# Bug 321: a damaged marker halted the ledger
+
+**How it showed.** One wrong bit in `pruned/T` stopped all uploads and pruning, and the ledger refused every trade once its backlog was full.
+
+**What caused it.** Every job that read a damaged small object failed, and nothing replaced it. The same was true of `gaps/`, `ends/` and `registries/`. Damage to the last two also ended the archive's use as a witness against old disks.
+
+**How it was fixed.** A damaged marker counts as missing, since the next segment's directory says all that it did. A damaged note of a gap exposes every member up to its time, until backups cover that.
+A damaged checkpoint no longer hides the segments and the notes of the head. It is written again with a later segment, for which the registry is read back every ten seconds of log. Meanwhile `resume-log` waits and names the object, rather than pass over the archive.
+
+**Which tests show it.** In `sequencer/src/tests/damage.rs`: `a_damaged_marker_or_note_of_a_gap_stops_neither_uploads_nor_pruning`, `the_archive_bears_witness_against_old_disks_though_its_checkpoint_is_damaged` and
+`a_damaged_checkpoint_is_mended_before_it_is_needed`. The script 321 holds.
+
+**What it cost.** One more read of the registry every ten seconds. A damaged marker is logged as a gap, which backups cover at once.
+
+**What is left.** A sequencer's damaged file of excerpts is still not refilled. Readers are then served from the archive, and the other replicas keep their own copies, so one spare copy of three is lost.
