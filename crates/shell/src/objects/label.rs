@@ -116,13 +116,21 @@ pub struct Guard {
     folder: Path,
     writer: u8,
     seen: Mutex<Marks>,
+    /// By serial number, the highest mark that this process has set out to write.
+    attempted: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl Guard {
     /// `folder` is that of the objects which `writer` shares with its other replicas.
     pub fn new(ledger: &str, folder: &str, writer: u8) -> Self {
         let folder = Path::from(folder).join(MARKS);
-        Self { ledger: ledger.to_owned(), folder, writer, seen: Mutex::default() }
+        Self {
+            ledger: ledger.to_owned(),
+            folder,
+            writer,
+            seen: Mutex::default(),
+            attempted: Mutex::default(),
+        }
     }
 
     /// The serial number of the label, if it is this ledger's.
@@ -161,7 +169,11 @@ impl Guard {
             // The label is new to this writer, so whatever the store lacks has been accepted as lost.
             self.confirm(store, marks.serial, reached, &[]).await?;
         } else if marks.highest() < Some(written) {
-            return Err(WrongStore::Older.into());
+            // A write under the last label may have been confirmed after `reached` was taken for this one.
+            if self.attempted.lock().range(..marks.serial).all(|(_, mark)| *mark < written) {
+                return Err(WrongStore::Older.into());
+            }
+            self.confirm(store, marks.serial, written, &[]).await?;
         }
         Ok(marks.serial)
     }
@@ -175,6 +187,11 @@ impl Guard {
         offset: u64,
         objects: &[Path],
     ) -> Result<()> {
+        self.attempted
+            .lock()
+            .entry(serial)
+            .and_modify(|it| *it = offset.max(*it))
+            .or_insert(offset);
         store.put(&self.mark(serial, offset), "".into()).await?;
         self.check_unchanged(store, serial).await?;
         let marks = self.look(store, serial, objects).await?;
@@ -279,6 +296,18 @@ mod tests {
         block_on(mount_point.put(&object[0], "data".into())).unwrap();
         assert!(block_on(guard.confirm(&mount_point, serial, 5, &object)).is_err());
         assert!(block_on(guard.confirm(&real, serial, 5, &object)).is_err());
+    }
+
+    #[test]
+    fn a_write_that_ended_just_as_the_store_was_labelled_again_does_not_make_it_an_older_copy() {
+        let (store, running) = (labelled("ours"), guard());
+        block_on(running.confirm(&store, 0, 9, &[])).unwrap();
+        relabel(&store, "ours", 1);
+        // This check was begun before the writer knew of that write.
+        block_on(running.check_against(&store, 5, 5)).unwrap();
+        block_on(running.check_against(&store, 9, 9)).unwrap();
+        block_on(guard().check_against(&store, 9, 9)).unwrap();
+        assert!(refusal(&running, &store, 10).contains("older copy"));
     }
 
     #[test]
