@@ -437,7 +437,10 @@ fn outcome_in_words(change: &Change) -> String {
         Change::AddInstrument { instrument, listing } => {
             format!("{} issues {instrument}", listing.issuer)
         }
-        Change::RotateKeys { name, .. } => format!("{name} has new keys"),
+        Change::RotateKeys { name, lost, .. } => match lost.len() {
+            0 => format!("{name} has new keys"),
+            count => format!("{name} has new keys, and has given up {count} that it had lost"),
+        },
         Change::MoveSequencer { replica, address } => {
             format!("Nodes look for sequencer-{replica} at {address}")
         }

@@ -63,7 +63,8 @@ async fn serve(node: NodeFile, pid_file: Option<&mut PidFile>) -> Result<(), Clu
     let _file_too_large =
         signal(SignalKind::from_raw(nix::libc::SIGXFSZ)).map_err(out_of_resources)?;
     let (report, reports) = watch::channel(Health::waiting("its keys and its data"));
-    tokio::spawn(health::serve(shell::listen(&node.health)?, reports, node.role.data_dir()));
+    let (data_dir, seed_file) = (node.role.data_dir(), node.role.member().map(|(_, seed)| seed));
+    tokio::spawn(health::serve(shell::listen(&node.health)?, reports, data_dir, seed_file));
     pid_file.map(PidFile::announce).transpose()?;
     let (name, pid, version) = (node.name, std::process::id(), env!("CARGO_PKG_VERSION"));
     tracing::info!(name, pid, version, format_version = Version::CURRENT.0, "starting");

@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use stream::MemberId;
 
 use crate::files::{self, Readers};
 use crate::{Cluster, ClusterError, ObjectStoreConfig};
@@ -43,6 +44,15 @@ impl RoleConfig {
             Self::Mediator(_) => None,
             Self::Participant(config) => Some(config.data_dir.clone()),
             Self::Objects(config) => Some(config.data_dir.clone()),
+        }
+    }
+
+    /// Who the node is, and its seed file, if it is a member.
+    pub(crate) fn member(&self) -> Option<(MemberId, PathBuf)> {
+        match self {
+            Self::Mediator(config) => Some((MemberId::MEDIATOR, config.seed.clone())),
+            Self::Participant(config) => Some((config.member, config.seed.clone())),
+            Self::Sequencer(_) | Self::Objects(_) => None,
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! It writes with the keys that the roster announces, and no others. It reads with those, and with
 //! retired ones until their time is up, so a rotation takes nothing back from what is on its way.
+//!
+//! It must have every key that was announced for its member, unless governance has given that key up as
+//! [lost](crate::Lost). The keys of that rotation then stand in for it, so every replica that lacks it reads alike.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -16,12 +19,18 @@ use crate::codec::{Malformed, encode, require};
 
 /// A node that went on would reject what its replicas approve, and so must stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the registry announces keys for {0} that this node does not have; restore its seed file")]
+#[error(
+    "the registry announces keys for {0} that this node does not have; restore its seed file, or if no copy has them, rotate the keys again"
+)]
 pub struct MissingKey(pub MemberId);
+
+impl MissingKey {
+    pub const CODE: &str = "MISSING_KEY";
+}
 
 impl From<MissingKey> for NodeError {
     fn from(error: MissingKey) -> Self {
-        Self::permanent("MISSING_KEY", error.to_string())
+        Self::permanent(MissingKey::CODE, error.to_string())
     }
 }
 
@@ -30,6 +39,8 @@ pub struct Keyring {
     keychain: Keychain,
     /// Those of its own that still count, newest first. Never empty.
     secrets: Vec<Arc<SecretKeys>>,
+    /// Whether the keychain lacks any keys that were announced for this member.
+    has_lost_keys: bool,
     channels: Channels,
     roster: Roster,
     /// Retired keys are judged as of any time from here until `holds_until`.
@@ -54,7 +65,18 @@ impl Keyring {
         let (keychain, (channels, roster, pairs, mediator)) = (keys.into(), Default::default());
         let secrets = vec![keychain.first().clone()];
         let (time, holds_until) = (Timestamp::ZERO, Timestamp::MAX);
-        Self { me, keychain, secrets, channels, roster, time, holds_until, pairs, mediator }
+        Self {
+            me,
+            keychain,
+            secrets,
+            has_lost_keys: false,
+            channels,
+            roster,
+            time,
+            holds_until,
+            pairs,
+            mediator,
+        }
     }
 
     pub fn with_roster(&self, roster: Roster) -> Result<Self, MissingKey> {
@@ -63,6 +85,7 @@ impl Keyring {
 
     /// With keys that a later roster may announce. Until one does, they change nothing.
     pub fn with_keychain(&self, keychain: Keychain) -> Result<Self, MissingKey> {
+        let keychain = self.keychain.clone().merged(&keychain);
         if self.roster.members.is_empty() {
             return Ok(Self::new(self.me, keychain));
         }
@@ -88,16 +111,36 @@ impl Keyring {
         roster: Roster,
         time: Timestamp,
     ) -> Result<Self, MissingKey> {
-        if roster.keys(me).is_none() || roster.keys_ever(me).any(|it| keychain.find(it).is_none()) {
+        let has_lost_keys = roster.keys_ever(me).any(|it| keychain.find(it).is_none());
+        let keychain = match has_lost_keys {
+            true => keychain.clone().merged(&crate::with_stand_ins(keychain, &roster.lost)),
+            false => keychain,
+        };
+        if roster.keys(me).is_none()
+            || roster.keys_ever(me).any(|it| keychain.find_or_stand_in(it).is_none())
+        {
             return Err(MissingKey(me));
         }
-        let secrets =
-            roster.keys_at(me, time).filter_map(|it| keychain.find(it).cloned()).collect();
+        let secrets = roster
+            .keys_at(me, time)
+            .filter_map(|it| keychain.find_or_stand_in(it).cloned())
+            .collect();
         let ends = roster.retired.iter().map(|it| it.until).filter(|until| time <= *until);
         let holds_until = ends.min().unwrap_or(Timestamp::MAX);
         let pairs = (0..roster.next_member().0).map(|_| OnceLock::new()).collect();
         let (channels, mediator) = Default::default();
-        Ok(Self { me, keychain, secrets, channels, roster, time, holds_until, pairs, mediator })
+        Ok(Self {
+            me,
+            keychain,
+            secrets,
+            has_lost_keys,
+            channels,
+            roster,
+            time,
+            holds_until,
+            pairs,
+            mediator,
+        })
     }
 
     pub fn me(&self) -> MemberId {
@@ -106,6 +149,12 @@ impl Keyring {
 
     pub fn secret(&self) -> &SecretKeys {
         &self.secrets[0]
+    }
+
+    /// Whether something that was sequenced at `time`, or since, may be under keys that it does not have.
+    pub fn lacks_keys_at(&self, time: Timestamp) -> bool {
+        self.has_lost_keys
+            && self.roster.keys_at(self.me, time).any(|it| self.keychain.find(it).is_none())
     }
 
     /// How often this member's keys have been rotated.

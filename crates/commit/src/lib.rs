@@ -17,12 +17,14 @@ mod verdict;
 mod vote;
 
 pub use keyring::{Keyring, MissingKey};
-pub use keys::{Announcement, passes, passes_in, read_keys};
+pub use keys::{
+    Announcement, passes, passes_in, read_keys, read_lost_keys, reread_keys, with_stand_ins,
+};
 pub use request::{
     BlindLeaf, BlindTree, Confirmers, LeafSet, MAX_LEAVES, MAX_SIDE_LEAVES, Root, TradeSecret,
     Vouched,
 };
-pub use roster::{Amended, Body, Member, Retired, Roster, RosterDelta, changed};
+pub use roster::{Amended, Body, Lost, Member, Retired, Roster, RosterDelta, changed};
 use serde::{Deserialize, Serialize};
 pub use verdict::{Decision, SealedVerdict, Tagged, Verdict};
 pub use vote::{Ballot, Reason, Vote};

@@ -37,6 +37,15 @@ pub struct Retired {
     pub until: Timestamp,
 }
 
+/// Announced keys that none of their member's nodes has, and that a later rotation has given up.
+/// They count for nobody from that rotation on, whatever overlap they had left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lost {
+    pub keys: PublicKeys,
+    /// The keys that that rotation announced.
+    pub heir: PublicKeys,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     /// How many rosters came before this one.
@@ -49,6 +58,8 @@ pub struct Roster {
     pub members: BTreeMap<MemberId, Member>,
     /// Oldest first.
     pub retired: Vec<Retired>,
+    /// In the order in which they were given up. Each is among the retired too.
+    pub lost: Vec<Lost>,
     pub passes: PassHashes,
     /// The addresses of the replicas that are not where the ledger was founded.
     pub moved_sequencers: BTreeMap<u8, String>,
@@ -68,6 +79,7 @@ pub struct RosterDelta {
     /// For how long after this change the keys that it replaces still count. Governors may take days
     /// to sign, so it cannot name the time itself.
     overlap: Duration,
+    lost: Vec<Lost>,
     passes: PassHashes,
     moved_sequencers: BTreeMap<u8, String>,
     terms: BTreeMap<MemberId, Terms>,
@@ -99,6 +111,7 @@ impl Default for Roster {
             decision_timeout,
             members,
             retired,
+            lost: Vec::new(),
             passes,
             moved_sequencers,
             terms,
@@ -122,6 +135,10 @@ impl Roster {
     pub fn keys_ever(&self, member: MemberId) -> impl Iterator<Item = &PublicKeys> {
         let retired = self.retired.iter().filter(move |it| it.member == member);
         retired.map(|it| &it.keys).chain(self.keys(member))
+    }
+
+    pub fn is_lost(&self, keys: &PublicKeys) -> bool {
+        self.lost.iter().any(|it| it.keys == *keys)
     }
 
     /// How often the member's keys have been rotated.
@@ -171,6 +188,7 @@ impl Roster {
             decision_timeout: self.decision_timeout,
             members: changed(&self.members, &earlier.members),
             overlap,
+            lost: self.lost.iter().filter(|it| !earlier.is_lost(&it.keys)).copied().collect(),
             passes: changed(&self.passes, &earlier.passes),
             moved_sequencers: changed(&self.moved_sequencers, &earlier.moved_sequencers),
             terms: changed(&self.terms, &earlier.terms),
@@ -225,6 +243,12 @@ impl Roster {
                     until,
                 }));
                 next.members.insert(member, listed);
+            }
+            next.lost.extend(&delta.lost);
+            for retired in &mut next.retired {
+                if delta.lost.iter().any(|it| it.keys == retired.keys) {
+                    retired.until = retired.until.min(at);
+                }
             }
             next.passes.extend(delta.passes);
             next.moved_sequencers.extend(delta.moved_sequencers);

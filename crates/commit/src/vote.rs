@@ -110,6 +110,15 @@ impl Vote {
         ballots.filter_map(approved).collect()
     }
 
+    /// Whether any of the votes that the voter's member has `sent` is under keys that the voter lacks.
+    pub fn is_any_unreadable(sent: &[Delivery], since: Timestamp, voter: &Keyring) -> bool {
+        let is_vote = |it: &&Delivery| {
+            it.sender == voter.me() && matches!(decode(&it.common), Ok(Message::Vote))
+        };
+        let parts = sent.iter().filter(is_vote).map(|it| &it.part);
+        voter.decrypt_own(MemberId::MEDIATOR, PURPOSE, parts.clone(), since).len() < parts.count()
+    }
+
     pub fn decrypt(delivery: &Delivery, mediator: &Keyring) -> Result<Vec<u8>, Malformed> {
         mediator.decrypt_from(delivery.sender, PURPOSE, &delivery.part)
     }

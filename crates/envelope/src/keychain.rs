@@ -8,31 +8,61 @@ use crate::{CryptoError, PublicKeys, SecretKeys};
 /// Oldest first, and never empty. A rotation adds to it and takes nothing away, because a node that
 /// comes back from an old backup has to read what was sealed for it then.
 #[derive(Clone)]
-pub struct Keychain(Vec<Arc<SecretKeys>>);
+pub struct Keychain {
+    held: Vec<Arc<SecretKeys>>,
+    /// Keys that were announced and lost, each with held ones that are used in their place.
+    stand_ins: Vec<(PublicKeys, Arc<SecretKeys>)>,
+}
 
 impl Keychain {
     pub fn with(mut self, newer: SecretKeys) -> Self {
-        self.0.push(newer.into());
+        self.held.push(newer.into());
         self
     }
 
+    /// With whatever `other` has beside. A seed file that has lost a line takes nothing from a node that runs.
+    pub fn merged(mut self, other: &Self) -> Self {
+        let added =
+            Vec::from_iter(other.held.iter().filter(|it| self.find(&it.public()).is_none()));
+        self.held.extend(added.into_iter().cloned());
+        let known = self.stand_ins.len();
+        for stand_in in &other.stand_ins {
+            if self.stand_ins[..known].iter().all(|it| it.0 != stand_in.0) {
+                self.stand_ins.push(stand_in.clone());
+            }
+        }
+        self
+    }
+
+    /// Lets `heir` be used where `lost` would be. It opens nothing that was made for those.
+    pub fn standing_in(mut self, lost: PublicKeys, heir: &PublicKeys) -> Self {
+        let heir = self.find_or_stand_in(heir).cloned();
+        self.stand_ins.extend(heir.map(|heir| (lost, heir)));
+        self
+    }
+
+    pub fn find_or_stand_in(&self, public: &PublicKeys) -> Option<&Arc<SecretKeys>> {
+        self.find(public)
+            .or_else(|| self.stand_ins.iter().find(|it| it.0 == *public).map(|it| &it.1))
+    }
+
     pub fn find(&self, public: &PublicKeys) -> Option<&Arc<SecretKeys>> {
-        self.0.iter().find(|keys| keys.public() == *public)
+        self.held.iter().find(|keys| keys.public() == *public)
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &SecretKeys> + ExactSizeIterator {
-        self.0.iter().map(|keys| &**keys)
+        self.held.iter().map(|keys| &**keys)
     }
 
     /// Those with which the member was admitted.
     pub fn first(&self) -> &Arc<SecretKeys> {
-        &self.0[0]
+        &self.held[0]
     }
 }
 
 impl From<SecretKeys> for Keychain {
     fn from(keys: SecretKeys) -> Self {
-        Self(vec![keys.into()])
+        Self { held: vec![keys.into()], stand_ins: Vec::new() }
     }
 }
 

@@ -147,7 +147,11 @@ impl Mediator {
             };
             let run;
             (run, rest) = rest.split_at(rest.iter().take_while(has_same_keys).count());
-            self.read(run, batch.through.epoch);
+            // A replica that may have missed a vote must reach no verdict, lest it reach another than its twin.
+            match self.keyring.lacks_keys_at(first.timestamp) {
+                true => self.undecided.clear(),
+                false => self.read(run, batch.through.epoch),
+            }
         }
         self.position = batch.through;
         self.outbox.retain(|verdict| verdict.expires_at > self.log_time);
@@ -156,6 +160,7 @@ impl Mediator {
 
     pub fn on_preview(&mut self, preview: &Preview) {
         let is_usable = self.keyring.holds_at(preview.through)
+            && !self.keyring.lacks_keys_at(self.offset())
             && preview.through <= self.offset().plus(MAX_LOOKAHEAD);
         let earlier = self.lookahead.take();
         self.lookahead = is_usable.then(|| Lookahead::extend(earlier, preview, &self.keyring));

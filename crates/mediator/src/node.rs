@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::path::PathBuf;
 use std::task::{Context, Poll};
 
+use commit::{Lost, MissingKey};
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
 use shell::{Health, NodeError, TlsFiles};
@@ -33,8 +34,9 @@ pub async fn run(
     health: watch::Sender<Health>,
     shutdown: CancellationToken,
 ) -> Result<(), NodeError> {
+    let mut lost = Vec::new();
     loop {
-        let mut node = Node::start(&config)?;
+        let mut node = Node::start(&config, &lost)?;
         let turns = poll_fn(|context| match node.turn(context) {
             Ok(()) => {
                 health.send_if_modified(|health| node.report(health));
@@ -45,6 +47,23 @@ pub async fn run(
         match shutdown.run_until_cancelled(turns).await {
             None => return Ok(()),
             Some(Stop::StartAfresh(error)) => tracing::warn!(%error, "starting afresh"),
+            Some(Stop::Failed(error)) if error.code == MissingKey::CODE => {
+                drop(node);
+                health.send_modify(|health| {
+                    _ = health.set_state(0, Some("the registry, as it lacks announced keys"))
+                });
+                let reading = commit::read_lost_keys(
+                    &config.sequencers,
+                    &config.tls,
+                    &config.seed,
+                    &config.governance,
+                );
+                match shutdown.run_until_cancelled(reading).await {
+                    None => return Ok(()),
+                    Some(found) if found.iter().all(|it| lost.contains(it)) => return Err(error),
+                    Some(found) => lost = found,
+                }
+            }
             Some(Stop::Failed(error)) => return Err(error),
         }
     }
@@ -68,8 +87,9 @@ struct Node<'a> {
 }
 
 impl<'a> Node<'a> {
-    fn start(config: &'a Config) -> Result<Self, NodeError> {
-        let core = Mediator::new(commit::read_keys(&config.seed)?, config.governance);
+    fn start(config: &'a Config, lost: &[Lost]) -> Result<Self, NodeError> {
+        let keys = commit::with_stand_ins(commit::read_keys(&config.seed)?, lost);
+        let core = Mediator::new(keys, config.governance);
         let (sender, driver) = stream::open(
             config.sequencers.clone(),
             config.nearest_sequencer,
@@ -96,8 +116,10 @@ impl<'a> Node<'a> {
 
     fn on_batch(&mut self, batch: &Batch) -> Result<(), NodeError> {
         self.core.on_log_time(self.sender.log_time());
-        if batch.is_governed() {
-            self.core.on_keys(commit::read_keys(&self.config.seed)?)?;
+        if batch.is_governed()
+            && let Some(keys) = commit::reread_keys(&self.config.seed)
+        {
+            self.core.on_keys(keys)?;
         }
         for verdict in self.core.on_batch(batch)? {
             // A verdict that cannot be sent costs its trade a timeout, and nothing more.

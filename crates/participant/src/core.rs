@@ -31,6 +31,7 @@ mod fronts;
 mod instructions;
 mod invariants;
 mod look_ahead;
+mod lost_keys;
 mod mandates;
 mod missing_legs;
 mod needs;

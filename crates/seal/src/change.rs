@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use commit::{Announcement, Member, Roster};
+use commit::{Announcement, Lost, Member, Roster};
 use envelope::PublicKeys;
 use ledger::{Code, Instrument, Party, Problem};
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,9 @@ pub enum Change {
         name: String,
         to: Announcement,
         overlap: Duration,
+        /// Keys that were announced for the member before, and that none of its nodes has.
+        #[serde(default)]
+        lost: Vec<PublicKeys>,
     },
     MoveSequencer {
         replica: u8,
@@ -116,7 +119,9 @@ impl Change {
                     return Err(refused(format!("{instrument} has another kind or issuer")));
                 }
             }
-            Self::RotateKeys { name, to, .. } => rotate(roster, named(roster, name)?, to)?,
+            Self::RotateKeys { name, to, lost, .. } => {
+                rotate(roster, named(roster, name)?, to, lost)?
+            }
             Self::MoveSequencer { replica, address } => {
                 roster.moved_sequencers.insert(*replica, address.clone());
             }
@@ -236,11 +241,25 @@ fn add_party(directory: &mut Directory, party: &Party, host: MemberId) -> Result
     Ok(())
 }
 
-fn rotate(roster: &mut Roster, member: MemberId, to: &Announcement) -> Result<(), Problem> {
+fn rotate(
+    roster: &mut Roster,
+    member: MemberId,
+    to: &Announcement,
+    lost: &[PublicKeys],
+) -> Result<(), Problem> {
     if roster.keys(member) == Some(&to.keys) {
         return Ok(());
     }
     check_new(roster, &to.keys)?;
+    for keys in lost {
+        // The first keys open the directory, and are in what must come out the same for ever.
+        if !roster.keys_ever(member).skip(1).any(|it| it == keys) {
+            return Err(refused("Only keys that a rotation gave this member can be given up"));
+        }
+        if !roster.is_lost(keys) {
+            roster.lost.push(Lost { keys: *keys, heir: to.keys });
+        }
+    }
     roster.members.get_mut(&member).expect("it was found by its name").keys = to.keys;
     roster.passes.insert(member, to.pass);
     Ok(())

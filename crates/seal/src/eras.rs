@@ -8,7 +8,7 @@ use commit::Roster;
 use envelope::Verifier;
 use ledger::Offset;
 use serde::{Deserialize, Serialize};
-use stream::MemberId;
+use stream::{Abandoned, MemberId};
 
 use crate::Directory;
 
@@ -35,6 +35,8 @@ pub struct ConsortiumKeys {
     pub eras: BTreeMap<Offset, Era>,
     /// It needs no past: a party keeps its host, and an instrument its issuer.
     pub directory: Directory,
+    /// What was signed in these is genuine, and void.
+    pub abandoned: Vec<Abandoned>,
 }
 
 impl ConsortiumKeys {

@@ -157,6 +157,11 @@ impl Receipt {
             "Its trade cannot have committed at that time",
         )?;
 
+        require(
+            !keys.abandoned.iter().any(|it| it.contains(requested_at) || it.contains(committed_at)),
+            "Its commit was given up when the log was resumed",
+        )?;
+
         let verdict = Verdict { requested_at, root, decision: Decision::Commit };
         let mediators = keys.verifiers(MemberId::MEDIATOR, requested_at..=committed_at);
         require(

@@ -124,7 +124,13 @@ impl Draft {
                 keys.and_then(|keys| channels.seal(keys, view::PURPOSE, &encode(view), rng).ok());
             parts.insert(*member, part.ok_or_else(|| no_key(*member))?.into());
         }
-        Ok(Sealed { edition: roster.edition, directory_size: 0, parts })
+        let key_ids = parts.keys().filter_map(|member| Some((*member, key_id(roster, *member)?)));
+        Ok(Sealed {
+            edition: roster.edition,
+            key_ids: KeyIds(key_ids.collect()),
+            directory_size: 0,
+            parts,
+        })
     }
 }
 
@@ -133,9 +139,25 @@ impl Draft {
 pub struct Sealed {
     /// Of the roster whose keys it was sealed for.
     pub edition: u64,
+    pub key_ids: KeyIds,
     /// The [size](Directory::size) of the directory, if a client sealed it.
     pub directory_size: usize,
     pub parts: BTreeMap<MemberId, Bytes>,
+}
+
+/// Which keys each part was sealed for. The edition cannot tell, since after the log has been resumed
+/// it is used again for another roster.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct KeyIds(Vec<(MemberId, [u8; 8])>);
+
+impl KeyIds {
+    pub fn are_current(&self, roster: &Roster) -> bool {
+        self.0.iter().all(|(member, id)| key_id(roster, *member) == Some(*id))
+    }
+}
+
+fn key_id(roster: &Roster, member: MemberId) -> Option<[u8; 8]> {
+    roster.keys(member)?.sealing.first_chunk().copied()
 }
 
 impl Sealed {

@@ -17,6 +17,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
+use crate::Fingerprint;
+use crate::secret::Secret;
 use crate::version::{self, Mismatch, Version};
 use crate::{Disk, NodeError, Reception, Usage, metrics};
 
@@ -99,6 +101,7 @@ impl Health {
 struct Source {
     health: watch::Receiver<Health>,
     data_dir: Option<PathBuf>,
+    seed_file: Option<PathBuf>,
 }
 
 impl Source {
@@ -119,15 +122,20 @@ impl Source {
 }
 
 /// `/healthz` answers with the latest [`Health`] as JSON, with status 503 unless it is ready.
+/// `/seeds` answers with the fingerprint of each seed that a member's seed file has now.
 pub async fn serve(
     listener: TcpListener,
     health: watch::Receiver<Health>,
     data_dir: Option<PathBuf>,
+    seed_file: Option<PathBuf>,
 ) -> io::Result<()> {
-    let routes = Router::new().route("/healthz", get(report)).route("/metrics", get(export));
+    let routes = Router::new()
+        .route("/healthz", get(report))
+        .route("/metrics", get(export))
+        .route("/seeds", get(list_seeds));
     axum::serve(
         Reception::new(listener, MAX_CONNECTIONS),
-        routes.with_state(Source { health, data_dir }),
+        routes.with_state(Source { health, data_dir, seed_file }),
     )
     .await
 }
@@ -140,6 +148,17 @@ async fn report(State(source): State<Source>) -> (StatusCode, Json<Health>) {
 async fn export(State(source): State<Source>) -> impl IntoResponse {
     let format = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
     (format, metrics::render(&source.read()))
+}
+
+/// A file that the node cannot read has no seeds for it.
+async fn list_seeds(State(source): State<Source>) -> Json<Vec<Fingerprint>> {
+    let secret = source.seed_file.and_then(|path| Secret::read(&path).ok());
+    Json(secret.map(|it| it.line_fingerprints()).unwrap_or_default())
+}
+
+/// As [`probe`], for the fingerprints of a member's seeds.
+pub async fn seeds(address: &str) -> io::Result<Vec<Fingerprint>> {
+    Ok(serde_json::from_str(&fetch(address, "/seeds").await?)?)
 }
 
 /// Asks the node at `host:port`. A frozen node is an error after two seconds.
@@ -173,7 +192,7 @@ mod tests {
         let listener = crate::listen("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (node, health) = watch::channel(Health::waiting("a leader"));
-        tokio::spawn(serve(listener, health, None));
+        tokio::spawn(serve(listener, health, None, None));
         let answer = probe(&address).await.unwrap();
         assert!(answer.usage.is_some_and(|usage| usage.rss_kib > 0));
         assert_eq!(answer.format_version, Version::CURRENT.0);

@@ -12,8 +12,8 @@ use std::path::Path;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use parking_lot::Mutex;
 
-use crate::NodeError;
 use crate::hardware::Pkcs11Token;
+use crate::{Fingerprint, NodeError};
 
 pub const HARDWARE_FILE: &str = "hardware.toml";
 const HEADING: &str = "harbourline wrapped secret 1";
@@ -56,6 +56,12 @@ impl Secret {
             ..error
         })?;
         Ok(Self { text: key.decrypt(&ciphertext).ok_or_else(damaged)?, key: Some(key) })
+    }
+
+    /// For a seed file. They tell which seeds two files share, and nothing of any seed.
+    pub fn line_fingerprints(&self) -> Vec<Fingerprint> {
+        let lines = self.text.split_whitespace().map(str::to_lowercase);
+        lines.map(|line| Fingerprint::of("harbourline seed", &line)).collect()
     }
 
     /// What its file should hold.

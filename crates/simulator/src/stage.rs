@@ -215,7 +215,8 @@ impl Stage {
         }
         self.seed_files.insert(member(name), keychain);
         let overlap = *Change::OVERLAPS.start();
-        self.govern(&Change::RotateKeys { name: name.into(), to, overlap }).expect("they are new");
+        self.govern(&Change::RotateKeys { name: name.into(), to, overlap, lost: Vec::new() })
+            .expect("they are new");
     }
 
     fn keychain(&self, member: MemberId) -> Keychain {

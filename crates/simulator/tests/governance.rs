@@ -93,7 +93,8 @@ fn keys_are_announced_once_and_only_if_they_can_be_used() {
     unusable.sealing = [0; 32];
     for keys in [keys(member("a")).public(), keys(member("b")).public(), unusable] {
         let to = Announcement { keys, pass: stream::PassHash([0; 32]) };
-        let change = Change::RotateKeys { name: "a".into(), to, overlap: Duration::ZERO };
+        let change =
+            Change::RotateKeys { name: "a".into(), to, overlap: Duration::ZERO, lost: Vec::new() };
         assert_eq!(stage.govern(&change).unwrap_err().code, Code::InvalidRequest);
     }
 }
@@ -205,7 +206,7 @@ fn what_the_log_keeps_of_a_change_does_not_grow_with_the_registry() {
                 quota,
             },
         ),
-        ("rotate-keys", Change::RotateKeys { name, to, overlap }),
+        ("rotate-keys", Change::RotateKeys { name, to, overlap, lost: Vec::new() }),
         ("set-timeout", Change::DecisionTimeout(Duration::from_secs(7))),
     ];
     let kept = changes.map(|(command, change)| {

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::MemberId;
 
-/// A member shows this many of its newest passes at most.
-pub const MAX_PASSES: usize = 16;
+/// A member shows this many passes at most. `new-keys` lets no seed file have more, so that seeds which
+/// were never announced cannot push out the pass that counts. It is a rotation a day for eleven years.
+pub const MAX_PASSES: usize = 4096;
 
 /// A secret that a member shows to sequencer replicas, inside TLS, and to nobody else.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

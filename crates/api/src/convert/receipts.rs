@@ -113,7 +113,11 @@ impl From<ConsortiumKeys> for v1::PublicKeys {
                 .collect(),
         });
         let (parties, instruments) = write_directory(&keys.directory);
-        Self { eras: eras.collect(), parties, instruments }
+        let abandoned = keys
+            .abandoned
+            .iter()
+            .map(|it| v1::AbandonedRange { after: it.after.0, before: it.before.0 });
+        Self { eras: eras.collect(), parties, instruments, abandoned: abandoned.collect() }
     }
 }
 
@@ -128,6 +132,14 @@ impl TryFrom<v1::PublicKeys> for ConsortiumKeys {
             Ok((Offset(era.begins_at), Era { decision_timeout, signing_keys }))
         });
         let directory = read_directory(message.parties, message.instruments)?;
-        Ok(Self { eras: eras.collect::<Result<_, Problem>>()?, directory })
+        let abandoned = message
+            .abandoned
+            .iter()
+            .map(|it| stream::Abandoned { after: Offset(it.after), before: Offset(it.before) });
+        Ok(Self {
+            eras: eras.collect::<Result<_, Problem>>()?,
+            directory,
+            abandoned: abandoned.collect(),
+        })
     }
 }

@@ -380,6 +380,12 @@ fn motion_in_words(
             removed.chain(added).chain([quorum]).collect()
         }
     };
+    if let Change::RotateKeys { name, lost, .. } = change {
+        lines.extend(lost.iter().map(|keys| {
+            let key = Fingerprint(keys.signing);
+            format!("Give up its keys {key:.16} as lost, with all that was sent to it under them. Check with {name} that no replica has them.")
+        }));
+    }
     if let Some(Paperwork::Application(application)) = paperwork {
         lines.extend(application.machines_in_words(cluster));
     }

@@ -1,26 +1,47 @@
 //! Rotating a member's keys. The member makes them, and governance sees only their public half.
 
+use std::collections::BTreeSet;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use commit::Announcement;
-use envelope::{SecretKeys, Seed};
+use envelope::{Keychain, PublicKeys, Purpose, SecretKeys, Seed, Signature};
 use seal::Change;
 use serde::{Deserialize, Serialize};
+use shell::Fingerprint;
 use shell::secret::Secret;
-use stream::MemberId;
+use stream::{MAX_PASSES, MemberId};
 
 use super::{Approve, Governance, Made, Motion, PATIENCE, READING_PATIENCE};
 use crate::files::{self, Readers};
 use crate::processes::POLL_INTERVAL;
-use crate::{ClusterError, NodeFile, Role, RoleConfig};
+use crate::{ClusterError, Node, NodeFile, Role};
+
+const PROOF: Purpose = "harbourline new keys";
 
 /// What a member sends to governance. It is no secret, but must not be changed on its way.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewKeys {
     member: MemberId,
+    /// By the member's first keys and by the new ones, in hexadecimal. They prove possession: the new
+    /// seed was in one file with the seed that this ledger admitted.
+    signatures: [String; 2],
     announcement: Announcement,
+    files: SeedFiles,
+}
+
+/// What was in the seed files to which the new seed was added, all together.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SeedFiles {
+    count: usize,
+    new_seed: Fingerprint,
+    /// As a node's `/seeds` gives them.
+    seeds: BTreeSet<Fingerprint>,
+    /// The signing key of each earlier seed.
+    held: BTreeSet<Fingerprint>,
 }
 
 impl NewKeys {
@@ -30,7 +51,20 @@ impl NewKeys {
 
     pub fn fingerprint(&self) -> String {
         let Announcement { keys, pass } = &self.announcement;
-        super::fingerprint(keys, &[shell::Fingerprint(pass.0)])
+        super::fingerprint(keys, &[Fingerprint(pass.0)])
+    }
+
+    fn statement(&self) -> Fingerprint {
+        Fingerprint::of(PROOF, &(self.member, &self.announcement, &self.files))
+    }
+
+    fn is_proven(&self, first: &PublicKeys) -> bool {
+        let holds = |(keys, text): (&PublicKeys, &String)| {
+            let signature = hex::decode(text).ok().and_then(|it| Signature::from_bytes(&it));
+            signature
+                .is_some_and(|it| keys.verifier().verify(PROOF, &self.statement().0, &it).is_ok())
+        };
+        [first, &self.announcement.keys].into_iter().zip(&self.signatures).all(holds)
     }
 
     pub fn to_toml(&self) -> Result<String, ClusterError> {
@@ -46,38 +80,70 @@ pub fn new_keys(node_files: &[PathBuf]) -> Result<NewKeys, ClusterError> {
     let member = member.filter(|member| seed_files.iter().all(|(other, _)| other == member));
     let member = member.ok_or_else(|| ClusterError::config("name the replicas of one member."))?;
     let _locks = files::lock_folders_of(seed_files.iter().map(|(_, path)| path))?;
-    let seed = Seed::random(&mut rand::rng());
-    for (_, path) in &seed_files {
+    let paths =
+        seed_files.iter().map(|(_, it)| fs::canonicalize(it).map_err(ClusterError::io("find", it)));
+    let (paths, mut chains) = (paths.collect::<Result<BTreeSet<_>, _>>()?, Vec::new());
+    for path in &paths {
+        chains.push(commit::read_keys(path)?);
+    }
+    let first = chains[0].first();
+    if chains.iter().any(|it| it.first().public() != first.public()) {
+        return Err(ClusterError::config(
+            "those seed files begin differently. Name the replicas of one member.",
+        ));
+    }
+    // A node shows the pass of every seed but its first, since it cannot tell which is announced.
+    if chains.iter().any(|it| it.iter().len() > MAX_PASSES) {
+        return Err(ClusterError::config(
+            "the seed file is full. Remove seeds that were never announced.",
+        ));
+    }
+    let (seed, mut seeds) = (Seed::random(&mut rand::rng()), BTreeSet::new());
+    let mut new_seed = Fingerprint::default();
+    for path in &paths {
         let older = Secret::read(path)?;
         let longer =
             Secret { text: format!("{}\n{}\n", older.text.trim_end(), seed.to_hex()), ..older };
         files::replace(path, &longer.to_file(), Readers::Owner)?;
+        let lines = longer.line_fingerprints();
+        new_seed = *lines.last().expect("one has just been added");
+        seeds.extend(lines);
     }
-    Ok(NewKeys { member, announcement: Announcement::from(&SecretKeys::derive(&seed)) })
+    let keys = SecretKeys::derive(&seed);
+    let held = chains.iter().flat_map(Keychain::iter).map(|it| Fingerprint(it.public().signing));
+    let files = SeedFiles { count: paths.len(), new_seed, seeds, held: held.collect() };
+    let mut made = NewKeys {
+        member,
+        announcement: Announcement::from(&keys),
+        files,
+        signatures: Default::default(),
+    };
+    made.signatures =
+        [&**first, &keys].map(|it| hex::encode(it.sign(PROOF, &made.statement().0).to_bytes()));
+    Ok(made)
 }
 
 fn seed_file(node_file: &Path) -> Result<(MemberId, PathBuf), ClusterError> {
     let NodeFile { name, role, .. } = NodeFile::load(node_file)?;
-    let (member, seed) = match role {
-        RoleConfig::Mediator(config) => (MemberId::MEDIATOR, config.seed),
-        RoleConfig::Participant(config) => (config.member, config.seed),
-        _ => {
-            let message =
-                format!("{name} is no member. Name a participant's file, or a mediator's.");
-            return Err(ClusterError::config(message));
-        }
-    };
+    let (member, seed) = role.member().ok_or_else(|| {
+        ClusterError::config(format!(
+            "{name} is no member. Name a participant's file, or a mediator's."
+        ))
+    })?;
     Ok((member, node_file.with_file_name("").join(seed)))
 }
 
 impl Governance {
     /// Without `keys` it makes them, which it can only in a cluster on one machine. The retired keys
-    /// count for another `overlap`.
-    pub fn rotate_keys(
+    /// count for another `overlap`. Earlier keys that the member's seed files lack are given up.
+    ///
+    /// With `trusts_file` it does not ask the member's nodes, so that no thief there can hold it up.
+    pub async fn rotate_keys(
         &self,
         name: &str,
         keys: Option<NewKeys>,
         overlap: Duration,
+        trusts_file: bool,
     ) -> Result<Motion, ClusterError> {
         if !Change::OVERLAPS.contains(&overlap) {
             return Err(ClusterError::config(
@@ -89,15 +155,16 @@ impl Governance {
                 format!("there is no member `{name}`. Name a participant, or `mediator`.");
             ClusterError::new("UNKNOWN_NODE", message)
         })?;
+        let replicas = Vec::from_iter(self.cluster.nodes.iter().filter(|node| match member {
+            MemberId::MEDIATOR => node.role == Role::Mediator,
+            _ => node.participant.as_deref() == Some(name),
+        }));
+        let is_checked = keys.is_some() && !trusts_file;
         let keys = match keys {
             Some(keys) => keys,
-            None if self.cluster.machines.is_empty() => {
-                let replicas = self.cluster.nodes.iter().filter(|node| match member {
-                    MemberId::MEDIATOR => node.role == Role::Mediator,
-                    _ => node.participant.as_deref() == Some(name),
-                });
-                new_keys(&Vec::from_iter(replicas.map(|it| self.cluster.node_file(&it.name))))?
-            }
+            None if self.cluster.machines.is_empty() => new_keys(&Vec::from_iter(
+                replicas.iter().map(|it| self.cluster.node_file(&it.name)),
+            ))?,
             None => {
                 let message = format!(
                     "{name} makes its own keys, with `harbourline new-keys`. Give what that prints."
@@ -112,7 +179,27 @@ impl Governance {
             );
             return Err(ClusterError::config(message));
         }
-        Ok(Change::RotateKeys { name: name.to_owned(), to: keys.announcement, overlap }.into())
+        let roster = &self.governor.registry().roster;
+        if !roster.keys_ever(member).next().is_some_and(|first| keys.is_proven(first)) {
+            return Err(ClusterError::config(format!(
+                "those keys were not made from the seed file that {name} has in this ledger. Check the file."
+            )));
+        }
+        let is_lost = |it: &&PublicKeys| {
+            !keys.files.held.contains(&Fingerprint(it.signing))
+                && **it != keys.announcement.keys
+                && !roster.is_lost(it)
+        };
+        let is_in_force = roster.keys(member) == Some(&keys.announcement.keys);
+        let lost = Vec::from_iter(roster.keys_ever(member).filter(is_lost).copied());
+        if is_checked && !is_in_force {
+            // A mediator keeps nothing, so its twins can come to no harm by having different keys.
+            let replica_count = roster.certificates.get(&member).map_or(replicas.len(), Vec::len);
+            let has_seen_all = member == MemberId::MEDIATOR || keys.files.count >= replica_count;
+            check_nodes(name, &replicas, &keys.files, !lost.is_empty(), has_seen_all).await?;
+        }
+        Ok(Change::RotateKeys { name: name.to_owned(), to: keys.announcement, overlap, lost }
+            .into())
     }
 
     pub(super) async fn enact_rotation(
@@ -154,4 +241,31 @@ impl Governance {
         }
         false
     }
+}
+
+/// Refuses keys that were made from other seed files than those of the member's running nodes. Nodes
+/// that do not answer hold nothing up, since a later rotation can give up keys that they turn out to lack.
+async fn check_nodes(
+    name: &str,
+    replicas: &[&Node],
+    files: &SeedFiles,
+    gives_up_keys: bool,
+    has_seen_all: bool,
+) -> Result<(), ClusterError> {
+    let asking = replicas.iter().map(|node| shell::health::seeds(&node.health));
+    let answers = Vec::from_iter(futures::future::join_all(asking).await.into_iter().flatten());
+    let has_others = answers.iter().flatten().any(|seed| !files.seeds.contains(seed));
+    let why = if !answers.is_empty() && !answers.iter().any(|it| it.contains(&files.new_seed)) {
+        format!(
+            "no running node of {name} has the new seed. Have it copy the seed file to its nodes"
+        )
+    } else if gives_up_keys && (has_others || !has_seen_all) {
+        format!(
+            "those keys were made from a seed file that lacks announced keys, which a replica of {name} may \
+             have. Have it run `new-keys` on the files of all its replicas"
+        )
+    } else {
+        return Ok(());
+    };
+    Err(ClusterError::config(format!("{why}. If you are sure of the file, give --trust-file.")))
 }

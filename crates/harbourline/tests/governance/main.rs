@@ -7,6 +7,7 @@ mod durability;
 mod forged_backups;
 mod hardware;
 mod keys;
+mod lost_keys;
 mod market;
 #[path = "../support/mod.rs"]
 mod support;

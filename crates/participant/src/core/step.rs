@@ -94,9 +94,13 @@ impl Step<'_> {
         if let Some(mark) = OverloadMark::of(delivery) {
             return Ok(overload::note_mark(&mut self.db, mark, delivery.timestamp)?);
         }
+        self.check_is_not_sent_under_lost_keys(delivery)?;
         match decode(&delivery.common) {
             Ok(Message::Request) => self.on_request(delivery)?,
-            Ok(Message::Verdict(verdict)) => self.on_verdict(delivery, &verdict)?,
+            Ok(Message::Verdict(verdict)) => {
+                self.check_has_not_voted_under_lost_keys(verdict.requested_at, delivery)?;
+                self.on_verdict(delivery, &verdict)?
+            }
             Ok(Message::Notice) if delivery.is_copied() => self.on_mandates(delivery)?,
             Ok(Message::Notice) => self.on_notices(delivery)?,
             _ if delivery.sender == MemberId::GOVERNANCE => {

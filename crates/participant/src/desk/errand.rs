@@ -39,6 +39,7 @@ enum Task {
         request: Submission,
         terms: TermsHash,
         edition: u64,
+        key_ids: seal::KeyIds,
     },
     Instruct(Instruction, Term),
     /// One that waits is filed, and the node makes its attempts, in `follow_up.rs`. One that is to fail
@@ -121,8 +122,9 @@ impl Desk<'_> {
     /// The node opens only its own view, and vouches for the root if the header names `submitter`.
     pub fn submit_sealed(&self, submitter: &Party, sealed: Sealed) -> Answer<Errand> {
         self.check_hosts(submitter)?;
-        let edition = sealed.edition;
+        let (edition, key_ids) = (sealed.edition, sealed.key_ids.clone());
         let is_current = edition == self.context.keyring.roster().edition
+            && key_ids.are_current(self.context.keyring.roster())
             && sealed.directory_size <= self.context.directory.size();
         let vouched = self.vouch(sealed).map_err(|it| if is_current { it } else { stale() });
         let (request, Opened { header, terms, .. }) = vouched?;
@@ -132,7 +134,11 @@ impl Desk<'_> {
         }
         let terms =
             terms.filter(|_| header.authority == Authority::Mandates).ok_or_else(unsound)?;
-        Ok(Errand::new(&header.key, header.expires_at, Task::Submit { request, terms, edition }))
+        Ok(Errand::new(
+            &header.key,
+            header.expires_at,
+            Task::Submit { request, terms, edition, key_ids },
+        ))
     }
 
     pub fn instruct(&self, instruction: Instruction, term: impl Into<Term>) -> Answer<Errand> {
@@ -196,8 +202,8 @@ impl Desk<'_> {
             return progress(TradeState::Pending, None, false);
         }
         let mut send = match &errand.task {
-            Task::Submit { request, edition, .. } => {
-                self.check_keys_are_current(request, *edition)?;
+            Task::Submit { request, edition, key_ids, .. } => {
+                self.check_keys_are_current(request, *edition, key_ids)?;
                 Some(request.clone())
             }
             Task::Instruct(it, term) => Some(self.instruction_notice(it, *term, rng)?),

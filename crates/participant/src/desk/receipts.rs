@@ -79,6 +79,10 @@ impl Desk<'_> {
 
     pub fn public_keys(&self) -> Answer<ConsortiumKeys> {
         let eras = ERAS.with_prefix(self.db, &()).collect::<Result<_, _>>()?;
-        Ok(ConsortiumKeys { eras, directory: (*self.context.directory).clone() })
+        Ok(ConsortiumKeys {
+            eras,
+            directory: (*self.context.directory).clone(),
+            abandoned: self.context.abandoned.to_vec(),
+        })
     }
 }

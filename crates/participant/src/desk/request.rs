@@ -65,10 +65,14 @@ impl Desk<'_> {
         &self,
         request: &Submission,
         edition: u64,
+        key_ids: &seal::KeyIds,
     ) -> Result<(), Problem> {
         let roster = self.context.keyring.roster();
         let is_recipient = |member| request.parts.iter().any(|(it, _)| *it == member);
-        if edition > roster.edition || self.context.has_rekeyed(edition, is_recipient) {
+        if edition > roster.edition
+            || self.context.has_rekeyed(edition, is_recipient)
+            || !key_ids.are_current(roster)
+        {
             return Err(stale());
         }
         Ok(())

@@ -144,8 +144,8 @@ impl Feed {
         let Self { core, serving, place, .. } = self;
         let is_governed = batch.is_governed();
         let key_epoch = is_governed.then(|| core.context().keyring.key_epoch());
-        if is_governed {
-            core.on_keys(commit::read_keys(&self.config.seed)?)?;
+        if is_governed && let Some(keys) = commit::reread_keys(&self.config.seed) {
+            core.on_keys(keys)?;
         }
         if *place == Place::OwnThread && batch.deliveries.len() >= WORTH_LOOKING_AHEAD {
             let _ = self.opener.try_send(core.look_ahead(batch));

@@ -5,6 +5,7 @@ use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use commit::MissingKey;
 use envelope::Keychain;
 use ledger::Offset;
 use shell::NodeError;
@@ -73,10 +74,25 @@ fn read_until(
 ) -> Result<(), NodeError> {
     let (mut findings, mut asked_at) = (Findings::default(), Instant::now());
     shared.report(Offset::ZERO, Some("its store to open"));
+    let mut lost = Vec::new();
     while !stop.is_cancelled() {
-        let keys = commit::read_keys(&config.seed)?;
+        let keys = commit::with_stand_ins(commit::read_keys(&config.seed)?, &lost);
         let waiting_for = match open_and_read(config, &keys, &mut findings, shared, stop) {
             Ok(()) => continue,
+            Err(Stop::Node(error)) if error.code == MissingKey::CODE => {
+                shared.report(Offset::ZERO, Some("the registry, as it lacks announced keys"));
+                let reading = commit::read_lost_keys(
+                    &config.sequencers,
+                    &config.tls,
+                    &config.seed,
+                    &config.governance,
+                );
+                match block_until(stop, reading) {
+                    Some(found) if found.iter().all(|it| lost.contains(it)) => return Err(error),
+                    found => lost = found.unwrap_or_default(),
+                }
+                continue;
+            }
             Err(Stop::Node(error)) => return Err(error),
             Err(Stop::Wait(what)) => what,
             Err(Stop::Stranded(what)) => {

@@ -7,7 +7,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shell::Fingerprint;
 use stream::wire::Reply;
-use stream::{Approval, Delivery, MAX_PASSES, MemberId, Pass, PassHashes, Policy, Position};
+use stream::{
+    Approval, Delivery, MAX_PASSES, MemberId, Pass, PassHash, PassHashes, Policy, Position,
+};
 
 use crate::Output;
 
@@ -23,7 +25,7 @@ pub struct ConnectionId(pub u64);
 struct Connection {
     member: MemberId,
     certificate: Fingerprint,
-    shown: Vec<Pass>,
+    shown: Vec<PassHash>,
     approval: Approval,
     basis: Position,
     unflushed_weight: usize,
@@ -73,9 +75,10 @@ impl Connections {
         self.open.get(&connection).map(|open| open.member)
     }
 
+    /// Only once for each connection, since a long list takes a while to hash.
     pub fn show(&mut self, connection: ConnectionId, passes: &[Pass]) {
-        if let Some(open) = self.open.get_mut(&connection) {
-            open.shown = passes.iter().take(MAX_PASSES).cloned().collect();
+        if let Some(open) = self.open.get_mut(&connection).filter(|it| it.shown.is_empty()) {
+            open.shown = passes.iter().take(MAX_PASSES).map(Pass::hash).collect();
         }
     }
 
@@ -117,7 +120,7 @@ impl Connections {
     pub fn lacks_pass(&self, connection: ConnectionId, wanted: &PassHashes) -> bool {
         let lacks = |open: &Connection| {
             let wanted = wanted.get(&open.member);
-            wanted.is_some_and(|hash| open.shown.iter().all(|pass| pass.hash() != *hash))
+            wanted.is_some_and(|hash| !open.shown.contains(hash))
         };
         self.open.get(&connection).is_some_and(lacks)
     }

@@ -156,7 +156,8 @@ fn rotation(
 ) -> [(Duration, Item); 2] {
     let keys = SecretKeys::derive(&Seed::random(&mut env.dice.0));
     let (name, to) = (member.to_string(), Announcement::from(&keys));
-    let change = Change::RotateKeys { name, to, overlap: *Change::OVERLAPS.start() };
+    let change =
+        Change::RotateKeys { name, to, overlap: *Change::OVERLAPS.start(), lost: Vec::new() };
     [(made_at, Item::NewKeys(member, keys.into())), (announced_at, Item::Change(change.into()))]
 }
 

@@ -83,7 +83,8 @@ fn every_reader_stops_where_governance_begins_another_version() {
 #[test]
 fn a_trade_that_another_version_sealed_is_refused_by_name() {
     let parts = [(MemberId::MEDIATOR, "tree".into())].into();
-    let ours = Sealed { edition: 0, directory_size: 0, parts }.encode();
+    let ours =
+        Sealed { edition: 0, key_ids: Default::default(), directory_size: 0, parts }.encode();
     let code = |bytes: &[u8]| Sealed::decode(bytes).err().map(|problem| problem.code.as_str());
     assert_eq!(code(&ours), None);
     assert_eq!(code(&[&LATER.mark(), &ours[5..]].concat()), Some("VERSION_MISMATCH"));

@@ -91,6 +91,9 @@ enum Action {
         /// How long what was already made with the old keys stays good, such as a waiting instruction
         #[arg(long, default_value = "10m", value_parser = humantime::parse_duration, value_name = "SPAN")]
         overlap: Duration,
+        /// Do not ask the member's nodes whether they have the new seed, or any earlier one that the file lacks
+        #[arg(long, requires = "to")]
+        trust_file: bool,
         #[command(flatten)]
         governed: Governed,
     },
@@ -294,9 +297,11 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let listing = Listing { kind, issuer };
             governed.change(output, |_| Ok(Change::AddInstrument { instrument, listing }.into()))
         }
-        Action::RotateKeys { member, to, overlap, governed } => {
+        Action::RotateKeys { member, to, overlap, trust_file, governed } => {
             let keys = to.as_deref().map(NewKeys::load).transpose()?;
-            governed.change(output, |it| it.rotate_keys(&member, keys, overlap))
+            governed.change_after(output, async |it| {
+                it.rotate_keys(&member, keys, overlap, trust_file).await
+            })
         }
         Action::MoveSequencer { node, address, listen, health_port, governed } => {
             let address =
@@ -386,15 +391,23 @@ impl Governed {
         output: Output,
         draft: impl FnOnce(&Governance) -> Result<Motion, ClusterError>,
     ) -> Result<ExitCode, Failure> {
+        self.change_after(output, async |it| draft(it))
+    }
+
+    fn change_after(
+        self,
+        output: Output,
+        draft: impl AsyncFnOnce(&Governance) -> Result<Motion, ClusterError>,
+    ) -> Result<ExitCode, Failure> {
         self.governor.act(async |cluster, key| {
             let mut governance = Governance::open(cluster.clone(), key).await?;
             if let Some(file) = &self.propose {
-                let motion = draft(&governance)?;
+                let motion = draft(&governance).await?;
                 let proposal = governance.propose(motion, self.valid_for)?;
                 return sign(proposal, file, &cluster, key, output).await;
             }
             governance.check_is_quorum()?;
-            let made = governance.enact(draft(&governance)?).await?;
+            let made = governance.enact(draft(&governance).await?).await?;
             report::change(governance.cluster(), made, output).await
         })
     }
