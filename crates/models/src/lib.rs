@@ -9,6 +9,9 @@ mod check;
 pub mod commit;
 pub mod preview;
 pub mod restart;
+pub mod resumption;
+pub mod runs;
 pub mod sides;
+pub mod witnesses;
 
 pub use check::{CounterExample, Report, check, refute};

@@ -1,0 +1,129 @@
+//! Which witnesses a leader must have heard before it goes on from disks that may be old copies.
+//!
+//! Each tick commits one entry. The leader notes its head in the object store whenever that is there,
+//! and members read as they like. Then the sequencers' disks go back to a copy, any members go back
+//! too, and any witnesses stay silent. No rule can find a loss of which no witness knows, so the
+//! promise says exactly what may go unnoticed.
+
+use stateright::{Model, Property};
+
+pub const ONLY_THE_UNKNOWABLE: &str = "a short log goes on only if no member knows more, or the \
+                                       store has answered, and its notes end just before the copy";
+
+const TICKS: u8 = 5;
+/// How far the log may run beyond the newest note before the store cannot vouch for it.
+const NOTE_LAG: u8 = 1;
+
+/// One rule, taken away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weakening {
+    /// The leader goes on when it has waited long enough.
+    Timeout,
+    /// One member's answer is enough.
+    AnyMember,
+    /// A store vouches even if its notes had stopped long before the log's end.
+    AnyNote,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    head: u8,
+    note: u8,
+    read: [u8; 2],
+    /// Set once the disks have gone back.
+    start: Option<Start>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Start {
+    copy: u8,
+    store_answers: bool,
+    members_answer: [bool; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Commit,
+    Note,
+    Read(usize),
+    MemberGoesBack(usize),
+    Start(Start),
+}
+
+pub struct Witnesses(pub Option<Weakening>);
+
+impl Witnesses {
+    fn goes_on(&self, state: &State) -> Option<Start> {
+        let start @ Start { copy, store_answers, members_answer } = state.start?;
+        let is_refuted = (store_answers && state.note > copy)
+            || (0..2).any(|member| members_answer[member] && state.read[member] > copy);
+        let is_vouched_for = (store_answers && copy <= state.note + NOTE_LAG)
+            || members_answer == [true; 2]
+            || match self.0 {
+                Some(Weakening::Timeout) => true,
+                Some(Weakening::AnyMember) => members_answer.contains(&true),
+                Some(Weakening::AnyNote) => store_answers,
+                None => false,
+            };
+        (is_vouched_for && !is_refuted).then_some(start)
+    }
+}
+
+impl Model for Witnesses {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.start.is_some() {
+            return;
+        }
+        actions.extend((state.head < TICKS).then_some(Action::Commit));
+        actions.push(Action::Note);
+        actions.extend((0..2).flat_map(|it| [Action::Read(it), Action::MemberGoesBack(it)]));
+        for (copy, bits) in (0..=state.head).flat_map(|copy| (0..8).map(move |bits| (copy, bits))) {
+            let [store_answers, members_answer @ ..] = [1, 2, 4].map(|bit| bits & bit != 0);
+            actions.push(Action::Start(Start { copy, store_answers, members_answer }));
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        match action {
+            Action::Commit => state.head += 1,
+            Action::Note => state.note = state.head,
+            Action::Read(member) => state.read[member] = state.head,
+            Action::MemberGoesBack(member) => {
+                state.read[member] = state.read[member].checked_sub(1)?
+            }
+            Action::Start(start) => state.start = Some(start),
+        }
+        Some(state)
+    }
+
+    fn format_step(&self, _: &State, action: Action) -> Option<String> {
+        Some(format!("{action:?}"))
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONLY_THE_UNKNOWABLE, |model: &Self, state| {
+                model.goes_on(state).is_none_or(|Start { copy, store_answers, .. }| {
+                    state.read.iter().all(|read| *read <= copy)
+                        || (store_answers && (state.note..=state.note + NOTE_LAG).contains(&copy))
+                })
+            }),
+            Property::sometimes("a whole log goes on without any member", |model: &Self, state| {
+                model
+                    .goes_on(state)
+                    .is_some_and(|it| it.copy == TICKS && it.members_answer == [false; 2])
+            }),
+            Property::sometimes("a whole log goes on without the store", |model: &Self, state| {
+                model.goes_on(state).is_some_and(|it| it.copy == TICKS && !it.store_answers)
+            }),
+        ]
+    }
+}

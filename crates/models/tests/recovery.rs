@@ -1,0 +1,51 @@
+//! The rules by which the sequencers recover hold, and each is there for a reason.
+
+use models::resumption::{self, Resumption};
+use models::runs::{self, Runs};
+use models::witnesses::{self, Witnesses};
+use models::{Report, check, refute};
+
+fn holds(report: Report) {
+    println!("{report}");
+    assert!(report.holds());
+}
+
+fn is_broken(weakening: impl std::fmt::Debug, report: Report) {
+    println!("{weakening:?}: {report}");
+    assert!(report.counter_example.is_some(), "{weakening:?}");
+}
+
+#[test]
+fn of_two_processes_for_one_replica_only_one_counts() {
+    use runs::Weakening::*;
+    holds(check(Runs(None)));
+    for weakening in [AnyRun, NoAgreement, SilentUntilJoined, EveryQuestionClaims] {
+        is_broken(weakening, refute(Runs(Some(weakening)), runs::ONE_RUN_COUNTS));
+    }
+}
+
+#[test]
+fn old_disks_go_on_only_where_no_witness_can_know_better() {
+    use witnesses::Weakening::*;
+    holds(check(Witnesses(None)));
+    for weakening in [Timeout, AnyMember, AnyNote] {
+        is_broken(weakening, refute(Witnesses(Some(weakening)), witnesses::ONLY_THE_UNKNOWABLE));
+    }
+}
+
+#[test]
+fn a_resumed_log_keeps_all_up_to_the_offset_that_it_names_and_nothing_after() {
+    use resumption::Weakening::*;
+    use resumption::{NOTHING_EARLIER_IS_LOST, NOTHING_KNOWN_IS_LOST, NOTHING_LATER_STANDS};
+    holds(check(Resumption(None)));
+    for (weakening, promise) in [
+        (TrustTheTail, NOTHING_EARLIER_IS_LOST),
+        (KeepTheTail, NOTHING_LATER_STANDS),
+        (IgnoreHolders, NOTHING_KNOWN_IS_LOST),
+        (ArchiveMustHaveTheTail, NOTHING_KNOWN_IS_LOST),
+        (BestByTerm, NOTHING_KNOWN_IS_LOST),
+        (NameTheFirstProof, NOTHING_LATER_STANDS),
+    ] {
+        is_broken(weakening, refute(Resumption(Some(weakening)), promise));
+    }
+}
