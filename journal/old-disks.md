@@ -11,6 +11,8 @@ the clients' record after a disaster. A replica that had not itself restarted ne
 
 ## Three witnesses
 
+The bounded wait below has since been given up: see [bug 103](103-old-sequencer-disks-spend-cash-twice.md).
+
 | option | verdict |
 | --- | --- |
 | a survivor halts if most disks lack an entry that it knows to be committed | argued. One old disk beside one that is merely behind looks the same, and must not halt |

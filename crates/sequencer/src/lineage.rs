@@ -4,6 +4,8 @@
 //! ended by its offset. It holds because an epoch has a random id and one author, whose entries are
 //! one unbroken run. The list is kept for ever, so the answer does not depend on what has been pruned.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stream::{Abandoned, Position, Premise, Timestamp};
 
@@ -56,6 +58,15 @@ impl Lineage {
     }
 }
 
+/// The id of an epoch whose entries this replica makes. All but one byte of it is `random`.
+pub fn epoch_id(random: u64, author: u8) -> u64 {
+    random << 8 | u64::from(author)
+}
+
+pub fn author(position: Position) -> u8 {
+    position.epoch[0]
+}
+
 /// Adds to `epochs` what `next` changes, as the stamp of the entry that follows `previous`.
 pub fn extend(epochs: &mut Vec<Epoch>, previous: &Stamp, next: &Stamp) {
     if next.epoch_count == previous.epoch_count {
@@ -106,6 +117,16 @@ pub fn has_premise(epochs: &[Epoch], head: &Stamp, premise: Premise) -> bool {
     let own = epochs.iter().rposition(|epoch| epoch.id == premise.epoch);
     let end = |own: usize| epochs.get(own + 1).map_or(head.position.offset, |next| next.after);
     own.is_some_and(|own| premise.timestamp <= end(own))
+}
+
+/// For how long leaders have stamped since `offset`. The outages between their epochs do not count.
+pub fn time_run_since(epochs: &[Epoch], head: &Stamp, offset: Timestamp) -> Duration {
+    let mut end = head.position.offset;
+    let spans = epochs.iter().rev().map(|it| (it.first, std::mem::replace(&mut end, it.after)));
+    spans
+        .take_while(|(_, end)| *end > offset)
+        .map(|(first, end)| end.since(first.max(offset)))
+        .sum()
 }
 
 pub fn abandoned(epochs: &[Epoch]) -> Vec<Abandoned> {

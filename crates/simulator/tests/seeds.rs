@@ -251,7 +251,7 @@ fn any_one_witness_halts_old_disks_before_anything_is_ordered_or_served() {
         "halts for old disks, on a survivor's word",
         "halts for old disks, on the object store's word",
         "halts for old disks, on a member's word",
-        "halts for old disks, after the log had gone on",
+        "halts for old disks, after waiting for a witness",
         "disasters after which the clients' record holds",
     ] {
         assert!(tally.get(Group::Recovery, name) > 0, "no run exercised: {name}");

@@ -2,9 +2,12 @@
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use shell::Identity;
 use shell::tls::{Connection, Tls};
+
+const HEAD_START: Duration = Duration::from_millis(100);
 
 /// An address gives no authority, as whoever answers there must still prove to be the replica. So
 /// the last one is tried beside the new, and a move may be announced before it happens.
@@ -33,14 +36,24 @@ impl Addresses {
         }
     }
 
+    pub fn latest(&self, replica: u8) -> String {
+        self.lock()[usize::from(replica)].latest.clone()
+    }
+
     pub async fn dial(&self, tls: &Tls, replica: u8) -> io::Result<Connection> {
         let Whereabouts { latest, before } = self.lock()[usize::from(replica)].clone();
         let peer = Identity::Sequencer(replica);
         let Some(before) = before else { return tls.connect(&latest, peer).await };
-        tokio::select! {
-            Ok(connection) = tls.connect(&latest, peer) => Ok(connection),
-            Ok(connection) = tls.connect(&before, peer) => Ok(connection),
-            else => Err(io::ErrorKind::ConnectionRefused.into()),
+        // An old machine may still answer, so the new address has a head start.
+        let mut at_latest = std::pin::pin!(tls.connect(&latest, peer));
+        match tokio::time::timeout(HEAD_START, &mut at_latest).await {
+            Ok(Ok(connection)) => Ok(connection),
+            Ok(Err(_)) => tls.connect(&before, peer).await,
+            Err(_) => tokio::select! {
+                Ok(connection) = at_latest => Ok(connection),
+                Ok(connection) = tls.connect(&before, peer) => Ok(connection),
+                else => Err(io::ErrorKind::ConnectionRefused.into()),
+            },
         }
     }
 

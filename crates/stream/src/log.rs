@@ -232,7 +232,7 @@ impl fmt::Debug for Delivery {
 }
 
 /// A place in the log, and proof of which log that is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     /// The timestamp of a committed entry.
     pub offset: Timestamp,

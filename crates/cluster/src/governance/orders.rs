@@ -220,6 +220,7 @@ async fn resume_log(
                 }
             }
         };
+        not_halted = 0;
         obstacles.insert(asked, obstacle);
         if Instant::now() >= deadline {
             let waits = obstacles

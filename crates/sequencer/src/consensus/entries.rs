@@ -16,9 +16,11 @@ pub fn from_raft(entry: eraftpb::Entry) -> Entry {
     Entry { id: LogId { term: entry.term, index: entry.index }, data: entry.data }
 }
 
+#[derive(Default)]
 pub struct Entries {
     pub voters: ConfState,
     pub term_at_start: u64,
+    pub commit_at_start: u64,
     pub base: LogId,
     pub base_stamp: Stamp,
     pub entries: VecDeque<Entry>,
@@ -29,10 +31,16 @@ impl Entries {
         self.entries.back().map_or(self.base, |entry| entry.id)
     }
 
+    /// The last entry up to `index` that has a stamp, or else the base.
+    pub fn stamped_at(&self, index: u64) -> (LogId, Stamp) {
+        let count = index.saturating_sub(self.base.index).min(self.entries.len() as u64);
+        let mut through = self.entries.range(..count as usize).rev();
+        through.find_map(|it| Some((it.id, it.stamp()?))).unwrap_or((self.base, self.base_stamp))
+    }
+
     /// The state of the log after the entry at `index`.
     pub fn stamp_at(&self, index: u64) -> Stamp {
-        let through = self.entries.iter().rev().skip_while(|entry| entry.id.index > index);
-        through.filter_map(Entry::stamp).next().unwrap_or(self.base_stamp)
+        self.stamped_at(index).1
     }
 
     pub fn append(&mut self, entries: &[Entry]) {
@@ -59,7 +67,7 @@ impl Entries {
 
 impl Storage for Entries {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let (term, commit) = (self.term_at_start, self.base.index);
+        let (term, commit) = (self.term_at_start, self.commit_at_start);
         Ok(RaftState::new(HardState { term, commit, ..Default::default() }, self.voters.clone()))
     }
 

@@ -293,7 +293,8 @@ impl FailSlowDetector {
         };
         let comparisons = [
             (Cause::Processor, of_most_others(|report| report.stall)),
-            (Cause::Disk, of_most_others(|report| report.sync)),
+            // A stall that all have may fall within the syncs of one replica alone.
+            (Cause::Disk, of_most_others(|report| report.sync.max(report.stall))),
             (Cause::Link, leader.and_then(|leader| self.compare_links(now, leader))),
         ];
         // Where all stall at random, any one replica is now and then the worst several times running.

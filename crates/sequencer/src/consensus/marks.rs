@@ -1,7 +1,7 @@
 //! Rollback detection by gossiped high-water marks: the replicas remember how far each other's disks
 //! have reached, so that one which survives can tell an old disk from one that is merely behind.
 //!
-//! **Invariant.** A mark names an entry that was committed and that the disk had synced. Raft never
+//! **Invariant.** A mark names a stamped entry that was committed and that the disk had synced. Raft never
 //! takes such an entry away, so a log that ends before its mark has been rolled back. Answers carry
 //! all the marks, so a replica learns its own before it rejoins. Only it can compare the two, since to
 //! any other a mark may be newer than the answer.
@@ -31,6 +31,15 @@ impl Marks {
         if mark.term < self.void_before { LogId::default() } else { mark }
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = LogId> {
+        (0..self.by_replica.len() as u8).map(|replica| self.of(replica))
+    }
+
+    pub(super) fn raise(&mut self, replica: u8, applied: LogId) {
+        let mark = &mut self.by_replica[usize::from(replica)];
+        *mark = applied.max(*mark);
+    }
+
     pub(super) fn void_before(&mut self, term: u64) {
         self.void_before = term.max(self.void_before);
     }
@@ -50,16 +59,12 @@ impl Consensus {
             return;
         }
         self.gossip_marks_at = now.monotonic + GOSSIP_EVERY;
-        let log = &self.node.raft.raft_log;
-        let applied = LogId { term: log.term(log.applied).unwrap_or(0), index: log.applied };
-        let own = &mut self.marks.by_replica[usize::from(self.seat.replica)];
-        *own = applied.max(*own);
         self.seat.others().for_each(|peer| self.send(now, peer, Body::Marks(self.marks)));
     }
 
     /// Whether its disk is known to be an old one.
     pub(super) fn is_behind_its_mark(&self) -> bool {
-        self.synced < self.marks.of(self.seat.replica)
+        self.node.store().stamped_at(self.synced.index).0 < self.marks.of(self.seat.replica)
     }
 
     /// An old disk must stay suspect until it reaches a floor, though it will pass its mark before that.

@@ -19,6 +19,8 @@ use crate::spare::Synced;
 /// It may be lost, delayed, repeated or overtaken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage {
+    /// Which process has sent it.
+    pub(super) run: u64,
     /// The last pass that the sender had from the receiver.
     pub(super) shown: u64,
     /// The pass that the receiver must show from now on.
@@ -63,6 +65,7 @@ impl PeerMessage {
     pub(crate) fn of_snapshot(base: Base) -> Self {
         let body = Body::Raft { term: 1, call: Call::Snapshot(base.into()) };
         Self {
+            run: 0,
             shown: 0,
             issued: 0,
             retirement: Retirement::default(),
@@ -80,6 +83,8 @@ pub(super) enum Body {
     Greeting,
     Question {
         nonce: u64,
+        /// Whether it is of the first round, and so asks for the sender's run to be heard.
+        is_claim: bool,
         /// Whether the asker's last round found that entries may have been lost.
         is_halted: bool,
         /// The proof of that, if it has any.
@@ -87,7 +92,7 @@ pub(super) enum Body {
     },
     Answer {
         nonce: u64,
-        report: Report,
+        report: Box<Report>,
     },
     Raft {
         term: u64,
@@ -101,6 +106,8 @@ pub(super) enum Body {
     MembersSynced(Synced),
     /// For the replica too: the leader leaves the archive to it for a while.
     Upload,
+    /// The sender hears another run of the receiver than the one whose pass this shows.
+    Unheard,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Answering the restart rule's questions, halting for lost entries, and the unclean leader election
 //! that an operator may order then.
 //!
-//! **Invariant.** A log is resumed only from the greatest of all the replicas' logs, or from an
+//! **Invariant.** A log is resumed only from the [best](Survey::best) of all the replicas' logs, or from an
 //! archive that extends it, and only while no other log can change. It holds because the order first
 //! spreads as a [`Loss`], which suspends each replica until it sees a resumed log. That log ends in an
 //! entry of a new term, so it is everybody's floor, and no other replica can be elected.
@@ -17,22 +17,26 @@ use raft::eraftpb::Snapshot;
 use shell::NodeError;
 use stream::Timestamp;
 
-use super::entries::to_raft;
+use super::entries::{Entries, to_raft};
 use super::marks::Marks;
-use super::message::Body;
+use super::message::{Body, PeerMessage};
 use super::restart::Answered;
 use super::survey::{Loss, Report, Survey};
-use super::{Consensus, raft_id};
+use super::{Consensus, raft_id, raft_node};
 use crate::entry::{Base, Draft, Entry, LogId, Resumed, Stamp};
-use crate::{Now, Write};
+use crate::{Now, Output, Write};
 
 impl Consensus {
     fn report(&self) -> Report {
         let is_restarting = self.restart.waiting_for().is_some();
+        let (stamped, stamp) = self.node.store().stamped_at(self.synced.index);
         Report {
+            runs: self.restart.runs(),
             term: self.node.raft.term,
             synced: self.synced,
-            resumed: self.node.store().stamp_at(self.synced.index).resumed,
+            stamped,
+            end: stamp.position.offset,
+            resumed: stamp.resumed,
             is_suspect: self.is_suspect || (is_restarting && self.is_behind_its_mark()),
             is_confirmed: self.doubt.is_confirmed(),
             marks: self.marks,
@@ -44,13 +48,54 @@ impl Consensus {
         }
     }
 
-    fn is_settled(&self) -> bool {
-        self.unsynced.is_empty() && !self.node.has_ready()
+    pub fn is_settled(&self) -> bool {
+        self.unsynced.is_empty() && !self.node.has_ready() && self.must_rewind_to().is_none()
+    }
+
+    /// Old disks may have elected a leader, and committed its entry where the true log has another.
+    /// Raft would take the two for the same, so a replica that is held by a loss forgets, as a restart
+    /// would, that any such entry at the end of its log is committed.
+    fn must_rewind_to(&self) -> Option<u64> {
+        self.restart.waiting_for().and(self.loss).filter(|loss| self.stands(*loss))?;
+        let committed = self.node.raft.raft_log.committed;
+        Some(self.node.store().stamped_at(committed).0.index).filter(|index| *index < committed)
+    }
+
+    /// Raft must have nothing ready.
+    pub(super) fn rewind(&mut self) -> Option<u64> {
+        let commit_at_start = self.must_rewind_to().filter(|_| self.unsynced.is_empty())?;
+        let (term_at_start, entries) = (self.term(), std::mem::take(self.node.mut_store()));
+        self.node = raft_node(self.seat, Entries { term_at_start, commit_at_start, ..entries });
+        Some(commit_at_start)
     }
 
     pub(super) fn ask(&mut self, now: Now, peer: u8, nonce: u64) {
         let (is_halted, loss) = (self.halt().is_some(), self.loss.filter(|it| self.stands(*it)));
-        self.send(now, peer, Body::Question { nonce, is_halted, loss });
+        let is_claim = self.restart.is_claiming();
+        self.send(now, peer, Body::Question { nonce, is_claim, is_halted, loss });
+    }
+
+    /// Returns whether `message` may be read. If not, its sender is told what it lacks.
+    pub(super) fn admit_run(&mut self, now: Now, from: u8, message: &PeerMessage) -> bool {
+        let hears = self.restart.hears(from, message.run);
+        match message.body {
+            Body::Question { is_claim: true, .. } => {
+                if self.restart.claim(from, message.run, message.shown) {
+                    return true;
+                }
+                self.send(now, from, Body::Greeting);
+            }
+            _ if hears != Some(false) => return true,
+            Body::Greeting | Body::Unheard => {}
+            _ => {
+                let mut output = self.addressed(now, from, Body::Unheard);
+                if let Output::Peer { message: reply, .. } = &mut output {
+                    reply.shown = message.issued;
+                }
+                self.outputs.push(output);
+            }
+        }
+        false
     }
 
     pub(super) fn on_question(&mut self, now: Now, from: u8, nonce: u64) {
@@ -59,7 +104,7 @@ impl Consensus {
             self.shortcut.forget(from);
             self.doubt.asked_by(from);
         }
-        self.send(now, from, Body::Answer { nonce, report: self.report() });
+        self.send(now, from, Body::Answer { nonce, report: self.report().into() });
     }
 
     pub(super) fn on_answer(&mut self, now: Now, from: u8, nonce: u64, report: Report) {
@@ -67,6 +112,11 @@ impl Consensus {
         match self.restart.answer(now.monotonic, from, nonce, report, self.report()) {
             Some(Answered::GoOn { adopt }) => {
                 adopt.into_iter().for_each(|term| self.rejoin(now.monotonic, term));
+                // Old disks that have held an election would win, and overwrite one that is put back.
+                let survey = self.restart.survey();
+                if let Some(loss) = survey.and_then(|it| it.loss_of(self.committed_before_start)) {
+                    return self.declare_loss(now.monotonic, loss);
+                }
                 self.check_floor(now.monotonic);
                 self.seat.others().for_each(|peer| self.send(now, peer, Body::Greeting));
             }
@@ -113,7 +163,12 @@ impl Consensus {
     }
 
     /// An error is the end of this replica.
-    pub fn check_disk_is_usable(&self) -> Result<(), NodeError> {
+    pub fn check_may_run(&self) -> Result<(), NodeError> {
+        if self.is_replaced {
+            let message = "another process has started as this replica, and the others now hear \
+                           only that one; if the replica was moved, take this machine out of use";
+            return Err(NodeError::permanent("SEQUENCER_REPLACED", message));
+        }
         let Some(lost_after) = self.abandoned_after else { return Ok(()) };
         let message = format!(
             "this replica's disk holds entries after {lost_after}, which an operator has given up; \
@@ -190,9 +245,20 @@ impl Consensus {
         loss.through >= self.resumed_at()
     }
 
-    /// Halts every replica until an operator resumes the log. See [`Loss`] for the arguments.
-    pub fn declare_loss(&mut self, now: Duration, through: Timestamp, after: Option<Timestamp>) {
-        self.note_loss(now, Loss { through: through.max(self.resumed_at()), after });
+    /// Halts every replica until an operator resumes the log.
+    pub fn declare_loss(&mut self, now: Duration, loss: Loss) {
+        self.note_loss(now, Loss { through: loss.through.max(self.resumed_at()), ..loss });
+    }
+
+    /// Whether Raft or any mark says so of this entry of its own log.
+    pub fn is_known_committed(&self, entry: LogId) -> bool {
+        entry.index <= self.node.raft.raft_log.committed
+            || self.marks.all().any(|mark| mark.term == entry.term && mark >= entry)
+    }
+
+    /// The last entry up to `index` that has a stamp.
+    pub fn stamped_at(&self, index: u64) -> (LogId, Stamp) {
+        self.node.store().stamped_at(index)
     }
 
     pub(super) fn note_loss(&mut self, now: Duration, loss: Loss) {
@@ -224,9 +290,15 @@ impl Consensus {
         self.chosen().filter(|_| is_free).map(|_| self.last_stamp().resumed.at)
     }
 
-    /// Ends this replica's log, or else `archived`, with an entry that gives up whatever was lost.
+    /// Puts an entry that gives up whatever was lost after `kept` in this replica's log, or else after `archived`.
     /// The replica must be the best of a [frozen](Survey::is_frozen) survey.
-    pub fn resume(&mut self, archived: Option<Base>, resumed: Resumed, time: Timestamp) {
+    pub fn resume(
+        &mut self,
+        kept: LogId,
+        archived: Option<Base>,
+        resumed: Resumed,
+        time: Timestamp,
+    ) {
         let survey = self.halt().expect("only a halted replica is resumed");
         assert!(survey.is_frozen() && survey.best() == self.seat.replica);
         // Lost disks may turn up again, with terms that no survivor has heard of. The `time` in
@@ -234,12 +306,12 @@ impl Consensus {
         let term = (survey.term().max(self.node.raft.term) + 1).max(time.0 / 1000);
         let last_index = survey.last_index();
         self.node.raft.become_follower(term, INVALID_ID);
-        let mut previous = self.last_stamp();
+        let (mut after, mut previous) = self.stamped_at(kept.index);
         if let Some(mut base) = archived {
             // Under an id that no replica has, so that each is sent it whole. Indices must not go
             // back, or Raft would take an older copy of a lost disk for one that is ahead.
             let unused = LogId { term, index: last_index.max(base.checkpoint.id.index) + 1 };
-            (base.checkpoint.id, previous) = (unused, base.checkpoint.stamp);
+            (base.checkpoint.id, after, previous) = (unused, unused, base.checkpoint.stamp);
             let mut snapshot = Snapshot::default();
             let metadata = snapshot.mut_metadata();
             LogId { term: metadata.term, index: metadata.index } = unused;
@@ -247,10 +319,12 @@ impl Consensus {
             assert!(self.node.raft.restore(snapshot), "it is beyond every log");
             self.snapshot = Some(base);
         }
-        let previous = Stamp { resumed, ..previous.in_new_epoch(self.fresh()) };
+        let previous = Stamp { resumed, ..previous.in_new_epoch(self.fresh_epoch()) };
         let data = Draft::new(previous, resumed.at).finish(false).1.into();
-        let entry = Entry { id: LogId { term, index: self.last_index() + 1 }, data };
-        self.node.raft.raft_log.append(&[to_raft(&entry)]);
+        let entry = Entry { id: LogId { term, index: after.index + 1 }, data };
+        let log = &mut self.node.raft.raft_log;
+        let appended = log.maybe_append(after.index, after.term, 0, &[to_raft(&entry)]);
+        appended.expect("it follows an entry of this log");
         // What has been answered so far speaks of the time before.
         self.restart.suspend();
     }

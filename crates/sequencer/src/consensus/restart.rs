@@ -24,12 +24,21 @@
 //! those answers can show. A late question or greeting costs a few messages, and never safety.
 //! These passes have nothing to do with a member's [`stream::Pass`], which shuts out its old keys.
 //!
-//! The `models` crate checks this rule exhaustively, and shows what goes wrong without each part.
+//! An earlier run may still be alive, as on the old machine of a replica that was moved, and may be
+//! handed a pass that was meant for its successor. So every message names its *run*, and a replica
+//! hears one run of each peer:
+//!
+//! - A question of the first round claims the seat. It must show the pass, which a late one cannot.
+//! - A replica that has started knows no runs. It takes those that answer its first round, if its
+//!   second shows that every other replica hears the same ones.
+//! - Any other run is told so. It begins again if it has yet to join, and otherwise ends.
+//!
+//! The `models` crate checks both rules exhaustively, and shows what goes wrong without each part.
 
 use std::time::Duration;
 
 use super::retirement::Retirement;
-use super::survey::{Report, Survey};
+use super::survey::{Report, Runs, Survey};
 use crate::Seat;
 use crate::entry::LogId;
 
@@ -57,6 +66,10 @@ struct Line {
     issued: u64,
     held: u64,
     answered_nonce: u64,
+    /// The only run of this peer that is heard.
+    run: Option<u64>,
+    /// The run that answered the first round.
+    met: Option<u64>,
 }
 
 /// A round is complete.
@@ -74,6 +87,10 @@ pub struct Restart {
     retirement: Retirement,
     seed: u64,
     drawn: u64,
+    /// Tells this process from any other that has had the seat.
+    run: u64,
+    /// Whether it has gone on from a round since it last claimed the seat.
+    has_joined: bool,
     lines: Vec<Line>,
     round: Option<Round>,
     floor: Option<LogId>,
@@ -95,6 +112,8 @@ impl Restart {
             retirement,
             seed,
             drawn: 0,
+            run: 0,
+            has_joined: false,
             lines,
             round,
             floor,
@@ -105,7 +124,48 @@ impl Restart {
         };
         restart.issue_passes();
         restart.begin(Purpose::DrawLines);
+        restart.run = restart.fresh();
         restart
+    }
+
+    pub fn run(&self) -> u64 {
+        self.run
+    }
+
+    /// For an answer: the run that it knows of each replica, in their order.
+    pub fn runs(&self) -> Runs {
+        let mut runs = Runs::default();
+        runs.iter_mut().zip(&self.lines).for_each(|(run, line)| *run = line.run.or(line.met));
+        runs[usize::from(self.seat.replica)] = Some(self.run);
+        runs
+    }
+
+    /// `None` if it knows of no run of `peer` yet.
+    pub fn hears(&self, peer: u8, run: u64) -> Option<bool> {
+        self.lines[usize::from(peer)].run.map(|heard| heard == run)
+    }
+
+    /// Whether its questions are those of the first round.
+    pub fn is_claiming(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.purpose == Purpose::DrawLines)
+    }
+
+    /// Returns whether `run` is heard from now on, in place of any other.
+    pub fn claim(&mut self, peer: u8, run: u64, shown: u64) -> bool {
+        let line = &mut self.lines[usize::from(peer)];
+        if shown == line.issued {
+            line.run = Some(run);
+        }
+        line.run == Some(run)
+    }
+
+    /// A peer hears another run in this seat. Returns whether that is the end of this one.
+    pub fn yield_seat(&mut self) -> bool {
+        if !self.has_joined && !self.is_claiming() {
+            self.issue_passes();
+            self.begin(Purpose::DrawLines);
+        }
+        self.has_joined
     }
 
     /// A number that neither this run nor any other has used.
@@ -131,6 +191,10 @@ impl Restart {
             |replica| Report { is_retired: Some(replica) == retired, ..Report::default() };
         let survey = Survey((0..self.seat.replica_count).map(unheard).collect());
         self.round = Some(Round { purpose, nonce, unanswered, survey });
+        if purpose == Purpose::DrawLines {
+            self.has_joined = false;
+            self.lines.iter_mut().for_each(|line| line.met = None);
+        }
         self.ask_at = Duration::ZERO;
     }
 
@@ -142,6 +206,10 @@ impl Restart {
     /// both rounds even if Raft was running.
     pub fn set_retirement(&mut self, retirement: Retirement, as_if_started: bool) {
         self.retirement = retirement;
+        if as_if_started {
+            // The others may have restarted without asking it.
+            self.lines.iter_mut().for_each(|line| line.run = None);
+        }
         if as_if_started || self.waiting_for().is_some() {
             self.begin(Purpose::DrawLines);
         } else if self.round.is_some() {
@@ -240,9 +308,18 @@ impl Restart {
         round.survey.0[usize::from(self.seat.replica)] = own;
         let round = self.round.take_if(|round| round.unanswered.is_empty())?;
         if round.purpose == Purpose::DrawLines {
+            for (replica, line) in self.lines.iter_mut().enumerate() {
+                line.met = round.survey.0[replica].runs[replica];
+            }
             self.begin(Purpose::Rejoin);
             return None;
         }
+        if !round.survey.agrees_on_runs() {
+            self.begin(if self.has_joined { round.purpose } else { Purpose::DrawLines });
+            self.ask_at = now + REPEAT_QUESTION;
+            return None;
+        }
+        self.lines.iter_mut().for_each(|line| line.run = line.run.or(line.met));
         if round.survey.is_outdated(own.marks) && !round.survey.must_halt() {
             self.begin(round.purpose);
             return None;
@@ -259,6 +336,7 @@ impl Restart {
         let adopt = (round.purpose == Purpose::Rejoin).then_some(self.term);
         (self.floor, self.ask_at) = (Some(survey.floor()), now + ASK_AGAIN);
         self.issue_passes();
+        self.has_joined = true;
         Some(Answered::GoOn { adopt })
     }
 
@@ -273,5 +351,11 @@ impl Restart {
         let line = &mut self.lines[usize::from(peer)];
         line.held = issued;
         shown == line.issued
+    }
+
+    /// The question to repeat at once, now that `peer` has handed over the pass that it must show.
+    pub fn unanswered_claim(&self, peer: u8) -> Option<u64> {
+        let round = self.round.as_ref().filter(|_| self.is_claiming())?;
+        round.unanswered.contains(&peer).then_some(round.nonce)
     }
 }

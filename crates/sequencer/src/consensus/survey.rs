@@ -7,7 +7,7 @@
 //! that is proved in another way halts it too.
 
 use serde::{Deserialize, Serialize};
-use stream::Timestamp;
+use stream::{Position, Timestamp};
 
 use super::marks::Marks;
 use crate::entry::{LogId, Resumed};
@@ -20,13 +20,35 @@ pub struct Loss {
     pub through: Timestamp,
     /// Where it left the log. `None` if nothing is proved, but an operator has begun to resume the log.
     pub after: Option<Timestamp>,
+    /// A position in it, if that was the proof. A disk that is put back may have it after all.
+    pub proof: Option<Position>,
 }
+
+impl Loss {
+    pub fn proved_by(position: Position, after: Timestamp) -> Self {
+        Self { through: position.offset, after: Some(after), proof: Some(position) }
+    }
+
+    /// For an order to resume a log that ends at `end`.
+    pub fn ordered(end: Timestamp) -> Self {
+        Self { through: end, after: None, proof: None }
+    }
+}
+
+/// A run of each replica, in their order. See [`super::restart`].
+pub type Runs = [Option<u64>; 5];
 
 /// What a replica answers about itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
+    /// Its own, and those that it hears.
+    pub runs: Runs,
     pub term: u64,
     pub synced: LogId,
+    /// The last entry of that log that has a stamp, and its offset. Raft's own entries have none, and
+    /// say nothing of a log's age, since old disks can hold an election too.
+    pub stamped: LogId,
+    pub end: Timestamp,
     /// Of its synced log.
     pub resumed: Resumed,
     /// Its disk was found new, damaged or old, and has not reached a floor since.
@@ -83,10 +105,29 @@ impl Survey {
         self.latest_loss().filter(|loss| loss.through >= self.resumed_at())
     }
 
-    /// The first of the replicas with the greatest log.
+    pub fn end(&self) -> Timestamp {
+        self.greatest(|report| report.end)
+    }
+
+    /// The first of the replicas with the latest stamped entry. A leader stamps only once all before
+    /// is committed, so that log has every commit that any of the others has.
     pub fn best(&self) -> u8 {
-        let floor = self.floor();
-        self.0.iter().position(|it| it.synced == floor && !it.is_retired).unwrap_or_default() as u8
+        let latest = self.greatest(|report| report.stamped);
+        self.0.iter().position(|it| it.stamped == latest && !it.is_retired).unwrap_or_default()
+            as u8
+    }
+
+    /// Whether a majority has had this entry of the best log's last term, counting its author.
+    pub fn has_majority_for(&self, entry: LogId, author: u8) -> bool {
+        let holds = |it: &Report| it.stamped.term == entry.term && it.stamped >= entry;
+        let holders = (0..).zip(&self.0).filter(|(replica, it)| *replica == author || holds(it));
+        2 * holders.count() > self.0.len()
+    }
+
+    /// The loss, if the log that Raft would go on from lacks an entry that was `committed` before the round.
+    pub fn loss_of(&self, committed: LogId) -> Option<Loss> {
+        let floor = self.0.iter().max_by_key(|it| it.synced).filter(|it| it.stamped < committed)?;
+        Some(Loss { through: self.end(), after: Some(floor.end), proof: None })
     }
 
     pub fn suspects(&self) -> Vec<u8> {
@@ -97,11 +138,20 @@ impl Survey {
             .collect()
     }
 
+    /// Whether no replica hears another run of a peer than the one that has answered.
+    pub fn agrees_on_runs(&self) -> bool {
+        self.0.iter().enumerate().filter(|(_, own)| !own.is_retired).all(|(replica, own)| {
+            self.0
+                .iter()
+                .all(|it| it.runs[replica].is_none_or(|run| Some(run) == own.runs[replica]))
+        })
+    }
+
     /// Whether some replica answered before it had learned that its disk is old.
     pub fn is_outdated(&self, marks: Marks) -> bool {
         let mut reports = (0..).zip(&self.0);
         reports.any(|(replica, it)| {
-            it.is_restarting && !it.is_suspect && it.synced < marks.of(replica)
+            it.is_restarting && !it.is_suspect && it.stamped < marks.of(replica)
         })
     }
 
@@ -114,9 +164,17 @@ impl Survey {
         self.0.iter().any(|it| it.is_chosen)
     }
 
+    fn is_majority_suspect(&self) -> bool {
+        2 * self.suspects().len() > self.0.len()
+    }
+
     pub fn must_halt(&self) -> bool {
-        let is_majority_suspect = 2 * self.suspects().len() > self.0.len();
-        self.loss().is_some() || (is_majority_suspect && !self.has_chosen())
+        self.loss().is_some() || (self.is_majority_suspect() && !self.has_chosen())
+    }
+
+    /// Whether an order to resume the log is all that halts it.
+    pub fn is_halted_by_order_alone(&self) -> bool {
+        self.loss().is_some_and(|loss| loss.after.is_none()) && !self.is_majority_suspect()
     }
 
     /// Whether every replica is held by a loss, so that no log can change until one is resumed.
@@ -130,7 +188,10 @@ impl Survey {
     /// Why it must halt, for an operator.
     pub fn cause(&self) -> String {
         match self.loss() {
-            Some(Loss { through, after: Some(after) }) => format!(
+            Some(Loss { after: Some(after), proof: None, .. }) => {
+                format!("most disks have gone back to {after}, and one remembers later commits")
+            }
+            Some(Loss { through, after: Some(after), .. }) => format!(
                 "the log once reached {through}, but no replica has what followed {after} in it"
             ),
             Some(Loss { after: None, .. }) => "an order to resume the log is unfinished".to_owned(),

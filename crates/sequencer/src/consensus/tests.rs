@@ -11,7 +11,7 @@ const NOW: Now = Now { monotonic: Duration::ZERO, wall: Timestamp::ZERO };
 const LAST: LogId = LogId { term: 1, index: 1 };
 
 fn question(nonce: u64) -> Body {
-    Body::Question { nonce, is_halted: false, loss: None }
+    Body::Question { nonce, is_claim: false, is_halted: false, loss: None }
 }
 
 /// Replica 0 of three, with the other two played by the test.
@@ -71,6 +71,7 @@ impl Subject {
 
     fn hear(&mut self, from: u8, shown: u64, body: Body) -> Vec<Call> {
         let message = PeerMessage {
+            run: from.into(),
             assurance: Assurance::None,
             shown,
             issued: 0,
@@ -86,7 +87,10 @@ impl Subject {
     fn answer_round(&mut self, term: u64, synced: LogId) {
         self.settle();
         let (nonce, report) = (self.nonce, Report { term, synced, ..Report::default() });
-        (1..3).for_each(|peer| _ = self.hear(peer, 0, Body::Answer { nonce, report }));
+        let report = Box::new(Report { runs: [None, Some(1), Some(2), None, None], ..report });
+        for peer in 1..3 {
+            self.hear(peer, 0, Body::Answer { nonce, report: report.clone() });
+        }
     }
 
     /// From replica 1, as the leader of `term`.
@@ -204,7 +208,7 @@ fn an_answer_about_the_head_commits_nothing() {
     let mut subject = Subject::rejoined(1);
     subject.is_disk_stuck = true;
     subject.is_sent(2, NEXT);
-    let context = [subject.consensus.run, 1].map(u64::to_le_bytes).concat().into();
+    let context = [subject.consensus.restart.run(), 1].map(u64::to_le_bytes).concat().into();
     let call = Call::Head { index: NEXT.index, context };
     subject.hear(1, subject.passes[1], Body::Raft { term: 2, call });
     assert_eq!(subject.committed_once_synced(), LAST);

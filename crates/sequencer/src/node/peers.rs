@@ -77,6 +77,7 @@ async fn send(
     dialler: &Dialler,
     queue: &mut mpsc::Receiver<PeerMessage>,
 ) -> io::Result<()> {
+    let address = dialler.addresses.latest(peer);
     let socket = timeout(DEAD_AFTER, dialler.addresses.dial(&dialler.tls, peer)).await??;
     let (mut reader, mut writer) = tokio::io::split(socket);
     let write = async {
@@ -95,9 +96,11 @@ async fn send(
         Ok(())
     };
     let feel_pulse = async {
-        loop {
+        // After a move, it may be the old machine that answers here.
+        while dialler.addresses.latest(peer) == address {
             timeout(DEAD_AFTER, reader.read_u8()).await??;
         }
+        Ok(())
     };
     tokio::select! {
         biased;

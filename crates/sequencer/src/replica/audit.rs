@@ -4,36 +4,63 @@
 //! once a second. A member's outbox shows the position that it has read, which the sequencer had
 //! authenticated. Any of these that the whole log lacks proves a loss.
 //!
-//! **Invariant.** After a majority has started, the leader stamps nothing until it has held its log
-//! against the store and the members, or has waited its bounded time for those that are silent. A
-//! position is judged only against a head that a majority has confirmed since the position arrived, so
-//! a replica that is merely behind proves nothing. A replica notes nothing until its log has passed
-//! the store's check, so old disks cannot overwrite the proof against them.
+//! **Invariant.** After a majority has started, the leader stamps nothing until its log has passed a
+//! witness that can vouch for it, and it has waited a bounded time for the rest. These can vouch:
+//!
+//! - The object store, if its notes reach to within [`NOTE_LAG`] of the log's end. It was then
+//!   taking notes when the disks were last written, and would know of much that followed.
+//! - All the participants' nodes together. Fewer cannot, since those may have been rolled back too.
+//! - Governance, by resuming the log.
+//!
+//! The `models` crate shows what this leaves unnoticed. A position is judged only against a head that
+//! a majority has confirmed since the position arrived, so a replica that is merely behind proves
+//! nothing. A replica notes nothing until its log has passed the store's check, so old disks cannot
+//! overwrite the proof against them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stream::{MemberId, Position};
+use shell::Fingerprint;
+use stream::{MemberId, Policy, Position, Timestamp};
 
 use super::Replica;
 use super::heads::Heads;
 use crate::Output;
 use crate::archive::{End, Task};
+use crate::consensus::Loss;
 use crate::lineage::Placement;
 
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 const NOTE_EVERY: Duration = Duration::from_secs(1);
+/// In time during which the log ran. A note is due every second, and may be slow to arrive.
+const NOTE_LAG: Duration = Duration::from_secs(3);
 /// A member may have several nodes, of which any may have read furthest. Each dials within this time.
 const WAIT_FOR_NODES: Duration = Duration::from_millis(250);
-/// The longest that a member which is dead or hostile can hold the log up.
+/// The longest that a member which is dead or hostile can hold up a log that the store vouches for.
 const WAIT_FOR_MEMBERS: Duration = Duration::from_secs(1);
-/// The longest that an object store which hangs can.
+/// The longest that an object store which hangs can hold up one that the members vouch for.
 const WAIT_FOR_STORE: Duration = Duration::from_secs(2);
 
 /// A leader's wait for the witnesses.
 struct Hearing {
     began: Duration,
-    shown: BTreeSet<MemberId>,
+    /// The members that have shown a position, each with the certificates of its nodes that have.
+    shown: BTreeMap<MemberId, BTreeSet<Fingerprint>>,
+    /// When the last of the participants' nodes showed its position.
+    all_shown_at: Option<Duration>,
+    /// Its bounded waits are over, and nobody has vouched for the log.
+    lacks_witness: bool,
+}
+
+impl Hearing {
+    /// The participants of which some node has not shown its position.
+    fn silent<'a>(&'a self, policy: &'a Policy) -> impl Iterator<Item = MemberId> + 'a {
+        let participants = policy.terms.keys().filter(|it| **it >= MemberId::FIRST_PARTICIPANT);
+        participants.copied().filter(|member| {
+            let mut pins = policy.certificates.get(member).into_iter().flatten();
+            self.shown.get(member).is_none_or(|shown| pins.any(|pin| !shown.contains(pin)))
+        })
+    }
 }
 
 pub struct Audit {
@@ -77,6 +104,10 @@ impl Audit {
         self.hearing.is_none()
     }
 
+    pub fn lacks_witness(&self) -> bool {
+        self.hearing.as_ref().is_some_and(|hearing| hearing.lacks_witness)
+    }
+
     pub fn archive_end(&self) -> Option<&Result<Box<End>, String>> {
         self.found.as_ref()
     }
@@ -99,7 +130,12 @@ impl Replica {
     pub(super) fn begin_audit(&mut self, now: Duration) {
         let (audit, leading) = (&mut self.audit, self.consensus.leading());
         if self.consensus.doubt.review(leading) {
-            audit.hearing = Some(Hearing { began: now, shown: BTreeSet::new() });
+            audit.hearing = Some(Hearing {
+                began: now,
+                shown: BTreeMap::new(),
+                all_shown_at: None,
+                lacks_witness: false,
+            });
             audit.has_passed = false;
             audit.is_look_stale = audit.look_at.is_none();
             (audit.look_at, audit.found) = (audit.look_at.and(Some(now)), None);
@@ -124,7 +160,7 @@ impl Replica {
         for position in due {
             if let Placement::Missing { after } = self.history.place(position) {
                 self.audit.has_passed = false;
-                self.consensus.declare_loss(now, position.offset, Some(after));
+                self.consensus.declare_loss(now, Loss::proved_by(position, after));
             }
         }
         if self.history.applied_index == self.consensus.last_index() {
@@ -147,8 +183,10 @@ impl Replica {
     fn ask_the_store(&mut self, now: Duration) {
         let audit = &mut self.audit;
         let is_found = matches!(audit.found, Some(Ok(_)));
-        let must_look =
-            !is_found || self.consensus.halt().is_some() || self.archiving.problem().is_some();
+        let must_look = !is_found
+            || audit.lacks_witness()
+            || self.consensus.halt().is_some()
+            || self.archiving.problem().is_some();
         let may_note = is_found && audit.check_at.is_none() && self.leader.is_some();
         let task = if must_look && audit.look_at.take_if(|at| now >= *at).is_some() {
             audit.was_store_present = self.archiving.is_store_present();
@@ -162,11 +200,35 @@ impl Replica {
         self.connections.outputs.push(Output::Archive(self.history.archive_job(task)));
     }
 
+    fn store_vouches(&self) -> bool {
+        let Some(Ok(found)) = &self.audit.found else { return false };
+        let on_log = found.positions().filter(|position| self.history.contains(*position));
+        let noted = on_log.map(|it| it.offset).fold(self.history.head.resumed.at, Timestamp::max);
+        self.history.time_run_since(noted) <= NOTE_LAG
+    }
+
+    /// What a leader waits for that nobody has vouched for, in words.
+    pub(super) fn missing_witnesses(&self) -> Option<String> {
+        let hearing = self.audit.hearing.as_ref().filter(|it| it.lacks_witness)?;
+        let silent = super::list(&Vec::from_iter(hearing.silent(&self.history.policy)))?;
+        let store = match &self.audit.found {
+            Some(Ok(_)) => "the object store has no recent note of it",
+            _ => "the object store does not answer",
+        };
+        Some(format!(
+            "the leader to check its log, as its disks may be old: {store}, so it needs to hear \
+             from every node of {silent}, or governance to resume the log"
+        ))
+    }
+
     fn hear_the_members(&mut self, now: Duration) {
+        let store_vouches = !self.audit.is_over() && self.store_vouches();
         let audit = &mut self.audit;
         let Some(hearing) = &mut audit.hearing else { return };
         for connection in self.lobby.connections() {
-            hearing.shown.extend(self.connections.member(connection));
+            if let Some((member, certificate)) = self.connections.node(connection) {
+                hearing.shown.entry(member).or_default().insert(certificate);
+            }
             let position = self.connections.basis(connection);
             if audit.claim.is_none()
                 && let Placement::Missing { .. } = self.history.place(position)
@@ -174,13 +236,25 @@ impl Replica {
                 audit.claim = Some((position, self.heads.want()));
             }
         }
-        let have_all_shown = self.history.policy.terms.keys().all(|it| hearing.shown.contains(it));
+        let have_all_shown =
+            self.history.policy.terms.keys().all(|it| hearing.shown.contains_key(it));
         let wait = match (&audit.found, have_all_shown) {
             (None, _) => WAIT_FOR_STORE,
             (Some(_), false) => WAIT_FOR_MEMBERS,
             (Some(_), true) => WAIT_FOR_NODES,
         };
-        if now >= hearing.began + wait && audit.check_at.is_none() && audit.claim.is_none() {
+        if hearing.all_shown_at.is_none() && hearing.silent(&self.history.policy).next().is_none() {
+            hearing.all_shown_at = Some(now);
+            // A loss of power sets the members back too, so a store that has just returned may know more.
+            audit.look_at = audit.look_at.map(|at| if store_vouches { at } else { now });
+        }
+        if now < hearing.began + wait || audit.check_at.is_some() || audit.claim.is_some() {
+            return;
+        }
+        let members_vouch = hearing.all_shown_at.is_some_and(|at| now >= at + WAIT_FOR_NODES);
+        let is_just_resumed = self.history.offset() == self.history.head.resumed.at;
+        hearing.lacks_witness = now >= hearing.began + WAIT_FOR_STORE;
+        if store_vouches || members_vouch || is_just_resumed {
             audit.hearing = None;
         }
     }

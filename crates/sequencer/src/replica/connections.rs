@@ -75,6 +75,11 @@ impl Connections {
         self.open.get(&connection).map(|open| open.member)
     }
 
+    /// Its member, and the pin of the certificate that tells that member's nodes apart.
+    pub fn node(&self, connection: ConnectionId) -> Option<(MemberId, Fingerprint)> {
+        self.open.get(&connection).map(|open| (open.member, open.certificate))
+    }
+
     /// Only once for each connection, since a long list takes a while to hash.
     pub fn show(&mut self, connection: ConnectionId, passes: &[Pass]) {
         if let Some(open) = self.open.get_mut(&connection).filter(|it| it.shown.is_empty()) {

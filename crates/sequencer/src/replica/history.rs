@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shell::NodeError;
 use stream::{Abandoned, Class, MemberId, ONCE_WINDOW, Policy, Position, Premise, Timestamp};
@@ -181,6 +182,14 @@ impl History {
 
     pub fn has_premise(&self, premise: Premise) -> bool {
         lineage::has_premise(&self.epochs, &self.head, premise)
+    }
+
+    pub fn time_run_since(&self, offset: Timestamp) -> Duration {
+        lineage::time_run_since(&self.epochs, &self.head, offset)
+    }
+
+    pub fn epochs(&self) -> &[Epoch] {
+        &self.epochs
     }
 
     pub fn abandoned(&self) -> Vec<Abandoned> {

@@ -37,7 +37,7 @@ const EAGER_SPACING: Duration = Duration::from_millis(1);
 /// Between sites, those three leave together, and all else would wait a round trip for them. So more
 /// may follow, this far apart.
 const ENTRY_SPACING: Duration = Duration::from_millis(5);
-const MAX_ENTRIES_IN_FLIGHT: usize = 24;
+pub const MAX_ENTRIES_IN_FLIGHT: usize = 24;
 /// Over the time that a commit takes, this is the most that the log can carry: 18,000 trades a second
 /// while that stays under 50 ms.
 const MAX_WEIGHT_IN_FLIGHT: usize = 4 << 20;

@@ -20,6 +20,7 @@ use super::roll::FAR_BEHIND;
 use super::{HEARTBEAT, TICK};
 use crate::Output;
 use crate::archive::{Stretch, Task};
+use crate::consensus::Loss;
 use crate::lineage::Placement;
 
 /// For a reader that has said that it is quiet. It leaves a quarter of a second of the reader's
@@ -123,7 +124,7 @@ impl Readers {
     }
 
     /// Starts those who were waiting for `history` to reach a confirmed head. Returns the losses that
-    /// their positions prove: how far each lost history reached, and where it left the log.
+    /// their positions prove.
     /// Until the log `is_assured`, it only turns away those whose positions the log lacks.
     pub fn admit(
         &mut self,
@@ -132,7 +133,7 @@ impl Readers {
         helpers: &[u8],
         history: &History,
         connections: &mut Connections,
-    ) -> Vec<(Timestamp, Timestamp)> {
+    ) -> Vec<Loss> {
         let mut losses = Vec::new();
         if std::mem::replace(&mut self.admitted_through, (reached, is_assured))
             == (reached, is_assured)
@@ -152,7 +153,7 @@ impl Readers {
                 Placement::Foreign => Some(fork),
                 Placement::Abandoned(range) => Some(StreamError::Abandoned(range)),
                 Placement::Missing { after: forked_at } => {
-                    losses.push((after.offset, forked_at));
+                    losses.push(Loss::proved_by(after, forked_at));
                     Some(fork)
                 }
             };

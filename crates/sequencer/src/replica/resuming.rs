@@ -1,15 +1,37 @@
 //! Disaster recovery: an operator's order to resume the log.
 //!
-//! It goes on from the best replica's log, or from the archive, which is all that is left when every
-//! disk has been lost.
+//! It goes on from the best replica's log, or from the archive if that has more, and names an offset.
+//!
+//! **Invariant.** Every commit up to that offset is kept, and nothing after it. It holds because the
+//! log is cut after the last entry that a majority is known to have had. What follows may be a
+//! deposed leader's, and later in time than commits of its successor. The one exception is a real
+//! fork, where old disks had gone on: both branches cannot be kept, and the fork is what is named.
+//!
+//! The `models` crate checks this choice exhaustively.
 
 use stream::wire::{Reply, Resumption};
-use stream::{Approval, ONCE_WINDOW, Order, Timestamp};
+use stream::{Approval, ONCE_WINDOW, Order, Position, Timestamp};
 
 use super::Replica;
+use super::leader::MAX_ENTRIES_IN_FLIGHT;
 use crate::Now;
-use crate::entry::{Base, Resumed};
-use crate::lineage::{self, Placement};
+use crate::archive::End;
+use crate::consensus::{Loss, Survey};
+use crate::entry::{Base, LogId, Resumed, Stamp};
+use crate::lineage::{self, Epoch, Placement};
+
+/// What the log would go on from.
+struct Choice<'a> {
+    /// The last entry of this replica's log to keep, unless the archive takes its place.
+    kept: LogId,
+    archived: Option<&'a Base>,
+    end: Timestamp,
+    lost_after: Timestamp,
+}
+
+fn waiting(what: &str) -> Reply {
+    Reply::Resumption(Resumption::Waiting(what.to_owned()))
+}
 
 impl Replica {
     /// Takes the order one step further. The operator repeats it until it has begun.
@@ -19,7 +41,6 @@ impl Replica {
         confirmed: Option<Timestamp>,
         approval: &Approval,
     ) -> Reply {
-        let waiting = |what: &str| Reply::Resumption(Resumption::Waiting(what.to_owned()));
         // What it last heard from the others may be out of date, and they would not follow it.
         if self.consensus.retired() == Some(self.consensus.seat().replica) {
             return waiting("an operator to reinstate it");
@@ -33,33 +54,26 @@ impl Replica {
         let Some(survey) = self.consensus.halt() else {
             return match self.consensus.unanswered() {
                 Some(peers) => waiting(&peers),
+                None if self.audit.lacks_witness() => self.halt_unvouched(now, confirmed, approval),
                 None => Reply::Resumption(Resumption::NotHalted),
             };
         };
         if survey.best() != self.consensus.seat().replica {
             return Reply::Redirect(survey.best());
         }
-        let last = self.consensus.last_stamp().position;
         let found = match self.audit.archive_end() {
             Some(Ok(found)) => match &found.damaged {
                 Some(end) => return waiting(&format!("{end}, which is damaged, to be put back")),
-                None => found,
+                None => Some(&**found),
             },
+            Some(Err(_)) if survey.is_halted_by_order_alone() => None,
             Some(Err(problem)) => return waiting(&format!("the archive ({problem})")),
             None => return waiting("the archive"),
         };
-        let archived = found.base.as_ref().filter(|Base { checkpoint, epochs, .. }| {
-            checkpoint.offset() > last.offset
-                && lineage::place(epochs, &checkpoint.stamp, last) == Placement::OnLog
-        });
-        let end = archived.map_or(last.offset, |base| base.checkpoint.offset());
+        let Choice { kept, archived, end, lost_after } = self.choose(survey, found);
         if end == Timestamp::ZERO {
             return waiting("a disk or an archive that holds any of the log");
         }
-        // What followed the log's end may be in the archive after all. An earlier fork is not.
-        let loss = survey.loss();
-        let fork = loss.and_then(|loss| loss.after).filter(|after| *after < last.offset);
-        let lost_after = fork.unwrap_or(end);
         if confirmed != Some(lost_after) {
             let from_archive = archived.is_some();
             return Reply::Resumption(Resumption::Proposed { lost_after, from_archive });
@@ -67,22 +81,114 @@ impl Replica {
         if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval) {
             return *refusal;
         }
-        let Some(loss) = loss.filter(|_| survey.is_frozen()) else {
+        let loss = survey.loss();
+        let Some(loss) = loss.filter(|_| survey.is_frozen() && self.consensus.is_settled()) else {
             if loss.is_none() {
-                self.consensus.declare_loss(now.monotonic, end, None);
+                self.consensus.declare_loss(now.monotonic, Loss::ordered(end));
             }
             return waiting("every replica to confirm that it has stopped");
         };
         // The archive does not keep tags, so their window must pass.
         let floor = if archived.is_some() { end.plus(ONCE_WINDOW) } else { end };
         let time = self.clock.latest(now);
-        let used = found.positions().map(|it| it.offset).fold(loss.through, Timestamp::max);
+        let used = found.into_iter().flat_map(End::positions).map(|it| it.offset);
+        let used = used.fold(loss.through.max(survey.end()), Timestamp::max);
         let at = Timestamp(time.max(floor).max(used).0 + 1);
-        self.consensus.resume(
-            archived.cloned(),
-            Resumed { at, lost_after, kept_through: end },
-            time,
-        );
+        let resumed = Resumed { at, lost_after, kept_through: end };
+        self.consensus.resume(kept, archived.cloned(), resumed, time);
         Reply::Resumption(Resumption::Begun { at })
+    }
+
+    /// No witness can vouch for the leader's log, so governance may give up whatever followed it. The
+    /// order halts the replicas first, and then takes its usual course.
+    fn halt_unvouched(
+        &mut self,
+        now: Now,
+        confirmed: Option<Timestamp>,
+        approval: &Approval,
+    ) -> Reply {
+        let lost_after = self.history.offset();
+        if self.audit.archive_end().is_none() {
+            return waiting("the archive");
+        } else if confirmed != Some(lost_after) {
+            return Reply::Resumption(Resumption::Proposed { lost_after, from_archive: false });
+        } else if let Err(refusal) = self.authorise(now, Order::ResumeLog { lost_after }, approval)
+        {
+            return *refusal;
+        }
+        self.consensus.declare_loss(now.monotonic, Loss::ordered(lost_after));
+        waiting("every replica to confirm that it has stopped")
+    }
+
+    /// A member reads only what is committed, which a replica that has restarted may not know.
+    pub(super) fn note_read(&mut self, position: Position) {
+        let last = self.consensus.last_stamp();
+        if position.epoch == last.position.epoch && last.authenticates(position) {
+            self.read_by_members = position.max(self.read_by_members);
+        }
+    }
+
+    fn choose<'a>(&self, survey: &Survey, found: Option<&'a End>) -> Choice<'a> {
+        let witnessed = found.into_iter().flat_map(End::positions).chain([self.read_by_members]);
+        let witnessed = Vec::from_iter(witnessed);
+        let is_committed = |id: LogId, Stamp { position, .. }: &Stamp| {
+            self.consensus.is_known_committed(id)
+                || witnessed
+                    .iter()
+                    .any(|it| it.epoch == position.epoch && it.offset >= position.offset)
+        };
+        let (_, committed) = self.last_entry_where(is_committed);
+        let (kept, own_end) = self.last_entry_where(|id, stamp| {
+            is_committed(id, stamp) || survey.has_majority_for(id, lineage::author(stamp.position))
+        });
+
+        let own_epochs = self.epochs_through(kept);
+        let archived = found.and_then(|it| it.base.as_ref()).filter(|base| {
+            let Base { checkpoint, epochs, .. } = base;
+            let has =
+                |epochs, head, position| lineage::place(epochs, head, position) == Placement::OnLog;
+            // Whatever an operator has given up once stays given up, on either side.
+            checkpoint.stamp.resumed.at > own_end.resumed.at
+                || (checkpoint.stamp.resumed == own_end.resumed
+                    && has(epochs, &checkpoint.stamp, committed.position)
+                    && !has(&own_epochs, &own_end, checkpoint.stamp.position))
+        });
+        let (epochs, head) =
+            archived.map_or((&own_epochs, &own_end), |it| (&it.epochs, &it.checkpoint.stamp));
+
+        // A proof may have been of other disks than this one, so it is held against the chosen log.
+        let proofs = witnessed.into_iter().filter(|it| it.offset > head.resumed.at);
+        let proofs = proofs.chain(survey.loss().and_then(|loss| loss.proof));
+        let forks = proofs.filter_map(|proof| match lineage::place(epochs, head, proof) {
+            Placement::Missing { after } => Some(after),
+            _ => None,
+        });
+        let end = head.position.offset;
+        Choice { kept, archived, end, lost_after: forks.fold(end, Timestamp::min) }
+    }
+
+    /// It looks no further back than an entry that must have been committed: one of an earlier epoch,
+    /// one that founded or resumed the log, or one with more after it than a leader has in flight.
+    fn last_entry_where(&self, is_wanted: impl Fn(LogId, &Stamp) -> bool) -> (LogId, Stamp) {
+        let (mut id, mut stamp) = self.consensus.stamped_at(u64::MAX);
+        let last_epoch = stamp.epoch_count;
+        for _ in 0..MAX_ENTRIES_IN_FLIGHT {
+            let is_decreed = stamp.epoch_count <= 1 || stamp.position.offset == stamp.resumed.at;
+            if stamp.epoch_count < last_epoch || is_decreed || is_wanted(id, &stamp) {
+                break;
+            }
+            (id, stamp) = self.consensus.stamped_at(id.index - 1);
+        }
+        (id, stamp)
+    }
+
+    fn epochs_through(&self, last: LogId) -> Vec<Epoch> {
+        let (mut epochs, mut previous) = (self.history.epochs().to_vec(), self.history.head);
+        let unapplied = self.consensus.entries_after(self.history.applied_index);
+        for stamp in unapplied.take_while(|it| it.id <= last).filter_map(|it| it.stamp()) {
+            lineage::extend(&mut epochs, &previous, &stamp);
+            previous = stamp;
+        }
+        epochs
     }
 }

@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use stream::{Class, MemberId, Policy, Submission, Terms};
+use shell::Fingerprint;
+use stream::{Class, MemberId, Policy, Submission, Terms, Timestamp};
 
 use super::disk::FakeDisk;
 use super::lost_disks::{running, stays_halted};
@@ -97,32 +98,137 @@ fn the_object_store_shows_that_a_quiet_log_had_gone_further_than_any_old_disk() 
 }
 
 #[test]
-fn a_log_that_went_on_while_the_object_store_was_away_halts_when_it_is_back() {
-    let (mut world, member) = running(3, Retention::default());
+fn old_disks_order_nothing_while_the_object_store_is_away_and_a_member_is_silent() {
+    let (mut world, member) = running_with_two_members();
     let copies = copy_disks(&world);
+    world.say(member, "lost");
     world.run_ms(1100);
     (world.members[member].is_frozen, world.store_is_away) = (true, true);
     roll_back(&mut world, &copies, 0..3);
+    let latecomer = join_a_latecomer(&mut world);
+    world.run_ms(20_000);
+    assert!((0..3).all(|replica| world.is_waiting_for(replica, "the leader to check")));
+    world.store_is_away = false;
+    halts_before_anything_new(&mut world, latecomer);
+}
+
+#[test]
+fn a_twin_that_was_rolled_back_does_not_speak_for_one_that_is_silent() {
+    let (mut world, member) = running(3, Retention::default());
+    let twins = vec![Fingerprint::default(), Fingerprint([1; 32])];
+    let certificates = [(MemberId(2), twins), (MemberId(3), vec![Fingerprint::default()])].into();
+    admit(&mut world, member, Policy { certificates, ..Policy::default() });
+    let copies = copy_disks(&world);
+    world.say(member, "lost");
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &copies, 0..3);
+    world.join_from_the_beginning(2, 0);
+    let latecomer = join_a_latecomer(&mut world);
+    world.run_ms(20_000);
+    assert!(!world.members[latecomer].has_read("forked"));
+}
+
+#[test]
+fn an_object_store_that_was_away_when_the_disks_were_copied_cannot_vouch_for_them() {
+    let (mut world, member) = running_with_two_members();
+    world.store_is_away = true;
+    world.run_ms(4000);
+    let copies = copy_disks(&world);
+    world.say(member, "lost");
+    world.members[member].is_frozen = true;
+    roll_back(&mut world, &copies, 0..3);
+    world.store_is_away = false;
+    let latecomer = join_a_latecomer(&mut world);
+    world.run_ms(20_000);
+    world.members[member].cannot_subscribe = true;
+    world.members[member].is_frozen = false;
+    halts_before_anything_new(&mut world, latecomer);
+}
+
+#[test]
+fn governance_can_have_a_log_go_on_for_which_no_witness_can_vouch() {
+    let (mut world, member) = running_with_two_members();
+    world.say(member, "kept");
+    world.store_is_away = true;
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.run_ms(10_000);
+    assert!((0..3).all(|replica| !world.health(replica).ready));
+    assert!(world.resume_log() >= world.members[member].position.offset);
+    world.say(member, "end");
+    world.store_is_away = false;
+    world.run_ms(3000);
     world.all_ready();
+}
+
+/// Every member has been rolled back too, and so all of them vouch for the old disks.
+#[test]
+fn a_log_that_went_on_while_the_object_store_was_away_halts_when_it_is_back() {
+    let (mut world, member) = running_with_two_members();
+    let copies = copy_disks(&world);
+    let lost = world.paid_at(member);
+    world.run_ms(1100);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    roll_back(&mut world, &copies, 0..3);
+    let [_, latecomer] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(latecomer, "forked");
     world.store_is_away = false;
     stays_halted(&mut world);
+
+    assert!(world.resume_log() < lost);
+    assert_eq!(world.whole_log(), ["founding", "ready", "admission", "forked", "end"]);
+}
+
+/// Returns the real disks, which have "paid", and its timestamp.
+fn started_on_copies(world: &mut World, member: usize) -> (Vec<FakeDisk>, Timestamp) {
+    let copies = copy_disks(world);
+    let paid = world.paid_at(member);
+    world.run_ms(1100);
+    world.members[member].is_frozen = true;
+    let real = copy_disks(world);
+    roll_back(world, &copies, 0..3);
+    (real, paid)
+}
+
+#[test]
+fn real_disks_that_are_put_back_are_preferred_to_old_ones_that_have_held_an_election() {
+    for (put_back, store_is_away) in (1..=3).flat_map(|count| [(count, false), (count, true)]) {
+        let (mut world, member) = running_with_two_members();
+        let (real, paid) = started_on_copies(&mut world, member);
+        world.store_is_away = store_is_away;
+        world.run_ms(3000);
+        for replica in (0..put_back).rev() {
+            roll_back(&mut world, &real, replica..replica + 1);
+            world.run_ms(2000);
+        }
+        world.store_is_away = false;
+        stays_halted(&mut world);
+
+        assert!(world.resume_log() >= paid, "members are told to undo what is kept");
+        world.members[member].is_frozen = false;
+        assert_eq!(world.whole_log(), ["founding", "ready", "admission", "paid", "end"]);
+        world.all_ready();
+    }
 }
 
 /// It lists members 2 and 3 for the replicas, which wait only for members that they know.
-fn admission() -> Submission {
+fn admission(policy: Policy) -> Submission {
     let terms = [2, 3].map(|member| (MemberId(member), Terms::default())).into();
-    let policy = postcard::to_stdvec(&Policy { terms, ..Policy::default() }).unwrap();
+    let policy = postcard::to_stdvec(&Policy { terms, ..policy }).unwrap();
     let mut admission = submission(Class::Registry, "admission", &[2, 3]);
     admission.parts.push((MemberId::SEQUENCER, policy.into()));
     admission
 }
 
-fn running_with_two_members() -> (World, usize) {
-    let (mut world, member) = running(3, Retention::default());
+fn admit(world: &mut World, member: usize, policy: Policy) {
     let governance = world.join_from_the_beginning(MemberId::GOVERNANCE.0, 0);
-    world.send(governance, admission());
+    world.send(governance, admission(policy));
     world.until("it is ordered", |world| world.members[member].has_read("admission"));
     world.members[governance].is_frozen = true;
+}
+
+fn running_with_two_members() -> (World, usize) {
+    let (mut world, member) = running(3, Retention::default());
+    admit(&mut world, member, Policy::default());
     (world, member)
 }
 

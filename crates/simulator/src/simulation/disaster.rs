@@ -76,8 +76,7 @@ impl Simulation<'_> {
 
         narrate!(self.env, "disaster: {victims:?} get old disks, and only the {witness:?} knows");
         let head = self.env.witness.log.head();
-        let witnessed = if witness == SoleWitness::Latecomer { Position::default() } else { head };
-        self.env.witness.log.expect_loss(victims.clone(), true, witnessed);
+        self.env.witness.log.expect_loss(victims.clone(), true, head);
         self.clients.write_off();
         victims.iter().for_each(|it| self.nodes.crash(&mut self.env, *it, Loss::Recent));
         let outage = millis(500);
@@ -102,7 +101,7 @@ impl Simulation<'_> {
             SoleWitness::Survivor => "halts for old disks, on a survivor's word",
             SoleWitness::ObjectStore => "halts for old disks, on the object store's word",
             SoleWitness::Member => "halts for old disks, on a member's word",
-            SoleWitness::Latecomer => "halts for old disks, after the log had gone on",
+            SoleWitness::Latecomer => "halts for old disks, after waiting for a witness",
         };
         self.env.tally.count(Group::Recovery, halts);
         self.start_within(outage, processes).map(|()| head)

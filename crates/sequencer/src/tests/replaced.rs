@@ -1,0 +1,57 @@
+//! A replica is moved to a new machine while its old one is only frozen, and the old one wakes.
+
+use stream::Class;
+
+use super::lost_disks::running;
+use super::submission;
+use super::world::{Machine, World};
+use crate::Retention;
+
+/// Returns the old machine too. Replica 1 is cut off, and lacks what the new one and replica 2 have committed.
+fn replaced() -> (World, Machine) {
+    let (mut world, member) = running(3, Retention::default());
+    let mut old = Machine::default();
+    world.swap_machine(0, &mut old);
+    world.start(0);
+    world.all_ready();
+    world.machines[1].is_cut_off = true;
+    world.say(member, "paid");
+    world.run_ms(1000);
+    (world.members[member].is_frozen, world.store_is_away) = (true, true);
+    (world.machines[1].is_cut_off, old.may_end) = (false, true);
+    (world, old)
+}
+
+fn orders_nothing(world: &mut World) {
+    let member = world.join_from_the_beginning(3, 1);
+    world.send(member, submission(Class::Starts, "paid again", &[3]));
+    world.run_ms(10_000);
+    assert!(!world.members[member].has_read("paid again"));
+}
+
+#[test]
+fn the_old_process_makes_no_second_majority_and_ends() {
+    let (mut world, mut other) = replaced();
+    world.machines[2].is_cut_off = true;
+    world.swap_machine(0, &mut other);
+    orders_nothing(&mut world);
+    assert_eq!(world.machines[0].ended_with.as_deref(), Some("SEQUENCER_REPLACED"));
+
+    world.swap_machine(0, &mut other);
+    world.machines[2].is_cut_off = false;
+    world.all_ready();
+}
+
+#[test]
+fn a_replica_that_restarts_and_reaches_the_old_process_does_not_count_it() {
+    let (mut world, mut other) = replaced();
+    world.swap_machine(0, &mut other);
+    world.cuts.extend([(0, 2), (2, 0)]);
+    world.restart(1, |_, _| {});
+    world.run_ms(3000);
+    assert!(world.is_waiting_for(1, "sequencer-"), "{:?}", world.health(1));
+
+    world.swap_machine(0, &mut other);
+    world.cuts.clear();
+    world.all_ready();
+}
