@@ -67,7 +67,7 @@ fn anchor(heading: &str) -> String {
 #[test]
 fn every_link_leads_to_a_file_and_a_heading_that_exist() {
     let mut broken = Vec::new();
-    for page in Page::all_in(&[".", "docs", "journal", "checks/promises"]) {
+    for page in Page::all_in(&[".", "docs", "journal", "checks/promises", "checks/breaches"]) {
         let dead = page.links.iter().filter(|link| !link.contains("://") && !page.resolves(link));
         broken.extend(dead.map(|link| format!("{}: {link}", page.file.display())));
     }
@@ -123,4 +123,33 @@ fn every_test_that_stands_for_a_promise_exists() {
     assert!(!tests.is_empty());
     tests.retain(|test| !names.contains(test));
     assert!(tests.is_empty(), "{tests:#?}");
+}
+
+/// The numbers of the tests that are expected to panic with `known issue NUMBER`.
+fn collect_expected_failures(folder: &Path, numbers: &mut BTreeSet<String>) {
+    for path in fs::read_dir(folder).expect("a folder").flatten().map(|entry| entry.path()) {
+        if path.is_dir() {
+            collect_expected_failures(&path, numbers);
+        } else if path.extension().is_some_and(|it| it == "rs") {
+            let source = fs::read_to_string(path).expect("a source file");
+            let marks = source.split("should_panic(expected = \"known issue ").skip(1);
+            numbers.extend(marks.map(|rest| rest.chars().take(3).collect()));
+        }
+    }
+}
+
+#[test]
+fn every_known_issue_has_a_test_that_shows_it_and_every_expected_failure_is_a_known_issue() {
+    let readme = fs::read_to_string(root().join("README.md")).expect("the README");
+    let section =
+        readme.split("\n## ").find(|it| it.starts_with("Known issues")).expect("the section");
+    let lines = section.lines().filter_map(|line| line.strip_prefix("- **"));
+    let known = BTreeSet::from_iter(lines.map(|line| String::from_iter(line.chars().take(3))));
+    let mut shown = BTreeSet::new();
+    collect_expected_failures(&root().join("crates"), &mut shown);
+    assert_eq!(Vec::from_iter(shown.difference(&known)), [""; 0], "the README lacks these");
+    let scripts = entries("checks/breaches")
+        .filter_map(|it| it.file_name()?.to_str()?.get(..3).map(str::to_owned));
+    shown.extend(scripts);
+    assert_eq!(Vec::from_iter(known.difference(&shown)), [""; 0], "no test shows these");
 }

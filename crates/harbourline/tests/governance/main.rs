@@ -49,7 +49,9 @@ async fn a_newcomer_and_new_names_trade_with_a_client_that_had_cached_the_regist
     let status = market.buyer.settle(trade("bank-a", "new-names", legs)).await.unwrap();
     assert_eq!(outcome(&status), Some(Outcome::Committed));
     assert_eq!(balance(&cluster, "fund-d", "USD", status.offset).await, 70);
-    success(&mut market.command("status"));
+    let is_well =
+        async || market.command("status").output().unwrap().status.success().then_some(());
+    support::eventually("`status` finds every node ready", is_well).await;
 
     // A change that is made again changes nothing, and one that would take something back is refused.
     let registry = market.buyer.refresh_registry().await.unwrap();

@@ -49,8 +49,11 @@ async fn a_flood_gets_no_further_than_its_quota_even_as_votes() {
     pay(&market, "t1").await;
 
     let (mut began, mut bytes) = (None, 0);
+    let waited_from = tokio::time::Instant::now();
     while bytes < quota.burst_bytes.get() + 2 * quota.bytes_per_s.get() {
-        let Event::Batch(batch) = events.recv().await.unwrap() else { continue };
+        let Event::Batch(batch) = crate::next_event(&mut events, waited_from).await else {
+            continue;
+        };
         for junk in batch.deliveries.iter().filter(|it| it.sender == hostile && it.common == "junk")
         {
             let span_s = junk.timestamp.since(*began.get_or_insert(junk.timestamp)).as_secs_f64();
@@ -124,8 +127,11 @@ async fn the_archive_is_released_from_a_member_that_never_reports_and_its_node_s
     for recipient in [MemberId(999), hostile] {
         sender.send(junk(Class::Starts, 20_000, &[recipient])).unwrap();
     }
+    let waited_from = tokio::time::Instant::now();
     let sent_at = loop {
-        let Event::Batch(batch) = events.recv().await.unwrap() else { continue };
+        let Event::Batch(batch) = crate::next_event(&mut events, waited_from).await else {
+            continue;
+        };
         if let Some(junk) = batch.deliveries.iter().find(|it| it.common == "junk") {
             break junk.timestamp;
         }

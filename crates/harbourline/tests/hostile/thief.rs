@@ -101,8 +101,11 @@ async fn commit_unseen(market: &TestCluster, trade: &Trade) -> Timestamp {
     let (link, mut events) =
         stream::connect(sequencers(market), &tls, Start::Recent(Duration::ZERO)).unwrap();
     let mut requested_at = None;
+    let waited_from = tokio::time::Instant::now();
     loop {
-        let Event::Batch(batch) = events.recv().await.unwrap() else { continue };
+        let Event::Batch(batch) = crate::next_event(&mut events, waited_from).await else {
+            continue;
+        };
         for delivery in &batch.deliveries {
             match decode(&delivery.common) {
                 Ok(Message::Request) if delivery.sender == me => {

@@ -8,7 +8,7 @@ use ledger::{
 };
 use tokio::time::timeout;
 
-use super::{PATIENCE, connect};
+use super::{PATIENCE, connect, eventually};
 
 pub fn party(name: &str) -> Party {
     name.parse().expect("a valid name")
@@ -29,7 +29,11 @@ pub fn trade(submitter: &str, id: &str, legs: Vec<Leg>) -> Trade {
 
 /// Lets `grantee` move any amount of these instruments to and from `grantor`, for ever.
 pub async fn trust(cluster: &Cluster, grantor: &str, grantee: &str, instruments: &[&str]) {
-    try_trust(cluster, grantor, grantee, instruments).await.expect("the mandate is granted");
+    let attempt = async || match try_trust(cluster, grantor, grantee, instruments).await {
+        Err(problem) if problem.retryable() => None,
+        answer => Some(answer),
+    };
+    eventually("the grant is answered", attempt).await.expect("the mandate is granted");
 }
 
 pub async fn try_trust(
