@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::fitness::Fitness;
 use super::silence::Regularity;
 use crate::{Seat, TICK};
 
@@ -39,6 +40,8 @@ const USUAL_RISES_BY_ONE_IN: u32 = 360_000;
 /// If a leader that was handed the lead is slow too, the load is to blame, and moving again would
 /// not help. So it is not judged until three quarters of its last 32 rounds were good, or for this long.
 const PROBATION: Duration = Duration::from_secs(300);
+/// No load explains a sync that takes this long at the leader alone, so probation does not excuse it.
+const HUNG_SYNC: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
@@ -96,6 +99,7 @@ pub struct Probe {
     /// When the receiver sent the last probe that arrived, and how long ago it arrived.
     echo: Option<(Moment, Duration)>,
     report: Report,
+    fitness: Fitness,
 }
 
 #[derive(Clone, Default)]
@@ -168,6 +172,18 @@ impl FailSlowDetector {
         fit.min_by_key(slowness).map(|(peer, _)| peer)
     }
 
+    /// Of the peers that have been heard lately.
+    pub fn fitness(&self, now: Duration) -> impl Iterator<Item = (u8, Fitness)> {
+        self.recent_probes(now).map(|(peer, probe)| (peer, probe.fitness))
+    }
+
+    /// When this run sent the latest probe that the peer says it has received.
+    pub fn last_echoed(&self, peer: u8) -> Option<Duration> {
+        let (probe, _) = self.peers[usize::from(peer)].heard.as_ref()?;
+        let ((run, sent_at), _) = probe.echo?;
+        (run == self.run).then_some(sent_at)
+    }
+
     pub fn begin_probation(&mut self, now: Duration) {
         (self.slow_rounds, self.probation_until) = (u32::MAX, now + PROBATION);
     }
@@ -212,7 +228,12 @@ impl FailSlowDetector {
     }
 
     /// Call it at least every [`TICK`]. Returns the probes to send.
-    pub fn tick(&mut self, now: Duration, leader: Option<u8>) -> Vec<(u8, Probe)> {
+    pub fn tick(
+        &mut self,
+        now: Duration,
+        leader: Option<u8>,
+        fitness: Fitness,
+    ) -> Vec<(u8, Probe)> {
         let gap = self.ticked_at.replace(now).map_or(Duration::ZERO, |at| now - at);
         self.this_round.stall = self.this_round.stall.max(gap.saturating_sub(TICK));
         if now >= self.round_ends_at {
@@ -228,7 +249,7 @@ impl FailSlowDetector {
         let probe = |to: u8| {
             let heard = self.peers[usize::from(to)].heard.as_ref();
             let echo = heard.map(|(probe, at)| (probe.sent_at, now - *at));
-            (to, Probe { sent_at: (self.run, now), echo, report: self.last_round.clone() })
+            (to, Probe { sent_at: (self.run, now), echo, report: self.last_round.clone(), fitness })
         };
         self.seat.others().map(probe).collect()
     }
@@ -261,7 +282,10 @@ impl FailSlowDetector {
             (self.slow_rounds, self.probation_until) = (0, now);
         }
         let is_lasting = (self.slow_rounds as u8).count_ones() >= SLOW_ROUNDS || is_filling;
-        if let Some(limp) = slowness.filter(|_| is_lasting && now >= self.probation_until) {
+        let is_excused = |limp: &Limp| {
+            now < self.probation_until && (limp.cause != Cause::Disk || limp.own < HUNG_SYNC)
+        };
+        if let Some(limp) = slowness.filter(|limp| is_lasting && !is_excused(limp)) {
             self.limp = Some((limp, now + RECOVERY));
         }
         self.limp.take_if(|(_, until)| now >= *until);
@@ -346,9 +370,13 @@ impl FailSlowDetector {
 
     /// Of the peers that have been heard lately.
     fn reports(&self, now: Duration) -> impl Iterator<Item = (u8, &Report)> {
+        self.recent_probes(now).map(|(peer, probe)| (peer, &probe.report))
+    }
+
+    fn recent_probes(&self, now: Duration) -> impl Iterator<Item = (u8, &Probe)> {
         (0..).zip(&self.peers).filter_map(move |(replica, peer)| {
             let (probe, at) = peer.heard.as_ref()?;
-            (now < *at + STALE_AFTER).then_some((replica, &probe.report))
+            (now < *at + STALE_AFTER).then_some((replica, probe))
         })
     }
 }

@@ -18,6 +18,7 @@ use stream::{MemberId, ONCE_WINDOW, Timestamp};
 use super::history::History;
 use super::list;
 use crate::archive::{Backups, Findings, Pruning, Review, Stored, Task, is_covered};
+use crate::consensus::StoreAccess;
 use crate::entry::{Boundary, Checkpoint};
 use crate::{Output, Retention, Write};
 
@@ -36,6 +37,10 @@ const YOUNG_SPARE_FACTOR: usize = 8;
 /// of an hour, and never before it is [`LEAST_OVERDUE_AGE`] old.
 const OVERDUE_FACTOR: u32 = 15;
 const LEAST_OVERDUE_AGE: Duration = Duration::from_secs(15);
+
+/// The store is taken to hang once a review has been out for so long, or three times as long if the
+/// review also prunes. It is taken to be well only if reviews take a tenth of this.
+const REVIEW_HANGS_AFTER: Duration = Duration::from_secs(10);
 
 /// How much is waiting for the object store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +77,9 @@ pub struct Archiving {
     /// `None` while a job is out.
     store_at: Option<Duration>,
     review_at: Option<Duration>,
+    /// When the latest review began, and whether it prunes.
+    review_began: (Duration, bool),
+    last_review_took: Duration,
     /// It doubles with each success, and begins again at one after a failure, since uploads that
     /// share a slow line may all run out of time.
     stored_at_once: usize,
@@ -100,6 +108,8 @@ impl Archiving {
             replaced_at: Timestamp::ZERO,
             store_at: Some(Duration::ZERO),
             review_at: Some(Duration::ZERO),
+            review_began: (Duration::ZERO, false),
+            last_review_took: Duration::ZERO,
             stored_at_once: 1,
             missing_since: None,
             store_problem: None,
@@ -120,13 +130,40 @@ impl Archiving {
     }
 
     pub fn backlog(&self, history: &History) -> Backlog {
-        let Retention { local_bytes, backlog_bytes: limit, .. } = self.retention;
-        match (history.closed_weight() - self.archived_weight).saturating_sub(local_bytes) {
+        let limit = self.retention.backlog_bytes;
+        match self.backlog_weight(history) {
             weight if weight <= limit => Backlog::Clear,
             weight if weight - limit <= limit / 4 => Backlog::High,
             // Well clear of what a leader can add after it has stopped, in flight or as time.
             weight if weight - limit <= limit / 2 + (32 << 20) => Backlog::Full,
             _ => Backlog::Overflowing,
+        }
+    }
+
+    fn backlog_weight(&self, history: &History) -> usize {
+        (history.closed_weight() - self.archived_weight).saturating_sub(self.retention.local_bytes)
+    }
+
+    /// It goes by what every replica tries, which is to review the store and to clear its backlog. A
+    /// failed upload says nothing, since a follower that had to upload might fail as well.
+    pub fn access(&self, now: Duration, history: &History) -> StoreAccess {
+        let (weight, limit) = (self.backlog_weight(history), self.retention.backlog_bytes);
+        let (began, prunes) = self.review_began;
+        let out_for = self.review_at.map_or(now.saturating_sub(began), |_| Duration::ZERO);
+        let hangs = out_for >= REVIEW_HANGS_AFTER * if prunes { 3 } else { 1 };
+        let is_quick = out_for.max(self.last_review_took) < REVIEW_HANGS_AFTER / 10;
+        if self.backlog(history) == Backlog::Overflowing {
+            StoreAccess::Overflowing
+        } else if self.absence.is_some() || hangs || weight > limit / 2 {
+            StoreAccess::Lost
+        } else if self.is_store_present()
+            && self.problem().is_none()
+            && is_quick
+            && weight <= limit / 8
+        {
+            StoreAccess::Good
+        } else {
+            StoreAccess::Doubtful
         }
     }
 
@@ -196,6 +233,7 @@ impl Archiving {
 
     pub fn reviewed(&mut self, now: Duration, review: Result<Review, String>, history: &History) {
         self.review_at = Some(now + if review.is_ok() { REVIEW_EVERY } else { RETRY });
+        self.last_review_took = now.saturating_sub(self.review_began.0);
         self.absence = review.as_ref().err().cloned();
         let Ok(Review { serial, findings }) = review else { return self.backups.clear() };
         if findings.as_ref().is_ok_and(|it| it.has_more) {
@@ -302,6 +340,7 @@ impl Archiving {
 
     fn review(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {
         self.review_at.take_if(|at| now >= *at)?;
+        self.review_began = (now, is_leader);
         let pruning = is_leader.then(|| {
             let mut backups = self.backups.clone();
             backups.extend(history.policy.released().map(|member| (member, Timestamp::MAX)));

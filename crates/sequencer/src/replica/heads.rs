@@ -10,6 +10,8 @@ use std::time::Duration;
 use crate::consensus::Head;
 
 const REPEAT: Duration = Duration::from_millis(30);
+/// A replica that takes longer to reach an answer is still behind when it does.
+const PROMPTLY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Heads {
@@ -19,6 +21,8 @@ pub struct Heads {
     /// Each is kept until its index has been applied, or its term is over.
     answers: VecDeque<Head>,
     reached: u64,
+    /// The question that will show that it has caught up after a snapshot, and when that was wanted.
+    behind: Option<(u64, Duration)>,
 }
 
 impl Heads {
@@ -28,11 +32,24 @@ impl Heads {
         self.wanted
     }
 
+    /// It has taken a snapshot, which may end far short of the head.
+    pub fn fall_behind(&mut self, now: Duration) {
+        self.behind = Some((self.want(), now));
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.behind.is_some()
+    }
+
     fn answered(&self) -> u64 {
         self.answers.back().map_or(self.reached, |answer| answer.question)
     }
 
     pub fn next_question(&mut self, now: Duration) -> Option<u64> {
+        let reached = self.behind.take_if(|(question, _)| *question <= self.reached);
+        if reached.is_some_and(|(_, since)| now > since + PROMPTLY) {
+            self.fall_behind(now);
+        }
         let is_due = self.wanted > self.asked || now >= self.repeat_at;
         (is_due && self.wanted > self.answered()).then(|| {
             (self.asked, self.repeat_at) = (self.asked + 1, now + REPEAT);

@@ -188,6 +188,12 @@ impl Readers {
         losses
     }
 
+    /// Those that wait for the archive are better served by a replica that can read it.
+    pub fn dismiss_those_fetching(&self, connections: &mut Connections) {
+        let fetching = self.readers.iter().filter(|(_, reader)| reader.is_fetching);
+        fetching.for_each(|(connection, _)| connections.close(*connection));
+    }
+
     /// Only while the log is moving. Silence is how readers learn to try another replica.
     pub fn heartbeat(&mut self, now: Duration, head: Timestamp, connections: &mut Connections) {
         for (&connection, reader) in &mut self.readers {

@@ -1,0 +1,150 @@
+//! A leader that cannot serve gives way, unless the others are no better off, and a follower that
+//! needs a snapshot catches up however busy the log is.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stream::Class;
+
+use super::archive::trade;
+use super::disk::FakeDisk;
+use super::limping::running;
+use super::world::World;
+use super::{SMALL, submission};
+use crate::Retention;
+
+/// Every replica that leads at some time in the next so many seconds.
+fn leaders_during(
+    world: &mut World,
+    seconds: u64,
+    mut each: impl FnMut(&mut World),
+) -> BTreeSet<usize> {
+    let mut leaders = BTreeSet::new();
+    for _ in 0..10 * seconds {
+        each(world);
+        world.run_ms(100);
+        leaders.extend((0..world.machines.len()).filter(|replica| world.health(*replica).leader));
+    }
+    leaders
+}
+
+fn offer_4_kib(world: &mut World) {
+    let _ = world.members[0].outbox.send(submission(Class::Starts, vec![0; 4 << 10], &[2]));
+}
+
+fn with_a_short_backlog() -> World {
+    let mut world = World::new(3, Retention { backlog_bytes: 512 << 10, ..SMALL }, 0);
+    world.join_from_the_beginning(2, 0);
+    trade(&mut world, 0, 3);
+    world
+}
+
+#[test]
+fn a_leader_that_alone_lacks_the_object_store_hands_over_before_it_refuses_work() {
+    for hangs in [false, true] {
+        let mut world = with_a_short_backlog();
+        let old = world.leader();
+        (world.machines[old].lacks_store, world.machines[old].store_hangs) = (true, hangs);
+        leaders_during(&mut world, 12, offer_4_kib);
+        let new = world.leader();
+        assert_ne!(new, old, "hangs: {hangs}");
+        assert_eq!(leaders_during(&mut world, 20, offer_4_kib), [new].into());
+        world.say(0, "afterwards");
+    }
+}
+
+#[test]
+fn a_store_that_is_away_for_all_does_not_pass_the_lead_round() {
+    let mut world = with_a_short_backlog();
+    let old = world.leader();
+    world.store_is_away = true;
+    assert_eq!(leaders_during(&mut world, 40, offer_4_kib), [old].into());
+    world.store_is_away = false;
+    assert_eq!(leaders_during(&mut world, 10, offer_4_kib), [old].into());
+}
+
+#[test]
+fn a_reader_leaves_a_replica_whose_object_store_hangs() {
+    let mut world = with_a_short_backlog();
+    world.say(0, "early");
+    trade(&mut world, 0, 3);
+    let follower = (world.leader() + 1) % 3;
+    world.machines[follower].store_hangs = true;
+    let late = world.join_from_the_beginning(3, follower);
+    world.until("it has read the archive", |world| world.members[late].has_read("early"));
+}
+
+#[test]
+fn a_leader_whose_large_messages_are_lost_steps_down() {
+    for count in [3, 5] {
+        let mut world = running(count);
+        let old = world.leader();
+        world.machines[old].max_message_bytes = Some(1400);
+        let began = world.now;
+        world.say(0, &"large".repeat(400));
+        assert!(world.now - began < Duration::from_secs(6));
+        let new = world.leader();
+        assert_ne!(new, old);
+        assert_eq!(leaders_during(&mut world, 20, offer_4_kib), [new].into());
+    }
+}
+
+#[test]
+fn followers_that_receive_entries_and_are_slow_to_sync_them_do_not_depose_their_leader() {
+    let mut world = running(3);
+    let (old, term_of) = (world.leader(), |world: &World| world.members[0].position.epoch);
+    let before = term_of(&world);
+    world.machines.iter_mut().for_each(|machine| machine.sync_ms = 5000);
+    assert_eq!(leaders_during(&mut world, 30, |_| {}), [old].into());
+    assert_eq!(term_of(&world), before);
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_just_after_a_hand_over_gives_way() {
+    let mut world = running(3);
+    let first = world.leader();
+    world.machines[first].sync_ms = 30;
+    world.until("the lead has moved", |world| !world.health(first).leader);
+    let second = world.leader();
+    (world.machines[first].sync_ms, world.machines[second].sync_ms) = (0, 1_000_000);
+    world.run_ms(5000);
+    assert_ne!(world.leader(), second);
+    world.say(0, "afterwards");
+}
+
+#[test]
+fn a_wiped_follower_catches_up_from_one_snapshot_that_takes_longer_than_a_segment_lasts() {
+    let mut world = World::new(3, Retention { spare_bytes: 1 << 20, ..SMALL }, 0);
+    world.join_from_the_beginning(2, 0);
+    // Member 4 never says how far its disk reaches, so these stay spare.
+    for _ in 0..200 {
+        world.send(0, submission(Class::Starts, vec![0; 4 << 10], &[2, 4]));
+        world.run_ms(10);
+    }
+    let busy = |world: &mut World| {
+        for _ in 0..5 {
+            offer_4_kib(world);
+            world.run_ms(10);
+        }
+        let offset = world.members[0].position.offset;
+        world.members[0].outbox.synced(offset);
+        world.members[0].outbox.backed_up(offset);
+    };
+    (0..1000).for_each(|_| busy(&mut world));
+    let leader = world.leader();
+    let follower = (leader + 1) % 3;
+    (world.machines[follower].bulk_bytes_per_ms, world.max_delay_ms) = (Some(1000), 0);
+    world.restart(follower, |disk, _| *disk = FakeDisk::default());
+
+    let lag_us = |world: &World| world.health(leader).offset - world.health(follower).offset;
+    for _ in 0..1200 {
+        busy(&mut world);
+        assert!(!world.health(follower).ready || lag_us(&world) < 1_000_000, "ready while behind");
+    }
+    assert!(
+        world.health(follower).ready && lag_us(&world) < 100_000,
+        "{} us behind",
+        lag_us(&world)
+    );
+    assert_eq!(world.machines[leader].snapshots_sent, 1);
+}
