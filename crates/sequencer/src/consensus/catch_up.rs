@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use raft::SnapshotStatus;
+use raft::ProgressState;
+use raft::eraftpb::MessageType::MsgAppend;
 
 use super::{Consensus, raft_id};
 use crate::entry::Checkpoint;
@@ -49,8 +50,18 @@ impl Consensus {
         followers.retain(|_, follower| self.leading() == Some(follower.term));
         for (peer, follower) in &mut followers {
             let echoed = self.detector.last_echoed(*peer);
-            if follower.sent_at.take_if(|sent_at| echoed > Some(*sent_at)).is_some() {
-                self.node.report_snapshot(raft_id(*peer), SnapshotStatus::Finish);
+            let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(*peer)) else { continue };
+            let is_synced = progress.matched >= follower.snapshot_index;
+            let has_ended =
+                follower.sent_at.take_if(|at| is_synced || echoed > Some(*at)).is_some();
+            // Raft would probe, and so repeat a full append with every heartbeat, which jams a slow link.
+            if has_ended && progress.state != ProgressState::Replicate {
+                progress.become_replicate();
+                progress.next_idx = progress.matched.max(follower.snapshot_index) + 1;
+                self.node
+                    .raft
+                    .msgs
+                    .retain(|it| it.to != raft_id(*peer) || it.msg_type != MsgAppend);
             }
         }
         followers.retain(|peer, follower| follower.sent_at.is_some() || !self.keeps_up(*peer));

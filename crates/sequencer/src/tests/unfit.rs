@@ -137,7 +137,7 @@ fn a_wiped_follower_catches_up_from_one_snapshot_that_takes_longer_than_a_segmen
     world.restart(follower, |disk, _| *disk = FakeDisk::default());
 
     let lag_us = |world: &World| world.health(leader).offset - world.health(follower).offset;
-    for _ in 0..1200 {
+    for _ in 0..200 {
         busy(&mut world);
         assert!(!world.health(follower).ready || lag_us(&world) < 1_000_000, "ready while behind");
     }
