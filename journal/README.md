@@ -43,3 +43,80 @@ true when it was written. [docs/](../docs) says what is true now.
 | **A back office** | [the SQL feed](the-sql-feed.md) |
 | **Governors and early verdicts, attacked** | [three faults in what one governor could do, and what held](attacking-governors-and-early-verdicts.md) |
 | **Age, on separate machines** | [a day in an hour](a-day-in-an-hour.md) |
+
+## Bugs
+
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. Those that are still open are among the
+[README's known issues](../README.md#known-issues).
+
+**A confirmed commit or a key was lost or contradicted.**
+
+- 101: [a head was taken for a commit](101-a-head-taken-for-a-commit.md)
+- 102: [a replaced sequencer made a second majority](102-replaced-sequencer-makes-a-second-majority.md)
+- 103: [old disks went on when no witness answered](103-old-sequencer-disks-spend-cash-twice.md)
+- 104: [time stayed behind after an outage](104-time-stayed-behind-after-an-outage.md)
+- 105: [an altered archive made a party show a committed trade as aborted](105-altered-archive-splits-a-trade.md)
+- 106: [`resume-log` lost commits from before the offset that it named](106-resume-log-names-the-wrong-offset.md)
+- 107: [`resume-log` passed over the archive](107-resume-log-passes-over-the-archive.md)
+- 108: [`resume-log` preferred an old disk to real ones](108-disk-put-back-is-given-up.md)
+- 109: [`resume-log` called commits lost that it kept](109-resume-log-calls-kept-commits-lost.md)
+- 114: [the folder that `govern` said to copy overwrote a rotated seed](114-the-folder-to-copy.md)
+- 115: [submitting an admission again deleted the member's only seed](115-an-admission-submitted-again.md)
+- 116: [two `new-keys` at once lost a seed](116-two-new-keys-at-once.md)
+- 117: [a rotation to keys that no node had could not be undone](117-a-rotation-to-keys-that-nobody-has.md)
+- 118: [new folders were synced without their parent](118-folders-synced-without-their-parent.md)
+
+**A client was told something untrue.**
+
+- 201: [a repeated command said `REFUSED` of a trade that had committed](201-a-repeat-said-refused-of-a-commit.md)
+- 202: [a replica that was cut off expired every command](202-a-cut-off-replica-expired-every-command.md)
+- 203: [the library said "this send did not go out" of a send that settled](203-not-sent-was-said-after-a-send.md)
+- 204: [a token that ran out hid a trade that had gone out](204-an-expired-token-hid-a-trade.md)
+- 205: [an issuer's read at a reported offset missed a commit before it](205-a-read-missed-a-commit.md)
+- 206: [a read of a receipt condemned a sound store](206-a-receipt-condemned-a-sound-store.md)
+- 207: [the receipt of a commit that was given up still verified](207-a-receipt-of-a-commit-that-was-given-up.md)
+- 208: [after a pause, an instruction without an expiry got 3 s](208-an-instruction-got-three-seconds.md)
+- 209: [funded trades were told `EXPIRED` under overload](209-expiry-said-under-overload.md)
+- 210: [`OVERLOADED_UNTIL_DEADLINE` was said when a counterparty was only paused](210-overload-said-of-a-paused-counterparty.md)
+- 211: [`OVERLOADED_UNTIL_DEADLINE` was said when a stranger was over its quota](211-overload-said-of-a-strangers-quota.md)
+- 212: [`ListUpdates` ended early at a twin that lagged](212-a-listing-ended-early.md)
+- 214: [a paused node answered `PENDING` and dropped the trade](214-a-pending-trade-was-dropped.md)
+- 216: [a rotation that was made again after `resume-log` aborted a sound trade](216-a-rotation-made-again.md)
+
+**An ordinary fault stopped the ledger or a member.**
+
+- 301: [a new leader never ended its check](301-a-new-leader-never-ends-its-check.md)
+- 307: [pruning fell behind without bound or alarm](307-pruning-falls-behind.md)
+- 308: [a leader without the object store kept the lead](308-leader-without-the-store.md)
+- 309: [a leader whose entries got nowhere kept the lead](309-leader-whose-entries-get-nowhere.md)
+- 310: [a wiped sequencer never caught up](310-sequencer-never-catches-up.md)
+- 315: [over its quota, a member could not cancel an instruction](315-cancellation-over-quota.md)
+- 316: [over its quota, a member could not revoke a mandate](316-revocation-over-quota.md)
+- 319: [one empty segment ended pruning](319-one-empty-segment-ends-pruning.md)
+- 320: [one wrong bit in a segment stranded a twin](320-damaged-segment-strands-a-twin.md)
+- 321: [a damaged marker halted the ledger](321-damaged-marker-halts-the-ledger.md)
+- 327: [`sudo harbourline new-keys` stopped the node](327-new-keys-under-sudo.md)
+- 329: [an object server that failed while it labelled a new store never finished](329-half-labelled-store-stays-unlabelled.md)
+- 331: [a disk that hung just after a hand-over](331-a-hung-disk-after-a-hand-over.md)
+- 331: [an `admit` that was killed late said "is a member already"](331-an-admission-killed-late.md)
+- 331: [clocks that were ahead for one start](331-clocks-ahead-for-one-start.md)
+- 331: [`govern --dir BUNDLE` dropped `this_machine`](331-govern-in-a-bundle.md)
+- 331: [a replica whose object store hung kept its readers](331-readers-of-a-replica-whose-store-hangs.md)
+- 331: [sixteen seeds that were never announced pushed out the pass that counts](331-seeds-that-were-never-announced.md)
+- 331: [two untruths in the runbook](331-two-untruths-in-the-runbook.md)
+- 340: [a stall of all replicas passed for one slow disk](340-a-shared-stall-passes-for-a-slow-disk.md)
+- 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
+
+**A stranger, a member or a thief could harm others.**
+
+- 401: [one request with no credentials killed the object server](401-stranger-crashes-the-object-server.md)
+- 402: [a member on the same host passed for another's API](402-a-neighbour-passes-for-an-api.md)
+- 403: [an applicant that named an existing machine was handed that machine's secrets](403-an-applicant-names-anothers-machine.md)
+- 404: [a counterparty could make an instruction and a mandate irrevocable](404-irrevocable-instructions.md)
+- 414: [one tenant used up the object server's inodes](414-tenant-uses-up-the-inodes.md)
+- 416: [whoever was on the path could pretend that a backup was stored](416-forged-answers-of-the-object-server.md)
+
+**The tests could not see these.**
+
+- 501: [the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
+- 506: [tests that could fail by chance, or hang](506-tests-that-fail-by-chance.md)
