@@ -185,6 +185,13 @@ groups:
           summary: "{{ $labels.instance }} cannot prune the archive, since a member reports no backup."
           runbook: docs/runbook.md#pruning_held
 
+      - alert: SPARE_FULL
+        expr: harbourline_alarm{code="SPARE_FULL"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} passes submissions over, since a member is far behind with its disk."
+          runbook: docs/runbook.md#spare_full
+
       - alert: QUOTA_LOW
         expr: harbourline_alarm{code="QUOTA_LOW"} == 1
         for: 1m

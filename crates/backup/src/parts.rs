@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use envelope::SymmetricKey;
 use futures::{StreamExt, TryStreamExt, stream::iter};
-use object_store::{Error, GetOptions, ObjectStoreExt};
+use object_store::{Error, ObjectStoreExt};
 use shell::version;
 use store::StoreError;
 use store::lsm::{Remote, Table, TableRange};
@@ -110,9 +110,9 @@ impl Vault {
         let (path, first) = (self.path(name.to_path()), pages.as_ref().map_or(0, |it| it.start));
         let range =
             pages.map(|it| it.start * SEALED_PAGE_BYTES as u64..it.end * SEALED_PAGE_BYTES as u64);
-        let sealed = match self.objects.get_opts(&path, GetOptions::new().with_range(range)).await {
-            Err(Error::NotFound { .. }) => return Ok(Err(Damage::Missing(path.into()))),
-            found => found?.bytes().await?,
+        let sealed = match self.read(&path, range).await? {
+            Ok(sealed) => sealed,
+            Err(damage) => return Ok(Err(damage)),
         };
         let open = |key: &SymmetricKey| {
             let mut plain = Vec::new();

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use store::lsm::Run;
 
 use crate::names::{Listing, Name, PartName};
-use crate::{BackupError, Limits, Vault};
+use crate::{BackupError, Damage, Limits, Vault};
 
 /// This many stay unless they take more than the newest does, or the store has shrunk since.
 const LEAST_KEPT: usize = 6;
@@ -32,12 +32,16 @@ pub fn has_shrunk(before: u64, now: u64, limits: Limits) -> bool {
 }
 
 /// Deletes what `tip` has made needless, but none of the parts that are `wanted`.
+///
+/// An older catalog that cannot be read is added to `doubted`, and every part stays, since it may name
+/// any of them. If it is there already, the error has lasted, and the catalog goes.
 pub async fn tidy(
     vault: &Vault,
     listing: &Listing,
     tip: Name,
     runs: &[Run],
     mut wanted: BTreeSet<PartName>,
+    doubted: &mut Vec<Name>,
     limits: Limits,
 ) -> Result<(), BackupError> {
     let own = listing.catalogs.iter().filter(|(name, _)| name.replica == tip.replica);
@@ -50,8 +54,14 @@ pub async fn tidy(
     let (newest_bytes, mut extra_bytes) = (bytes(runs), 0);
     // The runs whose parts are all wanted.
     let (mut kept, mut is_full) = (runs.to_vec(), false);
+    let doubted_before = std::mem::take(doubted);
     for (age, (name, catalog_bytes)) in (1..).zip(others) {
-        if !is_full && let Ok(older) = vault.get(name, &kept).await? {
+        let older = if is_full { None } else { Some(vault.get(name, &kept).await?) };
+        if matches!(older, Some(Err(Damage::Unreadable(_)))) && !doubted_before.contains(name) {
+            doubted.push(*name);
+            continue;
+        }
+        if let Some(Ok(older)) = older {
             let others = Vec::from_iter(without(&older, &kept).cloned());
             let tables = others.iter().flat_map(Run::files);
             let parts = tables.map(|table| (vault.part(tip.replica, table), table.bytes()));
@@ -69,6 +79,9 @@ pub async fn tidy(
             }
         }
         vault.remove(&vault.path(name.to_path())).await?;
+    }
+    if !doubted.is_empty() {
+        return Ok(());
     }
     for part in listing.parts.keys().filter(|it| it.replica == tip.replica && !wanted.contains(it))
     {

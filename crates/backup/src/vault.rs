@@ -1,12 +1,14 @@
 //! One member's backups in an object store, and the keys to them. `parts.rs` has the tables.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use envelope::{Keychain, Purpose, SecretKeys, SymmetricKey};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream::iter};
 use object_store::path::Path;
-use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use shell::objects::Guard;
 use shell::version;
 use store::lsm::{Run, RunHead, Table};
@@ -20,6 +22,7 @@ const KEY: Purpose = "harbourline backup";
 const UNVOUCHED: &str = "BACKUP_UNVOUCHED";
 const NAMING_KEY: Purpose = "harbourline backup names";
 const PROBES_AT_ONCE: usize = 16;
+const READ_ATTEMPTS: usize = 2;
 const CODE: &str = "BACKUP_DAMAGED";
 
 /// Something that was stored, and that the object store does not have as it was written.
@@ -29,6 +32,9 @@ pub enum Damage {
     Missing(String),
     #[error("{CODE}: the object {0} has changed, or was made with another seed")]
     Altered(String),
+    /// The error may pass, so the object is written again and never deleted for this.
+    #[error("{CODE}: the object {0} cannot be read, although the label can")]
+    Unreadable(String),
     #[error("{CODE}: no backup reaches {0}")]
     NoneReaches(Timestamp),
     #[error(
@@ -135,6 +141,14 @@ impl Vault {
         self.catalogs().await.map(drop)
     }
 
+    /// Whether the ledger's own store has any catalog of this member's, trusted or not.
+    pub async fn has_backups(&self) -> Result<bool, BackupError> {
+        self.check().await?;
+        let catalogs = self.catalogs().await?;
+        self.check_label().await?;
+        Ok(!catalogs.is_empty())
+    }
+
     /// Lists everything but parts, so it takes no longer for a larger store.
     pub(crate) async fn catalogs(&self) -> Result<Vec<Name>, BackupError> {
         let (mut folders, mut objects) = (vec![self.folder("")], Vec::new());
@@ -190,7 +204,7 @@ impl Vault {
         offset: Timestamp,
         runs: &[Run],
         needed: Vec<String>,
-    ) -> Result<Name, Error> {
+    ) -> Result<Result<Name, Damage>, Error> {
         let (replica, key_epoch) = (self.replica, self.key_epoch);
         let name = Name { replica, offset, hash: Hash::default(), key_epoch };
         let heads = Vec::from_iter(runs.iter().map(Run::head));
@@ -200,12 +214,16 @@ impl Vault {
         let (serial, path) = (self.check().await?, self.path(name.to_path()));
         self.objects.put(&path, ciphertext.into()).await?;
         self.check_label().await?;
-        let probe = |name| async { self.objects.get_range(&self.path(name), 0..1).await.map(drop) };
-        iter(needed).map(probe).buffered(PROBES_AT_ONCE).try_collect::<()>().await?;
+        let probe = |name| async { self.read(&self.path(name), Some(0..1)).await };
+        let probes = iter(needed).map(probe).buffered(PROBES_AT_ONCE).try_collect::<Vec<_>>();
+        if let Some(damage) = probes.await?.into_iter().find_map(Result::err) {
+            self.check().await?;
+            return Ok(Err(damage));
+        }
         if let Some((guard, serial)) = self.guard.as_ref().zip(serial) {
             guard.confirm(&*self.objects, serial, offset.0, &[path]).await?;
         }
-        Ok(name)
+        Ok(Ok(name))
     }
 
     /// See [`Guard::check`].
@@ -228,6 +246,25 @@ impl Vault {
     pub(crate) async fn check_label(&self) -> Result<(), Error> {
         let Some(guard) = &self.guard else { return Ok(()) };
         guard.serial(&*self.objects).await.map(drop)
+    }
+
+    /// An object, or a range of it. The outer error says nothing about the object. One that fails twice,
+    /// each time just before the label is read, is damaged, as by a bad sector.
+    pub(crate) async fn read(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+    ) -> Result<Result<Bytes, Damage>, Error> {
+        for _ in 0..READ_ATTEMPTS {
+            let options = GetOptions::new().with_range(range.clone());
+            match async { self.objects.get_opts(path, options).await?.bytes().await }.await {
+                Ok(bytes) => return Ok(Ok(bytes)),
+                Err(Error::NotFound { .. }) => return Ok(Err(Damage::Missing(path.to_string()))),
+                Err(error) if self.guard.is_none() || is_refusal(&error) => return Err(error),
+                Err(_) => self.check_label().await?,
+            }
+        }
+        Ok(Err(Damage::Unreadable(path.to_string())))
     }
 
     /// `None` if there is no such object. It asks for no range, since one that the object lacks fails
@@ -278,10 +315,9 @@ impl Vault {
     }
 
     async fn open(&self, name: &Name) -> Result<Result<Vec<u8>, Damage>, Error> {
-        let path = self.path(name.to_path());
-        let ciphertext = match self.objects.get(&path).await {
-            Err(Error::NotFound { .. }) => return Ok(Err(Damage::Missing(path.into()))),
-            found => found?.bytes().await?,
+        let ciphertext = match self.read(&self.path(name.to_path()), None).await? {
+            Ok(ciphertext) => ciphertext,
+            Err(damage) => return Ok(Err(damage)),
         };
         // A catalog that claims to be under the announced keys must be.
         let others = self.other_keys.iter().filter(|_| name.key_epoch != self.key_epoch);
@@ -303,6 +339,11 @@ impl Vault {
         Damage::Altered(self.path(name).into())
     }
 
+    /// The part that has this path.
+    pub(crate) fn part_at(&self, path: &str) -> Option<PartName> {
+        PartName::from_path(path.split_once('/')?.1)
+    }
+
     pub(crate) fn path(&self, name: String) -> Path {
         format!("{}/{name}", self.member).into()
     }
@@ -312,6 +353,11 @@ impl Vault {
         let context = ("catalog", self.member, name.replica, name.offset);
         version::marked(&postcard::to_stdvec(&context).expect("a name is plain data"))
     }
+}
+
+/// Every member may read the label, so that can succeed with credentials that open nothing else.
+fn is_refusal(error: &Error) -> bool {
+    matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
 }
 
 fn hash(ciphertext: &[u8]) -> Hash {

@@ -74,6 +74,10 @@ pub struct Writer {
     listed: BTreeSet<PartName>,
     /// Those that have been read back, by this writer or for the newest backup.
     sound: BTreeSet<PartName>,
+    /// Those that could not be read. They are still listed, but are not sound until they have been read back.
+    unreadable: BTreeSet<PartName>,
+    /// The older catalogs that the last tidying could not read.
+    doubted: Vec<Name>,
     /// Runs whose parts are known to be among those, which saves looking for each.
     sound_runs: Vec<RunHead>,
     under_way: Option<Attempt>,
@@ -101,6 +105,8 @@ impl Writer {
             catalog: None,
             listed: BTreeSet::new(),
             sound: BTreeSet::new(),
+            unreadable: BTreeSet::new(),
+            doubted: Vec::new(),
             sound_runs: Vec::new(),
             under_way: None,
             is_restoring: false,
@@ -121,10 +127,24 @@ impl Writer {
             store.sync()?;
         }
         let advanced = self.try_to_advance(vault, store).await;
-        if advanced.is_err() {
-            self.forget();
+        match &advanced {
+            Ok(Advanced::Found(damage)) => self.note(vault, damage),
+            Ok(_) => {}
+            Err(_) => self.forget(),
         }
         advanced
+    }
+
+    /// The next backup then stores the part again, or does without it.
+    fn note(&mut self, vault: &Vault, damage: &Damage) {
+        let (Damage::Missing(path) | Damage::Altered(path) | Damage::Unreadable(path)) = damage
+        else {
+            return;
+        };
+        let Some(part) = vault.part_at(path) else { return };
+        self.sound.remove(&part);
+        self.sound_runs.clear();
+        self.unreadable.extend(matches!(damage, Damage::Unreadable(_)).then_some(part));
     }
 
     /// Takes the place of [`Self::advance`] while the object store cannot even be opened.
@@ -173,7 +193,13 @@ impl Writer {
                 self.under_way = attempt;
                 return Ok(Advanced::Partly);
             }
-            tip = Some(self.store_catalog(vault, store, view, tip).await?);
+            match self.store_catalog(vault, store, view, tip).await? {
+                Ok(stored) => tip = Some(stored),
+                Err(damage) => {
+                    self.forget();
+                    return Ok(Advanced::Found(damage));
+                }
+            }
         }
         let Some(tip) = tip else { return Ok(Advanced::BackedUp(Timestamp::ZERO)) };
         let scrubbed = self.scrub(vault, store, tip).await?;
@@ -193,9 +219,12 @@ impl Writer {
     ) -> Result<Result<(), Damage>, BackupError> {
         let mut lost_through = Timestamp::ZERO;
         if let Some(tip) = tip
-            && vault.size(tip.to_path()).await?.is_none()
+            && let Err(damage) = vault.read(&vault.path(tip.to_path()), None).await?
         {
-            (self.catalog, lost_through) = (None, tip.offset);
+            self.catalog = None;
+            if matches!(damage, Damage::Missing(_)) {
+                lost_through = tip.offset;
+            }
         }
         // A backup that is gone may betray an older copy of the store.
         vault.check_against(lost_through, progress::reach(&store.synced())?).await?;
@@ -222,7 +251,9 @@ impl Writer {
             let wanted = BTreeSet::from_iter(wanted);
             self.sound.retain(|part| wanted.contains(part));
             self.listed.retain(|part| wanted.contains(part));
-            retention::tidy(vault, &listing, tip, runs, wanted, self.limits).await?;
+            self.unreadable.retain(|part| listing.parts.contains_key(part));
+            let doubted = &mut self.doubted;
+            retention::tidy(vault, &listing, tip, runs, wanted, doubted, self.limits).await?;
             self.untidied = (0, 0);
         }
         Ok(Ok(()))
@@ -256,8 +287,9 @@ impl Writer {
         let mut found = Ok(());
         for table in runs.iter().flat_map(Run::files) {
             let is_there = vault.find(&listing, tip.replica, table);
-            if is_there.is_ok() && is_newest {
-                self.sound.insert(vault.part(tip.replica, table));
+            let part = vault.part(tip.replica, table);
+            if is_there.is_ok() && is_newest && !self.unreadable.contains(&part) {
+                self.sound.insert(part);
             }
             found = found.and(is_there);
         }
@@ -348,6 +380,7 @@ impl Writer {
             }
         }
         self.sound.insert(part);
+        self.unreadable.remove(&part);
         Ok(Ok(()))
     }
 
@@ -357,7 +390,7 @@ impl Writer {
         store: &LsmStore,
         view: &View,
         last: Option<Name>,
-    ) -> Result<Name, BackupError> {
+    ) -> Result<Result<Name, Damage>, BackupError> {
         let stored = |run: &Arc<Run>| match self.is_sound(vault, [&**run]) {
             true => vec![Run::clone(run)],
             false => {
@@ -375,12 +408,15 @@ impl Writer {
             old.iter().filter(|(part, _)| !new.contains_key(part)).map(|it| it.1).sum::<u64>();
         let new = new.into_keys().filter(|part| !old.contains_key(part)).map(PartName::to_path);
         let needed = new.chain(last.map(Name::to_path)).collect();
-        let tip = vault.put(progress::reach(view)?, &runs, needed).await?;
+        let tip = match vault.put(progress::reach(view)?, &runs, needed).await? {
+            Ok(tip) => tip,
+            Err(damage) => return Ok(Err(damage)),
+        };
         store.set_label(&progress::label(Some(tip)))?;
         self.untidied = (self.untidied.0.saturating_add(1), self.untidied.1 + given_up);
         self.sound_runs = runs.iter().map(Run::head).collect();
         self.catalog = Some(runs);
-        Ok(tip)
+        Ok(Ok(tip))
     }
 
     /// Reads back the catalog and the next of its parts, so that rot is met while the disk can mend it.
@@ -403,11 +439,13 @@ impl Writer {
             let table = table.expect("it is among those counted");
             if let Err(damage) = vault.get_part(tip.replica, table).await? {
                 vault.check().await?;
-                let part = vault.part(tip.replica, table);
-                self.sound.remove(&part);
-                self.sound_runs.clear();
-                // Or a listing after a restart would take it for sound.
-                vault.remove(&vault.path(part.to_path())).await?;
+                let path = vault.path(vault.part(tip.replica, table).to_path());
+                self.note(vault, &damage);
+                // Or a listing after a restart would take it for sound. An error in reading may pass,
+                // and then the object may be the only good copy.
+                if !matches!(damage, Damage::Unreadable(_)) {
+                    vault.remove(&path).await?;
+                }
                 return Ok(Err(damage));
             }
         }

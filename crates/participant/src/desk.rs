@@ -36,7 +36,7 @@ pub use self::news::{News, Subscription};
 pub(crate) use self::notices::Withdrawal;
 pub(crate) use self::receipts::stored_commit;
 use crate::Context;
-use crate::schema::{DIRECTORY, POSITION, ROSTER};
+use crate::schema::{DIRECTORY, HORIZON, POSITION, PRUNED_THROUGH, ROSTER};
 
 pub(crate) const DEFAULT_EXPIRY: Duration = Duration::from_secs(30);
 
@@ -44,6 +44,8 @@ pub struct Desk<'a> {
     db: &'a dyn Read,
     context: &'a Context,
     offset: Offset,
+    /// History up to here counts as pruned, although the store may keep it for a twin.
+    own_horizon: Offset,
 }
 
 /// Why the desk has no answer.
@@ -61,7 +63,22 @@ type Answer<T> = Result<T, DeskError>;
 impl<'a> Desk<'a> {
     pub fn new(snapshot: &'a dyn Read, context: &'a Context) -> Answer<Self> {
         let (_, position) = POSITION.get(snapshot, &())?.ok_or(Problem::from(Code::NotReady))?;
-        Ok(Self { db: snapshot, context, offset: position.offset })
+        Ok(Self { db: snapshot, context, offset: position.offset, own_horizon: Offset::ZERO })
+    }
+
+    /// Answers as if a sweep had pruned the history up to `horizon`.
+    pub fn with_horizon(self, horizon: Offset) -> Self {
+        Self { own_horizon: horizon.min(self.offset), ..self }
+    }
+
+    /// Holdings can be read as of this offset and later ones.
+    fn horizon(&self) -> Result<Offset, StoreError> {
+        Ok(HORIZON.get(self.db, &())?.unwrap_or_default().max(self.own_horizon))
+    }
+
+    /// None of the party's updates up to this offset is shown.
+    fn pruned_through(&self, party: &Party) -> Result<Offset, StoreError> {
+        Ok(PRUNED_THROUGH.get(self.db, party)?.unwrap_or_default().max(self.own_horizon))
     }
 
     /// The moment that every answer of this desk reflects.

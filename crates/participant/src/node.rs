@@ -38,6 +38,7 @@ mod threads;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use envelope::PublicKeys;
 use serde::{Deserialize, Serialize};
@@ -76,6 +77,10 @@ pub struct Config {
 }
 
 impl Config {
+    fn history(&self) -> Duration {
+        Duration::from_secs(self.history_seconds.get().into())
+    }
+
     /// An hour, so that every contract is read from the disk three times a day.
     pub fn default_reconcile_interval_ms() -> NonZero<u32> {
         NonZero::new(3_600_000).expect("it is not zero")
@@ -120,5 +125,6 @@ pub async fn run(
         result = server::serve(&config.api, listener, shared.clone()) => result,
         result = reader::keep_reading(&config, &shared, &shutdown) => result,
         never = backups::keep_holding(&config, &shared) => match never {},
+        never = sweeper::keep_comparing_periods(&config, &shared) => match never {},
     }
 }

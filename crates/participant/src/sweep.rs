@@ -68,6 +68,10 @@ impl Sweep {
         Ok(sweep)
     }
 
+    pub fn horizon(&self) -> Offset {
+        self.horizon
+    }
+
     /// Looks at about `rows` rows of a snapshot that is no older than the last. `None` at the end.
     pub fn step(
         &mut self,

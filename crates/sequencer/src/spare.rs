@@ -147,6 +147,18 @@ impl Spare {
         }
     }
 
+    /// Those of the submission's recipients that are absent, or for which envelopes are kept.
+    pub fn laggards(
+        &self,
+        submission: &Submission,
+        is_present: impl Fn(MemberId) -> bool,
+    ) -> impl Iterator<Item = MemberId> {
+        submission.parts.iter().map(|(recipient, _)| *recipient).filter(move |member| {
+            *member >= MemberId::FIRST_PARTICIPANT
+                && (!is_present(*member) || self.next_for(*member, Timestamp::ZERO).is_some())
+        })
+    }
+
     pub fn through(&self, time: Timestamp) -> Vec<Excerpt> {
         self.excerpts.range(..=time).map(|(_, (excerpt, _))| excerpt.clone()).collect()
     }

@@ -28,10 +28,12 @@ pub enum Alarm {
     VersionMismatch,
     /// A replica's link, disk or processor is much slower than its peers'.
     SequencerSlow,
+    /// The leader passes submissions over, as the room for what members have yet to sync is full.
+    SpareFull,
 }
 
 impl Alarm {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::ArchiveFailing,
         Self::ArchiveGap,
         Self::BackupFailing,
@@ -45,6 +47,7 @@ impl Alarm {
         Self::QuotaLow,
         Self::VersionMismatch,
         Self::SequencerSlow,
+        Self::SpareFull,
     ];
 
     pub const fn code(self) -> &'static str {
@@ -62,6 +65,7 @@ impl Alarm {
             Self::QuotaLow => "QUOTA_LOW",
             Self::VersionMismatch => "VERSION_MISMATCH",
             Self::SequencerSlow => "SEQUENCER_SLOW",
+            Self::SpareFull => "SPARE_FULL",
         }
     }
 }

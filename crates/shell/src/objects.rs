@@ -98,11 +98,11 @@ impl ObjectStoreConfig {
     /// Gives a whole store its first labels, where it has none. A directory must have a folder for
     /// backups, as a share that is not mounted would otherwise get them.
     pub async fn label_first(&self, ledger: &str) -> Result<(), NodeError> {
-        let store = self.open()?;
+        let store = self.open_in_background().await?;
         if Label::read(&*store, ARCHIVE).await.map_err(unusable)?.is_some() {
             return Ok(());
         }
-        self.part(BACKUPS).open()?;
+        self.part(BACKUPS).open_in_background().await?;
         for part in [BACKUPS, ARCHIVE] {
             if Label::read(&*store, part).await.map_err(unusable)?.is_none() {
                 Label::first(ledger).write(&*store, part).await.map_err(unusable)?;
@@ -128,6 +128,17 @@ impl ObjectStoreConfig {
             label.write(&*store, part).await.map_err(unusable)?;
         }
         Ok(())
+    }
+
+    /// As [`Self::open`], for a node. A share whose server has gone blocks whoever looks at it, so a
+    /// thread that nobody joins does the looking.
+    pub async fn open_in_background(&self) -> Result<Arc<dyn ObjectStore>, NodeError> {
+        let (config, (opened, opening)) = (self.clone(), tokio::sync::oneshot::channel());
+        std::thread::Builder::new().spawn(move || opened.send(config.open())).map_err(|error| {
+            let message = format!("no thread can open the object store ({error})");
+            NodeError::transient("OBJECT_STORE_UNUSABLE", message)
+        })?;
+        opening.await.expect("a panic ends the process")
     }
 
     /// Once a put to the returned store succeeds, the object survives a loss of power. It never

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use harbourline_backup::{HOLD_LAPSES_AFTER, Holder, Keeper, Need, Turn};
+use object_store::path::Path;
 use shell::objects::Label;
 use stream::Timestamp;
 
@@ -166,4 +167,62 @@ fn no_backup_is_promised_from_the_wrong_store_and_an_idle_node_refills_its_repla
         assert_eq!(replica.work(0), Ok(6));
         assert_eq!(replica.node.restorable(), Some(6));
     }
+}
+
+fn give_bad_sector(objects: &Objects, path: &Path) {
+    objects.bad_sectors.lock().unwrap().insert(path.clone());
+}
+
+#[test]
+fn an_object_that_cannot_be_read_is_replaced_before_anything_more_is_promised() {
+    for victim in 0..7 {
+        let (objects, mut replica, _) = twins();
+        (0..6).for_each(|_| _ = replica.work(3).unwrap());
+        // The six parts, and the catalog that names them all.
+        let newest = objects.ending_in("backup").pop();
+        give_bad_sector(
+            &objects,
+            &objects.ending_in("part").get(victim).cloned().or(newest).unwrap(),
+        );
+        assert!((0..6).any(|_| replica.work(0).is_err()));
+        // A failure in between must not make it forget what it has found.
+        objects.go_away_after(0);
+        replica.work(0).unwrap_err();
+        objects.come_back();
+        assert_eq!((0..3).find_map(|_| replica.work(0).ok()), Some(18));
+        assert_eq!(replica.node.restorable(), Some(18));
+    }
+}
+
+#[test]
+fn a_read_that_fails_for_a_while_costs_no_object() {
+    let (objects, mut replica, _) = twins();
+    replica.work(3).unwrap();
+    let part = objects.ending_in("part").remove(0);
+    give_bad_sector(&objects, &part);
+    replica.work(0).unwrap_err();
+    objects.bad_sectors.lock().unwrap().clear();
+    assert_eq!(replica.node.restorable(), Some(3));
+}
+
+#[test]
+fn an_old_catalog_that_cannot_be_read_stops_no_backup_and_goes_only_if_that_lasts() {
+    let (objects, mut replica, _) = twins();
+    (0..3).for_each(|_| _ = replica.work(3).unwrap());
+    let oldest = objects.ending_in("backup").remove(0);
+    give_bad_sector(&objects, &oldest);
+    let is_kept = Vec::from_iter((0..24).map(|_| {
+        replica.work(3).unwrap();
+        objects.ending_in("backup").contains(&oldest)
+    }));
+    assert!(is_kept[8] && !is_kept[23], "{is_kept:?}");
+}
+
+#[test]
+fn a_restore_passes_over_a_backup_that_cannot_be_read() {
+    let (objects, mut replica, mut twin) = twins();
+    twin.work(3).unwrap();
+    replica.work(6).unwrap();
+    give_bad_sector(&objects, &objects.ending_in("part")[0]);
+    assert_eq!(replica.node.restorable(), Some(3));
 }

@@ -1,8 +1,9 @@
 //! An object store in memory that goes away when it is told to.
 
+use std::collections::BTreeSet;
 use std::fmt;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use futures::executor::block_on;
 use futures::stream::{BoxStream, once};
@@ -21,6 +22,10 @@ pub struct Objects {
     pub put_bytes: AtomicU64,
     /// It refuses a put that would take it beyond this, unless the object is empty.
     pub quota_bytes: AtomicU64,
+    /// It then refuses empty objects too, as a share can.
+    pub is_jammed: AtomicBool,
+    /// These cannot be read until they are written again.
+    pub bad_sectors: Mutex<BTreeSet<Path>>,
     /// How many objects the listings have named.
     pub listed: Arc<AtomicU64>,
 }
@@ -32,6 +37,8 @@ impl Objects {
             calls_left: u64::MAX.into(),
             put_bytes: 0.into(),
             quota_bytes: u64::MAX.into(),
+            is_jammed: false.into(),
+            bad_sectors: Mutex::default(),
             listed: Arc::default(),
         })
     }
@@ -86,20 +93,25 @@ impl ObjectStore for Objects {
         self.call()?;
         let (bytes, quota) =
             (body.content_length() as u64, self.quota_bytes.load(Ordering::Relaxed));
-        if bytes > 0 && quota < u64::MAX {
+        if (bytes > 0 || self.is_jammed.load(Ordering::Relaxed)) && quota < u64::MAX {
             let sizes = self.inner.list(None).map_ok(|it| it.size).try_collect::<Vec<_>>().await?;
-            if sizes.iter().sum::<u64>() + bytes > quota {
+            if sizes.iter().sum::<u64>() + bytes.max(1) > quota {
                 return Err(Error::Generic { store: "test", source: "full".into() });
             }
         }
         self.put_bytes.fetch_add(bytes, Ordering::Relaxed);
+        self.bad_sectors.lock().unwrap().remove(path);
         let put = self.inner.put_opts(path, body, how).await;
         self.call().and(put)
     }
 
     async fn get_opts(&self, path: &Path, how: GetOptions) -> Result<GetResult> {
         self.call()?;
-        self.inner.get_opts(path, how).await
+        let found = self.inner.get_opts(path, how).await?;
+        match self.bad_sectors.lock().unwrap().contains(path) {
+            true => Err(Error::Generic { store: "test", source: "input/output error".into() }),
+            false => Ok(found),
+        }
     }
 
     fn delete_stream(

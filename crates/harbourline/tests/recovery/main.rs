@@ -1,6 +1,7 @@
 //! Nodes come back without an operator from lost, old, damaged and full disks, under load.
 #![allow(clippy::unwrap_used)]
 
+mod backups;
 mod business;
 mod catching_up;
 mod disks;

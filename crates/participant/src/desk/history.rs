@@ -97,7 +97,7 @@ impl Desk<'_> {
         };
         let requested_at = record.requested_at;
         let place = UpdatePlace { offset, requested_at };
-        if PRUNED_THROUGH.get(self.db, party)? < Some(offset) {
+        if self.pruned_through(party)? < offset {
             let entry = self.entry(party, place)?;
             return Ok(TradeState::Decided(self.to_update(&entry, place)?));
         }
@@ -122,14 +122,20 @@ impl Desk<'_> {
         else {
             return Ok((Vec::new(), self.offset));
         };
-        if let Some(earliest) = PRUNED_THROUGH.get(self.db, party)?.filter(|it| after < *it) {
-            return Err(Problem::history_pruned(earliest).into());
+        let first = (party.clone(), Offset(after.0.saturating_add(1)));
+        let is_next_hidden = || {
+            let next = UPDATES.between(self.db, &first, party).next().transpose()?;
+            Ok::<_, StoreError>(next.is_some_and(|((_, it), _)| it.offset <= self.own_horizon))
+        };
+        if PRUNED_THROUGH.get(self.db, party)? > Some(after)
+            || (after < self.own_horizon && is_next_hidden()?)
+        {
+            return Err(Problem::history_pruned(self.pruned_through(party)?).into());
         }
         if let Some(updates) = self.latest_updates(party, latest, after)? {
             return Ok((updates, self.offset));
         }
         let (mut updates, mut bytes, mut through) = (Vec::<Update>::new(), 0, self.offset);
-        let first = (party.clone(), Offset(after.0.saturating_add(1)));
         for row in UPDATES.between(self.db, &first, party) {
             let ((_, place), entry) = row?;
             if let Some(last) = updates.last()
@@ -160,14 +166,14 @@ impl Desk<'_> {
             Some((offset, requested_at)) => Some(UpdatePlace { offset, requested_at }),
             None => LATEST_UPDATES.get(self.db, party)?,
         };
-        let pruned = PRUNED_THROUGH.get(self.db, party)?;
+        let pruned = self.pruned_through(party)?;
         while let Some(place) = next
             && updates.len() < page_size
             && bytes < 2 * BATCH_BYTES
         {
             let entry = UPDATES.get(self.db, &(party.clone(), place))?;
             // It has been pruned with all before it, or else the client has made it up.
-            let Some(entry) = entry.filter(|_| pruned < Some(place.offset)) else {
+            let Some(entry) = entry.filter(|_| pruned < place.offset) else {
                 return Ok((updates, None));
             };
             next = entry.previous(place);

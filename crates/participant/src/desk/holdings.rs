@@ -11,7 +11,7 @@ use store::StoreError;
 
 use super::{Answer, Desk};
 use crate::pool;
-use crate::schema::{Account, HOLDERS, HOLDINGS, HORIZON, Holding, LOTS};
+use crate::schema::{Account, HOLDERS, HOLDINGS, Holding, LOTS};
 
 /// Which accounts a party asks about.
 pub struct Holdings {
@@ -101,7 +101,8 @@ impl Desk<'_> {
         }
         let Holdings { party, instrument, as_issuer } = holdings;
         self.check_hosts(party)?;
-        if let Some(earliest) = HORIZON.get(self.db, &())?.filter(|it| at < *it) {
+        let earliest = self.horizon()?;
+        if at < earliest {
             return Err(Problem::history_pruned(earliest).into());
         }
         if let Some(instrument) = instrument {

@@ -53,7 +53,7 @@ impl Desk<'_> {
     ) -> Answer<(Vec<InstructionChange>, Offset)> {
         let (pruned, earliest) = CHANGES_PRUNED.get(self.db, party)?.unwrap_or_default();
         if after < earliest {
-            return Err(Problem::history_pruned(earliest).into());
+            return Err(Problem::history_pruned(earliest.max(self.own_horizon)).into());
         }
         let read = |number| {
             let change = CHANGES.get(self.db, &(party.clone(), number))?;
@@ -63,6 +63,9 @@ impl Desk<'_> {
         let mut found = Vec::<InstructionChange>::new();
         for number in first_where(pruned..end, |it| Ok(read(it)?.offset > after))?..end {
             let change = read(number)?;
+            if change.offset <= self.own_horizon {
+                return Err(Problem::history_pruned(self.own_horizon).into());
+            }
             match found.last().map(|last| last.offset) {
                 _ if through < change.offset => break,
                 Some(reached) if found.len() >= BATCH_CHANGES && reached < change.offset => {

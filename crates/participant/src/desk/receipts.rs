@@ -10,7 +10,7 @@ use store::{Read, StoreError};
 
 use super::{Answer, Desk};
 use crate::CommitOffsets;
-use crate::schema::{ERAS, HORIZON, Names, TRADES, TradeRecord, UPDATES, UpdatePlace};
+use crate::schema::{ERAS, Names, TRADES, TradeRecord, UPDATES, UpdatePlace};
 
 /// All that this node was shown of a commit, and the mediator's signature. `None` if it has no such
 /// commit, has pruned some of it, or had a party in it that is not among `parties`.
@@ -50,7 +50,8 @@ impl Desk<'_> {
             let what = format!("{party} has no such commit up to offset {}", self.offset);
             return Err(Problem::new(Code::NotCommitted, what).into());
         };
-        if let Some(horizon) = HORIZON.get(self.db, &())?.filter(|it| committed_at <= *it) {
+        let horizon = self.horizon()?;
+        if committed_at <= horizon {
             return Err(Problem::history_pruned(horizon).into());
         }
 

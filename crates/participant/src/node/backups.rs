@@ -23,6 +23,8 @@ use crate::GROWING_TABLES;
 
 /// An object store that hangs takes minutes to fail a call.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
+/// The sequencers keep a node's envelopes until it reports its disk, so that cannot be as rare as backups may be.
+const MAX_UNREPORTED: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -52,9 +54,9 @@ pub fn limits() -> Limits {
 }
 
 /// The error says why the object store cannot be used at present.
-pub fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, String> {
+pub async fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, String> {
     let BackupConfig { store, replica, ledger, .. } = &config.backup;
-    let objects = store.open().map_err(|error| error.message)?;
+    let objects = store.open_in_background().await.map_err(|error| error.message)?;
     let vault = Vault::new(objects, config.member, *replica, keys.first()).guarded(ledger);
     let trusted = config.backup.vouch_for.clone();
     Ok(vault.vouching_for(move |name| trusted.as_deref() == Some(name)))
@@ -62,6 +64,11 @@ pub fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, String> {
 
 pub fn with_keys(vault: Vault, keyring: &Keyring) -> Vault {
     vault.with_keys(keyring.keychain(), keyring.secret(), keyring.key_epoch())
+}
+
+/// For the objects whose names say it all, which need none of the announced keys.
+pub async fn open_with_seed_file(config: &Config) -> Option<Vault> {
+    open_vault(config, &commit::read_keys(&config.seed).ok()?).await.ok()
 }
 
 /// Renews the replica's hold for as long as it needs one. It is a task of its own, since a restore
@@ -75,8 +82,7 @@ pub async fn keep_holding(config: &Config, shared: &Shared) -> Infallible {
             false => _ = tokio::time::timeout(RENEW_EVERY, change).await,
         }
         if vault.is_none() {
-            let keys = commit::read_keys(&config.seed).ok();
-            vault = keys.and_then(|keys| open_vault(config, &keys).ok());
+            vault = open_with_seed_file(config).await;
         }
         // The restore and the backups report an object store that is away.
         if let Some(vault) = &vault {
@@ -88,43 +94,86 @@ pub async fn keep_holding(config: &Config, shared: &Shared) -> Infallible {
     }
 }
 
+/// Syncs the store, and tells the sequencer how far the disk reaches.
+struct DiskReports<'a> {
+    serving: &'a Serving,
+    every: Duration,
+    due_at: Instant,
+}
+
+impl DiskReports<'_> {
+    /// Returns the offset through which the disk has the outcome of every request.
+    fn send(&mut self) -> Result<Timestamp, StoreError> {
+        // It is read before the flush, so that the disk is at least as late as it is.
+        let decided_through = self.serving.state.decided_through();
+        self.serving.state.flush()?;
+        self.serving.store.sync()?;
+        self.serving.link.synced(decided_through);
+        self.due_at = Instant::now() + self.every;
+        Ok(decided_through)
+    }
+
+    /// Goes on reporting for as long as `work` takes, which may be for ever.
+    async fn during<T>(&mut self, work: impl Future<Output = T>) -> Result<T, StoreError> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            if Instant::now() >= self.due_at {
+                self.send()?;
+            }
+            if let Ok(done) = tokio::time::timeout_at(self.due_at.into(), &mut work).await {
+                return Ok(done);
+            }
+        }
+    }
+}
+
 /// Ends only with a failure of the node's own store.
 pub async fn keep_backing_up(config: &Config, serving: &Serving, shared: &Shared) -> StoreError {
+    let Err(error) = back_up(config, serving, shared).await;
+    error
+}
+
+async fn back_up(
+    config: &Config,
+    serving: &Serving,
+    shared: &Shared,
+) -> Result<Infallible, StoreError> {
     let interval = Duration::from_millis(config.backup.interval_ms.get().into());
+    let mut reports =
+        DiskReports { serving, every: interval.min(MAX_UNREPORTED), due_at: Instant::now() };
     let (mut keeper, started) = (Keeper::new(limits(), HOLD_LAPSES_AFTER), Instant::now());
     // Opened when it first can be, so that a node can start while its object store is away.
     let mut vault = Err(String::new());
     // Or nodes that started together would go on taking their backups at the same moment.
     let mut spread = interval.mul_f64(rand::random());
+    let mut decided_through = Timestamp::ZERO;
     let warn = |what| shared.set_alarm(Alarm::BackupFailing, what);
     shared.note(|health| _ = health.backed_up_at.get_or_insert(Instant::now()));
     loop {
-        // These are read before the flush, so that the backup is at least as late as they are.
-        let decided_through = serving.state.decided_through();
+        // It is read before the flush, so that the backup is at least as late as it is.
         let keyring = serving.state.context().keyring;
         if !keeper.is_midway() {
-            if let Err(error) = serving.state.flush().and_then(|()| serving.store.sync()) {
-                return error;
-            }
-            serving.link.synced(decided_through);
+            decided_through = reports.send()?;
         }
-        vault = vault.or_else(|_| open_vault(config, keyring.keychain()));
-        vault = vault.map(|vault| with_keys(vault, &keyring));
-        let opened = vault.as_ref().map_err(Clone::clone);
-        let step = keeper.take_turn(started.elapsed(), opened, &serving.store, decided_through);
-        let (began, mut step) = (Instant::now(), std::pin::pin!(step));
-        let turn = match tokio::time::timeout(STALLED_AFTER, &mut step).await {
-            Ok(turn) => turn,
-            Err(_) => {
-                warn(Some("backups are stalled, as the object store does not answer".to_owned()));
-                step.await
+        let step = async {
+            if vault.is_err() {
+                vault = open_vault(config, keyring.keychain()).await;
             }
+            vault = vault.clone().map(|vault| with_keys(vault, &keyring));
+            let opened = vault.as_ref().map_err(Clone::clone);
+            keeper.take_turn(started.elapsed(), opened, &serving.store, decided_through).await
         };
+        let watched = async {
+            let mut step = std::pin::pin!(step);
+            if let Ok(turn) = tokio::time::timeout(STALLED_AFTER, &mut step).await {
+                return turn;
+            }
+            warn(Some("backups are stalled, as the object store does not answer".to_owned()));
+            step.await
+        };
+        let began = Instant::now();
+        let turn = reports.during(watched).await??;
         METRICS.backup.observe(began.elapsed().as_secs_f64());
-        let turn = match turn {
-            Ok(turn) => turn,
-            Err(error) => return error,
-        };
         let pause = turn.pause(spread).max(began.elapsed().min(MAX_REST));
         match turn {
             Turn::Again => {}
@@ -143,6 +192,8 @@ pub async fn keep_backing_up(config: &Config, serving: &Serving, shared: &Shared
             }
         }
         // Until a backup is under the new keys, none can be restored.
-        let _ = tokio::time::timeout(pause, serving.has_rotated.notified()).await;
+        let rest = tokio::time::timeout(pause, serving.has_rotated.notified());
+        // After a shorter rest, the next turn reports soon enough.
+        let _ = if pause > MAX_UNREPORTED { reports.during(rest).await? } else { rest.await };
     }
 }

@@ -6,7 +6,6 @@ use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
-use backup::Vault;
 use envelope::Keychain;
 use parking_lot::Mutex;
 use store::StoreError;
@@ -53,9 +52,8 @@ impl Fetcher {
         let sender = match &mut *requests {
             Some(sender) => sender,
             None => {
-                let vault = open_vault(&self.config, &self.keys)?;
-                let vault = vault.with_keys(&self.keys, self.keys.first(), 0);
-                requests.insert(start(vault).map_err(|error| error.to_string())?)
+                let sender = start(self.config.clone(), self.keys.clone());
+                requests.insert(sender.map_err(|error| error.to_string())?)
             }
         };
         sender.send(request).map_err(|error| error.to_string())
@@ -85,14 +83,20 @@ impl Remote for Fetcher {
 }
 
 /// The thread ends when the sender is dropped.
-fn start(vault: Vault) -> std::io::Result<UnboundedSender<Request>> {
+fn start(config: Config, keys: Keychain) -> std::io::Result<UnboundedSender<Request>> {
     let (sender, mut requests) = unbounded_channel::<Request>();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     named("fetcher").spawn(move || {
         runtime.block_on(async {
+            let mut vault = Err(String::new());
             while let Some((origin, ranges, reply)) = requests.recv().await {
-                let vault = vault.clone();
-                tokio::spawn(async move { reply.send(vault.fetch(&origin, &ranges).await) });
+                if vault.is_err() {
+                    let opened = open_vault(&config, &keys).await;
+                    vault = opened.map(|vault| vault.with_keys(&keys, keys.first(), 0));
+                }
+                let vault = vault.clone().map_err(StoreError::NotRestored);
+                let fetched = async move { vault?.fetch(&origin, &ranges).await };
+                tokio::spawn(async move { reply.send(fetched.await) });
             }
         });
     })?;

@@ -205,8 +205,8 @@ fn run_threads(
             .expect("a node can have a few threads");
         named("sweeper")
             .spawn_scoped(threads, || {
-                let history = Duration::from_secs(config.history_seconds.get().into());
-                let sweeps = serving.sweeper.keep_sweeping(&store, &serving.state, history);
+                let sweeps =
+                    serving.sweeper.keep_sweeping(&store, &serving.state, config.history(), shared);
                 let rounds =
                     serving.reconciliation.keep_reconciling(config, &*store, &serving, shared);
                 serving.rely_on(&runtime, async {

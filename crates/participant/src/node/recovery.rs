@@ -103,27 +103,29 @@ async fn restore(
     shared: &Shared,
 ) -> Result<(), Stop> {
     let away = |why: String| Stop::Wait(format!("the object store with its backups ({why})"));
-    let vault = open_vault(config, keys).map_err(away)?.without(&findings.abandoned);
+    let failed = |error| match error {
+        BackupError::Objects(error) => away(error.to_string()),
+        BackupError::Version(mismatch) => mismatch.into(),
+        BackupError::Store(error) => bad_disk(error),
+    };
+    let vault = open_vault(config, keys).await.map_err(away)?.without(&findings.abandoned);
     let restoring = config.data_dir.join(RESTORING_DIRECTORY);
     let empty_disk = || {
         shared.report(Offset::ZERO, Some("its backup to be restored"));
         remove(&restoring)?;
         Folder::create(&restoring).map_err(unavailable)
     };
-    let vault = with_keys(vault, &announced_keys(config, keys, shared).await?);
     // The hold comes before the choice of a backup, so that no twin can overtake that choice.
     shared.set_need(Need::Backups);
     let limits = if findings.distrusts_backups { limits().thorough() } else { limits() };
-    let restored = async {
-        vault.check_version().await?;
-        shared.renew_hold(&vault).await?;
-        backup::restore(&vault, at_least, limits, empty_disk).await
-    };
-    let Restored { backup, damage } = match restored.await {
-        Ok(restored) => restored,
-        Err(BackupError::Objects(error)) => return Err(away(error.to_string())),
-        Err(BackupError::Version(mismatch)) => return Err(mismatch.into()),
-        Err(BackupError::Store(error)) => return Err(bad_disk(error)),
+    vault.check_version().await.map_err(failed)?;
+    shared.renew_hold(&vault).await.map_err(failed)?;
+    // A node that has nothing to restore, as at its first start, need not ask the log for its keys.
+    let Restored { backup, damage } = if vault.has_backups().await.map_err(failed)? {
+        let vault = with_keys(vault, &announced_keys(config, keys, shared).await?);
+        backup::restore(&vault, at_least, limits, empty_disk).await.map_err(failed)?
+    } else {
+        Restored { backup: None, damage: Vec::new() }
     };
     for damage in &damage {
         tracing::error!(%damage, "passing over a backup");
@@ -156,16 +158,13 @@ async fn restore(
 }
 
 /// Asks the log which of the node's keys count now. No backup can say, since it may be a forgery from
-/// a thief with the old ones.
+/// a thief with the old ones. Nor can a seed file of one line, which may be a copy from before a rotation.
 async fn announced_keys(
     config: &Config,
     keys: &Keychain,
     shared: &Shared,
 ) -> Result<Keyring, Stop> {
     let keyring = Keyring::new(config.member, keys.clone());
-    if keys.iter().len() == 1 {
-        return Ok(keyring);
-    }
     shared.report(Offset::ZERO, Some("a sequencer"));
     let (passes, start) = (commit::passes_in(&config.seed), Start::Recent(Duration::ZERO));
     let (_link, mut events) =

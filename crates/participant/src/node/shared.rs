@@ -35,6 +35,8 @@ pub struct Shared {
     holder: tokio::sync::Mutex<Holder>,
     /// It has begun or ceased to need a hold.
     pub need_has_changed: Notify,
+    /// The longest `history_seconds` of the member's replicas. `None` until the object store has told.
+    pub longest_history: Mutex<Option<Duration>>,
     pub signals: Arc<Signals>,
     /// When the last read barrier that calls share was begun, and how it ended.
     pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
@@ -96,6 +98,7 @@ impl Shared {
             last_barrier: Arc::new((Duration::ZERO, Ok(())).into()),
             started: Instant::now(),
             clock: Mutex::default(),
+            longest_history: Mutex::default(),
             need: Mutex::default(),
             holder: Default::default(),
             need_has_changed: Notify::new(),
@@ -174,7 +177,8 @@ impl Shared {
     ) -> Result<T, Problem> {
         let serving = self.serving()?;
         let (snapshot, context) = serving.state.view();
-        match Desk::new(&*snapshot, &context).and_then(|desk| question(&desk)) {
+        let desk = Desk::new(&*snapshot, &context);
+        match desk.and_then(|desk| question(&desk.with_horizon(serving.sweeper.own_horizon()))) {
             Ok(answer) => Ok(answer),
             Err(DeskError::Problem(problem)) => Err(problem),
             Err(DeskError::Store(StoreError::NotRestored(why))) => {

@@ -1,16 +1,24 @@
 //! Sweeps the disk for old history now and then, on a thread of its own.
 //!
 //! It hands the core one small step at a time, and the core takes at most one with each batch.
+//!
+//! It removes only what none of the member's replicas keeps, since a twin may have to restore this
+//! one's backup. The node still answers by its own period.
 
+use std::convert::Infallible;
 use std::num::NonZero;
 use std::time::{Duration, Instant, SystemTime};
 
+use backup::Periods;
 use ledger::Offset;
 use parking_lot::Mutex;
 use store::{LsmStore, Store, StoreError};
 use tokio::sync::Notify;
 
+use super::Config;
+use super::backups::open_with_seed_file;
 use super::merger::MAX_REST;
+use super::shared::Shared;
 use crate::{Pruning, State, Sweep, pruned_keys};
 
 const ROWS_PER_STEP: NonZero<usize> = NonZero::new(1024).unwrap();
@@ -18,11 +26,33 @@ const ROWS_PER_STEP: NonZero<usize> = NonZero::new(1024).unwrap();
 const RANGES_AT_ONCE: usize = 32_768;
 /// History outstays its time by about a quarter of that, or by this if it is less.
 const MAX_INTERVAL: Duration = Duration::from_secs(3600);
+const COMPARE_EVERY: Duration = Duration::from_secs(60);
+const COMPARE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// Tells the replica's twins how much history it keeps, and learns how much they do.
+pub async fn keep_comparing_periods(config: &Config, shared: &Shared) -> Infallible {
+    let (mut vault, mut periods) = (None, Periods::default());
+    loop {
+        if vault.is_none() {
+            vault = open_with_seed_file(config).await;
+        }
+        let mut pause = COMPARE_AGAIN_AFTER;
+        // The restore and the backups report an object store that is away.
+        if let Some(vault) = &vault
+            && let Ok(longest) = periods.exchange(vault, config.history_seconds.get()).await
+        {
+            *shared.longest_history.lock() = Some(Duration::from_secs(longest.into()));
+            pause = COMPARE_EVERY.min(config.history() / 4);
+        }
+        tokio::time::sleep(pause).await;
+    }
+}
 
 #[derive(Default)]
 pub struct Sweeper {
     found: Mutex<Option<Pruning>>,
     taken: Notify,
+    own_horizon: Mutex<Offset>,
 }
 
 impl Sweeper {
@@ -31,18 +61,24 @@ impl Sweeper {
         self.found.lock().take().inspect(|_| self.taken.notify_one())
     }
 
+    /// What is no later than this is on the disk only for a twin's sake, if at all.
+    pub fn own_horizon(&self) -> Offset {
+        *self.own_horizon.lock()
+    }
+
     /// Ends only with a failure of the store.
     pub async fn keep_sweeping(
         &self,
         disk: &LsmStore,
         state: &State,
         history: Duration,
+        shared: &Shared,
     ) -> StoreError {
         let interval = MAX_INTERVAL.min(history / 4);
         loop {
             // Or nodes that started together would go on sweeping at the same moment.
             tokio::time::sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
-            if let Err(error) = self.sweep(disk, state, history).await {
+            if let Err(error) = self.sweep(disk, state, history, shared).await {
                 return error;
             }
         }
@@ -53,9 +89,17 @@ impl Sweeper {
         disk: &LsmStore,
         state: &State,
         history: Duration,
+        shared: &Shared,
     ) -> Result<(), StoreError> {
         let now = Offset::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let mut sweep = Sweep::begin(&*disk.snapshot(), now, history)?;
+        let longest = *shared.longest_history.lock();
+        if longest != Some(history) {
+            let horizon = Sweep::begin(&*disk.snapshot(), now, history)?.horizon();
+            let mut own = self.own_horizon.lock();
+            *own = horizon.max(*own);
+        }
+        let Some(longest) = longest else { return Ok(()) };
+        let mut sweep = Sweep::begin(&*disk.snapshot(), now, longest)?;
         let mut has_pruned = false;
         loop {
             // The snapshot is not kept over the wait, or it would keep what is deleted on the disk.

@@ -108,7 +108,7 @@ impl Shared {
         if self.is_first_start {
             self.config.whole().label_first(&self.ledger).await?;
         }
-        self.config.open()
+        self.config.open_in_background().await
     }
 }
 

@@ -56,6 +56,8 @@ const QUIET_HEARTBEAT: Duration = Duration::from_millis(170);
 /// Bounds how often readers can make the leader tell everybody.
 const PACE_EVERY: Duration = Duration::from_millis(50);
 const REFUSING_FOR: Duration = Duration::from_secs(1);
+/// Long enough for a monitor to see the alarm that one submission has raised.
+const LAGGARD_NAMED_FOR: Duration = Duration::from_secs(30);
 /// A mediator that is further behind than this has no use for previews.
 const PREVIEW_WITHIN: Duration = Duration::from_millis(400);
 
@@ -101,6 +103,8 @@ pub struct Leader {
     /// When a member was last told to hold new work back.
     refused_at: Option<Duration>,
     pub overloads: Overloads,
+    /// When a submission was last passed over because each member was behind, and the spare room full.
+    passed_over_for: BTreeMap<MemberId, Duration>,
     cadence: Cadence,
     in_flight: VecDeque<Proposal>,
     tags_in_flight: OnceTags,
@@ -131,6 +135,7 @@ impl Leader {
             paced_at: Duration::ZERO,
             refused_at: None,
             overloads: Overloads::default(),
+            passed_over_for: BTreeMap::new(),
             cadence: Cadence::default(),
             in_flight: VecDeque::new(),
             tags_in_flight: OnceTags::default(),
@@ -281,6 +286,12 @@ impl Leader {
         self.tip.position.offset
     }
 
+    /// The members for whose sake it has lately passed submissions over.
+    pub fn laggards(&self, now: Duration) -> Vec<MemberId> {
+        let recent = self.passed_over_for.iter().filter(|(_, at)| now < **at + LAGGARD_NAMED_FOR);
+        recent.map(|(member, _)| *member).collect()
+    }
+
     /// See [`Quotas::running_low`].
     pub fn running_low(&self) -> Vec<MemberId> {
         self.quotas.running_low(self.last_timestamp(), &self.policy)
@@ -327,13 +338,18 @@ impl Leader {
             let is_deliverable = class == Class::Registry
                 || submission.parts.iter().all(|(recipient, _)| self.policy.knows(*recipient));
             let (room, is_present) = (self.retention.spare_bytes, |it| self.roll.is_present(it));
+            let lacks_room = history.spare.refuses(room, sender, &submission, is_present);
+            if lacks_room && is_deliverable {
+                let laggards = history.spare.laggards(&submission, is_present);
+                self.passed_over_for.extend(laggards.map(|member| (member, now)));
+            }
             if timestamp <= submission.expires_at
                 && awaited.is_none()
                 && is_deliverable
                 && premise.is_none_or(|it| self.has_premise(it, history))
                 && (sender != MemberId::GOVERNANCE
                     || self.policy.charter.admits_whole(&submission, timestamp))
-                && !history.spare.refuses(room, sender, &submission, is_present)
+                && !lacks_room
                 && !self.resends.is_repeat(origin, class)
                 && !tagged.is_some_and(is_second)
             {

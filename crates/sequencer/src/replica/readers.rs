@@ -271,6 +271,12 @@ impl Readers {
                         break;
                     }
                 } else if reader.from < history.start().offset() {
+                    // The archive is not asked about a stretch in which the reader was sent nothing.
+                    let last_envelope = history.boundary().last_envelopes.get(&reader.member);
+                    if last_envelope.is_none_or(|last| *last <= reader.from) {
+                        reader.from = history.start().offset();
+                        continue;
+                    }
                     reader.is_fetching = true;
                     let task = Task::Read { connection, member: reader.member, from: reader.from };
                     connections.outputs.push(Output::Archive(history.archive_job(task)));

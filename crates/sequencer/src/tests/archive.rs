@@ -165,6 +165,37 @@ fn a_sender_that_has_filled_the_spare_room_is_refused_until_the_reader_is_back_a
     world.until("it is read", |world| world.members[stopped].has_read("again"));
 }
 
+#[test]
+fn a_leader_that_passes_submissions_over_for_lack_of_spare_room_names_who_is_behind() {
+    let mut world = World::new(3, LITTLE_SPARE, 0);
+    let flooder = world.join_from_the_beginning(4, 0);
+    world.run_ms(1_000);
+    assert_eq!(alarm(&mut world, "SPARE_FULL"), None);
+    for _ in 0..30 {
+        world.send(flooder, submission(Class::Finishes, vec![0; 100 << 10], &[3]));
+        world.run_ms(100);
+    }
+    assert!(alarm(&mut world, "SPARE_FULL").is_some_and(|it| it.ends_with("by member-3")));
+    world.run_ms(31_000);
+    assert_eq!(alarm(&mut world, "SPARE_FULL"), None);
+}
+
+#[test]
+fn a_reader_that_was_sent_nothing_while_it_was_stopped_goes_on_without_the_object_store() {
+    let mut world = World::new(3, SMALL, 0);
+    let [active, idle] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));
+    world.send(active, submission(Class::Starts, "early", &[4]));
+    world.until("it is read", |world| world.members[idle].has_read("early"));
+    let stopped_at = world.members[idle].position;
+    world.members[idle].is_frozen = true;
+    trade(&mut world, active, 3);
+
+    world.store = InMemory::new();
+    let returned = world.join(4, Start::After(stopped_at), 0);
+    world.send(active, submission(Class::Starts, "late", &[4]));
+    world.until("it is read", |world| world.members[returned].has_read("late"));
+}
+
 /// It has one entry, in which `recipient` is sent its own name.
 pub fn segment(after: Checkpoint, epoch: u64, recipient: u16) -> (Arc<Segment>, Checkpoint) {
     let mut draft = Draft::new(after.stamp.in_new_epoch(epoch), Timestamp::ZERO);

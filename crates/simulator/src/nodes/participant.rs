@@ -47,6 +47,8 @@ struct Reading {
     link: Link,
     store: Arc<LsmStore>,
     flush_at: Duration,
+    /// When it next tells the sequencer how far its disk reaches, at the latest.
+    report_at: Duration,
     /// `None` while it is at work.
     keeper: Option<Keeper>,
     reports: Reports,
@@ -290,6 +292,7 @@ impl ParticipantNode {
                 link,
                 store,
                 flush_at,
+                report_at: flush_at,
                 keeper,
                 reports: Reports::default(),
                 sweep: None,
@@ -359,7 +362,9 @@ impl ParticipantNode {
             Phase::Reading(reading) => {
                 let mut keeper = reading.keeper.take().expect("backups are taken one at a time");
                 let decided_through = reading.core.state().decided_through();
-                if !keeper.is_midway() {
+                // A backup or a restore that takes many turns must not hold the reports up.
+                if !keeper.is_midway() || env.schedule.now >= reading.report_at {
+                    reading.report_at = env.schedule.now + env.scenario.backup_interval;
                     reading.core.state().flush().expect("memory does not fail");
                     reading.store.sync().expect("memory does not fail");
                     self.disk.note_report();

@@ -1,0 +1,135 @@
+//! What a participant still does while its backups hang, and what its twin's backups keep for it.
+
+use std::fs;
+use std::num::NonZero;
+use std::path::Path;
+use std::time::Duration;
+
+use client::{Holdings, ReadAt, TradeQuery};
+use cluster::{Consortium, NodeFile, RoleConfig};
+use futures::StreamExt;
+use ledger::{Code, Leg, LegKind, MAX_MEMO_BYTES, Offset, Outcome, Trade, TradeState};
+use rand::distr::{Alphanumeric, SampleString};
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use shell::{Health, ObjectStoreConfig};
+use tokio::time::timeout;
+
+use crate::business::{Business, Objects, consortium};
+use crate::support::trading::{commit, fund, leg, party, trade};
+use crate::support::{self, TestCluster, eager, eventually};
+
+const ISSUER: &str = "central-bank";
+
+/// Whoever opens it then waits for ever, as on a share whose server has gone.
+fn hang(file: &Path) {
+    let pipe = file.with_extension("pipe");
+    mknodat(CWD, &pipe, FileType::Fifo, Mode::RUSR | Mode::WUSR, 0).unwrap();
+    fs::rename(pipe, file).unwrap();
+}
+
+/// It adds 64 KiB to the log, and to the issuer's history.
+fn wordy_issue(number: usize) -> Trade {
+    let legs = (0..16).map(|_| {
+        let memo = Alphanumeric.sample_string(&mut rand::rng(), MAX_MEMO_BYTES).try_into().unwrap();
+        Leg { kind: LegKind::Issue { contracts: 1 }, memo, ..leg(ISSUER, ISSUER, "EUR", 1) }
+    });
+    trade(ISSUER, &format!("wordy-{number}"), legs.collect())
+}
+
+fn configure(test: &TestCluster, node: &str, change: impl FnOnce(&mut participant::Config)) {
+    let path = test.cluster().node_file(node);
+    let mut file: NodeFile = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
+    let RoleConfig::Participant(config) = &mut file.role else { panic!() };
+    change(config);
+    fs::write(path, toml::to_string(&file).unwrap()).unwrap();
+}
+
+async fn health_when(test: &TestCluster, node: &str, what: &str, is_so: impl Fn(&Health) -> bool) {
+    let address = &test.cluster().node(node).unwrap().health;
+    eventually(what, async || shell::health::probe(address).await.ok().filter(&is_so)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_whose_backup_never_ends_is_still_sent_its_trades() {
+    let mut consortium = consortium();
+    consortium.retention.spare_bytes = 16 << 10;
+    let test = TestCluster::start_with(&consortium).await;
+    hang(&test.cluster().objects_dir().join("backups/label"));
+
+    // This is four times what the sequencers keep for one sender. A trade that is passed over while
+    // a sync is slow costs only its wait.
+    let (client, mut sent, mut committed) = (test.client(ISSUER).await, 0, 0);
+    eventually("4 MiB of trades have committed", async || {
+        sent += 1;
+        let status = timeout(Duration::from_secs(5), client.settle(wordy_issue(sent))).await;
+        let TradeState::Decided(update) = status.ok()?.ok()?.state else { return None };
+        committed += usize::from(update.outcome == Outcome::Committed);
+        (committed == 64).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_starts_and_trades_although_opening_its_object_store_hangs() {
+    let test = TestCluster::start_with(&consortium()).await;
+    let funded = fund(test.cluster(), ISSUER, "EUR", 7).await.offset;
+    health_when(&test, ISSUER, "it has a backup", |it| it.backed_up >= funded.0).await;
+    test.nodes.kill(ISSUER).unwrap();
+    let credentials = test.dir().join("credentials");
+    hang(&credentials);
+    configure(&test, ISSUER, |config| {
+        config.backup.store = ObjectStoreConfig::S3 {
+            bucket: "ledger".into(),
+            prefix: String::new(),
+            region: None,
+            endpoint: Some("http://127.0.0.1:1".into()),
+            credentials: Some(credentials),
+            proves_answers: false,
+        };
+    });
+
+    test.bring_up(ISSUER).await;
+    commit(test.cluster(), wordy_issue(0)).await;
+    health_when(&test, ISSUER, "it warns", |it| it.alarms.contains_key("BACKUP_FAILING")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_keeps_its_longer_history_though_it_restores_the_backup_of_a_forgetful_twin() {
+    const FORGETFUL: &str = "bank-a";
+    const MINDFUL: &str = "bank-a-1";
+    let mut participants = support::participants();
+    participants.iter_mut().find(|it| it.name == FORGETFUL).unwrap().replicas = 2;
+    let consortium = Consortium::local(3, participants, support::instruments()).unwrap();
+    let business = Business::open(Objects::Directory, eager(consortium)).await;
+    let test = &business.test;
+    let early = business.more_commits(5).await;
+    let books = business.books(FORGETFUL, early).await;
+    business.health_when(MINDFUL, "it has a backup", |it| it.backed_up >= early.0).await;
+    test.nodes.kill(MINDFUL).unwrap();
+    test.nodes.kill(FORGETFUL).unwrap();
+    configure(test, FORGETFUL, |config| config.history_seconds = NonZero::new(1).unwrap());
+    test.bring_up(FORGETFUL).await;
+
+    // Each kind of read goes by the node's own period.
+    let (client, me) = (test.client(FORGETFUL).await, party(FORGETFUL));
+    let earliest = eventually("the forgetful twin has forgotten", async || {
+        let problem = client.follow(&me, Offset::ZERO).next().await?.err()?;
+        assert_eq!(problem.code, Code::HistoryPruned);
+        problem.earliest_offset.filter(|it| *it > early)
+    })
+    .await;
+    let then = Holdings::of(&me).at(ReadAt::Exactly(early));
+    let read = client.contract_page(&then, 1, None).await;
+    assert_eq!(read.err().map(|it| it.code), Some(Code::HistoryPruned));
+    let old = &business.commits()[0];
+    let key = trade(FORGETFUL, old.trade_id.as_str(), Vec::new()).key;
+    let receipt = client.receipt(&TradeQuery::new(&me, &key)).await;
+    assert_eq!(receipt.err().map(|it| it.code), Some(Code::HistoryPruned));
+
+    business.pruned_past(business.more_commits(20).await.max(earliest)).await;
+    let restores = business.times_logged(MINDFUL, "restored a backup");
+    test.bring_up(MINDFUL).await;
+    assert!(business.times_logged(MINDFUL, "restored a backup") > restores);
+    test.nodes.kill(FORGETFUL).unwrap();
+    assert_eq!(business.books(FORGETFUL, early).await, books);
+}
