@@ -131,6 +131,8 @@ impl MemoryDisk {
                 (Operation::Write(name, bytes), 1) => {
                     Operation::Write(name.clone(), bytes[..roll(bytes.len() + 1)].into())
                 }
+                // The last sync did happen, and a second crash of this disk must not undo what it saved.
+                (Operation::Sync, _) => Operation::Sync,
                 (_, 2) => continue,
                 _ => operation.clone(),
             };
