@@ -139,9 +139,12 @@ impl Step<'_> {
         }
         let draws =
             self.check_authority(trade, &claims, opened.tags.as_ref(), request.timestamp)?;
-        let stance = self.reserve(request.timestamp, &opened.needs)?;
+        let stance = self.reserve(request.timestamp, trade, &opened.needs)?;
         self.draw(&draws)?;
-        (flight.needs, flight.draws) = (opened.needs, draws);
+        flight.draws = draws;
+        if stance != Stance::Abstained {
+            flight.needs = opened.needs;
+        }
         Ok(stance)
     }
 

@@ -24,7 +24,7 @@ pub struct Flight {
     /// The view of a request that is no trade. It leaves no trace, unless it commits all the same.
     pub(super) stray: Option<LocalTrade>,
     pub(super) stance: Stance,
-    /// The queues that it stands in. A rejected flight stands in none.
+    /// The queues that it stands in. A flight that can no longer be approved stands in none.
     pub(super) needs: Needs,
     /// What it has taken of mandates' total limits.
     pub(super) draws: Vec<Draw>,
@@ -39,6 +39,9 @@ pub enum Stance {
     Rejected(Reason),
     /// It was approved, and then a commit took what it needs, without having reserved that.
     Overtaken,
+    /// It lacks something [confidential](super::Resource::is_confidential), so the node gives no vote.
+    /// The issuer's node rejects it, or else it times out.
+    Abstained,
 }
 
 impl Stance {
@@ -82,7 +85,7 @@ impl LocalTrade {
 impl Flight {
     pub(super) fn ballot(&self) -> Option<Ballot> {
         match self.stance {
-            Stance::Waiting => None,
+            Stance::Waiting | Stance::Abstained => None,
             // The verdict goes to every node of the trade, and must not tell them that a party is short.
             Stance::Rejected(
                 Reason::InsufficientFunds

@@ -5,6 +5,7 @@
 
 use commit::Reason;
 use ledger::{Amount, Instrument, Leg, LegKind, LotLabel, LotName};
+use seal::Authority;
 use serde::{Deserialize, Serialize};
 use store::{Read, StoreError};
 
@@ -12,7 +13,7 @@ use super::cache::Cache;
 use super::flights::LocalTrade;
 use super::small_map::SmallMap;
 use crate::Context;
-use crate::schema::{Account, LOT_LABELS, LOTS};
+use crate::schema::{Account, Holding, LOT_LABELS, LOTS};
 
 /// One account's share of a trade. Legs come with their places in the trade.
 #[derive(Default)]
@@ -23,12 +24,24 @@ pub struct Movement<'a> {
 
 impl Movement<'_> {
     pub fn paid(&self) -> u128 {
-        sum_by_amount(&self.sends)
+        sum(self.sends.iter().filter(|(_, leg)| leg.lot.is_none()))
+    }
+
+    pub fn received(&self) -> u128 {
+        sum(&self.receives)
+    }
+
+    /// What the account must have free in order to receive it.
+    pub fn receivers_needs(&self, account: &Account) -> impl Iterator<Item = (Resource, u128)> {
+        let names = self.receives.iter().filter_map(|(_, leg)| leg.lot_received());
+        let names = names.map(|name| (Resource::FreeName(account.clone(), name), 1));
+        let gain = self.received().saturating_sub(sum(&self.sends));
+        names.chain((gain > 0).then(|| (Resource::Room(account.clone()), gain)))
     }
 }
 
-fn sum_by_amount(legs: &[(u8, &Leg)]) -> u128 {
-    legs.iter().filter(|(_, leg)| leg.lot.is_none()).map(|(_, leg)| u128::from(leg.amount)).sum()
+fn sum<'a>(legs: impl IntoIterator<Item = &'a (u8, &'a Leg)>) -> u128 {
+    legs.into_iter().map(|(_, leg)| u128::from(leg.amount)).sum()
 }
 
 pub fn movements<'a>(trade: &'a LocalTrade, context: &Context) -> SmallMap<Account, Movement<'a>> {
@@ -52,7 +65,8 @@ pub fn labels(trade: &LocalTrade, context: &Context) -> Vec<(Instrument, LotLabe
     issues.filter_map(|leg| Some((leg.instrument.clone(), leg.lot.clone()?.label))).collect()
 }
 
-/// Something of which committed state has only so much.
+/// Something of which committed state has only so much. They are checked in this order, so that a sender's
+/// shortage is told before a receiver's.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Resource {
     /// An account's balance. A credit counts only once it has committed, so one leg cannot spend
@@ -65,7 +79,7 @@ pub enum Resource {
     /// A name under which the account holds no lot. An honest issuer never lets a name recur, but
     /// a hostile one could otherwise overwrite one lot with another.
     FreeName(Account, LotName),
-    /// What a balance can still take before it reaches 2^63.
+    /// What a balance, lots included, can still take before it reaches 2^63.
     Room(Account),
 }
 
@@ -73,18 +87,20 @@ pub type Needs = SmallMap<Resource, u128>;
 
 impl Resource {
     pub fn supply(&self, db: &dyn Read, cache: &mut Cache) -> Result<u128, StoreError> {
-        let mut balance =
-            |account| Ok(cache.holdings.get(db, account)?.unwrap_or_default().pooled.amount);
+        let mut holding = |account| cache.holdings.get(db, account).map(Option::unwrap_or_default);
         let lot =
             |account: &Account, name: &LotName| LOTS.get(db, &(account.clone(), name.clone()));
         match self {
-            Self::Funds(account) => balance(account),
+            Self::Funds(account) => Ok(holding(account)?.pooled.amount),
             Self::Lot(account, name, size) => {
                 Ok(lot(account, name)?.is_some_and(|lot| lot.amount == *size).into())
             }
             Self::FreshLabel(label) => Ok(LOT_LABELS.get(db, label)?.is_none().into()),
             Self::FreeName(account, name) => Ok(lot(account, name)?.is_none().into()),
-            Self::Room(account) => Ok(u128::from(Amount::MAX).saturating_sub(balance(account)?)),
+            Self::Room(account) => {
+                let Holding { pooled, lots, .. } = holding(account)?;
+                Ok(u128::from(Amount::MAX).saturating_sub(pooled.amount + lots.amount))
+            }
         }
     }
 
@@ -96,6 +112,19 @@ impl Resource {
             }
             Self::FreshLabel(_) => None,
         }
+    }
+
+    /// Whether this node must not say that it is short. A mandate to give is no right to measure, and only
+    /// the issuer's node can tell a gift from a probe that its sender could never pay for.
+    pub fn is_confidential(&self, trade: &LocalTrade, context: &Context) -> bool {
+        let (Self::FreeName((owner, instrument), _) | Self::Room((owner, instrument))) = self
+        else {
+            return false;
+        };
+        let (submitter, issuer) = (&trade.key.submitter, context.directory.issuer(instrument));
+        trade.authority == Authority::Mandates
+            && submitter != owner
+            && !issuer.is_ok_and(|issuer| issuer == submitter || context.hosts(issuer))
     }
 
     /// Why a trade is rejected that needs more than there is.
@@ -124,13 +153,8 @@ pub fn needs(trade: &LocalTrade, context: &Context) -> Needs {
                 need(Resource::Lot(account.clone(), name.clone(), leg.amount), 1);
             }
         }
-        // Only the owner's node, which knows that the owner agreed, may say what it can receive.
         if context.hosts(&account.0) {
-            for name in movement.receives.iter().filter_map(|(_, leg)| leg.lot_received()) {
-                need(Resource::FreeName(account.clone(), name), 1);
-            }
-            let gain = sum_by_amount(&movement.receives).saturating_sub(movement.paid());
-            need(Resource::Room(account), gain);
+            movement.receivers_needs(&account).for_each(|(it, quantity)| need(it, quantity));
         }
     }
     for label in labels(trade, context) {

@@ -4,17 +4,22 @@
 //! what earlier flights have reserved waits for their outcomes. If it were rejected instead, a trade
 //! that is doomed elsewhere would take good ones down with it, and a contested lot could find no
 //! winner at all.
+//!
+//! A receiver's node does not tell a grantee what the receiver has room for: it abstains. The issuer's node
+//! says it instead, once it has found that the senders can pay.
 
-use ledger::Offset;
+use commit::Reason;
+use ledger::{MandateTerms, Offset, Party, Right};
+use seal::Authority;
 use store::{Read, StoreError};
 
 use super::Step;
 use super::cache::Cache;
 use super::confirm::Objection;
-use super::flights::{Flight, Flights, Stance};
-use super::needs::Needs;
+use super::flights::{Flight, Flights, LocalTrade, Stance};
+use super::needs::{Needs, Resource, movements};
 use super::queues::Queues;
-use crate::schema::FLIGHTS;
+use crate::schema::{Account, FLIGHTS};
 
 /// The queues are a function of the flights and of committed state.
 pub fn queue_up(flights: &Flights, db: &dyn Read, cache: &mut Cache) -> Result<Queues, StoreError> {
@@ -29,20 +34,96 @@ pub fn queue_up(flights: &Flights, db: &dyn Read, cache: &mut Cache) -> Result<Q
 
 impl Step<'_> {
     /// Joins every queue, or none.
-    pub(super) fn reserve(&mut self, flight: Offset, needs: &Needs) -> Result<Stance, Objection> {
-        let mut supplies = Vec::new();
+    pub(super) fn reserve(
+        &mut self,
+        flight: Offset,
+        trade: &LocalTrade,
+        needs: &Needs,
+    ) -> Result<Stance, Objection> {
+        let (mut supplies, mut abstains) = (Vec::new(), false);
         for (resource, need) in needs.iter() {
             let supply = resource.supply(&self.db, self.cache)?;
-            if *need > supply {
+            if *need > supply && !resource.is_confidential(trade, self.context) {
                 return Err(resource.shortage().into());
             }
+            abstains |= *need > supply;
             supplies.push(supply);
+        }
+        self.check_receivers_elsewhere(trade, flight)?;
+        if abstains {
+            return Ok(Stance::Abstained);
         }
         let mut has_all = true;
         for ((resource, need), supply) in needs.iter().zip(supplies) {
             has_all &= self.queues.join(resource, flight, *need, supply);
         }
         Ok(if has_all { Stance::Approved } else { Stance::Waiting })
+    }
+
+    /// As the issuer's node, for a trade whose senders can pay. It reserves nothing, as the receiver's node
+    /// does that, and says nothing unless the receiver's mandate covers the trade.
+    fn check_receivers_elsewhere(
+        &mut self,
+        trade: &LocalTrade,
+        at: Offset,
+    ) -> Result<(), Objection> {
+        if trade.authority != Authority::Mandates {
+            return Ok(());
+        }
+        for (account, movement) in movements(trade, self.context) {
+            if self.context.hosts(&account.0) {
+                continue;
+            }
+            for (resource, need) in movement.receivers_needs(&account) {
+                if need > resource.supply(&self.db, self.cache)?
+                    && self.may_give(&trade.key.submitter, &account, movement.received(), at)?
+                {
+                    return Err(resource.shortage().into());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn may_give(
+        &mut self,
+        giver: &Party,
+        (owner, instrument): &Account,
+        sum: u128,
+        at: Offset,
+    ) -> Result<bool, StoreError> {
+        let key = (owner.clone(), giver.clone(), instrument.clone());
+        let covers = |terms: MandateTerms| {
+            terms.cover(Right::Receive.into(), sum, at)
+                && terms.total_limit.is_none_or(|total| sum <= total.into())
+        };
+        Ok(giver == owner || self.cache.mandates.get(&self.db, &key)?.is_some_and(covers))
+    }
+
+    /// For a flight that has waited as long as it may.
+    pub(super) fn stop_waiting(&mut self, requested_at: Offset) {
+        let flight = self.flights.get(requested_at).expect("the caller has just seen it");
+        let is_unspoken = |(resource, _): &(Resource, u128)| {
+            self.queues.is_granted(resource, requested_at) || self.is_confidential(flight, resource)
+        };
+        let stance = match flight.needs.iter().all(is_unspoken) {
+            true => Stance::Abstained,
+            false => Stance::Rejected(Reason::Contended),
+        };
+        self.change_stance(requested_at, stance);
+    }
+
+    /// The stance of a waiting flight for which there is no longer enough of a resource.
+    fn refusal(&self, requested_at: Offset, resource: &Resource) -> Stance {
+        match self.flights.get(requested_at).is_some_and(|it| self.is_confidential(it, resource)) {
+            true => Stance::Abstained,
+            false => Stance::Rejected(resource.shortage()),
+        }
+    }
+
+    fn is_confidential(&self, flight: &Flight, resource: &Resource) -> bool {
+        let trade = flight.trade.as_ref().or(flight.stray.as_ref());
+        trade.is_some_and(|trade| resource.is_confidential(trade, self.context))
     }
 
     /// Takes a flight out of its queues, which are then due a [`Step::review`].
@@ -66,7 +147,7 @@ impl Step<'_> {
                     continue;
                 }
                 if need > supply {
-                    self.change_stance(waiter, Stance::Rejected(resource.shortage()));
+                    self.change_stance(waiter, self.refusal(waiter, &resource));
                 } else if self.flights.get(waiter).is_some_and(|it| self.has_all(waiter, &it.needs))
                 {
                     self.change_stance(waiter, Stance::Approved);
@@ -85,12 +166,12 @@ impl Step<'_> {
             let mut shortage = None;
             for (resource, need) in flight.needs.iter() {
                 if *need > resource.supply(&self.db, self.cache)? {
-                    shortage.get_or_insert(resource.shortage());
+                    shortage.get_or_insert(self.refusal(requested_at, resource));
                 }
             }
             let stance = match (flight.stance, shortage, self.has_all(requested_at, &flight.needs))
             {
-                (Stance::Waiting, Some(reason), _) => Stance::Rejected(reason),
+                (Stance::Waiting, Some(refusal), _) => refusal,
                 (Stance::Waiting, None, true) => Stance::Approved,
                 (Stance::Approved, _, false) => Stance::Overtaken,
                 _ => continue,

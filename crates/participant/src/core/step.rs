@@ -12,8 +12,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use commit::Message;
 use commit::codec::decode;
-use commit::{Message, Reason};
 use envelope::PublicKeys;
 use ledger::Offset;
 use seal::Excerpt;
@@ -120,7 +120,7 @@ impl Step<'_> {
                 (flight.requested_at, flight.stance == Stance::Waiting);
             self.expire(|at| at < alarm)?;
             if is_waiting {
-                self.change_stance(requested_at, Stance::Rejected(Reason::Contended));
+                self.stop_waiting(requested_at);
             } else {
                 self.time_out(requested_at, alarm)?;
             }

@@ -50,13 +50,16 @@ impl Desk<'_> {
             let (account, holding) = row?;
             let totals = pool::holding_at(self.db, &account, holding, at)?;
             if totals.pooled.contracts + totals.lots.contracts > 0 {
-                let narrow = |amount| u64::try_from(amount).unwrap_or(u64::MAX);
+                // Only a node that approves what it should not can have so much.
+                let narrow = |amount| u64::try_from(amount).map_err(|_| too_large(&account));
+                let (amount, amount_in_lots) =
+                    (narrow(totals.pooled.amount)?, narrow(totals.lots.amount)?);
                 balances.push(Balance {
                     owner: account.0,
                     instrument: account.1,
-                    amount: narrow(totals.pooled.amount),
+                    amount,
                     contracts: totals.pooled.contracts,
-                    amount_in_lots: narrow(totals.lots.amount),
+                    amount_in_lots,
                     lots: totals.lots.contracts,
                 });
             }
@@ -191,4 +194,11 @@ impl Desk<'_> {
         }
         Ok(found)
     }
+}
+
+fn too_large((owner, instrument): &Account) -> Problem {
+    let message = format!(
+        "The balance of {owner} in {instrument} is too large to show. List its contracts instead."
+    );
+    Problem { message, ..Code::BalanceOverflow.into() }
 }

@@ -5,9 +5,10 @@ use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
 use harbourline_simulator::stage::{member, party, trade};
 use ledger::{
-    Amount, LegKind, MAX_LEGS, MAX_MANDATE_CHANGES, MAX_MEMO_BYTES, Mandate, MandateTerms, Memo,
-    Offset, Outcome, Right, Rights,
+    Amount, Code, LegKind, MAX_LEGS, MAX_MANDATE_CHANGES, MAX_MEMO_BYTES, Mandate, MandateTerms,
+    Memo, Offset, Outcome, Right, Rights,
 };
+use participant::Holdings;
 use seal::{Contents, Draft};
 
 use crate::{NOTHING, Scene};
@@ -52,11 +53,12 @@ fn a_balance_cannot_be_pushed_past_the_largest_amount_even_by_trades_in_flight_t
     scene.assert_unharmed();
 }
 
-/// Only the owner's node guards a balance, and this one does not.
+/// Only the owner's node reserves room for trades that are in flight together, and this one does not.
 #[test]
 fn an_issuer_survives_a_holder_that_accepts_more_than_any_balance() {
     let mut scene = Scene::new();
     scene.stage.grant("mint", "mallory", MandateTerms::new(Right::Issue, Amount::MAX, Offset::MAX));
+    scene.stage.pause("mediator");
     for id in 0..3 {
         scene.attack(
             Attack::AsItIs,
@@ -64,11 +66,17 @@ fn an_issuer_survives_a_holder_that_accepts_more_than_any_balance() {
             &format!("mint issues mallory {MAX} EUR"),
         );
     }
+    scene.stage.wake("mediator");
     let to_itself = vec![format!("mallory pays mallory {MAX} EUR"); 3].join(", ");
     scene.began = scene.stage.now();
     scene.attack(Attack::AsItIs, "mallory/t1", &to_itself);
     assert_eq!(scene.shown(), ["mint: mallory/t1 committed"]);
-    assert_eq!(scene.stage.balance("mallory", "EUR", "mint"), u64::MAX);
+    let all = Holdings { party: party("mint"), instrument: None, as_issuer: true };
+    let balances = scene.stage.ask(&all.party, |desk| desk.balances(&all, desk.offset()));
+    assert_eq!(balances.unwrap_err().code, Code::BalanceOverflow);
+    let page = scene.stage.ask(&all.party, |desk| desk.contracts(&all, desk.offset(), None, 9));
+    let held = page.unwrap().contracts.into_iter().filter(|it| it.owner == party("mallory"));
+    assert_eq!(Vec::from_iter(held.map(|it| it.amount.get())), [MAX; 3]);
     scene.assert_unharmed();
 }
 

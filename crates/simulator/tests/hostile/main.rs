@@ -14,6 +14,7 @@ mod ids;
 mod instructions;
 mod lagging;
 mod missing_legs;
+mod receivers;
 mod sides;
 mod tags;
 mod thieves;
