@@ -60,7 +60,7 @@ impl Step<'_> {
             (Decision::Abort(reason), Some(trade)) => {
                 self.abort(trade, code(reason, trade), requested_at, at)?;
             }
-            (Decision::Abort(_), None) => {}
+            (Decision::Abort(_), None) => self.abort_stray(&flight, at)?,
         }
         Ok(self.review()?)
     }
@@ -73,8 +73,8 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let flight = self.land(requested_at);
         self.settle_draws(&flight, false)?;
-        let Some(trade) = flight.trade else { return Ok(()) };
-        self.abort(&trade, Code::TimedOut, requested_at, deadline)
+        let Some(trade) = &flight.trade else { return self.abort_stray(&flight, deadline) };
+        self.abort(trade, Code::TimedOut, requested_at, deadline)
     }
 
     /// Ends a flight, and with it its reservations.
@@ -152,7 +152,14 @@ impl Step<'_> {
         let record = TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
         TRADES.put(&mut self.db, &trade.key, &record);
         self.effects.outcomes.push((outcome, at.since(requested_at)));
-        self.end_attempt(trade, &trade.hosted_parties(self.context), outcome, false, at)
+        self.end_attempt(
+            trade,
+            &trade.hosted_parties(self.context),
+            outcome,
+            false,
+            requested_at,
+            at,
+        )
     }
 
     fn move_pooled(
@@ -263,9 +270,12 @@ impl Step<'_> {
             UPDATES.put(&mut self.db, &key, &entry);
             self.effects.touched.push(Topic::Updates(party.clone()));
         }
-        // A trade under mandates meets an attempt in flight only if it commits out of turn.
-        if trade.authority == Authority::Instructions || self.last_theft.is_some() {
-            self.end_attempt(trade, &parties, outcome, true, at)?;
+        // A commit out of turn may meet an instruction that its request never did.
+        if trade.authority == Authority::Instructions
+            || trade.meets_instruction
+            || self.last_theft.is_some()
+        {
+            self.end_attempt(trade, &parties, outcome, true, requested_at, at)?;
         }
         let decided = Some((outcome, at.0 - requested_at.0));
         let record = TradeRecord {

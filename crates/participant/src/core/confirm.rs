@@ -65,6 +65,7 @@ impl OpenedRequest {
             sides: view.sides.as_ref().and_then(SideTags::digest),
             tree_proof: view.tree_proof,
             attempt: 0,
+            meets_instruction: false,
         };
         Ok(Self {
             tree: (view.root, view.secret),
@@ -133,6 +134,7 @@ impl Step<'_> {
         let trade = place.insert(LocalTrade { attempt, ..opened.trade });
         is_new?;
         let claims = self.take_id(trade, opened.parties, request)?;
+        trade.meets_instruction = claims.is_open;
 
         if opened.is_suspended {
             return Err(Reason::Suspended.into());

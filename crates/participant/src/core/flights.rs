@@ -63,6 +63,8 @@ pub struct LocalTrade {
     pub tree_proof: TreeProof,
     /// Which attempt it is, if the instructions wait, and otherwise 0.
     pub attempt: u8,
+    /// An instruction here was open under its id, and must be told the outcome.
+    pub meets_instruction: bool,
 }
 
 impl LocalTrade {

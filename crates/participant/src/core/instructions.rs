@@ -7,6 +7,9 @@
 //! is read and is never pruned. None of it trusts the coordinator.
 //!
 //! A cancellation stops every request that is sequenced after it, and none that came before.
+//!
+//! Stolen keys can commit an instruction's legs under its id whatever the node has voted. The instruction
+//! has then settled, even if it had ended otherwise, just as the id shows its first commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,6 +37,8 @@ pub struct Claims {
     pub agreed: BTreeSet<Party>,
     /// A side or the submitter has claimed the id for something else, or for what is over.
     pub is_barred: bool,
+    /// One of them was open.
+    pub is_open: bool,
 }
 
 impl Step<'_> {
@@ -195,7 +200,8 @@ impl Step<'_> {
         Ok(if lacks.is_empty() { InstructionState::OVERLOADED } else { InstructionState::Expired })
     }
 
-    /// A request has taken the id, and these are its parties here.
+    /// A request has taken the id, and these are its parties here. If it is no attempt, the instructions
+    /// fail only with its outcome, since the view may prove to be a decoy.
     pub(super) fn begin_attempt(
         &mut self,
         trade: &LocalTrade,
@@ -209,9 +215,9 @@ impl Step<'_> {
             let side = side_in(trade, &case.0);
             // The claim of a party that is only an issuer stops nothing.
             let has_a_say = side.is_some() || case.0 == trade.key.submitter;
-            if !life.is_waiting(now) {
-                claims.is_barred |= has_a_say;
-            } else if has_a_say
+            claims.is_open |= life.is_waiting(now);
+            if life.is_waiting(now)
+                && has_a_say
                 && trade.authority == Authority::Instructions
                 && trade.waits() == life.term.retries()
             {
@@ -222,31 +228,9 @@ impl Step<'_> {
                 self.enter(&case, life, InstructionState::InFlight, now)?;
             } else {
                 claims.is_barred |= has_a_say;
-                if !trade.waits() {
-                    self.enter(&case, life, USURPED, now)?;
-                }
             }
         }
         Ok(claims)
-    }
-
-    /// For a commit whose legs the node got only afterwards. It settles the instructions that it matches.
-    pub(super) fn begin_unseen_attempt(
-        &mut self,
-        trade: &LocalTrade,
-        requested_at: Offset,
-        now: Offset,
-    ) -> Result<(), StoreError> {
-        for party in trade.hosted_parties(self.context) {
-            let case = (party, trade.key.clone());
-            let is_met =
-                |it: &Life| it.is_waiting(requested_at) && it.side == side_in(trade, &case.0);
-            if let Some(mut life) = LIVES.get(&self.db, &case)?.filter(is_met) {
-                life.attempts.push(Attempt { requested_at, outcome: None });
-                self.enter(&case, life, InstructionState::InFlight, now)?;
-            }
-        }
-        Ok(())
     }
 
     /// Unless the outcome `is_final`, the id is free for another attempt.
@@ -256,6 +240,7 @@ impl Step<'_> {
         parties: &BTreeSet<Party>,
         outcome: Outcome,
         is_final: bool,
+        requested_at: Offset,
         now: Offset,
     ) -> Result<(), StoreError> {
         for party in parties {
@@ -263,9 +248,19 @@ impl Step<'_> {
             if is_final {
                 self.forget_allegements(&case)?;
             }
-            let life = LIVES.get(&self.db, &case)?.filter(|it| !it.state.is_final());
+            let life =
+                LIVES.get(&self.db, &case)?.filter(|it| it.state != InstructionState::Settled);
             let Some(mut life) = life else { continue };
-            let Some(attempt) = life.attempts.last_mut().filter(|it| it.outcome.is_none()) else {
+            // Only stolen keys commit other legs than the party's own, or its own outside an attempt.
+            let may_be_stolen = outcome == Outcome::Committed && self.last_theft.is_some();
+            let is_met = may_be_stolen && is_met_by(&life, party, trade);
+            if is_met && life.state != InstructionState::InFlight {
+                life.attempts.push(Attempt { requested_at, outcome: None });
+            }
+            let is_decided = |it: &&mut Attempt| {
+                it.outcome.is_none() && (is_met || it.requested_at == requested_at)
+            };
+            let Some(attempt) = life.attempts.last_mut().filter(is_decided) else {
                 if is_final && life.is_waiting(now) {
                     self.enter(&case, life, USURPED, now)?;
                 }
@@ -275,12 +270,7 @@ impl Step<'_> {
             life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
             self.diary.waitlists.on_outcome(&case, now);
             let state = match outcome {
-                // Only stolen keys commit other legs than the party's own.
-                Outcome::Committed
-                    if self.last_theft.is_some() && side_in(trade, party) != life.side =>
-                {
-                    USURPED
-                }
+                Outcome::Committed if may_be_stolen && !is_met => USURPED,
                 Outcome::Committed => InstructionState::Settled,
                 Outcome::Aborted(_) if life.is_cancelling => InstructionState::Cancelled,
                 Outcome::Aborted(code) if is_final => InstructionState::Failed(code),
@@ -394,6 +384,15 @@ fn note_release(life: &mut Life, release: Option<Release>) {
     let last = life.attempts.last().map(|it| it.requested_at);
     if let Some(release) = release.filter(|it| last <= Some(it.as_of)) {
         life.released = Some(release.edition);
+    }
+}
+
+/// Whether the trade has exactly the party's instructed legs, or is instructed and the party only coordinates.
+fn is_met_by(life: &Life, party: &Party, trade: &LocalTrade) -> bool {
+    match (&life.side, side_in(trade, party)) {
+        (Some(instructed), Some(traded)) => instructed.legs == traded.legs,
+        (None, None) => *party == trade.key.submitter && trade.authority == Authority::Instructions,
+        _ => false,
     }
 }
 

@@ -114,6 +114,9 @@ impl Step<'_> {
         if let Some(decoy) = flight.trade.as_ref().filter(|_| !was_of_this_tree) {
             self.give_id_back(decoy, requested_at, at)?;
         }
+        if !was_of_this_tree {
+            self.abort_stray(&flight, at)?;
+        }
         let Some(found) = gap.found else { return Ok(()) };
 
         let shown = flight.trade.or(flight.stray).filter(|_| was_of_this_tree);
@@ -121,10 +124,16 @@ impl Step<'_> {
             shown.map_or((None, None, 0), |it| (it.terms, it.sides, it.attempt));
         let (tree_proof, Header { key, authority, .. }) = (found.tree_proof(), found.header.value);
         let legs = found.legs.into_iter().map(|(place, leg)| (place, leg.value)).collect();
-        let trade = LocalTrade { key, authority, terms, legs, sides, tree_proof, attempt };
-        if authority == Authority::Instructions {
-            self.begin_unseen_attempt(&trade, requested_at, at)?;
-        }
+        let trade = LocalTrade {
+            key,
+            authority,
+            terms,
+            legs,
+            sides,
+            tree_proof,
+            attempt,
+            meets_instruction: false,
+        };
         self.commit_unreserved(trade, false, &gap.verdict, at)
     }
 
@@ -145,7 +154,25 @@ impl Step<'_> {
         }
         self.effects.touched.push(Topic::Trade(decoy.key.clone()));
         let outcome = Outcome::Aborted(Code::Malformed);
-        self.end_attempt(decoy, &decoy.hosted_parties(self.context), outcome, false, at)
+        self.end_attempt(
+            decoy,
+            &decoy.hosted_parties(self.context),
+            outcome,
+            false,
+            requested_at,
+            at,
+        )
+    }
+
+    /// A request whose id a commit has [taken](Self::take_id_from_rivals) leaves no outcome, but the
+    /// instructions that it had met must end.
+    pub(super) fn abort_stray(&mut self, flight: &Flight, at: Offset) -> Result<(), StoreError> {
+        let Some(stray) = flight.stray.as_ref().filter(|it| it.meets_instruction) else {
+            return Ok(());
+        };
+        let (parties, outcome) =
+            (stray.hosted_parties(self.context), Outcome::Aborted(Code::IdConflict));
+        self.end_attempt(stray, &parties, outcome, true, flight.requested_at, at)
     }
 
     /// For a flight that has landed with a commit, but without its reservations or its id.

@@ -142,15 +142,18 @@ pub struct Alleged {
     pub charge: (MemberId, u32),
 }
 
-/// A hash of a party's legs, in whatever order, and of the sides that it named. The node's vote rests on it.
-/// A counterparty can choose the memos of both the agreed legs and its own, so it must resist collisions.
+/// A hash of a party's legs, in whatever order, and one of the sides that it named. The node's vote rests on them.
+/// A counterparty can choose the memos of both the agreed legs and its own, so they must resist collisions.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
-pub struct Side([u8; 32]);
+pub struct Side {
+    pub legs: [u8; 32],
+    sides: Option<SidesDigest>,
+}
 
 impl Side {
     pub fn of<'a>(legs: impl IntoIterator<Item = &'a Leg>, sides: Option<SidesDigest>) -> Self {
         let mut legs = Vec::from_iter(legs);
         legs.sort();
-        Self(blake3::hash(&encode(&(legs, sides))).into())
+        Self { legs: blake3::hash(&encode(&legs)).into(), sides }
     }
 }

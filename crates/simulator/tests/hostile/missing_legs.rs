@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use commit::codec::decode;
 use commit::{Ballot, Message};
-use harbourline_simulator::hostile::Hostile;
+use harbourline_simulator::hostile::{Attack, Hostile};
 use harbourline_simulator::stage::{Stage, key, keys, member, party, trade};
-use ledger::{Amount, Code, Coordination, InstructionState, Offset, Outcome, TradeState};
+use ledger::{
+    Amount, Code, Coordination, Instruction, InstructionState, Offset, Outcome, Trade, TradeState,
+};
 use participant::{CommitOffsets, Notice};
 use seal::{Change, Contents, Draft, Excerpt};
 use stream::OnceTag;
@@ -165,26 +167,83 @@ fn without_a_thief_a_spoilt_view_holds_no_node_and_the_abort_answers_no_question
     }
 }
 
+/// Both sides instruct `mallory/t1`, and this is the request that its coordinator can make of that.
+fn instructed(scene: &mut Scene, payer: &str, names_sides: bool) -> Draft {
+    for side in [payer, "mallory"] {
+        let Trade { key, legs } = trade("mallory/t1", &format!("{payer} pays mallory 10 EUR"));
+        let sides = names_sides.then(|| [payer, "mallory"].map(party).into_iter().collect());
+        scene.stage.hand_in(Instruction { party: party(side), key, legs, sides }, None).unwrap();
+    }
+    let (sides, stage) = (contributions(scene, "mallory/t1"), &mut scene.stage);
+    let named = [payer, "mallory"].map(party).into();
+    let coordination = Coordination { key: key("mallory/t1"), sides: named };
+    let directory = &stage.registry.directory;
+    seal::assemble(&coordination, &sides, Offset::MAX, directory, &mut stage.rng).unwrap()
+}
+
+fn final_states(stage: &Stage, party: &str) -> Vec<InstructionState> {
+    stage.changes(party).iter().map(|it| it.state).filter(|it| it.is_final()).collect()
+}
+
 #[test]
-fn an_instruction_whose_legs_committed_unseen_has_settled_unless_a_decoy_had_ended_it() {
-    let usurped = InstructionState::Failed(Code::IdConflict);
-    for (shown, end) in
-        [(Shown::Nothing, InstructionState::Settled), (Shown::Decoy("mallory/t1"), usurped)]
+fn an_instruction_whose_legs_committed_unseen_has_settled_and_never_shows_another_end() {
+    for (shown, names_sides) in
+        [(Shown::Nothing, false), (Shown::Nothing, true), (Shown::Decoy("mallory/t1"), false)]
     {
         let mut scene = Scene::new();
-        for side in ["a", "mallory"] {
-            scene.stage.instruct(side, trade("mallory/t1", "a pays mallory 10 EUR")).unwrap();
-        }
-        let (sides, stage) = (contributions(&scene, "mallory/t1"), &mut scene.stage);
-        let coordination = Coordination { key: key("mallory/t1"), sides: Default::default() };
-        let directory = &stage.registry.directory;
-        let draft = seal::assemble(&coordination, &sides, Offset::MAX, directory, &mut stage.rng);
-        commit_draft(&mut scene, draft.unwrap(), &[("a", shown)]);
+        let draft = instructed(&mut scene, "a", names_sides);
+        commit_draft(&mut scene, draft, &[("a", shown)]);
         scene.stage.wake("a");
         assert_committed(&scene.stage, "mallory/t1", &["a", "mint"]);
         let state = scene.stage.instruction("a", "mallory/t1").unwrap().state;
-        assert_eq!(state, end);
+        assert_eq!(state, InstructionState::Settled);
+        assert_eq!(final_states(&scene.stage, "a"), [state]);
         assert_in_agreement(&mut scene.stage);
+    }
+}
+
+/// A client that was left with "cancelled" would pay again under a new id.
+#[test]
+fn a_stolen_commit_settles_an_instruction_exactly_if_it_moved_its_legs_even_a_cancelled_one() {
+    use InstructionState::{Cancelled, Failed, Settled};
+    for (amount, is_cancelled, end) in [
+        (10, false, Settled),
+        (10, true, Settled),
+        (9, false, Failed(Code::IdConflict)),
+        (9, true, Cancelled),
+    ] {
+        let mut scene = Scene::new();
+        scene.stage.instruct("a", trade("mallory/t1", "mallory issues a 10 JUNK")).unwrap();
+        assert!(!is_cancelled || scene.stage.cancel("a", "mallory/t1").unwrap());
+        scene.stage.steal_keys("a");
+        scene.attack(Attack::AsItIs, "mallory/t1", &format!("mallory issues a {amount} JUNK"));
+        assert_committed(&scene.stage, "mallory/t1", &["a"]);
+        assert_eq!(scene.stage.instruction("a", "mallory/t1").unwrap().state, end);
+        assert_in_agreement(&mut scene.stage);
+    }
+}
+
+#[test]
+fn an_attempt_whose_id_a_stolen_commit_has_taken_still_ends_its_instruction() {
+    let failed = InstructionState::Failed(Code::IdConflict);
+    for payer in ["neighbour", "a"] {
+        for (commits, end) in [(false, failed), (true, InstructionState::Settled)] {
+            let mut scene = Scene::new();
+            let neighbour = Change::AddParty { party: party("neighbour"), host: "a".into() };
+            scene.stage.govern(&neighbour).unwrap();
+            scene.stage.brief_the_hostile();
+            scene.stage.fund("neighbour", "10 EUR");
+            let draft = instructed(&mut scene, payer, false);
+            scene.stage.pause("mint");
+            let attempt = scene.stage.hostile().request(&draft);
+            scene.send(attempt);
+            scene.stage.steal_keys("a");
+            scene.attack(Attack::AsItIs, "mallory/t1", "mallory issues a 1 JUNK");
+            assert_committed(&scene.stage, "mallory/t1", &["a"]);
+            commits.then(|| scene.stage.wake("mint"));
+            scene.let_deadlines_pass();
+            assert_eq!(final_states(&scene.stage, payer), [end], "{payer}");
+        }
     }
 }
 
