@@ -44,6 +44,7 @@ mod retransmit;
 mod small_map;
 mod step;
 mod theft;
+mod unsolicited;
 mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};

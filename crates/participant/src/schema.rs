@@ -56,6 +56,8 @@ pub const TRADES: Table<TradeKey, TradeRecord> = Table::new(b't');
 pub const UPDATES: Table<UpdateKey, StoredUpdate> = Table::new(b'u');
 /// The newest of those. Each names the one before, so a client that keeps up costs no scan.
 pub const LATEST_UPDATES: Table<Party, UpdatePlace> = Table::new(b'U');
+/// The last day on which legs of a member's unsolicited trades were kept, and how many bytes of them.
+pub const UNSOLICITED: Table<MemberId, (u64, u64)> = Table::new(b'~');
 /// The offset of the last of a party's updates that has been pruned. Some of their rows may be left,
 /// and readers pass over those.
 pub const PRUNED_THROUGH: Table<Party, Offset> = Table::new(b'G');

@@ -21,6 +21,15 @@ use crate::schema::{
 /// What became of the contracts that this node stores, each with the place of its leg in the trade.
 type Moves = Vec<(u8, Move)>;
 
+/// What a trade's updates hold beside its outcome.
+#[derive(Default)]
+struct Details {
+    moves: Moves,
+    proof: Option<Proof>,
+    /// Only the submitter is shown legs: see `unsolicited.rs`.
+    omits_legs: bool,
+}
+
 /// Whether this node had set aside all that a commit takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cover {
@@ -58,7 +67,7 @@ impl Step<'_> {
             }
             (Decision::Commit, _) => self.commit_out_of_turn(*flight, verdict, at)?,
             (Decision::Abort(reason), Some(trade)) => {
-                self.abort(trade, code(reason, trade), requested_at, at)?;
+                self.abort(trade, flight.stance, code(reason, trade), requested_at, at)?;
             }
             (Decision::Abort(_), None) => self.abort_stray(&flight, at)?,
         }
@@ -74,7 +83,7 @@ impl Step<'_> {
         let flight = self.land(requested_at);
         self.settle_draws(&flight, false)?;
         let Some(trade) = &flight.trade else { return self.abort_stray(&flight, deadline) };
-        self.abort(trade, Code::TimedOut, requested_at, deadline)
+        self.abort(trade, flight.stance, Code::TimedOut, requested_at, deadline)
     }
 
     /// Ends a flight, and with it its reservations.
@@ -132,7 +141,8 @@ impl Step<'_> {
             LOT_LABELS.put(&mut self.db, &label, &());
         }
         let proof = Proof::new(trade.authority, &trade.tree_proof, verdict);
-        self.publish(trade, Outcome::Committed, &moves, Some(proof), verdict.requested_at, at)?;
+        let details = Details { moves, proof: Some(proof), omits_legs: false };
+        self.publish(trade, Outcome::Committed, details, verdict.requested_at, at)?;
         if may_take_grants { self.requeue() } else { Ok(()) }
     }
 
@@ -140,13 +150,16 @@ impl Step<'_> {
     fn abort(
         &mut self,
         trade: &LocalTrade,
+        stance: Stance,
         code: Code,
         requested_at: Offset,
         at: Offset,
     ) -> Result<(), StoreError> {
         let outcome = Outcome::Aborted(code);
         if !trade.waits() || trade.attempt >= MAX_ATTEMPTS || code == Code::LotLabelTaken {
-            return self.publish(trade, outcome, &Moves::new(), None, requested_at, at);
+            let omits_legs = !self.may_keep_legs(trade, stance, at)?;
+            let details = Details { omits_legs, ..Details::default() };
+            return self.publish(trade, outcome, details, requested_at, at);
         }
         let (parties, attempts) = (Vec::new(), trade.attempt);
         let record = TradeRecord { requested_at, decided: None, parties, terms: None, attempts };
@@ -254,8 +267,7 @@ impl Step<'_> {
         &mut self,
         trade: &LocalTrade,
         outcome: Outcome,
-        moves: &Moves,
-        mut proof: Option<Proof>,
+        Details { moves, mut proof, omits_legs }: Details,
         requested_at: Offset,
         at: Offset,
     ) -> Result<(), StoreError> {
@@ -265,7 +277,10 @@ impl Step<'_> {
             let previous = self.cache.latest_updates.get(&self.db, party)?;
             self.cache.latest_updates.set(&mut self.db, party, Some(place));
             let key = (party.clone(), place);
-            let mut entry = StoredUpdate::new(&key, previous, trade, outcome, moves, self.context);
+            let mut entry = StoredUpdate::new(&key, previous, trade, outcome, &moves, self.context);
+            if omits_legs && *party != trade.key.submitter {
+                entry.omit_legs();
+            }
             entry.proof = proof.take();
             UPDATES.put(&mut self.db, &key, &entry);
             self.effects.touched.push(Topic::Updates(party.clone()));

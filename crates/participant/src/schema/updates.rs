@@ -161,6 +161,10 @@ impl StoredUpdate {
         }
     }
 
+    pub fn omit_legs(&mut self) {
+        self.legs.clear();
+    }
+
     /// The place of the party's entry that was made just before this one, which is at `own`.
     pub fn previous(&self, own: UpdatePlace) -> Option<UpdatePlace> {
         let (age_us, wait_us) = self.previous_us?;

@@ -19,6 +19,7 @@ mod sides;
 mod tags;
 mod thieves;
 mod trees;
+mod unsolicited;
 mod versions;
 mod withdrawals;
 

@@ -1,0 +1,15 @@
+# 406: a stranger filled a member's disk with trades that the member had rejected
+
+**How it showed.** A member sent the cash issuer trades with long memos, and had no mandate from it. The issuer's node stopped with a full disk.
+
+**What caused it.** Every abort was stored as an update with all of its legs and memos, for as long as the node's history.
+
+**How it was fixed.** A node keeps 1 MiB a day of the legs of each member's [unsolicited trades](../docs/protocol.md#unsolicited-trades), and shows the rest without legs (`participant/src/core/unsolicited.rs`).
+It goes by its own vote. We kept an allowance because a bank that has forgotten a mandate needs to see which legs were tried.
+An issuer is never asked for consent, so its node also counts a trade whose sender has never held the instrument.
+
+**Which tests show it.** Both in `simulator/tests/hostile/unsolicited.rs`.
+
+**What it cost.** One more table. Beyond the allowance, an abort's update has no legs.
+
+**What is left.** The id and the outcome of each such trade are still kept, and so is all that a holder sends to its issuer. Only the sender's quota bounds those.
