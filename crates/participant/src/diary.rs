@@ -19,7 +19,7 @@ use store::{Read, StoreError};
 use stream::{Shut, Submission, Work};
 
 use self::waitlists::Waitlists;
-use crate::dossier::{Chore, Dossier};
+use crate::dossier::Dossier;
 use crate::overload::Reporter;
 use crate::schema::{Case, INSTRUCTIONS};
 use crate::{Context, Desk, DeskError, Word};
@@ -202,15 +202,13 @@ impl Diary {
         let now = desk.offset();
         let dossier = Dossier::read(db, case)?.filter(|it| it.life.fate(now).is_none());
         let Some(dossier) = dossier else { return Ok(None) };
-        let found = dossier.assess(db, desk.context(), now)?;
-        let mut next = found.next;
+        let found = dossier.assess(db, desk.context(), has_turn, now)?;
         if let Some((resource, need)) = dossier.life.lack.clone().filter(|_| !has_turn) {
-            // Its last turn may have been lost, and it must not jump the queue.
+            // Its last turn may have been lost.
             self.waitlists.join(resource.clone(), (need, case.1.clone()));
             self.waitlists.stir(&resource);
-            next.take_if(|(_, chore)| *chore == Chore::Release);
         }
-        match next {
+        match found.next {
             Some((due, chore)) if due <= now => return desk.do_chore(&dossier, chore, rng),
             // The core has yet to hear that the funds have come, or that they have gone.
             _ if has_turn || found.lack.is_some() && dossier.life.lack.is_none() => {

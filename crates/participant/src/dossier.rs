@@ -50,7 +50,7 @@ pub enum Chore {
 pub struct Assessment {
     pub state: InstructionState,
     pub waiting_for: Vec<Obstacle>,
-    /// The first thing that the party is short of.
+    /// The first thing that the party is short of, or else what it awaits its turn at.
     pub lack: Option<Lack>,
     /// With the offset from which it is due.
     pub next: Option<(Offset, Chore)>,
@@ -107,11 +107,13 @@ impl Dossier {
         named
     }
 
-    /// For one that is open and has no attempt in flight.
+    /// For one that is open and has no attempt in flight. One that has lacked funds keeps its place in the
+    /// waitlist, and releases nothing, until it `has_turn`: the funds may be meant for smaller ones.
     pub fn assess(
         &self,
         db: &dyn Read,
         context: &Context,
+        has_turn: bool,
         now: Offset,
     ) -> Result<Assessment, StoreError> {
         let mut obstacles = self.disagreements();
@@ -153,13 +155,15 @@ impl Dossier {
             });
         }
 
+        let lack =
+            lacks.into_iter().next().or_else(|| self.life.lack.clone().filter(|_| !has_turn));
         let chores = [
             is_ready.then_some((Offset::ZERO, Chore::Assemble)),
             self.life.must_recall.then_some((Offset::ZERO, Chore::Recall)),
-            (may_release && lacks.is_empty()).then(|| (self.rested_at(), Chore::Release)),
+            (may_release && lack.is_none()).then(|| (self.rested_at(), Chore::Release)),
             self.allege_at().map(|at| (at, Chore::Allege)),
         ];
-        let (lack, next) = (lacks.into_iter().next(), chores.into_iter().flatten().min());
+        let next = chores.into_iter().flatten().min();
         let needed_members = self.needed_members(&released, context);
         Ok(Assessment { state, waiting_for: obstacles, lack, next, needed_members })
     }

@@ -76,6 +76,28 @@ fn those_that_nobody_coordinates_do_not_keep_the_funds_from_one_that_can_settle(
     assert_eq!(stage.instruction("a", "c/t0049").unwrap().state, InstructionState::Settled);
 }
 
+/// Its counterparty's allegement has the core look at it again, while the funds are there for a moment.
+#[test]
+fn news_of_a_larger_instruction_does_not_take_it_past_the_smaller_ones_that_wait() {
+    let mut stage = waiting(40, 0);
+    let large = || trade("c/large", "a pays b 100 EUR");
+    stage.instruct_within(Some(HOUR), "a", large()).unwrap();
+    stage.coordinate_within(Some(HOUR), "c/large", &["a", "b"]).unwrap();
+    pass(&mut stage, 10);
+    stage.instruct_within(Some(HOUR), "b", large()).unwrap();
+    stage.delay("b");
+    pass(&mut stage, 10);
+    stage.pause("c");
+    stage.fund("a", "400 EUR");
+    stage.let_through("b");
+    stage.wake("c");
+    pass(&mut stage, 10);
+    assert_eq!(count(&stage, "a", InstructionState::Settled), 40);
+
+    stage.fund("a", "100 EUR");
+    assert_eq!(stage.instruction("a", "c/large").unwrap().state, InstructionState::Settled);
+}
+
 #[test]
 fn one_that_is_short_of_two_things_settles_in_whichever_order_they_come() {
     for funds in [["10 EUR", "1 BOND as L1"], ["1 BOND as L1", "10 EUR"]] {

@@ -121,7 +121,13 @@ impl Step<'_> {
         release: Option<Release>,
         now: Offset,
     ) -> Result<(), StoreError> {
-        self.amend(case, now, |life| note_release(life, release))
+        let Some(mut dossier) = Dossier::read(&self.db, case)?.filter(|it| it.life.is_waiting(now))
+        else {
+            return self.amend(case, now, |life| note_release(life, release));
+        };
+        note_release(&mut dossier.life, release);
+        let found = dossier.assess(&self.db, self.context, true, now)?;
+        self.save(case, dossier.life, found, now)
     }
 
     /// A side answers only so many recalls, or a hostile coordinator could use up its node's quota.
@@ -321,7 +327,7 @@ impl Step<'_> {
     }
 
     fn assess(&mut self, dossier: Dossier, now: Offset) -> Result<(), StoreError> {
-        let found = dossier.assess(&self.db, self.context, now)?;
+        let found = dossier.assess(&self.db, self.context, false, now)?;
         self.save(&dossier.case, dossier.life, found, now)
     }
 
