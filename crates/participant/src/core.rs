@@ -415,8 +415,7 @@ impl Participant {
 
     /// Who cannot keep up, as the link now knows it. Tell it before each [`Self::follow_up`].
     pub fn on_congestion(&mut self, congestion: Congestion) {
-        let is_queueing = self.diary.waitlists.is_behind(self.position.offset);
-        self.diary.reporter.observe(congestion, is_queueing, &self.context);
+        self.diary.on_congestion(congestion, &self.context, self.position.offset);
     }
 
     /// Call this after each batch. It offers `send` whatever the node's instructions need next, and

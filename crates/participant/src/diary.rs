@@ -7,7 +7,11 @@
 //! **Why its memory is bounded:** only an instruction that has something to send has an appointment,
 //! and there are at most [`MAX_APPOINTMENTS`]. Any that finds no room, or was lost with the process,
 //! is found again by a slow *rescan* of the store.
+//!
+//! **Why none is starved:** an attempt that needs a silent member is [parked](parking) and has no appointment.
+//! A rescan has its own queue and a share of every period, however many repeats are turned away.
 
+mod parking;
 mod waitlists;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,13 +19,14 @@ use std::time::Duration;
 
 use ledger::Offset;
 use rand::CryptoRng;
-use store::{Read, StoreError};
-use stream::{Shut, Submission, Work};
+use store::{Read, ScanLimits, StoreError};
+use stream::{Congestion, MemberId, Shut, Submission, Work};
 
+use self::parking::Parking;
 use self::waitlists::Waitlists;
-use crate::dossier::Dossier;
+use crate::dossier::{Chore, Dossier};
 use crate::overload::Reporter;
-use crate::schema::{Case, INSTRUCTIONS};
+use crate::schema::{Case, EXPIRIES, Timer};
 use crate::{Context, Desk, DeskError, Word};
 
 const MAX_APPOINTMENTS: usize = 16_384;
@@ -29,9 +34,13 @@ const MAX_APPOINTMENTS: usize = 16_384;
 /// by only so many sends. What is sent brings the next batch, so this is no limit on the rate.
 const LOOKS_PER_BATCH: usize = 1024;
 const SENDS_PER_BATCH: usize = 64;
-/// Of sequencer time. In each, a rescan takes [`LOOKS_PER_BATCH`] rows, and repeats stop after so many refusals.
+/// Of sequencer time. In each, a rescan takes [`LOOKS_PER_BATCH`] rows, and repeats stop after so many
+/// refusals. So do the looks at what the rescan has found, of which the first few go ahead of all others.
 const PERIOD: Duration = Duration::from_millis(50);
 const REFUSALS_PER_PERIOD: u32 = 16;
+const RESCAN_SHARE: u32 = 16;
+/// The most rows and tombstones that a rescan passes in one period.
+const RESCAN_LIMITS: ScanLimits = ScanLimits { rows: 4 * LOOKS_PER_BATCH, tombstones: 32_768 };
 /// After a message could not be made.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// With this many attempts held back by overload, the node takes no new coordination at all.
@@ -42,15 +51,18 @@ const WARN_WITHIN: Duration = Duration::from_secs(2);
 pub struct Diary {
     pub waitlists: Waitlists,
     appointments: BTreeMap<Case, (Offset, Kind)>,
-    /// Those that follow from news, which go first, and the repeats.
-    by_due: [BTreeSet<(Offset, Case)>; 2],
+    by_due: [BTreeSet<(Offset, Case)>; QUEUES],
+    parking: Parking,
     /// The attempts that overload has turned away, by when it first did.
     held_back: BTreeSet<(Offset, Case)>,
     /// Where the rescan that is under way goes on, and whether another must begin after it.
-    rescan_from: Option<Case>,
+    rescan_from: Option<Vec<u8>>,
     wants_rescan: bool,
     period_ends: Offset,
-    refusals: u32,
+    /// In this period, by queue.
+    refusals: [u32; QUEUES],
+    /// What is left of the rescan's share of this period.
+    rescan_share: u32,
     pub reporter: Reporter,
 }
 
@@ -60,6 +72,23 @@ enum Kind {
     Repeat,
     /// The repeat of an attempt that overload has turned away since then.
     HeldBack(Offset),
+    /// By a rescan.
+    Found,
+}
+
+const NEWS: usize = 0;
+const REPEATS: usize = 1;
+const FOUND: usize = 2;
+const QUEUES: usize = 3;
+
+impl Kind {
+    fn queue(self) -> usize {
+        match self {
+            Self::News => NEWS,
+            Self::Repeat | Self::HeldBack(_) => REPEATS,
+            Self::Found => FOUND,
+        }
+    }
 }
 
 impl Diary {
@@ -68,11 +97,13 @@ impl Diary {
             waitlists: Waitlists::load(db)?,
             appointments: BTreeMap::new(),
             by_due: Default::default(),
+            parking: Parking::default(),
             held_back: BTreeSet::new(),
             rescan_from: None,
             wants_rescan: true,
             period_ends: Offset::ZERO,
-            refusals: 0,
+            refusals: [0; QUEUES],
+            rescan_share: 0,
             reporter: Reporter::default(),
         })
     }
@@ -81,6 +112,18 @@ impl Diary {
     pub fn set(&mut self, case: &Case, due: Option<Offset>) {
         let kind = self.strike(case).map_or(Kind::News, Kind::HeldBack);
         due.into_iter().for_each(|due| self.put(case.clone(), due, kind));
+    }
+
+    pub fn on_congestion(&mut self, congestion: Congestion, context: &Context, now: Offset) {
+        for parked in self.parking.release(|member| !congestion.is_silent(member)) {
+            self.wants_rescan |= parked.has_overflowed;
+            for case in parked.cases {
+                if !self.appointments.contains_key(&case) {
+                    self.put(case, now, Kind::Repeat);
+                }
+            }
+        }
+        self.reporter.observe(congestion, self.waitlists.is_behind(now), context);
     }
 
     pub fn want_rescan(&mut self) {
@@ -129,11 +172,13 @@ impl Diary {
         };
         let (now, mut sends) = (desk.offset(), 0);
         if self.period_ends <= now {
-            (self.period_ends, self.refusals) = (now.plus(PERIOD), 0);
+            self.period_ends = now.plus(PERIOD);
+            (self.refusals, self.rescan_share) = ([0; QUEUES], RESCAN_SHARE);
             self.rescan(db, now)?;
         }
         for _ in 0..LOOKS_PER_BATCH {
             let Some((case, has_turn)) = self.next_look(db, now)? else { break };
+            let is_found = matches!(self.appointments.get(&case), Some((_, Kind::Found)));
             let since = self.strike(&case).unwrap_or(now);
             let (submission, work) = match self.look(db, &desk, &case, has_turn, rng) {
                 Ok(Some(message)) => message,
@@ -149,7 +194,7 @@ impl Diary {
             let is_attempt = matches!(work, Work::Promised(_));
             let sent =
                 send(submission, if is_attempt { Work::Promised(now.since(since)) } else { work });
-            self.refusals += u32::from(sent.is_err());
+            self.refusals[if is_found { FOUND } else { REPEATS }] += u32::from(sent.is_err());
             match sent {
                 Ok(()) => self.put(case, lost_at, Kind::Repeat),
                 // The time to retry is for those who bring new work, and this goes ahead of theirs.
@@ -179,16 +224,22 @@ impl Diary {
         db: &dyn Read,
         now: Offset,
     ) -> Result<Option<(Case, bool)>, StoreError> {
-        let [news, repeats] =
-            self.by_due.each_ref().map(|it| it.first().filter(|(due, _)| *due <= now));
-        let (turn, due) = match news {
-            Some(news) => (None, Some(news)),
-            None => (
-                self.waitlists.next_turn(db, now)?,
-                repeats.filter(|_| self.refusals < REFUSALS_PER_PERIOD),
-            ),
+        let due = |queue: usize| {
+            let is_open = queue == NEWS || self.refusals[queue] < REFUSALS_PER_PERIOD;
+            let (_, case) = self.by_due[queue].first().filter(|(due, _)| is_open && *due <= now)?;
+            Some((case.clone(), false))
         };
-        Ok(turn.map(|case| (case, true)).or_else(|| Some((due?.1.clone(), false))))
+        if self.rescan_share > 0
+            && let Some(found) = due(FOUND)
+        {
+            self.rescan_share -= 1;
+            return Ok(Some(found));
+        }
+        if let Some(news) = due(NEWS) {
+            return Ok(Some(news));
+        }
+        let turn = self.waitlists.next_turn(db, now)?.map(|case| (case, true));
+        Ok(turn.or_else(|| due(REPEATS)).or_else(|| due(FOUND)))
     }
 
     fn look(
@@ -208,6 +259,13 @@ impl Diary {
             self.waitlists.join(resource.clone(), (need, case.1.clone()));
             self.waitlists.stir(&resource);
         }
+        if matches!(found.next, Some((_, Chore::Assemble)))
+            && let Some(silent) = (found.needed_members.iter().chain([&MemberId::MEDIATOR]))
+                .find(|it| self.reporter.congestion.is_silent(**it))
+        {
+            self.parking.park(*silent, case);
+            return Ok(None);
+        }
         match found.next {
             Some((due, chore)) if due <= now => return desk.do_chore(&dossier, chore, rng),
             // The core has yet to hear that the funds have come, or that they have gone.
@@ -220,47 +278,94 @@ impl Diary {
         Ok(None)
     }
 
-    /// Gives the next rows an appointment, if the last ones have had theirs.
+    /// Gives the next open instructions an appointment, if the last ones have had theirs. It finds them by
+    /// their timers, so that it starts after all those whose time has passed, and with the most urgent.
     fn rescan(&mut self, db: &dyn Read, now: Offset) -> Result<(), StoreError> {
-        let is_busy = self.by_due[1].first().is_some_and(|(due, _)| *due < now.minus(PERIOD))
-            || self.by_due[1].len() + LOOKS_PER_BATCH > MAX_APPOINTMENTS / 2;
-        if is_busy || self.rescan_from.is_none() && !std::mem::take(&mut self.wants_rescan) {
+        if !self.by_due[FOUND].is_empty()
+            || self.rescan_from.is_none() && !std::mem::take(&mut self.wants_rescan)
+        {
             return Ok(());
         }
-        let mut rows = INSTRUCTIONS.resume(db, &(), self.rescan_from.as_ref());
-        for row in rows.by_ref().take(LOOKS_PER_BATCH) {
-            let (case, _) = row?;
-            if !self.appointments.contains_key(&case) {
-                self.book(case, now, Kind::Repeat);
+        let mut keys = EXPIRIES.keys(&now, &Offset::MAX);
+        keys.start = keys.start.max(self.rescan_from.take().unwrap_or_default());
+        self.rescan_from = db.scan_limit(keys.clone(), RESCAN_LIMITS)?;
+        keys.end = self.rescan_from.clone().unwrap_or(keys.end);
+        for row in EXPIRIES.scan(db, keys) {
+            let (expiry, ()) = row?;
+            if self.by_due[FOUND].len() == LOOKS_PER_BATCH {
+                self.rescan_from = Some(EXPIRIES.encode(&expiry));
+                break;
+            }
+            if let (_, case, Timer::Life) = expiry
+                && !self.appointments.contains_key(&case)
+            {
+                self.book(case, now, Kind::Found);
             }
         }
-        self.rescan_from = rows.next().transpose()?.map(|(case, _)| case);
         Ok(())
     }
 
-    /// Repeats leave room for a rescan, or those that are turned away for ever would shut out the rest.
     fn put(&mut self, case: Case, due: Offset, kind: Kind) {
-        let has_room = match kind {
-            Kind::News => self.by_due[0].len() < MAX_APPOINTMENTS / 2,
-            Kind::Repeat | Kind::HeldBack(_) => self.by_due[1].len() < MAX_APPOINTMENTS / 4,
-        };
-        if has_room { self.book(case, due, kind) } else { self.want_rescan() }
+        let room = if kind == Kind::News { MAX_APPOINTMENTS / 2 } else { MAX_APPOINTMENTS / 4 };
+        if self.by_due[kind.queue()].len() < room {
+            self.book(case, due, kind)
+        } else {
+            self.want_rescan()
+        }
     }
 
     fn book(&mut self, case: Case, due: Offset, kind: Kind) {
         if let Kind::HeldBack(since) = kind {
             self.held_back.insert((since, case.clone()));
         }
-        self.by_due[usize::from(kind != Kind::News)].insert((due, case.clone()));
+        self.by_due[kind.queue()].insert((due, case.clone()));
         self.appointments.insert(case, (due, kind));
     }
 
     /// Returns since when its attempt has been held back, if it has.
     fn strike(&mut self, case: &Case) -> Option<Offset> {
         let (case, (due, kind)) = self.appointments.remove_entry(case)?;
-        self.by_due[usize::from(kind != Kind::News)].remove(&(due, case.clone()));
+        self.by_due[kind.queue()].remove(&(due, case.clone()));
         let Kind::HeldBack(since) = kind else { return None };
         self.held_back.remove(&(since, case));
         Some(since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ledger::TradeKey;
+    use store::{LsmStore, MemoryDisk, StagedStore, Transaction};
+
+    use super::*;
+    use crate::schema::INSTRUCTIONS;
+
+    #[test]
+    fn a_rescan_crosses_what_settled_instructions_have_left_a_little_at_a_time() {
+        let disk = LsmStore::open(Arc::new(MemoryDisk::default()), Default::default(), None);
+        let store = StagedStore::new(Arc::new(disk.unwrap()));
+        let case = |number: usize| -> Case {
+            let id = format!("t{number:06}").parse().unwrap();
+            ("a".parse().unwrap(), TradeKey { submitter: "a".parse().unwrap(), id })
+        };
+        let (settled, mut db) = (3 * RESCAN_LIMITS.tombstones, Transaction::new(store.snapshot()));
+        for case in (0..settled).map(case) {
+            INSTRUCTIONS.delete(&mut db, &case);
+            EXPIRIES.delete(&mut db, &(Offset::MAX, case, Timer::Life));
+        }
+        INSTRUCTIONS.put(&mut db, &case(settled), &None);
+        EXPIRIES.put(&mut db, &(Offset::MAX, case(settled), Timer::Life), &());
+        store.stage(db.into_changes());
+        store.flush(|_, _| {}).unwrap();
+
+        let db = store.snapshot();
+        let mut diary = Diary::load(&*db).unwrap();
+        let found = [(); 4].map(|()| {
+            diary.rescan(&*db, Offset(1)).unwrap();
+            diary.appointments.contains_key(&case(settled))
+        });
+        assert_eq!(found, [false, false, false, true]);
     }
 }

@@ -97,7 +97,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         self.scan(db, start..just_after(prefix))
     }
 
-    fn scan<'a>(
+    pub fn scan<'a>(
         &self,
         db: &'a dyn Read,
         keys: Range<Vec<u8>>,

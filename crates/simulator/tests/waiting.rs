@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use harbourline_simulator::stage::{Stage, key, keys, member, party, trade};
+use harbourline_simulator::stage::{NODES, Stage, key, keys, member, party, trade};
 use ledger::{Code, Coordination, InstructionState, Offset, Term};
 use participant::{Desk, DeskError, Participant};
-use stream::{Batch, MemberId, Position, Shut};
+use stream::{Batch, Congestion, MemberId, Position, Shut};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const PERIOD: Duration = Duration::from_millis(100);
@@ -157,4 +157,62 @@ fn a_node_that_overload_holds_back_says_so_to_new_coordinations_until_it_has_cau
     assert_eq!(coordinate_after(Err(Shut::Silent(10 * PERIOD))), Ok(true));
     assert_eq!(coordinate_after(Err(Shut::Overloaded(10 * PERIOD))), Err(Code::Overloaded));
     assert_eq!(coordinate_after(Ok(())), Ok(true));
+}
+
+/// A copy of the coordinator's node starts with more attempts ready than one period of a rescan finds.
+/// All but the last need the registrar.
+#[test]
+fn attempts_that_cannot_go_out_hold_up_no_other_and_go_when_they_can() {
+    const BONDS: usize = 1200;
+    let mut stage = Stage::default();
+    stage.fund("a", "1 EUR");
+    stage.fund("a", "1 BOND");
+    let bonds = (0..BONDS).map(|number| (format!("c/bond-{number:04}"), "a pays a 1 BOND"));
+    let trades = Vec::from_iter(bonds.chain([("c/cash".to_owned(), "a pays a 1 EUR")]));
+    trades.iter().for_each(|(name, _)| _ = stage.coordinate_within(Some(HOUR), name, &["a"]));
+    stage.pause("c");
+    for (name, legs) in &trades {
+        stage.instruct_within(Some(HOUR), "a", trade(name, legs)).unwrap();
+    }
+    stage.delay("c");
+    stage.read("c", stage.now());
+
+    let (me, governance) = (member("c"), keys(MemberId::GOVERNANCE).public());
+    for is_silent in [true, false] {
+        let disk = Arc::new(stage.disk("c"));
+        let mut core = Participant::open(me, keys(me), governance, disk).unwrap();
+        core.on_head(stage.now());
+        // Returns how many attempts went out, and how many were made only to be turned away.
+        let mut run = |periods, is_shut: bool| {
+            let (mut sent, mut wasted) = (0, 0);
+            for _ in 0..periods {
+                let offset = core.position().offset.plus(PERIOD);
+                let through = Position { offset, ..Position::default() };
+                core.on_batch(&Batch { deliveries: Vec::new(), through }, &|_, _| Ok(Vec::new()))
+                    .unwrap();
+                let present = NODES.into_iter().chain(["mediator"]);
+                let present = present.filter(|it| !(is_shut && is_silent && *it == "registrar"));
+                let attendance = Some(present.map(member).collect());
+                core.on_congestion(Congestion {
+                    through: offset,
+                    attendance,
+                    ..Default::default()
+                });
+                core.follow_up(&mut stage.rng, |attempt, _| {
+                    if !is_shut || attempt.parts.iter().all(|it| it.0 != member("registrar")) {
+                        sent += 1;
+                        return Ok(());
+                    }
+                    wasted += 1;
+                    Err(if is_silent { Shut::Silent(PERIOD) } else { Shut::Overloaded(PERIOD) })
+                })
+                .unwrap();
+            }
+            (sent, wasted)
+        };
+        let (sent, wasted) = run(if is_silent { 10 } else { 100 }, true);
+        assert_eq!(sent, 1, "the payment is attempted");
+        assert!(!is_silent || wasted == 0, "{wasted} were made for a silent node");
+        assert_eq!(run(40, false), (BONDS, 0));
+    }
 }

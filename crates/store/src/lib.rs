@@ -44,11 +44,28 @@ pub enum StoreError {
     NotRestored(String),
 }
 
+/// How much one scan may pass. Neither is zero.
+#[derive(Clone, Copy)]
+pub struct ScanLimits {
+    pub rows: usize,
+    pub tombstones: usize,
+}
+
 pub trait Read {
     fn get(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StoreError>;
 
     /// The rows in a range, in ascending order of key.
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_>;
+
+    /// Where a scan must end to pass no more than `limits` on the disk, if that is before the range does.
+    /// A scan steps over deleted rows unseen, so taking few rows from it does not make it short.
+    fn scan_limit(
+        &self,
+        _keys: Range<Vec<u8>>,
+        _: ScanLimits,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(None)
+    }
 }
 
 pub trait Store: Send + Sync {

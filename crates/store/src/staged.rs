@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::{Change, Changes, Overlay, Read, Rows, Store, StoreError};
+use crate::{Change, Changes, Overlay, Read, Rows, ScanLimits, Store, StoreError};
 
 pub struct StagedStore {
     disk: Arc<dyn Store>,
@@ -118,5 +118,13 @@ impl Read for Snapshot {
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
         let stored = self.flushed.borrow_dependent().scan(keys.clone());
         self.overlays.iter().fold(stored, |rows, overlay| overlay.scan(rows, &keys))
+    }
+
+    fn scan_limit(
+        &self,
+        keys: Range<Vec<u8>>,
+        limits: ScanLimits,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        self.flushed.borrow_dependent().scan_limit(keys, limits)
     }
 }

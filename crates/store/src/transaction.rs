@@ -5,7 +5,7 @@ use std::iter;
 use std::ops::Range;
 
 use crate::overlay::hash;
-use crate::{Overlay, Read, Rows, StoreError};
+use crate::{Overlay, Read, Rows, ScanLimits, StoreError};
 
 pub struct Transaction<'a> {
     base: Box<dyn Read + Send + 'a>,
@@ -49,5 +49,13 @@ impl Read for Transaction<'_> {
 
     fn scan(&self, keys: Range<Vec<u8>>) -> Rows<'_> {
         self.changes.scan(self.base.scan(keys.clone()), &keys)
+    }
+
+    fn scan_limit(
+        &self,
+        keys: Range<Vec<u8>>,
+        limits: ScanLimits,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        self.base.scan_limit(keys, limits)
     }
 }

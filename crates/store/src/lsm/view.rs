@@ -12,7 +12,7 @@ use super::manifest::Manifest;
 use super::prefetch::Lookup;
 use super::run::Run;
 use super::table::Table;
-use crate::{Read, Row, Rows, StoreError, overlay};
+use crate::{Read, Row, Rows, ScanLimits, StoreError, overlay};
 
 /// While it lives, its tables stay on the disk.
 #[derive(Clone)]
@@ -40,25 +40,23 @@ impl View {
         self.syncing.iter().chain(&self.fresh)
     }
 
+    fn seek(&self, start: &[u8]) -> Result<Cursor, StoreError> {
+        if self.manifest.is_partial && self.fills_cache {
+            self.files.prefetch(self.runs(), &[Lookup { key: start, filter_hash: None }])?;
+        }
+        Cursor::seek(&self.files, self.runs(), self.buffers(), start, self.fills_cache)
+    }
+
     /// `cursor` is at the row that was returned last, if any has been.
     fn next_row(
         &self,
         cursor: &mut Option<Cursor>,
         keys: &Range<Vec<u8>>,
     ) -> Result<Option<Row>, StoreError> {
-        let (files, runs) = (&*self.files, self.runs());
-        if cursor.is_none() && self.manifest.is_partial && self.fills_cache {
-            files.prefetch(runs, &[Lookup { key: &keys.start, filter_hash: None }])?;
-        }
+        let files = &*self.files;
         let cursor = match cursor {
             Some(cursor) => cursor.advance(files).map(|()| cursor)?,
-            None => cursor.insert(Cursor::seek(
-                files,
-                runs,
-                self.buffers(),
-                &keys.start,
-                self.fills_cache,
-            )?),
+            None => cursor.insert(self.seek(&keys.start)?),
         };
         while cursor.key().is_some_and(|key| key < &keys.end[..]) {
             if let Some((key, Some(value))) = cursor.change(files)? {
@@ -97,5 +95,24 @@ impl Read for View {
             has_ended = !matches!(row, Some(Ok(_)));
             row
         }))
+    }
+
+    fn scan_limit(
+        &self,
+        keys: Range<Vec<u8>>,
+        mut left: ScanLimits,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        let mut cursor = self.seek(&keys.start)?;
+        while let Some(key) = cursor.key().filter(|key| *key < &keys.end[..]) {
+            if left.rows == 0 || left.tombstones == 0 {
+                return Ok(Some(key.to_vec()));
+            }
+            match cursor.change(&self.files)? {
+                Some((_, Some(_))) => left.rows -= 1,
+                _ => left.tombstones -= 1,
+            }
+            cursor.advance(&self.files)?;
+        }
+        Ok(None)
     }
 }

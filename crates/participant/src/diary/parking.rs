@@ -1,0 +1,38 @@
+//! Wait queues for the attempts that need a silent member, one for each such member.
+//!
+//! An attempt that is parked costs nothing until its member is back, and takes no room from those that
+//! wait for another. Any beyond [`MAX_PARKED`] are left to a rescan.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stream::MemberId;
+
+use crate::schema::Case;
+
+/// For each member.
+const MAX_PARKED: usize = 1024;
+
+#[derive(Default)]
+pub struct Parking(BTreeMap<MemberId, Parked>);
+
+#[derive(Default)]
+pub struct Parked {
+    /// Some may have ended since.
+    pub cases: BTreeSet<Case>,
+    pub has_overflowed: bool,
+}
+
+impl Parking {
+    pub fn park(&mut self, member: MemberId, case: &Case) {
+        let parked = self.0.entry(member).or_default();
+        if parked.cases.len() < MAX_PARKED {
+            parked.cases.insert(case.clone());
+        } else {
+            parked.has_overflowed = true;
+        }
+    }
+
+    pub fn release(&mut self, is_back: impl Fn(MemberId) -> bool) -> Vec<Parked> {
+        self.0.extract_if(.., |member, _| is_back(*member)).map(|(_, parked)| parked).collect()
+    }
+}
