@@ -39,6 +39,15 @@ impl Context {
         }
     }
 
+    /// For a history that begins at `horizon`. That is reckoned by the clock, and may lie among offsets
+    /// that were given up. The problem then names their end, at which a read does work.
+    pub(crate) fn history_pruned(&self, mut horizon: Offset) -> Problem {
+        while let Some(range) = self.abandoned.iter().find(|range| range.contains(horizon)) {
+            horizon = range.before;
+        }
+        Problem::history_pruned(horizon)
+    }
+
     /// Whether one of these members has been given other keys since that edition of the roster.
     pub fn has_rekeyed(&self, edition: u64, is_among: impl Fn(MemberId) -> bool) -> bool {
         self.keyring.roster().retired_since(edition).any(|it| is_among(it.member))

@@ -192,6 +192,11 @@ impl Desk<'_> {
             Standing::Barred(_) | Standing::Absent => {}
         }
         if self.offset >= errand.expires_at {
+            if matches!(errand.task, Task::Coordinate(_, Term::Once(_)))
+                && self.awaits_own_instruction(&errand.key)?
+            {
+                return progress(TradeState::Pending, None, false);
+            }
             return progress(
                 overload::missed(self.db, self.context.me(), errand.expires_at)?,
                 None,

@@ -1,8 +1,7 @@
 //! What became of a party's trades.
 
 use ledger::{
-    InFlight, InstructionState, Leg, Offset, Party, Problem, Term, TradeKey, TradeState,
-    TradeStatus, Update,
+    InFlight, InstructionState, Leg, Offset, Party, Term, TradeKey, TradeState, TradeStatus, Update,
 };
 use store::StoreError;
 
@@ -130,7 +129,7 @@ impl Desk<'_> {
         if PRUNED_THROUGH.get(self.db, party)? > Some(after)
             || (after < self.own_horizon && is_next_hidden()?)
         {
-            return Err(Problem::history_pruned(self.pruned_through(party)?).into());
+            return Err(self.context.history_pruned(self.pruned_through(party)?).into());
         }
         if let Some(updates) = self.latest_updates(party, latest, after)? {
             return Ok((updates, self.offset));

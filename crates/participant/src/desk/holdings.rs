@@ -106,7 +106,7 @@ impl Desk<'_> {
         self.check_hosts(party)?;
         let earliest = self.horizon()?;
         if at < earliest {
-            return Err(Problem::history_pruned(earliest).into());
+            return Err(self.context.history_pruned(earliest).into());
         }
         if let Some(instrument) = instrument {
             self.context.directory.issuer(instrument)?;

@@ -1,7 +1,7 @@
 //! One batch of a party's stream: its updates, its allegements and its instructions' changes, all
 //! complete through one offset.
 
-use ledger::{Allegement, InstructionChange, Offset, Party, Problem, Update};
+use ledger::{Allegement, InstructionChange, Offset, Party, Update};
 use store::StoreError;
 
 use super::instructions::{BATCH_BYTES, allegement, rough_bytes};
@@ -53,7 +53,7 @@ impl Desk<'_> {
     ) -> Answer<(Vec<InstructionChange>, Offset)> {
         let (pruned, earliest) = CHANGES_PRUNED.get(self.db, party)?.unwrap_or_default();
         if after < earliest {
-            return Err(Problem::history_pruned(earliest.max(self.own_horizon)).into());
+            return Err(self.context.history_pruned(earliest.max(self.own_horizon)).into());
         }
         let read = |number| {
             let change = CHANGES.get(self.db, &(party.clone(), number))?;
@@ -64,7 +64,7 @@ impl Desk<'_> {
         for number in first_where(pruned..end, |it| Ok(read(it)?.offset > after))?..end {
             let change = read(number)?;
             if change.offset <= self.own_horizon {
-                return Err(Problem::history_pruned(self.own_horizon).into());
+                return Err(self.context.history_pruned(self.own_horizon).into());
             }
             match found.last().map(|last| last.offset) {
                 _ if through < change.offset => break,

@@ -52,7 +52,7 @@ impl Desk<'_> {
         };
         let horizon = self.horizon()?;
         if committed_at <= horizon {
-            return Err(Problem::history_pruned(horizon).into());
+            return Err(self.context.history_pruned(horizon).into());
         }
 
         let lost = || StoreError::Damaged("a commit's rows do not make a receipt".into());

@@ -1,13 +1,18 @@
 //! One trade id has one outcome, for ever: whether a call is new, a retry, or other terms under an
 //! id that is taken.
 
+use std::time::Duration;
+
 use ledger::{
-    Code, Coordination, Instruction, InstructionState, Outcome, Problem, Term, TradeKey, TradeState,
+    Code, Coordination, Instruction, InstructionState, Offset, Outcome, Problem, Term, TradeKey, TradeState,
 };
 use seal::{Authority, SidesDigest, TermsHash};
 
 use super::{Answer, Desk};
 use crate::schema::{Case, LIVES, Life, Side, TRADES};
+
+/// An instruction and a coordination that are given together have expiries that differ by less.
+const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(3);
 
 /// Where an errand stands before anything is sent.
 pub(super) enum Standing {
@@ -36,6 +41,19 @@ impl Desk<'_> {
                 Some(_) if authority == Authority::Mandates => Standing::Barred(conflict(key)),
                 _ => Standing::Absent,
             }),
+        }
+    }
+
+    /// For a coordination that has expired. A refusal would invite a new id, while the coordinator's
+    /// own instruction can still settle under this one. So the call waits if that is about to
+    /// expire too, and fails if it stands for longer.
+    pub(super) fn awaits_own_instruction(&self, key: &TradeKey) -> Answer<bool> {
+        let life = LIVES.get(self.db, &(key.submitter.clone(), key.clone()))?;
+        match life.filter(|it| it.fate(self.offset).is_none()).map(|it| it.term.end()) {
+            Some(end) if end.since(self.offset) > ABOUT_TO_EXPIRE => {
+                Err(still_instructed(key, end).into())
+            }
+            end => Ok(end.is_some()),
         }
     }
 
@@ -133,6 +151,14 @@ fn given_a_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
     let message = format!(
         "The id {id} of {submitter} has been given with a settle-by time, and so cannot be used \
          without. Take a new id only once that instruction is cancelled, expired or failed."
+    );
+    Problem { message, ..Code::IdConflict.into() }
+}
+
+fn still_instructed(TradeKey { submitter, id }: &TradeKey, end: Offset) -> Problem {
+    let message = format!(
+        "The coordination has expired, but the instruction of {submitter} under the id {id} stands \
+         until {end}. Coordinate again with a later expiry, or cancel it before you take a new id."
     );
     Problem { message, ..Code::IdConflict.into() }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
-use harbourline_simulator::stage::{Stage, keys, member, trade};
+use harbourline_simulator::stage::{Stage, keys, member, party, trade};
 use ledger::{Amount, Code, InstructionState, Outcome, Problem, TradeState};
 use participant::{Participant, Sweep};
 use store::{MemoryStore, Store};
@@ -239,4 +239,47 @@ fn a_coordinator_cannot_make_an_instruction_vanish_and_then_settle_it() {
     let at = assemble(&mut scene, "mallory/t1", &released);
     assert_eq!(ballots(&scene, at)[1], Ballot::Reject(Reason::Duplicate));
     assert_eq!(scene.stage.balance("a", "EUR", "mint"), 100);
+}
+
+#[test]
+fn a_coordination_is_not_refused_while_the_coordinators_own_instruction_stands() {
+    let mut stage = Scene::new().stage;
+    let (ledger::Trade { key, legs }, began) = (trade("a/t1", PAYMENT), stage.now());
+    let at = |seconds| began.plus(Duration::from_secs(seconds));
+    let side = ledger::Instruction { party: party("a"), key: key.clone(), legs, sides: None };
+    stage.instruct_until(side, at(60).into()).unwrap();
+    let coordination = ledger::Coordination { key, sides: ["a", "b"].map(party).into() };
+    let mut answer_at = |seconds| {
+        stage.pass_to(at(seconds));
+        let mut rng = stage.rng.clone();
+        let progress = stage.ask(&party("a"), |desk| {
+            desk.advance(&mut desk.coordinate(coordination.clone(), at(10))?, &mut rng)
+        });
+        progress.map(|it| it.status.state).map_err(|it| it.code)
+    };
+    assert_eq!(answer_at(11), Err(Code::IdConflict));
+    assert_eq!(answer_at(59), Ok(TradeState::Pending));
+    assert_eq!(answer_at(60), Ok(TradeState::Refused));
+}
+
+#[test]
+fn pruned_history_is_never_said_to_begin_at_an_offset_that_was_given_up() {
+    let mut stage = Scene::new().stage;
+    let after = stage.now();
+    stage.pass_to(after.plus(Duration::from_secs(10)));
+    prune(&mut stage, "a");
+    stage.pass_to(after.plus(Duration::from_secs(20)));
+    let (me, governance) = (member("a"), keys(MemberId::GOVERNANCE).public());
+    let mut core = Participant::open(me, keys(me), governance, Arc::new(stage.disk("a"))).unwrap();
+    core.on_abandoned(vec![stream::Abandoned { after, before: stage.now() }]);
+
+    let (db, context) = core.state().view();
+    let desk = participant::Desk::new(&*db, &context).unwrap();
+    let own = participant::Holdings { party: party("a"), instrument: None, as_issuer: false };
+    let Err(participant::DeskError::Problem(pruned)) = desk.balances(&own, after) else {
+        panic!("the history is still there");
+    };
+    let earliest = pruned.earliest_offset.unwrap();
+    assert_eq!(context.check_not_abandoned(earliest), Ok(()));
+    assert_eq!(desk.balances(&own, earliest).unwrap().len(), 1);
 }
