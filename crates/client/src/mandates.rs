@@ -14,7 +14,7 @@ const CHANGE_LIFETIME: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Grants, replaces or revokes. The change holds for every trade that is sequenced after the
-    /// offset returned. At most [`ledger::MAX_MANDATE_CHANGES`] pairs change in one call.
+    /// offset returned. At most [`ledger::MAX_MANDATE_CHANGES`] pairs are named in one call.
     ///
     /// One call takes effect at most once, and not later than ten seconds after it began.
     pub async fn set_mandates(

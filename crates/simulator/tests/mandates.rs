@@ -4,8 +4,10 @@
 #![allow(clippy::unwrap_used)]
 
 use commit::{Ballot, Reason};
-use harbourline_simulator::stage::{Stage, party, trade};
-use ledger::{Amount, Code, MandateTerms, Offset, Outcome, Right, Rights};
+use harbourline_simulator::stage::{Stage, member, party, trade};
+use ledger::{
+    Amount, Code, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Offset, Outcome, Right, Rights,
+};
 
 const DENIED: Option<Outcome> = Some(Outcome::Aborted(Code::NoMandate));
 const COMMITTED: Option<Outcome> = Some(Outcome::Committed);
@@ -186,4 +188,33 @@ fn a_change_that_a_replica_would_refuse_as_lapsed_cannot_still_be_sequenced() {
     let sequenced = stage.log.len();
     stage.let_through("a");
     assert_eq!(stage.log.len(), sequenced);
+}
+
+#[test]
+fn all_mandates_can_be_revoked_however_many_there_are() {
+    let mut stage = with_a_total();
+    let listing = stage.registry.directory.instruments[&"EUR".parse().unwrap()].clone();
+    let names = Vec::from_iter((0..25_000).map(|n| format!("A{n:05}").parse().unwrap()));
+    stage
+        .registry
+        .directory
+        .instruments
+        .extend(names.iter().cloned().map(|it| (it, listing.clone())));
+    stage.publish_registry();
+    let (a, b) = (party("a"), party("b"));
+    for instruments in names.chunks(MAX_MANDATE_CHANGES).map(Vec::from) {
+        let mandate = Mandate { grantee: b.clone(), instruments, terms: unlimited(Right::Send) };
+        let change = stage.mandate_change("a", Vec::new(), vec![mandate]);
+        let grant = stage.ask(&a, |desk| desk.change_mandates(&change)).unwrap();
+        stage.send(member("a"), grant).unwrap();
+    }
+    let listed = |stage: &Stage| -> usize {
+        let listed = stage.ask(&a, |desk| desk.mandates(&a, Some(&b))).unwrap();
+        listed.iter().map(|it| it.mandate.instruments.len()).sum()
+    };
+    assert_eq!(listed(&stage), 25_003);
+
+    stage.revoke("a", "b");
+    assert_eq!(listed(&stage), 0);
+    assert_eq!(objections(&mut stage, "late", 1), [Some(Reason::NoMandate); 2]);
 }

@@ -4,8 +4,11 @@
 //! grantor's earlier changes. Its once-tag names the last change in the snapshot, and of all that
 //! name the same, the sequencer takes one. So "revoke all", which is spelt out here to go to just
 //! the issuers concerned, means all that are on file at its own place in the log.
+//!
+//! If that is more than one notice may hold, *instalments* go first, which only revoke. The last
+//! submission has the rest, and all that the change names, and it alone counts as the change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{
     Code, Instrument, MAX_MANDATE_CHANGES, Mandate, MandateStatus, MandateUsage, Offset, Party,
@@ -33,6 +36,7 @@ pub struct MandateChange {
 
 impl Desk<'_> {
     /// Send it only if [`Desk::mandates_changed_at`] does not have the change yet, at the same desk.
+    /// It may be an instalment, after which the change is still to be made.
     /// Each issuer's node is told of the changes to its own instruments, and of no others. This node
     /// reads them from its copies, and has a share even if it is empty, to bring the tag back.
     pub fn change_mandates(&self, change: &MandateChange) -> Answer<Submission> {
@@ -41,25 +45,38 @@ impl Desk<'_> {
 
     /// The same, and if the change only revokes, its alternative for this node alone.
     pub(crate) fn change_or_withdrawal(&self, change: &MandateChange) -> Answer<Withdrawal> {
-        let MandateChange { grantor, revoke, grant, expires_at, .. } = change;
+        let MandateChange { grantor, revoke, grant, .. } = change;
         self.check_hosts(grantor)?;
-        let (mut spelt_out, mut changes) = (Vec::new(), count_changes(&[], grant));
-        for revocation in revoke {
-            let revocation = self.spell_out(grantor, revocation)?;
-            changes += revocation.instruments.len().max(1);
-            spelt_out.push(revocation);
-            if changes > MAX_MANDATE_CHANGES {
-                break;
-            }
+        let check_count = |revoke: &[Revocation]| {
+            let what = "One call names at most 10,000 pairs of grantee and instrument";
+            let fits = count_changes(revoke, grant) <= MAX_MANDATE_CHANGES;
+            fits.then_some(()).ok_or_else(|| Problem::new(Code::TooLarge, what))
+        };
+        check_count(revoke)?;
+        let (all, mut named): (Vec<_>, Vec<_>) =
+            revoke.iter().cloned().partition(|it| it.instruments.is_empty());
+        named.extend(self.untold_revocations(grantor, grant)?);
+        check_count(&named)?;
+        let (on_file, is_all) =
+            self.spell_out(grantor, all.iter().map(|it| &it.grantee).collect())?;
+        let (whole, tag) = ([&on_file[..], &named].concat(), self.receipt_tag(change));
+        if is_all && check_count(&whole).is_ok() {
+            return self.submissions_of(change, whole, grant, tag);
         }
-        if changes <= MAX_MANDATE_CHANGES {
-            spelt_out.extend(self.untold_revocations(grantor, grant)?);
-            changes = count_changes(&spelt_out, grant);
-        }
-        if changes > MAX_MANDATE_CHANGES {
-            let what = "One call changes at most 10,000 pairs of grantee and instrument";
-            return Err(Problem::new(Code::TooLarge, what).into());
-        }
+        // A change that will be refused must revoke nothing.
+        self.submissions_of(change, named, grant, tag)?;
+        self.submissions_of(change, on_file, &[], self.once_tag(&("instalment", tag)))
+    }
+
+    /// For the change itself, or for an instalment of it.
+    fn submissions_of(
+        &self,
+        change: &MandateChange,
+        spelt_out: Vec<Revocation>,
+        grant: &[Mandate],
+        tag: OnceTag,
+    ) -> Answer<Withdrawal> {
+        let grantor = &change.grantor;
         let mut shares = BTreeMap::<MemberId, (Vec<Revocation>, Vec<Mandate>)>::new();
         shares.entry(self.context.me()).or_default();
         for Revocation { grantee, instruments } in &spelt_out {
@@ -80,13 +97,13 @@ impl Desk<'_> {
             }
         }
 
-        let tag = self.receipt_tag(change);
         let notices = shares.into_iter().map(|(host, (revoke, grant))| {
             (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, tag })
         });
         let subject = self.next_mandate_change(grantor)?;
         // A replica refuses a grant that has lapsed, and then no copy from its twin may take effect.
-        let expires_at = grant.iter().map(|it| it.terms.expires_at).fold(*expires_at, Offset::min);
+        let lapses = change.grant.iter().map(|it| it.terms.expires_at);
+        let expires_at = lapses.fold(change.expires_at, Offset::min);
         let submission = self.notices(notices, &subject, expires_at)?;
         let whole = check_size(submission.with_copies_for(self.context.me()))?;
         if !grant.is_empty() {
@@ -117,15 +134,27 @@ impl Desk<'_> {
         Ok(untold)
     }
 
-    fn spell_out(&self, grantor: &Party, revocation: &Revocation) -> Answer<Revocation> {
-        let mut revocation = revocation.clone();
-        if revocation.instruments.is_empty() {
-            let on_file = self.mandates(grantor, Some(&revocation.grantee))?;
-            revocation
-                .instruments
-                .extend(on_file.into_iter().flat_map(|it| it.mandate.instruments));
+    /// What is on file for these grantees, as far as one notice holds it, and whether that is all.
+    fn spell_out(
+        &self,
+        grantor: &Party,
+        grantees: BTreeSet<&Party>,
+    ) -> Answer<(Vec<Revocation>, bool)> {
+        grantees.iter().try_for_each(|it| self.context.directory.host(it).map(drop))?;
+        let (mut revocations, mut room) = (Vec::new(), MAX_MANDATE_CHANGES);
+        for grantee in grantees {
+            let on_file = self.mandates(grantor, Some(grantee))?;
+            let mut on_file = on_file.into_iter().flat_map(|it| it.mandate.instruments);
+            let instruments = Vec::from_iter(on_file.by_ref().take(room));
+            room -= instruments.len();
+            if !instruments.is_empty() {
+                revocations.push(Revocation { grantee: grantee.clone(), instruments });
+            }
+            if on_file.next().is_some() {
+                return Ok((revocations, false));
+            }
         }
-        Ok(revocation)
+        Ok((revocations, true))
     }
 
     /// When the change took effect, if it has.

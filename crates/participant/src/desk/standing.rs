@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use ledger::{
-    Code, Coordination, Instruction, InstructionState, Offset, Outcome, Problem, Term, TradeKey, TradeState,
+    Code, Coordination, Instruction, InstructionState, Offset, Outcome, Problem, Term, TradeKey,
+    TradeState,
 };
 use seal::{Authority, SidesDigest, TermsHash};
 
