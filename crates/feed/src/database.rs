@@ -10,7 +10,8 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use serde_json::{Value, json};
-use tokio_postgres::config::SslMode;
+use tokio::task::JoinSet;
+use tokio_postgres::config::{LoadBalanceHosts, SslMode};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, Transaction};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -68,19 +69,29 @@ impl DatabaseConfig {
 
 pub struct Database {
     client: Client,
+    /// Dropping it closes the socket, even while a query is unanswered.
+    _connection: JoinSet<Result<(), tokio_postgres::Error>>,
     party: String,
     offset: Offset,
 }
 
 impl Database {
     /// Creates the tables if they are not there. `founded` tells this ledger from any other.
+    ///
+    /// Of several hosts in the address, one that is frozen would keep the later ones from being
+    /// tried. So after a timeout they are to be tried `in_any_order`.
     pub async fn open(
         config: &DatabaseConfig,
+        in_any_order: bool,
         party: &Party,
         founded: Offset,
     ) -> Result<Self, FeedError> {
-        let (mut client, connection) = config.connection.connect(config.tls.clone()).await?;
-        tokio::spawn(connection);
+        let mut address = config.connection.clone();
+        if in_any_order {
+            address.load_balance_hosts(LoadBalanceHosts::Random);
+        }
+        let (mut client, connection) = address.connect(config.tls.clone()).await?;
+        let connection = JoinSet::from_iter([connection]);
         // A feed whose machine has vanished must not keep the next one waiting for its locks.
         let settings =
             "SET search_path = harbourline; SET idle_in_transaction_session_timeout = '10s'";
@@ -99,7 +110,7 @@ impl Database {
         }
         let offset = Offset(progress.try_get::<_, i64>(1)?.cast_unsigned());
         transaction.commit().await?;
-        Ok(Self { client, party, offset })
+        Ok(Self { client, _connection: connection, party, offset })
     }
 
     pub fn offset(&self) -> Offset {

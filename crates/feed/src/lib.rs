@@ -7,9 +7,11 @@
 //! a backup all come to the same.
 
 mod database;
+mod patience;
 mod rows;
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use client::{Client, Holdings, Profile, ReadAt, TradeQuery, UpdateBatch};
@@ -19,6 +21,7 @@ use tokio::sync::mpsc;
 
 use crate::database::Database;
 pub use crate::database::DatabaseConfig;
+use crate::patience::Patience;
 use crate::rows::Rows;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -51,9 +54,9 @@ pub struct Feed {
 impl Feed {
     /// Outlasts any outage of the node or the database, and ends only with what no retry can cure.
     pub async fn run(&self) -> FeedError {
-        let mut last_complaint = String::new();
+        let (mut last_complaint, mut patience) = (String::new(), Patience::default());
         loop {
-            let Err(error) = self.copy().await;
+            let Err(error) = self.copy(&mut patience).await;
             let complaint = match error {
                 FeedError::Interrupted(why) => why,
                 FeedError::Node(problem) if problem.retryable() => problem.to_string(),
@@ -68,25 +71,27 @@ impl Feed {
     }
 
     /// Copies the party's stream for as long as one connection to the database lasts.
-    async fn copy(&self) -> Result<Infallible, FeedError> {
+    async fn copy(&self, patience: &mut Patience) -> Result<Infallible, FeedError> {
         // A client remembers the offsets that it has seen, which the ledger may since have given up.
-        let source = Source { client: Client::connect(&self.profile).await?, party: &self.party };
+        let client = Client::connect(&self.profile).await?;
+        let source = Source { client, party: &self.party, is_delayed: AtomicBool::new(false) };
         let founded = source.client.public_keys().await?.eras.into_keys().next();
-        let mut database =
-            Database::open(&self.database, &self.party, founded.unwrap_or_default()).await?;
+        let (founded, in_any_order) = (founded.unwrap_or_default(), patience.has_run_out());
+        let opening = Database::open(&self.database, in_any_order, &self.party, founded);
+        let mut database = patience.wait_for(opening).await?;
         loop {
             tracing::info!(party = %self.party, after = %database.offset(), "feeding");
-            let Err(error) = source.follow(&mut database).await;
+            let Err(error) = source.follow(&mut database, patience).await;
             let FeedError::Node(Problem { code, earliest_offset: Some(earliest), .. }) = error
             else {
                 return Err(error);
             };
             match code {
                 Code::HistoryPruned if self.accepts_gaps => {
-                    source.skip_gap(&mut database, earliest).await?;
+                    source.skip_gap(&mut database, patience, earliest).await?;
                 }
                 Code::OffsetAbandoned => {
-                    database.undo_after(earliest).await?;
+                    patience.wait_for(database.undo_after(earliest)).await?;
                     let why = format!("the ledger has given up history after offset {earliest}");
                     return Err(FeedError::Interrupted(why));
                 }
@@ -100,11 +105,17 @@ impl Feed {
 struct Source<'a> {
     client: Client,
     party: &'a Party,
+    /// Whether the log has said that calls are being repeated.
+    is_delayed: AtomicBool,
 }
 
 impl Source<'_> {
     /// Reading and writing run side by side, and whatever arrives during a write goes into the next.
-    async fn follow(&self, database: &mut Database) -> Result<Infallible, FeedError> {
+    async fn follow(
+        &self,
+        database: &mut Database,
+        patience: &mut Patience,
+    ) -> Result<Infallible, FeedError> {
         let (queue, mut queued) = mpsc::channel(QUEUED_BATCHES);
         let batches = self.client.follow_instructions(self.party, database.offset());
         let read = batches
@@ -122,7 +133,11 @@ impl Source<'_> {
                     through = through.max(batch.offset);
                     Ok::<_, Problem>(())
                 });
-                database.append(rows, through).await?;
+                let gets_further = through > database.offset();
+                patience.wait_for(database.append(rows, through)).await?;
+                if gets_further {
+                    *patience = Patience::default();
+                }
                 ending?;
             }
         };
@@ -153,7 +168,7 @@ impl Source<'_> {
             TradeQuery { min_offset: Some(update.offset), ..TradeQuery::new(self.party, &key) };
         // Stolen keys can commit twice under one id, and the node's answer is then about the first.
         // That may have been pruned, or the party may have had no part in it.
-        let receipt = match self.client.receipt(&query).await {
+        let receipt = match self.persist(|| self.client.receipt(&query)).await {
             Err(Problem { code: Code::NotCommitted, .. }) => return Ok(None),
             Err(Problem { code: Code::HistoryPruned, earliest_offset: Some(earliest), .. })
                 if earliest < update.offset =>
@@ -167,21 +182,52 @@ impl Source<'_> {
         Ok(is_of_this_commit.then(|| String::from_utf8_lossy(&json).into_owned()))
     }
 
+    /// Repeats one call in place. To start again from the database's offset would throw away what the
+    /// calls beside it have fetched, and under a quota no batch might ever be whole.
+    async fn persist<T, F>(&self, call: impl Fn() -> F) -> Result<T, Problem>
+    where
+        F: Future<Output = Result<T, Problem>>,
+    {
+        loop {
+            match call().await {
+                Err(problem) if problem.retryable() => {
+                    if !self.is_delayed.swap(true, Relaxed) {
+                        tracing::warn!(why = %problem, "the feed is delayed, and keeps trying");
+                    }
+                    let delay = problem.retry_after.unwrap_or_default().max(RETRY_AFTER);
+                    tokio::time::sleep(delay).await;
+                }
+                answer => return answer,
+            }
+        }
+    }
+
     /// Goes on from the oldest balances that the node still has, which may move on meanwhile.
-    async fn skip_gap(&self, database: &mut Database, mut to: Offset) -> Result<(), FeedError> {
+    async fn skip_gap(
+        &self,
+        database: &mut Database,
+        patience: &mut Patience,
+        mut to: Offset,
+    ) -> Result<(), FeedError> {
         loop {
             let [own, issued] = [Holdings::of, Holdings::issued_by]
                 .map(|holdings| holdings(self.party).at(ReadAt::Exactly(to)));
-            match tokio::try_join!(self.client.balances(&own), self.client.balances(&issued)) {
+            let balances = |holdings| self.persist(move || self.client.balances(holdings));
+            match tokio::try_join!(balances(&own), balances(&issued)) {
                 Ok((own, issued)) => {
                     tracing::warn!(after = %database.offset(), %to, "skipping pruned history");
                     let others = issued.value.into_iter().filter(|it| it.owner != *self.party);
-                    return database.skip_to(to, own.value.into_iter().chain(others)).await;
+                    let skip = database.skip_to(to, own.value.into_iter().chain(others));
+                    return patience.wait_for(skip).await;
                 }
                 Err(Problem {
                     code: Code::HistoryPruned, earliest_offset: Some(later), ..
                 }) => {
                     to = later;
+                }
+                // It has been given up since the node named it. A new stream will say where to go on.
+                Err(problem) if problem.code == Code::OffsetAbandoned => {
+                    return Err(FeedError::Interrupted(problem.to_string()));
                 }
                 Err(problem) => return Err(problem.into()),
             }

@@ -301,3 +301,40 @@ async fn a_feed_does_not_take_another_members_api_for_its_own() {
     });
     assert!(!said.await.contains("UNAUTHENTICATED"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_that_is_far_behind_catches_up_under_its_tokens_quota() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    let (test, client) = (&office.test, office.test.client("bank-a").await);
+    let pay = |number| client.settle(payment(&format!("pay-{number}"), 1));
+    let paid = futures::stream::iter(0..300).map(pay).buffer_unordered(20).map(Result::unwrap);
+    let last = paid.fold(Offset::ZERO, async |last, status| last.max(status.offset)).await;
+    test.nodes.stop("bank-c").await.unwrap();
+    let limit = |file: &mut cluster::NodeFile| {
+        let cluster::RoleConfig::Participant(config) = &mut file.role else { unreachable!() };
+        config.api.quota.calls_per_s = NonZero::new(50).unwrap();
+        config.api.quota.burst_seconds = NonZero::new(1).unwrap();
+    };
+    test.cluster().configure("bank-c", limit).unwrap();
+    test.bring_up("bank-c").await;
+
+    let _feed = office.feed("bank-c");
+    office.has_reached("bank-c", last).await;
+    let lacking = "SELECT count(*) FROM trades NATURAL LEFT JOIN receipts
+                   WHERE status = 'committed' AND receipt IS NULL";
+    assert_eq!(office.database.query(lacking), "0");
+}
+
+/// The database's machine still acknowledges every packet, so TCP sees nothing wrong.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_gives_up_a_connection_on_which_the_database_has_frozen() {
+    let office = BackOffice::open(&support::consortium(3)).await;
+    let relayed = office.database.relay().await;
+    let mut command = office.command("bank-c");
+    command.env("HARBOURLINE_DATABASE", &relayed.address);
+    let _feed = Feed(command.spawn().unwrap());
+    office.has_reached("bank-c", office.pay("before", 1).await).await;
+    relayed.freeze.notify_waiters();
+    office.has_reached("bank-c", office.pay("after", 1).await).await;
+    office.assert_balances_are_the_nodes("bank-c").await;
+}

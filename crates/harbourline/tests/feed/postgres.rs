@@ -5,10 +5,14 @@ use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tempfile::TempDir;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 
 use crate::support::eventually;
 
@@ -20,6 +24,12 @@ pub struct Postgres {
     /// A loopback address of its own, so that tests need not agree on ports.
     host: String,
     server: Option<Child>,
+}
+
+pub struct Relay {
+    pub address: String,
+    /// The connections that are open then stay open, and pass nothing on any more.
+    pub freeze: Arc<Notify>,
 }
 
 impl Postgres {
@@ -45,6 +55,27 @@ impl Postgres {
 
     pub fn address(&self) -> String {
         format!("host={} port=15432 user=feed dbname=postgres", self.host)
+    }
+
+    pub async fn relay(&self) -> Relay {
+        let listener = TcpListener::bind((&*self.host, 0)).await.unwrap();
+        let port = format!("port={}", listener.local_addr().unwrap().port());
+        let relay =
+            Relay { address: self.address().replace("port=15432", &port), freeze: Arc::default() };
+        let (host, freeze) = (self.host.clone(), relay.freeze.clone());
+        tokio::spawn(async move {
+            while let Ok((mut near, _)) = listener.accept().await {
+                let mut far = TcpStream::connect((&*host, 15432)).await.unwrap();
+                let freeze = freeze.clone();
+                tokio::spawn(async move {
+                    tokio::select! {
+                        _ = copy_bidirectional(&mut near, &mut far) => {}
+                        () = freeze.notified() => std::future::pending().await,
+                    }
+                });
+            }
+        });
+        relay
     }
 
     pub fn authority(&self) -> PathBuf {
