@@ -74,6 +74,13 @@ groups:
           summary: "{{ $labels.instance }} and another node disagree about contracts that they share."
           runbook: docs/runbook.md#books_differ
 
+      - alert: BOOKS_UNCOMPARED
+        expr: harbourline_alarm{code="BOOKS_UNCOMPARED"} == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has long not compared the contracts that it shares with another node."
+          runbook: docs/runbook.md#books_uncompared
+
       - alert: VERSION_MISMATCH
         expr: harbourline_alarm{code="VERSION_MISMATCH"} == 1
         for: 30s

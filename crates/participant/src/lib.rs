@@ -43,7 +43,9 @@ pub use desk::{
 pub use inspect::{Inspection, inspect};
 pub use node::{ApiConfig, BackupConfig, Config, run};
 pub use notice::{CommitOffsets, Notice, SharedLegs, Word};
-pub use reconcile::{Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement};
+pub use reconcile::{
+    Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,
+};
 pub use state::{GROWING_TABLES, State};
 pub use sweep::{Pruning, Sweep, pruned_keys};
 

@@ -2,15 +2,18 @@
 //!
 //! In each *round*, a node sends every peer a [`Statement`]: a digest of each account that they
 //! share, as of an offset. The peer works out its own digests as of that offset, and compares.
-//! Nothing is answered, so the two need not agree on when rounds are.
+//! Nothing is answered, so the two need not agree on when rounds are. Where they share many accounts,
+//! a round has several statements, each a *page* that is compared by itself.
 //!
 //! **Invariant:** between honest nodes, an account differs only if one of their disks is not what
 //! its stream makes. It holds because both apply the same commits to it, a digest covers nothing
 //! else, and work on an offset waits until the store has reached it, and is dropped once pruning has
-//! passed it. A statement that is lost only puts a comparison off.
+//! passed it. A statement that is lost only puts a comparison off, and a peer whose comparisons are put
+//! off round after round is [named](Reconciler::uncompared).
 //!
 //! **What a hostile member can do:** make accounts differ of which it hosts the owner or the issuer,
-//! and this node the other. It has one place in the queue for each of two replicas.
+//! and this node the other. Each of its two replicas has as many places in the queue as the accounts
+//! that they share fill pages.
 //!
 //! Nothing here writes to the store, and no vote or commit depends on it.
 
@@ -35,12 +38,43 @@ use crate::schema::{Account, DIRECTORY, HOLDINGS, HORIZON, POSITION};
 /// A participant has one or two. Each has a disk of its own, and so speaks for itself.
 const REPLICAS: u8 = 2;
 
+/// With the longest names, a page is under a third of the largest submission.
+const PAGE_ACCOUNTS: usize = 8192;
+
 /// A member, and which of its replicas.
 pub type Author = (MemberId, u8);
+
+/// The accounts of which a statement speaks. The default is all.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct StatementPage {
+    pub number: u32,
+    after: Option<Account>,
+    through: Option<Account>,
+}
+
+impl StatementPage {
+    pub fn covers(&self, owner: &Party, instrument: &Instrument) -> bool {
+        let account = (owner, instrument);
+        self.after.as_ref().is_none_or(|it| (&it.0, &it.1) < account)
+            && self.through.as_ref().is_none_or(|it| account <= (&it.0, &it.1))
+    }
+
+    fn may_cover(&self, owner: &Party) -> bool {
+        self.after.as_ref().is_none_or(|it| it.0 <= *owner)
+            && self.through.as_ref().is_none_or(|it| *owner <= it.0)
+    }
+
+    /// Of all the accounts that are left, if there are any.
+    fn next(&self) -> Option<Self> {
+        let after = Some(self.through.clone()?);
+        Some(Self { number: self.number.wrapping_add(1), after, through: None })
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Statement {
     replica: u8,
+    pub page: Box<StatementPage>,
     pub at: Offset,
     /// Left encoded, so that the core's thread need not look at them.
     digests: Bytes,
@@ -48,7 +82,7 @@ pub struct Statement {
 
 impl Statement {
     pub fn new(replica: u8, at: Offset, digests: &BTreeMap<(Party, Instrument), Digest>) -> Self {
-        Self { replica, at, digests: encode(digests).into() }
+        Self { replica, page: Box::default(), at, digests: encode(digests).into() }
     }
 
     pub fn author(&self, sender: MemberId) -> Author {
@@ -57,7 +91,8 @@ impl Statement {
 
     pub fn submission(self, to: MemberId, now: Offset, author: &Keyring) -> Option<Submission> {
         let key = author.secret().own_key("harbourline statement tag");
-        let once = OnceTag(*key.fingerprint(&encode(&(to, self.replica, self.at))).first_chunk()?);
+        let subject = (to, self.replica, self.at, self.page.number);
+        let once = OnceTag(*key.fingerprint(&encode(&subject)).first_chunk()?);
         Notice::submission([(to, Notice::Statement(self))], once, now.plus(ONCE_WINDOW), author)
             .ok()
     }
@@ -66,14 +101,31 @@ impl Statement {
 pub struct Reconciler {
     replica: u8,
     digests: Digests,
-    /// Each peer is here at most once for a statement to it, and once for each replica's from it.
-    queue: VecDeque<(MemberId, Option<Statement>)>,
+    /// Each peer is here at most once for a statement to it, and in its replicas' places for those from it.
+    queue: VecDeque<(MemberId, Task)>,
     job: Option<Job>,
+    /// Those with which accounts were shared when the last round began.
+    peers: BTreeMap<MemberId, Peer>,
+    /// The account through which each author's pages have been compared, from its first and without a gap.
+    compared_through: BTreeMap<Author, Account>,
 }
 
-/// The digests of all that is shared with one peer, in the making.
+struct Peer {
+    accounts: usize,
+    /// The rounds that this node has begun since all of them were last compared.
+    rounds_uncompared: u32,
+}
+
+enum Task {
+    /// Of the first accounts of this page.
+    State(StatementPage),
+    Compare(Statement),
+}
+
+/// The digests of one page of what is shared with one peer, in the making.
 struct Job {
     peer: MemberId,
+    page: StatementPage,
     at: Offset,
     /// The peer's replica and its digests, unless ours are to be sent to it.
     theirs: Option<(u8, BTreeMap<Account, Digest>)>,
@@ -87,13 +139,14 @@ pub struct Reconciled {
     /// About how many rows the step has read, by which the caller paces it.
     pub rows: usize,
     pub send: Option<(MemberId, Submission)>,
-    /// It replaces all that was found before about that replica.
-    pub found: Option<(Author, Vec<Comparison>)>,
+    /// It replaces all that was found before about that replica, in the accounts of that page.
+    pub found: Option<((Author, StatementPage), Vec<Comparison>)>,
 }
 
 impl Reconciler {
     pub fn new(replica: u8) -> Self {
-        Self { replica, digests: Digests::default(), queue: VecDeque::new(), job: None }
+        let (digests, queue, job, peers, compared_through) = Default::default();
+        Self { replica, digests, queue, job, peers, compared_through }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -103,26 +156,45 @@ impl Reconciler {
     /// Does nothing while the last round still has statements to begin.
     pub fn begin_round(&mut self, db: &dyn Read) -> Result<(), StoreError> {
         let Some((me, _)) = POSITION.get(db, &())? else { return Ok(()) };
-        if self.queue.iter().any(|(_, theirs)| theirs.is_none()) {
+        if self.queue.iter().any(|(_, task)| matches!(task, Task::State(_))) {
             return Ok(());
         }
         let directory = DIRECTORY.get(db, &())?.unwrap_or_default();
-        let mut peers = BTreeSet::new();
+        let before = std::mem::take(&mut self.peers);
         for row in HOLDINGS.with_prefix(db, &()) {
-            peers.extend(peer_of(&row?.0, me, &directory));
+            let Some(member) = peer_of(&row?.0, me, &directory) else { continue };
+            let peer = self.peers.entry(member).or_insert_with(|| Peer {
+                accounts: 0,
+                rounds_uncompared: before
+                    .get(&member)
+                    .map_or(0, |it| it.rounds_uncompared.saturating_add(1)),
+            });
+            peer.accounts += 1;
         }
-        self.queue.extend(peers.into_iter().map(|peer| (peer, None)));
+        self.queue.extend(self.peers.keys().map(|&it| (it, Task::State(StatementPage::default()))));
         self.digests.forget_some();
         Ok(())
     }
 
-    /// A statement takes the place of one by the same author that is still waiting.
+    /// The peers of which neither replica has had all its pages compared in so many of this node's rounds.
+    pub fn uncompared(&self, rounds: u32) -> impl Iterator<Item = MemberId> {
+        self.peers
+            .iter()
+            .filter(move |(_, it)| it.rounds_uncompared >= rounds)
+            .map(|(peer, _)| *peer)
+    }
+
+    /// A statement takes the place of the same author's same page, if that is still waiting.
     pub fn on_statement(&mut self, sender: MemberId, statement: Statement) {
-        let author = Some(statement.author(sender));
-        let mut queue = self.queue.iter_mut();
-        match queue.find(|(peer, theirs)| theirs.as_ref().map(|it| it.author(*peer)) == author) {
-            Some((_, waiting)) => *waiting = Some(statement),
-            None => self.queue.push_back((sender, Some(statement))),
+        // One more is for the accounts that have been opened since they were counted.
+        let places = self.peers.get(&sender).map_or(0, |it| it.accounts) / PAGE_ACCOUNTS + 2;
+        let place = |peer, it: &Statement| (it.author(peer), it.page.number as usize % places);
+        let waiting = self.queue.iter_mut().find(|(peer, task)| {
+            matches!(task, Task::Compare(it) if place(*peer, it) == place(sender, &statement))
+        });
+        match waiting {
+            Some((_, task)) => *task = Task::Compare(statement),
+            None => self.queue.push_back((sender, Task::Compare(statement))),
         }
     }
 
@@ -138,11 +210,14 @@ impl Reconciler {
         let mut done = Reconciled::default();
         let mut job = match (self.job.take(), self.queue.front()) {
             (Some(job), _) => job,
-            (None, Some((_, theirs))) if theirs.as_ref().is_none_or(|it| it.at <= now) => {
-                let (peer, theirs) = self.queue.pop_front().expect("it has just been seen");
-                Job::begin(db, keyring.me(), peer, theirs, now, &mut done)?
+            (None, Some((_, Task::Compare(theirs)))) if theirs.at > now => return Ok(None),
+            (None, _) => {
+                let Some((peer, task)) = self.queue.pop_front() else { return Ok(None) };
+                let job = Job::begin(db, keyring.me(), peer, task, now, &mut done)?;
+                let rest = job.page.next().filter(|_| job.theirs.is_none());
+                self.queue.extend(rest.map(|page| (peer, Task::State(page))));
+                job
             }
-            (None, _) => return Ok(None),
         };
         if HORIZON.get(db, &())?.is_some_and(|horizon| job.at < horizon) {
             return Ok(Some(done));
@@ -152,9 +227,11 @@ impl Reconciler {
             return Ok(Some(done));
         }
 
-        let Job { peer, at, theirs, ours, .. } = job;
+        let Job { peer, page, at, theirs, ours, .. } = job;
         let Some((peer_replica, theirs)) = theirs else {
-            let submission = Statement::new(self.replica, at, &ours).submission(peer, now, keyring);
+            let statement =
+                Statement { page: page.into(), ..Statement::new(self.replica, at, &ours) };
+            let submission = statement.submission(peer, now, keyring);
             return Ok(Some(Reconciled { send: submission.map(|it| (peer, it)), ..done }));
         };
         let compare = |account: &Account| {
@@ -164,7 +241,20 @@ impl Reconciler {
         };
         let accounts = BTreeSet::from_iter(ours.keys().chain(theirs.keys()));
         let found = accounts.into_iter().map(compare).collect();
-        Ok(Some(Reconciled { found: Some(((peer, peer_replica), found)), ..done }))
+        self.note_compared((peer, peer_replica), &page);
+        Ok(Some(Reconciled { found: Some((((peer, peer_replica), page), found)), ..done }))
+    }
+
+    fn note_compared(&mut self, author: Author, page: &StatementPage) {
+        let before = self.compared_through.remove(&author);
+        if page.after.is_some() && page.after != before {
+            return;
+        }
+        if let Some(through) = &page.through {
+            self.compared_through.insert(author, through.clone());
+        } else if let Some(peer) = self.peers.get_mut(&author.0) {
+            peer.rounds_uncompared = 0;
+        }
     }
 }
 
@@ -173,28 +263,42 @@ impl Job {
         db: &dyn Read,
         me: MemberId,
         peer: MemberId,
-        statement: Option<Statement>,
+        task: Task,
         now: Offset,
         done: &mut Reconciled,
     ) -> Result<Self, StoreError> {
+        let (mut page, at, statement) = match task {
+            Task::State(page) => (page, now, None),
+            Task::Compare(statement) => ((*statement.page).clone(), statement.at, Some(statement)),
+        };
         let directory = DIRECTORY.get(db, &())?.unwrap_or_default();
-        let is_shared = |account: &Account| peer_of(account, me, &directory) == Some(peer);
+        let is_shared = |account: &Account| {
+            page.covers(&account.0, &account.1) && peer_of(account, me, &directory) == Some(peer)
+        };
         done.rows += directory.parties.len() + directory.instruments.len();
+        let most = if statement.is_some() { usize::MAX } else { PAGE_ACCOUNTS };
         let mut unread = Vec::new();
-        for (owner, _) in directory.parties.iter().filter(|(_, host)| [me, peer].contains(host)) {
-            for row in HOLDINGS.with_prefix(db, owner) {
-                unread.extend(Some(row?.0).filter(is_shared));
-                done.rows += 1;
+        // The owners come in order, so the page's accounts are among the first that are found.
+        for (owner, host) in directory.parties.iter().filter(|(owner, _)| page.may_cover(owner)) {
+            if [me, peer].contains(host) && unread.len() <= most {
+                for row in HOLDINGS.with_prefix(db, owner) {
+                    unread.extend(Some(row?.0).filter(is_shared));
+                    done.rows += 1;
+                }
             }
         }
-        let at = statement.as_ref().map_or(now, |statement| statement.at);
         let theirs = statement.map(|statement| {
             let mut digests: BTreeMap<_, _> = decode(&statement.digests).unwrap_or_default();
             done.rows += digests.len();
             digests.retain(|account, _| is_shared(account));
             (statement.author(peer).1, digests)
         });
-        Ok(Self { peer, at, theirs, ours: BTreeMap::new(), unread, reading: None })
+        if unread.len() > most {
+            unread.sort();
+            unread.truncate(most);
+            page.through = unread.last().cloned();
+        }
+        Ok(Self { peer, page, at, theirs, ours: BTreeMap::new(), unread, reading: None })
     }
 
     /// Returns whether it is complete.

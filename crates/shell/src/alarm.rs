@@ -12,6 +12,8 @@ pub enum Alarm {
     /// An owner's node and an issuer's disagree about the contracts that they share. Which
     /// instrument it is, the API tells those whose token may read it.
     BooksDiffer,
+    /// A peer's statements of those contracts have not come, or not all, for several rounds.
+    BooksUncompared,
     IdentityProviderFailing,
     /// A trade has committed that this member's keys approved, and this node did not.
     KeysStolen,
@@ -33,11 +35,12 @@ pub enum Alarm {
 }
 
 impl Alarm {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::ArchiveFailing,
         Self::ArchiveGap,
         Self::BackupFailing,
         Self::BooksDiffer,
+        Self::BooksUncompared,
         Self::IdentityProviderFailing,
         Self::KeysStolen,
         Self::LogLost,
@@ -56,6 +59,7 @@ impl Alarm {
             Self::ArchiveGap => "ARCHIVE_GAP",
             Self::BackupFailing => "BACKUP_FAILING",
             Self::BooksDiffer => "BOOKS_DIFFER",
+            Self::BooksUncompared => "BOOKS_UNCOMPARED",
             Self::IdentityProviderFailing => "IDENTITY_PROVIDER_FAILING",
             Self::KeysStolen => "KEYS_STOLEN",
             Self::LogLost => "LOG_LOST",

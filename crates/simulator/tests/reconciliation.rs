@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use harbourline_simulator::stage::{Stage, key, keys, legs, member, party, trade};
 use ledger::{Amount, Leg, LegKind, Offset, Trade};
-use participant::{Digest, Participant, ROUNDS_PER_SCRUB, Reconciler, Statement};
+use participant::{Digest, Notice, Participant, ROUNDS_PER_SCRUB, Reconciler, Statement};
 use store::{MemoryStore, Row, Store};
 use stream::{Batch, MemberId, Position, Submission};
 
@@ -179,4 +179,60 @@ fn a_hostile_member_raises_an_alarm_only_about_what_it_could_share() {
     assert_eq!(tell(stage.now()), ["a: a JUNK", "mint: mallory EUR"]);
     assert_eq!(tell(Offset::ZERO), ["a: a JUNK", "mint: mallory EUR"]);
     assert!(tell(Offset::MAX).is_empty());
+}
+
+/// `a` has so many accounts at `mint` that their digests would not fit in one submission. They are
+/// copies of one row, and the same on both disks.
+fn with_many_accounts() -> (Stage, [MemoryStore; 2], Vec<String>) {
+    let mut stage = Stage::default();
+    stage.fund("a", "5 EUR as L1");
+    let listing = stage.registry.directory.instruments[&"EUR".parse().unwrap()].clone();
+    let names = Vec::from_iter((0..60_000).map(|number| format!("X{number:063}")));
+    let instruments = names.iter().map(|it| (it.parse().unwrap(), listing.clone()));
+    stage.registry.directory.instruments.extend(instruments);
+    let directory = commit::codec::encode(&stage.registry.directory);
+    let disks = ["a", "mint"].map(|node| {
+        let disk = stage.disk(node);
+        let (key, holding) = row(&disk, "ha\0EUR");
+        let key = String::from_utf8(key).unwrap();
+        let copies = names.iter().map(|it| (key.replace("EUR", it).into(), Some(holding.clone())));
+        let directory = (row(&disk, "D").0, Some(directory.clone()));
+        disk.write(&copies.chain([directory]).collect()).unwrap();
+        disk
+    });
+    (stage, disks, names)
+}
+
+#[test]
+fn accounts_that_fill_several_statements_are_all_compared_and_a_missing_page_is_noticed() {
+    let (stage, [owners, issuers], names) = with_many_accounts();
+    alter(&owners, &format!("ha\0{}", names[50_000]));
+    let run = |name, reconciler: &mut Reconciler, disk: &MemoryStore| {
+        let (db, keyring) = (disk.snapshot(), stage.keyring(member(name)));
+        Vec::from_iter(std::iter::from_fn(|| reconciler.step(&*db, &keyring, 10_000).unwrap()))
+    };
+    let (mut owner, mut issuer) = (Reconciler::new(0), Reconciler::new(0));
+    owner.begin_round(&*owners.snapshot()).unwrap();
+    let sent = run("a", &mut owner, &owners).into_iter().filter_map(|it| it.send);
+    let statements = Vec::from_iter(sent.map(|(to, submission)| {
+        assert_eq!(submission.check(member("a")), Ok(()));
+        let delivery = submission.delivery_to(to, member("a"), stage.now()).unwrap();
+        match Notice::open(&delivery, &stage.keyring(to)).unwrap().remove(0) {
+            Notice::Statement(statement) => statement,
+            _ => panic!("it is no statement"),
+        }
+    }));
+
+    let mut compare = |statements: &[Statement]| {
+        issuer.begin_round(&*issuers.snapshot()).unwrap();
+        statements.iter().for_each(|it| issuer.on_statement(member("a"), it.clone()));
+        let found = run("mint", &mut issuer, &issuers).into_iter().filter_map(|it| it.found);
+        (Vec::from_iter(found.flat_map(|(_, found)| found)), Vec::from_iter(issuer.uncompared(1)))
+    };
+    assert_eq!(compare(&[]).1, []);
+    assert_eq!(compare(&[&statements[..2], &statements[3..]].concat()).1, [member("a")]);
+    let (found, uncompared) = compare(&statements);
+    let differing = found.iter().filter(|it| !it.agrees).map(|it| it.instrument.to_string());
+    assert_eq!(Vec::from_iter(differing), [names[50_000].clone()]);
+    assert_eq!((found.len(), uncompared), (names.len() + 1, Vec::new()));
 }

@@ -150,3 +150,19 @@ async fn a_backup_from_before_a_contract_was_altered_clears_the_alarm() {
         assert!(!is_alarmed(&test, node).await);
     }
 }
+
+#[tokio::test]
+async fn a_peer_that_sends_no_statements_raises_an_alarm_until_it_does() {
+    let reconcile_interval_ms = NonZero::new(300).unwrap();
+    let test =
+        TestCluster::start_with(&Consortium { reconcile_interval_ms, ..consortium(3) }).await;
+    fund(test.cluster(), "bank-a", "EUR", 50).await;
+    let alarm_is = async |is_raised: bool| {
+        let health = shell::health::probe(&test.cluster().node("bank-a").unwrap().health).await;
+        (health.ok()?.alarms.contains_key("BOOKS_UNCOMPARED") == is_raised).then_some(())
+    };
+    test.nodes.stop("central-bank").await.unwrap();
+    eventually("the alarm is raised", async || alarm_is(true).await).await;
+    test.bring_up("central-bank").await;
+    eventually("the alarm is cleared", async || alarm_is(false).await).await;
+}
