@@ -11,6 +11,7 @@ mod metered;
 mod provider;
 mod quota;
 mod source;
+mod unsent;
 
 use std::convert::Infallible;
 use std::future::{Ready, ready};
@@ -35,15 +36,20 @@ pub use crate::keys::KeySet;
 use crate::metered::metered;
 pub use crate::provider::Provider;
 pub use crate::quota::{Account, Accounts, TokenQuota};
+pub use crate::unsent::Unsent;
 
 /// About what a request, and each of its headers, can make the node hold if its answer is never read.
 const REQUEST_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 256;
+/// A stream of reflection keeps up to this many copies of the API's definition, which no body shows.
+const REFLECTION_COPIES: usize = 4;
 
 /// Looks at the token of every request to a port, and refuses none: that is for a [`Guard`].
 ///
 /// It tells the port's [reception](shell::Reception) which connections are a stranger's. To a
 /// request with a good token it adds the caller's [`Account`], against which it meters the body.
+/// Every answer is counted as [`Unsent`]: without a token, against the last caller that had one on
+/// that connection, since that is what keeps the reception from counting it.
 #[derive(Clone)]
 pub struct Identify<S> {
     service: S,
@@ -100,7 +106,7 @@ impl Issuers {
 
 impl<S> Service<Request<Body>> for Identify<S>
 where
-    S: Service<Request<Body>, Future: Send> + Clone + Send + 'static,
+    S: Service<Request<Body>, Response = Response<Body>, Future: Send> + Clone + Send + 'static,
 {
     type Response = S::Response;
     type Error = S::Error;
@@ -115,20 +121,34 @@ where
         Box::pin(async move {
             let identified = issuers.authenticate(request.headers()).await;
             let connection = request.extensions().get::<TlsConnectInfo<Arc<Visit>>>();
-            let visit = connection.expect("it came through the port's reception").get_ref();
-            if let Ok(claims) = &identified {
+            let visit = connection.expect("it came through the port's reception").get_ref().clone();
+            let is_reflection = request.uri().path().starts_with("/grpc.reflection.");
+            let copies = if is_reflection { REFLECTION_COPIES } else { 0 };
+            let hidden_bytes = copies * api::v1::FILE_DESCRIPTOR_SET.len();
+            let account = if let Ok(claims) = &identified {
                 visit.showed_credentials();
                 let account = accounts.of(claims);
                 if let Some(unfinished) = account.begin_request() {
                     let is_grpc = is_grpc(&request);
                     request = request.map(|body| metered(body, is_grpc, unfinished));
                 }
-                request.extensions_mut().insert(account);
+                request.extensions_mut().insert(account.clone());
+                visit.notes.lock().insert(account.clone());
+                account
             } else {
-                let _ = visit.charge(REQUEST_BYTES + HEADER_BYTES * request.headers().len());
+                visit.notes.lock().get::<Account>().cloned().unwrap_or_default()
+            };
+            // This counts only while the connection is a stranger's.
+            let _ =
+                visit.charge(REQUEST_BYTES + HEADER_BYTES * request.headers().len() + hidden_bytes);
+            let unsent = Unsent::in_format(account, !is_grpc(&request));
+            if is_reflection {
+                unsent.hold(hidden_bytes, &visit);
             }
+            request.extensions_mut().insert(unsent.clone());
             request.extensions_mut().insert(identified);
-            service.oneshot(request).await
+            let response = service.oneshot(request).await?;
+            Ok(response.map(|body| unsent.count(body, visit)))
         })
     }
 }

@@ -14,9 +14,12 @@ use ledger::{Code, Problem};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stream::{LeakyBucket, Quota, Timestamp};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Nothing says when another of the caller's requests will be finished.
+/// Nothing says when another of the caller's requests will be finished, or an answer read.
 const AFTER_UNFINISHED: Duration = Duration::from_millis(200);
+/// A read holds its answer before that can be counted, so a caller has only this many at once.
+const CONCURRENT_READS: usize = 8;
 /// Idle callers are forgotten only once there are this many callers.
 const FEW_CALLERS: usize = 1024;
 
@@ -31,14 +34,17 @@ pub struct TokenQuota {
     pub burst_seconds: NonZero<u64>,
     /// Of the requests that it has begun to send and not finished.
     pub unfinished_bytes: NonZero<u64>,
+    /// Of the answers that it has not yet read.
+    pub unsent_bytes: NonZero<u64>,
 }
 
 /// Half of a member's default rate.
 impl Default for TokenQuota {
     fn default() -> Self {
-        let [calls_per_s, bytes_per_s, burst_seconds, unfinished_bytes] =
-            [5_000, 4 << 20, 60, 128 << 20].map(|it| NonZero::new(it).expect("it is not zero"));
-        Self { calls_per_s, bytes_per_s, burst_seconds, unfinished_bytes }
+        let [calls_per_s, bytes_per_s, burst_seconds, unfinished_bytes, unsent_bytes] =
+            [5_000, 4 << 20, 60, 128 << 20, 64 << 20]
+                .map(|it| NonZero::new(it).expect("it is not zero"));
+        Self { calls_per_s, bytes_per_s, burst_seconds, unfinished_bytes, unsent_bytes }
     }
 }
 
@@ -88,6 +94,8 @@ struct Usage {
     /// Of calls, and of bytes.
     buckets: Mutex<[LeakyBucket; 2]>,
     unfinished_bytes: AtomicU64,
+    unsent_bytes: AtomicU64,
+    reads: Arc<Semaphore>,
 }
 
 impl Usage {
@@ -100,8 +108,16 @@ impl Usage {
 
 impl Account {
     fn new(quota: TokenQuota) -> Self {
-        let (buckets, unfinished_bytes) = Default::default();
-        Self(Some(Arc::new(Usage { quota, opened: Instant::now(), buckets, unfinished_bytes })))
+        let (buckets, unfinished_bytes, unsent_bytes) = Default::default();
+        let (opened, reads) = (Instant::now(), Arc::new(Semaphore::new(CONCURRENT_READS)));
+        Self(Some(Arc::new(Usage {
+            quota,
+            opened,
+            buckets,
+            unfinished_bytes,
+            unsent_bytes,
+            reads,
+        })))
     }
 
     fn is_idle(&self) -> bool {
@@ -135,6 +151,33 @@ impl Account {
         if let Some(usage) = &self.0 {
             let (now, quotas) = usage.terms();
             usage.buckets.lock()[1].add(now, quotas[1], bytes);
+        }
+    }
+
+    /// To be kept until the answer of a long read is in hand. `None` if there is no quota.
+    pub async fn turn_to_read(&self) -> Option<OwnedSemaphorePermit> {
+        self.0.as_ref()?.reads.clone().acquire_owned().await.ok()
+    }
+
+    /// Fails if the caller's unread answers fill so many times its budget.
+    pub(crate) fn check_unsent(&self, budgets: u64) -> Result<(), Problem> {
+        match &self.0 {
+            Some(it) if it.unsent_bytes.load(Relaxed) / budgets >= it.quota.unsent_bytes.get() => {
+                Err(exceeded("unsent_bytes", AFTER_UNFINISHED))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn add_unsent(&self, bytes: u64) {
+        if let Some(usage) = &self.0 {
+            usage.unsent_bytes.fetch_add(bytes, Relaxed);
+        }
+    }
+
+    pub(crate) fn remove_unsent(&self, bytes: u64) {
+        if let Some(usage) = &self.0 {
+            usage.unsent_bytes.fetch_sub(bytes, Relaxed);
         }
     }
 

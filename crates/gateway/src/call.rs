@@ -13,7 +13,7 @@ use futures::stream::{self, Stream, StreamExt};
 use ledger::{Code, Problem};
 use prost::Message;
 use prost_reflect::{DynamicMessage, MessageDescriptor};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tonic::codec::{DecodeBuf, Decoder};
 use tonic::{Status, Streaming};
 use tower::{Service, ServiceExt};
@@ -30,6 +30,9 @@ const SMALL_BYTES: usize = 16 << 10;
 
 /// Large requests are parsed one at a time, since each can take 25 times its size in memory.
 static PARSING: Mutex<()> = Mutex::const_new(());
+
+/// The same goes for large answers, of which a few are converted at once.
+static WRITING: Semaphore = Semaphore::const_new(4);
 
 pub async fn forward<S>(
     ledger: S,
@@ -108,9 +111,20 @@ fn lines(
                 DynamicMessage::decode(descriptor, encoded).map_err(|_| Code::Internal)?;
             let mut line = json::write(&message);
             line.push(b'\n');
+            // A slow reader is charged for its length, and not for its capacity.
+            line.shrink_to_fit();
             Ok(line)
         };
-        async { convert(answer.map_err(explain)?, to_line).await }
+        async {
+            let answer = answer.map_err(explain)?;
+            let turn =
+                if answer.len() > SMALL_BYTES { Some(WRITING.acquire().await) } else { None };
+            convert(answer, move |encoded| {
+                let _until_it_is_done = turn;
+                to_line(encoded)
+            })
+            .await
+        }
     })
 }
 

@@ -61,6 +61,9 @@ pub struct Connection {
 pub struct Visit {
     number: u64,
     has_credentials: AtomicBool,
+    is_dismissed: AtomicBool,
+    /// What that checker wants to remember from one request to the next.
+    pub notes: Mutex<http::Extensions>,
     book: Arc<Mutex<Book>>,
 }
 
@@ -89,7 +92,8 @@ impl Reception {
         self.arrivals += 1;
         let (number, book) = (self.arrivals, self.book.clone());
         book.lock().strangers.insert(number, stranger);
-        let visit = Arc::new(Visit { number, has_credentials: false.into(), book });
+        let (has_credentials, is_dismissed, notes) = Default::default();
+        let visit = Arc::new(Visit { number, has_credentials, is_dismissed, notes, book });
         Ok(Connection { socket, visit })
     }
 
@@ -138,6 +142,18 @@ impl Visit {
         }
     }
 
+    /// Has the connection fail when it is next read or written, even if it has shown credentials.
+    pub fn dismiss(&self) {
+        self.is_dismissed.store(true, Ordering::Relaxed);
+    }
+
+    fn check_not_dismissed(&self) -> io::Result<()> {
+        match self.is_dismissed.load(Ordering::Relaxed) {
+            true => Err(io::ErrorKind::ConnectionAborted.into()),
+            false => Ok(()),
+        }
+    }
+
     /// Counts memory that a stranger may have made the node hold. Fails once it has been hung up on.
     pub fn charge(&self, bytes: usize) -> io::Result<()> {
         if self.has_credentials.load(Ordering::Relaxed) {
@@ -176,6 +192,7 @@ impl AsyncRead for Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        self.visit.check_not_dismissed()?;
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         let charged = self.visit.charge(buffer.filled().len() - before);
@@ -189,6 +206,7 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.visit.check_not_dismissed()?;
         Pin::new(&mut self.socket).poll_write(context, bytes)
     }
 
@@ -197,6 +215,7 @@ impl AsyncWrite for Connection {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.visit.check_not_dismissed()?;
         Pin::new(&mut self.socket).poll_write_vectored(context, slices)
     }
 

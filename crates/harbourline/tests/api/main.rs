@@ -34,4 +34,5 @@ mod silence;
 mod times;
 mod tokens;
 mod trade_ids;
+mod unread;
 mod ways_in;

@@ -14,7 +14,7 @@ use crate::curl::Curl;
 use crate::helpers::*;
 
 /// `custodian` hosts `bank-b` and `pension-fund`, and each of their tokens has this quota.
-async fn market_with(quota: TokenQuota) -> TestCluster {
+pub async fn market_with(quota: TokenQuota) -> TestCluster {
     let test = TestCluster::init(&crate::support::consortium(3));
     test.cluster()
         .configure("custodian", |file| {

@@ -103,6 +103,7 @@ impl Shared {
     /// Waits for the moment that a read names, and does the read where it may take its time.
     pub async fn read<T: Send + 'static>(
         self: &Arc<Self>,
+        account: &Account,
         at: ReadAt,
         read: impl FnOnce(&Desk, Offset) -> Result<T, DeskError> + Send + 'static,
     ) -> Result<(Offset, T), Problem> {
@@ -111,14 +112,15 @@ impl Shared {
             ReadAt::AtLeast(offset) | ReadAt::Exactly(offset) => offset,
         };
         self.reach(earliest).await?;
-        let shared = self.clone();
+        let (shared, turn) = (self.clone(), account.turn_to_read().await);
         let reading = tokio::task::spawn_blocking(move || {
-            shared.ask_at_length(|desk| {
+            let answer = shared.ask_at_length(|desk| {
                 let at = if at == ReadAt::Exactly(earliest) { earliest } else { desk.offset() };
                 Ok((at, read(desk, at)?))
-            })
+            });
+            (answer, turn)
         });
-        reading.await.map_err(|_| stopping())?
+        reading.await.map_err(|_| stopping())?.0
     }
 }
 

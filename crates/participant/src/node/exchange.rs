@@ -1,11 +1,12 @@
 //! Many calls on one stream. Each has the checks and the place that it would have had alone.
 //!
 //! While answers cannot be sent no call is read, so a client that does not listen costs no more
-//! than the places that it holds. When the stream breaks, its calls are dropped.
+//! than the places that it holds, and its budget for unsent answers. When the stream breaks, its calls are dropped.
 
 use std::collections::HashMap;
 use std::pin::Pin;
 
+use access::Unsent;
 use api::v1::exchange_request::Call;
 use api::v1::exchange_response::Answer;
 use api::v1::{ExchangeRequest, ExchangeResponse};
@@ -17,7 +18,7 @@ use tokio::time::{Sleep, sleep};
 use tonic::{Status, Streaming};
 
 use super::metrics::refused;
-use super::service::{Caller, Service};
+use super::service::{Caller, Service, admit_outcome};
 
 pub type Answers = BoxStream<'static, Result<ExchangeResponse, Status>>;
 
@@ -51,7 +52,7 @@ impl Exchange {
             }
             let answer = tokio::select! {
                 biased;
-                Some(done) = calls.tasks.join_next() => done.ok().inspect(|answer| {
+                Some(done) = calls.tasks.join_next() => done.ok().map(|(answer, _)| answer).inspect(|answer| {
                     calls.unanswered.remove(&answer.number);
                 }),
                 request = requests.message(), if end.is_none() => {
@@ -77,7 +78,8 @@ impl Exchange {
 
 #[derive(Default)]
 struct Calls {
-    tasks: JoinSet<ExchangeResponse>,
+    /// An answer is counted by itself until the stream takes it.
+    tasks: JoinSet<(ExchangeResponse, Unsent)>,
     unanswered: HashMap<u64, AbortHandle>,
 }
 
@@ -99,12 +101,20 @@ impl Calls {
             return Err(api::to_status(Problem::new(Code::InvalidRequest, what)));
         }
         let (claims, account) = (opener.claims.clone(), opener.account.clone());
-        let caller = match service.give_place(claims, account, || request.encoded_len()) {
-            Ok(caller) => caller,
-            Err(problem) => return Ok(Some(answer(number, Err(problem), brief))),
-        };
+        let unsent = Unsent::new(account.clone());
+        let caller =
+            match service.give_place(claims, account, unsent.clone(), || request.encoded_len()) {
+                Ok(caller) => caller,
+                Err(problem) => return Ok(Some(answer(number, Err(problem), brief))),
+            };
         let service = service.clone();
-        let task = async move { answer(number, service.take(caller, request.call).await, brief) };
+        let task = async move {
+            let whole = answer(number, service.take(caller, request.call).await, brief);
+            match admit_outcome(&unsent, &whole) {
+                Ok(()) => (whole, unsent),
+                Err(problem) => (answer(number, Err(problem), brief), unsent),
+            }
+        };
         self.unanswered.insert(number, self.tasks.spawn(task));
         Ok(None)
     }

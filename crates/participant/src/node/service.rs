@@ -16,7 +16,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use access::Account;
+use access::{Account, Unsent};
 use api::token::Claims;
 use api::v1::exchange_request::Call;
 use api::v1::ledger_server::Ledger;
@@ -46,6 +46,7 @@ pub struct Service {
 pub struct Caller {
     pub claims: Arc<Claims>,
     pub account: Account,
+    pub unsent: Unsent,
     /// Whatever outlives the call keeps the caller, and with it the call's place.
     _place: Arc<OwnedSemaphorePermit>,
 }
@@ -84,6 +85,14 @@ async fn reach(shared: &Shared, caller: &Caller, min_offset: u64) -> Result<(), 
     caller.while_live(shared.reach(min_offset)).await
 }
 
+/// Counts the answer of a call that has taken effect. A refusal must not say that it has not.
+pub fn admit_outcome(unsent: &Unsent, answer: &impl Message) -> Result<(), Problem> {
+    unsent.admit(answer.encoded_len()).map_err(|Problem { retry_after, .. }| {
+        let what = "The answer was dropped, as this token's unread answers fill its `unsent_bytes`";
+        Problem { retry_after, ..Problem::new(Code::Unavailable, what) }
+    })
+}
+
 impl Service {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self { shared, places: Arc::new(Places::new()) }
@@ -94,6 +103,7 @@ impl Service {
         &self,
         claims: Arc<Claims>,
         account: Account,
+        unsent: Unsent,
         request_bytes: impl FnOnce() -> usize,
     ) -> Result<Caller, Problem> {
         account.admit_call(request_bytes)?;
@@ -101,26 +111,58 @@ impl Service {
             let busy = Problem::new(Code::Overloaded, "The node has too many calls in progress");
             busy.retry_after(Duration::from_millis(100))
         })?;
-        Ok(Caller { claims, account, _place: Arc::new(place) })
+        Ok(Caller { claims, account, unsent, _place: Arc::new(place) })
     }
 
     fn admit<T>(&self, request: &mut Request<T>, bytes: fn(&T) -> usize) -> Result<Caller, Status> {
         let extensions = request.extensions_mut();
-        let identified = extensions.remove().zip(extensions.remove());
-        let (claims, account) = identified.expect("the server has verified the token");
-        let caller = self.give_place(claims, account, || bytes(request.get_ref()));
+        let identified = extensions.remove().zip(extensions.remove()).zip(extensions.remove());
+        let ((claims, account), unsent) = identified.expect("the server has verified the token");
+        let caller = self.give_place(claims, account, unsent, || bytes(request.get_ref()));
         caller.map_err(|problem| to_status(refused(problem)))
     }
 
-    async fn answer<'a, T: Message, R: Into<M>, M, F: Future<Output = Result<R, Problem>>>(
+    /// For a call that changes nothing.
+    async fn answer<
+        'a,
+        T: Message,
+        R: Into<M>,
+        M: Message,
+        F: Future<Output = Result<R, Problem>>,
+    >(
+        &'a self,
+        request: Request<T>,
+        handle: impl FnOnce(&'a Arc<Shared>, Caller, T) -> F,
+    ) -> Reply<M> {
+        self.serve(request, handle, |caller, answer: &M| caller.unsent.admit(answer.encoded_len()))
+            .await
+    }
+
+    async fn change<
+        'a,
+        T: Message,
+        R: Into<M>,
+        M: Message,
+        F: Future<Output = Result<R, Problem>>,
+    >(
+        &'a self,
+        request: Request<T>,
+        handle: impl FnOnce(&'a Arc<Shared>, Caller, T) -> F,
+    ) -> Reply<M> {
+        self.serve(request, handle, |caller, answer| admit_outcome(&caller.unsent, answer)).await
+    }
+
+    async fn serve<'a, T: Message, R: Into<M>, M, F: Future<Output = Result<R, Problem>>>(
         &'a self,
         mut request: Request<T>,
         handle: impl FnOnce(&'a Arc<Shared>, Caller, T) -> F,
+        admit_answer: impl FnOnce(&Caller, &M) -> Result<(), Problem>,
     ) -> Reply<M> {
         let caller = self.admit(&mut request, T::encoded_len)?;
         let directory_size = self.shared.directory_size();
-        let problem = match handle(&self.shared, caller.clone(), request.into_inner()).await {
-            Ok(answer) => return Ok(Response::new(answer.into())),
+        let answer = handle(&self.shared, caller.clone(), request.into_inner()).await.map(R::into);
+        let problem = match answer.and_then(|it| admit_answer(&caller, &it).map(|()| it)) {
+            Ok(answer) => return Ok(Response::new(answer)),
             Err(problem) => problem,
         };
         Err(to_status(refused(self.shared.confirm(problem, directory_size).await)))
@@ -151,22 +193,22 @@ impl Service {
 #[tonic::async_trait]
 impl Ledger for Service {
     async fn submit(&self, request: Request<v1::SubmitRequest>) -> Reply<v1::TradeStatus> {
-        self.answer(request, hand_in::submit).await
+        self.change(request, hand_in::submit).await
     }
 
     async fn submit_sealed(
         &self,
         request: Request<v1::SubmitSealedRequest>,
     ) -> Reply<v1::TradeStatus> {
-        self.answer(request, hand_in::submit_sealed).await
+        self.change(request, hand_in::submit_sealed).await
     }
 
     async fn instruct(&self, request: Request<v1::InstructRequest>) -> Reply<v1::TradeStatus> {
-        self.answer(request, hand_in::instruct).await
+        self.change(request, hand_in::instruct).await
     }
 
     async fn coordinate(&self, request: Request<v1::CoordinateRequest>) -> Reply<v1::TradeStatus> {
-        self.answer(request, hand_in::coordinate).await
+        self.change(request, hand_in::coordinate).await
     }
 
     type ExchangeStream = exchange::Answers;
@@ -207,7 +249,7 @@ impl Ledger for Service {
         &self,
         request: Request<v1::FollowUpdatesRequest>,
     ) -> Reply<Self::FollowUpdatesStream> {
-        self.answer(request, updates::follow_updates).await
+        self.serve(request, updates::follow_updates, |_, _| Ok(())).await
     }
 
     async fn list_instructions(
@@ -228,14 +270,14 @@ impl Ledger for Service {
         &self,
         request: Request<v1::CancelInstructionRequest>,
     ) -> Reply<v1::InstructionStatus> {
-        self.answer(request, instructions::cancel_instruction).await
+        self.change(request, instructions::cancel_instruction).await
     }
 
     async fn set_mandates(
         &self,
         request: Request<v1::SetMandatesRequest>,
     ) -> Reply<v1::SetMandatesResponse> {
-        self.answer(request, mandates::set_mandates).await
+        self.change(request, mandates::set_mandates).await
     }
 
     async fn list_mandates(

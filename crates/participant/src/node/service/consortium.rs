@@ -25,10 +25,10 @@ pub async fn get_registry(
 
 pub async fn get_public_keys(
     shared: &Arc<Shared>,
-    _: Caller,
+    caller: Caller,
     _: v1::GetPublicKeysRequest,
 ) -> Result<ConsortiumKeys, Problem> {
-    Ok(shared.read(ReadAt::Latest, |desk, _| desk.public_keys()).await?.1)
+    Ok(shared.read(&caller.account, ReadAt::Latest, |desk, _| desk.public_keys()).await?.1)
 }
 
 pub async fn get_access(

@@ -48,7 +48,7 @@ pub async fn list_trades_in_flight(
 ) -> Result<v1::ListTradesInFlightResponse, Problem> {
     let party = caller.reading(&body.party)?;
     let read = move |desk: &Desk, _| desk.trades_in_flight(&party);
-    let (offset, trades) = shared.read(ReadAt::Latest, read).await?;
+    let (offset, trades) = shared.read(&caller.account, ReadAt::Latest, read).await?;
     let trades = trades.into_iter().map(|(key, legs, mut in_flight)| {
         mark_the_silent(&mut in_flight, shared);
         v1::TradeInFlight {
@@ -74,7 +74,7 @@ pub async fn list_updates(
     }
     let page_size = PAGE_SIZES.choose(body.page_size);
     let read = move |desk: &Desk, _| desk.updates_backwards(&party, from, page_size);
-    let (offset, (updates, next)) = shared.read(ReadAt::Latest, read).await?;
+    let (offset, (updates, next)) = shared.read(&caller.account, ReadAt::Latest, read).await?;
     let offset = listed_at.unwrap_or(offset);
     Ok(v1::ListUpdatesResponse {
         offset: offset.0,

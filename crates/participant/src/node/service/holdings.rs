@@ -21,7 +21,7 @@ pub async fn get_balances(
     let holdings = Holdings { party, instrument, as_issuer: body.as_issuer };
     let read = move |desk: &Desk, at| desk.balances(&holdings, at);
     let at = checked(shared, body.at.into())?;
-    let (offset, balances) = caller.while_live(shared.read(at, read)).await?;
+    let (offset, balances) = caller.while_live(shared.read(&caller.account, at, read)).await?;
     Ok(v1::GetBalancesResponse { offset: offset.0, balances: convert_all(balances) })
 }
 
@@ -37,7 +37,7 @@ pub async fn list_contracts(
     let at =
         checked(shared, cursor.as_ref().map_or(body.at.into(), |it| ReadAt::Exactly(it.offset)))?;
     let read = move |desk: &Desk, at| desk.contracts(&holdings, at, cursor.as_ref(), page_size);
-    let (offset, page) = caller.while_live(shared.read(at, read)).await?;
+    let (offset, page) = caller.while_live(shared.read(&caller.account, at, read)).await?;
     Ok(v1::ListContractsResponse {
         offset: offset.0,
         contracts: convert_all(page.contracts),

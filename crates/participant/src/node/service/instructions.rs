@@ -26,7 +26,8 @@ pub async fn list_instructions(
     let node = shared.clone();
     let list = move |desk: &Desk, _| desk.instructions(&query, &|it| node.is_silent(it));
     reach(shared, &caller, body.min_offset).await?;
-    let (offset, (page, next)) = caller.while_live(shared.read(ReadAt::Latest, list)).await?;
+    let (offset, (page, next)) =
+        caller.while_live(shared.read(&caller.account, ReadAt::Latest, list)).await?;
     Ok(v1::ListInstructionsResponse {
         offset: offset.0,
         instructions: convert_all(page),

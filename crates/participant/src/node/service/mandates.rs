@@ -36,6 +36,6 @@ pub async fn list_mandates(
     let (grantor, grantee) = (caller.reading(&body.grantor)?, optional(&body.grantee)?);
     reach(shared, &caller, body.min_offset).await?;
     let list = move |desk: &Desk, _| desk.mandates(&grantor, grantee.as_ref());
-    let (offset, mandates) = shared.read(ReadAt::Latest, list).await?;
+    let (offset, mandates) = shared.read(&caller.account, ReadAt::Latest, list).await?;
     Ok(v1::ListMandatesResponse { offset: offset.0, mandates: convert_all(mandates) })
 }

@@ -1,11 +1,12 @@
 //! A party's stream of updates. The connection pulls each batch when it has room, so the store is the
-//! only queue, a slow client costs no memory, and no task stands between the core and the socket.
+//! only queue, a slow client costs one batch, and no task stands between the core and the socket.
 
 use std::sync::Arc;
 
 use api::{convert_all, to_status, v1};
 use futures::stream::{BoxStream, StreamExt, try_unfold};
 use ledger::{Offset, Party, Problem};
+use prost::Message;
 use stream::Abandoned;
 use tonic::Status;
 
@@ -69,11 +70,13 @@ impl Follower {
             Ok((desk.news(&self.party, self.after, self.wanted)?, desk.offset()))
         })?;
         (self.after, self.is_behind) = (news.through, news.through != offset);
-        Ok(v1::UpdateBatch {
+        let batch = v1::UpdateBatch {
             updates: convert_all(news.updates),
             offset: news.through.0,
             allegements: convert_all(news.allegements),
             instructions: convert_all(news.instructions),
-        })
+        };
+        self.caller.unsent.admit(batch.encoded_len())?;
+        Ok(batch)
     }
 }

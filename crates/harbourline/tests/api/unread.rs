@@ -1,0 +1,112 @@
+//! A caller that never reads its answers cannot fill a node's memory, with a token or without.
+
+use api::v1;
+use client::Holdings;
+use futures::{StreamExt, stream};
+use tonic::codegen::http;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
+use tower::ServiceExt;
+
+use crate::helpers::*;
+
+const BUDGET_BYTES: usize = 4 << 20;
+
+/// `bank-b` has 10,000 contracts, and a history of about 250 KB.
+async fn market_with_long_answers() -> TestCluster {
+    let unsent_bytes = (BUDGET_BYTES as u64).try_into().unwrap();
+    let quota = cluster::TokenQuota { unsent_bytes, ..Default::default() };
+    let test = crate::quotas::market_with(quota).await;
+    trust(test.cluster(), "bank-b", "central-bank", &["EUR"]).await;
+    let issuer = test.client("central-bank").await;
+    let many = vec![issue("central-bank", "bank-b", "EUR", 1_000_000, 10_000)];
+    committed(settle(&issuer, trade("central-bank", "many", many)).await);
+    committed(settle(&test.client("bank-b").await, wordy("first")).await);
+    test
+}
+
+fn wordy(id: &str) -> ledger::Trade {
+    trade("bank-b", id, vec![noted(leg("bank-b", "bank-b", "EUR", 1), &"m".repeat(4000)); 64])
+}
+
+/// Only headers get through it, and the first few bytes of a body.
+async fn deaf_connection(test: &TestCluster) -> Raw {
+    let profile = test.profile("bank-b");
+    let authority = Certificate::from_pem(std::fs::read(&profile.authority).unwrap());
+    let endpoint = Endpoint::from_shared(format!("https://{}", profile.endpoints[0])).unwrap();
+    let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(authority)).unwrap();
+    let mut raw = Raw::connect(profile).await;
+    raw.channel = endpoint.initial_stream_window_size(512).connect().await.unwrap();
+    raw
+}
+
+#[tokio::test]
+async fn a_tokens_unread_answers_are_bounded_and_its_neighbours_are_served() {
+    let test = market_with_long_answers().await;
+    let (client, token) = (test.client("bank-b").await, test.profile("bank-b").token);
+    let deaf = deaf_connection(&test).await;
+    let list = async || {
+        let request = http::Request::get("/v1/contracts?party=bank-b&page_size=10000");
+        let request = request.header("authorization", format!("Bearer {token}"));
+        let request = request.body(tonic::body::Body::empty()).unwrap();
+        in_time(deaf.channel.clone().oneshot(request)).await.unwrap()
+    };
+    let mut unread = Vec::new();
+    while unread.last().is_none_or(|it: &http::Response<_>| it.status() != 429) {
+        assert!(unread.len() < 50, "the node keeps every answer");
+        unread.push(list().await);
+    }
+
+    // A stream is no way round, and a trade whose answer is dropped is not said to have been refused.
+    let raw = Raw::connect(test.profile("bank-b")).await;
+    let request = v1::FollowUpdatesRequest { party: "bank-b".into(), ..Default::default() };
+    let batch =
+        async { raw.stub().follow_updates(raw.request(request)).await?.get_mut().message().await };
+    assert_eq!(trailer(in_time(batch).await).code, Code::QuotaExceeded);
+    let (second, wait) = (wordy("second"), client::Wait::ForOutcome);
+    eventually("the answer is dropped", async || {
+        let problem = client.submit_plain(&second, Offset::MAX, wait).await.unwrap_err();
+        problem
+            .message
+            .contains("unsent_bytes")
+            .then(|| assert_eq!(problem.code, Code::Unavailable))
+    })
+    .await;
+    client.balances(&Holdings::of(&party("bank-b"))).await.unwrap();
+    let neighbour = test.client("pension-fund").await;
+    let own = vec![noted(leg("pension-fund", "pension-fund", "EUR", 1), &"m".repeat(4000)); 64];
+    decided(settle(&neighbour, trade("pension-fund", "own", own)).await);
+
+    drop(unread);
+    committed(settle(&client, second).await);
+}
+
+/// Opens streams of reflection that ask for the API's definition, and returns how many stay open.
+async fn reflections_kept(channel: &Channel, most: usize) -> usize {
+    let message_request =
+        Some(MessageRequest::FileContainingSymbol("harbourline.v1.Ledger".into()));
+    let request = ServerReflectionRequest { message_request, ..Default::default() };
+    let open = async || {
+        let requests = stream::iter(vec![request.clone(); 8]).chain(stream::pending());
+        ServerReflectionClient::new(channel.clone()).server_reflection_info(requests).await.ok()
+    };
+    let mut kept = Vec::new();
+    while kept.len() < most && kept.iter().all(Option::is_some) {
+        kept.push(in_time(open()).await);
+    }
+    kept.len()
+}
+
+#[tokio::test]
+async fn unread_reflection_ends_its_connection_whether_or_not_a_token_was_shown_on_it() {
+    let test = market_with_long_answers().await;
+    let most = |bytes: usize| bytes / (3 * v1::FILE_DESCRIPTOR_SET.len());
+    let (stranger, limit) = (deaf_connection(&test).await, most(64 << 20));
+    assert!(reflections_kept(&stranger.channel, limit).await < limit);
+
+    let (known, limit) = (deaf_connection(&test).await, most(5 * BUDGET_BYTES));
+    known.stub().get_offset(known.request(v1::GetOffsetRequest {})).await.unwrap();
+    assert!(reflections_kept(&known.channel, limit).await < limit);
+}
