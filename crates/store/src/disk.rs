@@ -197,3 +197,25 @@ impl Disk for MemoryDisk {
         self.apply(Operation::Sync)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_was_synced_outlives_any_number_of_crashes() {
+        let disk = MemoryDisk::default();
+        disk.write("kept", b"whole").and_then(|()| disk.sync()).unwrap();
+        disk.write("later", b"unsynced").unwrap();
+        for rolls in 0..27 {
+            let mut left = rolls;
+            let once = disk.after_crash(disk.age(), |_| {
+                let roll = left % 3;
+                left /= 3;
+                roll
+            });
+            let twice = once.after_crash(2, |sides| sides - 1);
+            assert_eq!(twice.read("kept", 0..5).unwrap(), b"whole");
+        }
+    }
+}

@@ -235,6 +235,11 @@ fn check_receipt(
     state: &TradeState,
 ) -> Checked {
     let answer = node.ask(|desk| Ok((desk.receipt(party, key)?, desk.public_keys()?)))?;
+    // The node has just given the trade's state, so it can lack only a part of its backup.
+    if node.is_restoring() && answer.as_ref().is_err_and(|it| it.code == ledger::Code::NotReady) {
+        env.tally.count(Group::Calls, "receipts put off by a restore");
+        return Ok(());
+    }
     let update = match state {
         TradeState::Decided(update) if update.outcome == Outcome::Committed => update,
         _ => {

@@ -185,6 +185,11 @@ impl ParticipantNode {
         }
     }
 
+    /// Whether it serves from a backup of which it has yet to fetch some parts.
+    pub fn is_restoring(&self) -> bool {
+        matches!(&self.phase, Phase::Reading(reading) if !reading.store.is_whole())
+    }
+
     pub fn send(&mut self, env: &mut Environment, submission: Submission) -> Result<(), Problem> {
         let Phase::Reading(reading) = &mut self.phase else { return Err(Code::NotReady.into()) };
         reading.link.send(env, submission).map_err(|_| Code::Overloaded.into())

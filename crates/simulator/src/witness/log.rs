@@ -152,10 +152,16 @@ impl TrueLog {
 
     /// Cuts the log back to `fork`, if the disaster allows that.
     fn lose_after(&mut self, fork: Position) -> bool {
+        // The operator's offset may lie between the last entry that is kept and the first that is lost.
+        let entries = self.positions.iter().map(|it| it.offset).find(|it| *it > fork.offset);
+        let submissions = self.between(fork.offset, Timestamp::MAX).first().map(|it| it.timestamp);
+        let first_lost = submissions.into_iter().chain(entries).min().unwrap_or(fork.offset);
         let is_allowed = self.is_in_a_disaster()
             && self.disaster.as_ref().is_some_and(|disaster| {
                 disaster.may_pass_unseen
-                    || disaster.given_up_after.is_some_and(|it| it <= fork.offset)
+                    || disaster
+                        .given_up_after
+                        .is_some_and(|it| it <= fork.offset || it < first_lost)
             });
         if let Some(disaster) = self.disaster.as_mut().filter(|_| is_allowed) {
             disaster.cut_at = Some(fork.offset.min(disaster.cut_at.unwrap_or(Timestamp::MAX)));
@@ -204,6 +210,19 @@ impl TrueLog {
             return Vec::new();
         };
         self.passes.range(since..).filter_map(|(_, it)| it.get(&member).copied()).collect()
+    }
+
+    /// How much of the true log a leader can know of when it previews its own entries through this time.
+    /// One that has been deposed stamps them later than changes that it has never seen.
+    pub fn known_to(&self, epoch: [u8; 8], through: Timestamp) -> Timestamp {
+        let mut later = self.proposed.range((through, [0; 8])..).map(|(_, it)| it.stamp.position);
+        let Some(mut reached) = later.find(|it| it.epoch == epoch) else { return through };
+        while !self.contains(reached)
+            && let Some(entry) = self.proposed.get(&key(reached))
+        {
+            reached = entry.follows;
+        }
+        reached.offset.min(through)
     }
 
     /// A replica is about to write these.

@@ -100,7 +100,7 @@ impl Reader {
             }
             Reply::Preview(preview) => {
                 require!(member == MemberId::MEDIATOR, "{member} was sent what is not committed");
-                self.check_pass(preview.through, log)?;
+                self.check_pass(log.known_to(preview.epoch, preview.through), log)?;
             }
             Reply::Attendance(_)
             | Reply::Abandoned(_)
