@@ -23,3 +23,19 @@ fn seeds_replay_exactly_in_another_process_and_on_other_threads() {
     assert_ne!(first["digest"], other["digest"]);
     assert!(story.contains("the faults are over"), "{story}");
 }
+
+#[test]
+fn without_a_first_seed_it_runs_every_kind_of_run() {
+    let exercised = &simulate(&["--seeds", "54"]).0["exercised"];
+    for (group, name) in [
+        ("calls", "keys rotated"),
+        ("calls", "governors replaced"),
+        ("calls", "releases of the archive"),
+        ("instructions", "settled"),
+        ("attacks", "commits that a thief approved"),
+        ("recovery", "disasters after which trades commit"),
+        ("checked", "accounts reconciled"),
+    ] {
+        assert!(exercised[group][name].as_u64() > Some(0), "no run exercised: {name}");
+    }
+}

@@ -77,6 +77,33 @@ pub const QUOTA_SEEDS: Range<u64> = 17_000_000_000..18_000_000_000;
 /// and restore members, parties and instruments.
 pub const COUNCIL_SEEDS: Range<u64> = 31_000_000_000..32_000_000_000;
 
+/// The first seed of every kind of run. Each kind has at least a hundred million.
+const KINDS: [u64; 18] = [
+    0,
+    FIRST_GOVERNED_SEED,
+    FIRST_RECONCILING_SEED,
+    FIRST_SETTLE_BY_SEED,
+    FIRST_MIXING_SEED,
+    FIRST_STORAGE_SEED,
+    FIRST_STRAGGLER_SEED,
+    DISASTER_SEEDS.start,
+    SLOW_RESUMPTION_SEEDS.start,
+    OLD_DISK_SEEDS.start,
+    FIRST_GOVERNED_DISASTER_SEED,
+    FIRST_BINDING_SEED,
+    FIRST_THIEVING_SEED,
+    HIDING_SEEDS.start,
+    QUOTA_SEEDS.start,
+    COUNCIL_SEEDS.start,
+    RECYCLING_SEEDS.start,
+    PREVIEW_SEEDS.start,
+];
+
+/// The seeds of all kinds of run in turn, beginning with this one of each kind, counted from zero.
+pub fn seeds_of_every_kind(first: u64) -> impl Iterator<Item = u64> {
+    (first..).flat_map(|nth| KINDS.map(|kind| kind + nth))
+}
+
 /// Seeds take these in turn. The first is shorter than a trade may be in flight.
 const HISTORIES: [Option<Duration>; 5] = [Some(millis(100)), Some(millis(1_500)), None, None, None];
 

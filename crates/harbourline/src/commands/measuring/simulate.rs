@@ -14,9 +14,14 @@ use crate::output::{Output, table};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The first seed to run
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    first_seed: u64,
+    /// Run consecutive seeds from this one [default: seeds of every kind of run in turn]
+    #[arg(long, value_name = "N")]
+    first_seed: Option<u64>,
+
+    /// Leave out this many of the first seeds of each kind
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "first_seed")]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=90_000_000))]
+    skip: u64,
 
     /// How many seeds to run
     #[arg(long, value_name = "N", default_value_t = 1000)]
@@ -38,8 +43,11 @@ fn describe(seed: u64, what: &str) -> String {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
-    let Arguments { first_seed, seeds, mut threads, narrate } = arguments;
-    let seeds: Vec<_> = (0..seeds.into()).map(|nth| first_seed.wrapping_add(nth)).collect();
+    let Arguments { first_seed, skip, seeds, mut threads, narrate } = arguments;
+    let seeds: Vec<_> = match first_seed {
+        Some(first) => (0..seeds.into()).map(|nth| first.wrapping_add(nth)).collect(),
+        None => simulator::seeds_of_every_kind(skip).take(seeds as usize).collect(),
+    };
     let mut progress = progress(seeds.len());
     if narrate {
         let story = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
