@@ -361,3 +361,46 @@ impl TrueLog {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(offset: u64, epoch: u8) -> Position {
+        Position { offset: Timestamp(offset), epoch: [epoch; 8], ..Position::default() }
+    }
+
+    /// The first leader's entry at 10 is committed, and then the second's at 20. The first went on to 30.
+    fn forked() -> TrueLog {
+        let mut log = TrueLog::new(3, crate::stage::keys(MemberId::GOVERNANCE).public());
+        for (position, follows) in [
+            (at(10, 1), at(0, 0)),
+            (at(20, 2), at(10, 1)),
+            (at(30, 1), at(10, 1)),
+            (at(40, 2), at(20, 2)),
+        ] {
+            let stamp = Stamp { position, ..Stamp::default() };
+            let entry =
+                Proposed { stamp, follows, predates_the_disaster: true, submissions: Vec::new() };
+            log.proposed.insert(key(position), entry);
+        }
+        log.positions.extend([at(10, 1), at(20, 2)]);
+        log
+    }
+
+    #[test]
+    fn only_a_deposed_leader_is_excused_from_knowing_the_whole_log() {
+        assert_eq!(forked().known_to([1; 8], Timestamp(30)), Timestamp(10));
+        assert_eq!(forked().known_to([2; 8], Timestamp(40)), Timestamp(20));
+    }
+
+    #[test]
+    fn the_log_may_lose_only_what_is_later_than_the_operator_was_told() {
+        for (told, is_allowed) in [(9, true), (10, true), (19, true), (20, false)] {
+            let mut log = forked();
+            log.disaster_ended_at = Duration::MAX;
+            log.give_up_after(Timestamp(told));
+            assert_eq!(log.lose_after(at(10, 1)), is_allowed, "after {told}");
+        }
+    }
+}
