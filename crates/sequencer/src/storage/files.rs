@@ -13,6 +13,7 @@ use super::log::unusable;
 use crate::checked::Salt;
 use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Entry, LastEnvelopes, LogId};
+use crate::quotas::Quotas;
 use crate::{Seat, checked};
 
 pub const TERM: &str = "term";
@@ -134,7 +135,7 @@ pub struct Contents {
     pub term: u64,
     pub base: Base,
     /// What the files in [`STARTS`] hold.
-    pub starts: [(Checkpoint, LastEnvelopes); 2],
+    pub starts: [(Checkpoint, LastEnvelopes, Quotas); 2],
     pub intact_through: Option<(u64, Marks)>,
     pub loss: Option<Loss>,
     pub retirement: Retirement,

@@ -201,7 +201,7 @@ impl<D: Disk> Log<D> {
         match used_start.map(|used| starts[used].clone()) {
             None => {}
             Some(start) if could_have_discarded(&base, start.0, &segments) => {
-                (base.checkpoint, base.last_envelopes) = start;
+                (base.checkpoint, base.last_envelopes, base.quotas) = start;
             }
             Some(_) => segments.clear(),
         }
@@ -443,7 +443,7 @@ impl<D: Disk> Log<D> {
 
     fn write_start(&mut self, base: &Base) -> io::Result<()> {
         let (name, mut buffer) = (STARTS[self.unused_start], Vec::new());
-        checked::put_value(&mut buffer, &(base.checkpoint, &base.last_envelopes));
+        checked::put_value(&mut buffer, &(base.checkpoint, &base.last_envelopes, &base.quotas));
         self.disk.remove(name)?;
         self.disk.append(name, &buffer)?;
         self.disk.sync(name)?;

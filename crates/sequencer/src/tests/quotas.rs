@@ -68,6 +68,24 @@ fn a_member_keeps_to_its_quota_whatever_it_calls_its_bytes_and_whoever_leads() {
 }
 
 #[test]
+fn a_quota_stays_used_up_after_a_restart_even_if_what_used_it_has_left_the_disks() {
+    let mut world = with_a_small_quota();
+    let [active, member] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    // From here on, a discard has no reason to write the base again.
+    trade(&mut world, active, 15);
+    let large = vec![0; (BURST_BYTES + 60 * BYTES_PER_S) as usize];
+    world.send(member, submission(Class::Starts, large, &[3]));
+    trade(&mut world, active, 15);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.all_ready();
+    world.send(member, submission(Class::Starts, "beyond the quota", &[3]));
+    trade(&mut world, active, 3);
+    assert!(!world.members[member].has_read("beyond the quota"));
+    world.run_ms(45_000);
+    assert!(world.members[member].has_read("beyond the quota"));
+}
+
+#[test]
 fn a_member_that_is_over_its_quota_is_told_how_long_and_still_votes_on_every_request() {
     let mut world = with_a_small_quota();
     let [mediator, submitter, voter] = [1, 2, 3].map(|id| world.join_from_the_beginning(id, 0));
