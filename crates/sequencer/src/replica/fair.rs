@@ -165,11 +165,10 @@ impl FairQueue {
         self.lanes.iter_mut().for_each(|lane| lane.release(reader));
     }
 
-    /// When `member`'s oldest waiting Starts arrived.
-    pub fn oldest_starts(&self, member: MemberId) -> Option<Duration> {
+    pub fn oldest_starts(&self, member: MemberId) -> Option<&Waiting> {
         let flow = Flow { member, is_urgent: false };
         let queue = self.lanes[Lane::Starts as usize].queues.get(flow.index())?;
-        queue.front().map(|waiting| waiting.since)
+        queue.front()
     }
 
     pub fn remove(&mut self, member: MemberId, connection: ConnectionId) {

@@ -25,7 +25,7 @@ use super::overloads::Overloads;
 use super::previews::Previews;
 use super::resends::Resends;
 use super::roll::Roll;
-use super::unread::Unread;
+use super::unread::{PATIENCE, Unread};
 use crate::Retention;
 use crate::entry::{Draft, Origin, Reached, Stamp, Tagged};
 use crate::quotas::{Charge, Quotas};
@@ -484,7 +484,18 @@ impl Leader {
         (inlet.reported_at, inlet.unreported_weight, inlet.has_unreported_starts) = (now, 0, false);
         self.overloads.add_reader(now, inlet.member);
         let oldest = self.queue.oldest_starts(inlet.member);
-        let has_waited = |span| oldest.is_some_and(|since| now >= since + span);
+        let has_waited = |span| oldest.is_some_and(|it| now >= it.since + span);
+        let (mut paces, mut shed_after) = (self.paces.clone(), SHED_AFTER);
+        for (reader, per_s) in self.unread.limits(now, inlet.member) {
+            match paces.binary_search_by_key(&reader, |it| it.reader) {
+                Ok(index) => paces[index].per_s = paces[index].per_s.min(per_s),
+                Err(index) => paces.insert(index, Pace { reader, per_s, is_swamped: true }),
+            }
+            // The limit ends this wait, so the member's work for other readers need not be turned away.
+            if oldest.is_some_and(|it| it.submission.parts.iter().any(|(to, _)| *to == reader)) {
+                shed_after = SHED_AFTER + PATIENCE;
+            }
+        }
         let usage = self.quotas.usage(self.tip.position.offset, inlet.member, &self.policy);
         // Work that waits for its sender's own quota is no sign of overload.
         if has_waited(SHED_AFTER) && usage.and_then(|it| it.wait()).is_none() {
@@ -494,9 +505,9 @@ impl Leader {
             settled: inlet.settled,
             time,
             epoch: self.tip.position.epoch,
-            shedding: self.backlog != Backlog::Clear || has_waited(SHED_AFTER),
+            shedding: self.backlog != Backlog::Clear || has_waited(shed_after),
             is_holding: has_waited(HOLDING_AFTER),
-            paces: self.paces.clone(),
+            paces,
             usage,
             lag: inlet.lag,
             typical_delay: self.delays.median(),

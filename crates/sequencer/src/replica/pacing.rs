@@ -11,7 +11,7 @@ const JUDGE_EVERY: Duration = Duration::from_millis(75);
 /// A trade passes each reader twice, so a ledger that keeps its p99 under 250 ms never gets here.
 const PACE_FROM: Duration = Duration::from_millis(300);
 /// A shorter line that is slow to move is one expensive envelope, and no overload.
-const PACE_FROM_UNREAD: usize = 128;
+pub const PACE_FROM_UNREAD: usize = 128;
 /// So many are taken to be on their way. Otherwise a reader that is merely far off would seem to have
 /// a line however little it was sent, and its pace would fall for ever.
 const UNDER_WAY: usize = 32;

@@ -13,16 +13,19 @@
 //! On a slow machine, a full allowance of requests is more work than a reader can do before it passes
 //! for silent. So that allowance is a delay-based congestion window: it shrinks for a sender that
 //! uses it while the reader lags, and grows back once the reader has caught up.
+//!
+//! A sender has one queue for all of its readers. So one whose window at a lagging reader holds only a
+//! few of its envelopes is given a [rate limit](SenderLimit) for that reader, which keeps it within the window.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stream::wire::Pace;
 use stream::{Class, MemberId, Submission, Timestamp};
 
-use super::pacing::Gauge;
+use super::pacing::{Gauge, PACE_FROM_UNREAD};
 
 /// By [`Kind`]. That for votes is far more than an honest node has outstanding, and some
 /// milliseconds of the mediator's time.
@@ -40,11 +43,16 @@ const MAX_VOTE_UNITS: usize = 17;
 /// in one, a reader could be busy with it for so long that it passed for silent.
 const MAX_REQUESTS_PER_ENTRY: u16 = 128;
 const MAX_REQUEST_BYTES_PER_ENTRY: usize = MAX_UNREAD_BYTES as usize / 4;
-const PATIENCE: Duration = Duration::from_secs(1);
+pub const PATIENCE: Duration = Duration::from_secs(1);
 /// A window is halved while its reader is this far behind, which is further than it gets when senders
 /// keep to their paces. It grows while the reader is less than half as far behind.
 const SLOW_LAG: Duration = Duration::from_millis(400);
 const MIN_WINDOW: u16 = 16;
+/// A sender's limit aims to use this much of its window, which leaves room for a burst.
+const SHARE_OF_WINDOW: f64 = 0.6;
+/// An envelope that has been read stays in its window until the next report.
+const UNTIL_REPORTED: Duration = Duration::from_millis(100);
+const LIMIT_LASTS: Duration = Duration::from_secs(2);
 /// An urgent submission may go this far beyond a window, which its sender's new work may keep full.
 const URGENT_HEADROOM: u16 = 16;
 
@@ -72,9 +80,24 @@ struct Share {
 impl Share {
     /// The bytes that an allowance covers shrink and grow with its count.
     fn fills(&self, kind: Kind, allowance: u16) -> bool {
-        let bytes_each = MAX_UNREAD_BYTES / u32::from(MAX_UNREAD[kind as usize]);
-        self.count >= allowance || self.bytes >= bytes_each * u32::from(allowance)
+        self.count >= allowance || self.bytes >= bytes_of(kind, allowance)
     }
+
+    /// How many requests like these the allowance takes.
+    fn room(&self, allowance: u16) -> u32 {
+        let each = (self.bytes / u32::from(self.count)).max(1);
+        bytes_of(Kind::Request, allowance).div_ceil(each).min(allowance.into())
+    }
+}
+
+fn bytes_of(kind: Kind, allowance: u16) -> u32 {
+    MAX_UNREAD_BYTES / u32::from(MAX_UNREAD[kind as usize]) * u32::from(allowance)
+}
+
+/// One sender's pace for one reader, whose line is too short for its [`Gauge`] to see that it is full.
+struct SenderLimit {
+    per_s: u32,
+    until: Duration,
 }
 
 impl Line {
@@ -136,6 +159,8 @@ pub struct Unread {
     /// By member. Boxed, since a sender may name any member at all.
     readers: Vec<Option<Box<Reader>>>,
     swept_at: Timestamp,
+    /// By sender and reader.
+    limits: BTreeMap<(MemberId, MemberId), SenderLimit>,
     /// By sender, how many and their weighted bytes. Never iterated.
     requests_in_entry: FxHashMap<MemberId, (u16, usize)>,
 }
@@ -178,11 +203,12 @@ impl Unread {
         &mut self,
         now: Duration,
         head: Timestamp,
-        reader: MemberId,
+        member: MemberId,
         through: Timestamp,
     ) {
-        let reader = self.reader(reader);
-        reader.resize_windows(head.since(through.max(reader.through)));
+        let reader = self.reader(member);
+        let behind = head.since(through.max(reader.through));
+        reader.resize_windows(behind);
         let Reader { lines: [requests, votes], through: furthest, gauge, .. } = reader;
         gauge.has_moved |= through > *furthest;
         *furthest = through.max(*furthest);
@@ -192,6 +218,34 @@ impl Unread {
         gauge.judge(now, (requests.oldest_first.len(), lag), || {
             requests.by_sender.values().map(|share| usize::from(share.count)).collect()
         });
+        self.set_limits(now, member, behind);
+    }
+
+    fn set_limits(&mut self, now: Duration, member: MemberId, lag: Duration) {
+        let lags = lag >= SLOW_LAG / 2;
+        self.limits.retain(|(_, reader), it| now < it.until && (lags || *reader != member));
+        let Some(reader) = self.readers[usize::from(member.0)].as_ref().filter(|_| lags) else {
+            return;
+        };
+        for (sender, share) in &reader.lines[Kind::Request as usize].by_sender {
+            let allowance = reader.allowance(Kind::Request, *sender);
+            let (room, had_limit) =
+                (share.room(allowance), self.limits.remove(&(*sender, member)).is_some());
+            if room as usize <= PACE_FROM_UNREAD
+                && (had_limit || share.fills(Kind::Request, allowance / 2))
+            {
+                let round_s = PATIENCE.min(lag + UNTIL_REPORTED).as_secs_f64();
+                let per_s = ((SHARE_OF_WINDOW * f64::from(room) / round_s) as u32).max(1);
+                let limit = SenderLimit { per_s, until: now + LIMIT_LASTS };
+                self.limits.insert((*sender, member), limit);
+            }
+        }
+    }
+
+    /// The readers for which `sender` has a limit of its own, each with that.
+    pub fn limits(&self, now: Duration, sender: MemberId) -> impl Iterator<Item = (MemberId, u32)> {
+        let limits = self.limits.range((sender, MemberId(0))..=(sender, MemberId(u16::MAX)));
+        limits.filter(move |(_, it)| now < it.until).map(|((_, reader), it)| (*reader, it.per_s))
     }
 
     pub fn paces(&self, now: Duration) -> Vec<Pace> {

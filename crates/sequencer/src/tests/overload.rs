@@ -404,3 +404,44 @@ fn the_leader_marks_the_whole_ledger_once_many_members_are_overloaded_but_never_
         assert_eq!(last.map(|it| it.0.iter().any(|it| it.0 == MemberId::SEQUENCER)), expected);
     }
 }
+
+#[test]
+fn a_reader_behind_a_slow_link_gets_none_of_a_senders_other_trades_turned_away() {
+    let mut market = Market::new();
+    market.world.members[BUSY].reads_late_by = Duration::from_millis(450);
+    // They shrink the sender's window at that reader, which never reads soon enough for it to grow again.
+    for _ in 0..6 {
+        market.world.send(WITNESS + 1, submission(Class::Starts, vec![0xff; 500 << 10], &[2]));
+    }
+    market.world.run_ms(8_000);
+    market.world.members[BUSY].read.clear();
+    market.offer(60 * 15, 0..15_000, 1, true);
+    market.offer(10 * 13, 2_000..15_000, 1, false);
+    market.run_until(16_000);
+    market.assert_untouched(|it| !it.needs_busy, 250);
+    let served = market.trades.iter().filter(|it| it.needs_busy && it.read_ms.is_some());
+    assert!(served.count() > 10 * 15);
+}
+
+#[test]
+fn large_envelopes_for_a_reader_that_lags_get_none_of_a_senders_other_trades_turned_away() {
+    for late_by_ms in [450, 800] {
+        let mut market = Market::new();
+        market.world.members[BUSY].reads_late_by = Duration::from_millis(late_by_ms);
+        // By then, those that were sent before there was a pace have gone.
+        market.offer(10 * 15, 25_000..40_000, 1, false);
+        let mut large = submission(Class::Starts, "large", &[2]);
+        large.parts[0].1 = vec![0; 290 << 10].into();
+        let mut sent = 0;
+        for now_ms in (0..42_000).step_by(50) {
+            let (now, outbox) = (market.world.now, &mut market.world.members[WITNESS + 1].outbox);
+            if outbox.admit(now, &large, Work::Promised(Duration::from_secs(2))).is_ok() {
+                outbox.send(large.clone()).unwrap();
+                sent += 1;
+            }
+            market.run_until(now_ms);
+        }
+        market.assert_untouched(|_| true, 1_250);
+        assert!(sent > 30);
+    }
+}
