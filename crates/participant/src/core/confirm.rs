@@ -128,7 +128,9 @@ impl Step<'_> {
         let (opened, earlier) = self.open(request)?;
         flight.tree = Some(opened.tree);
         let is_new = opened.check_is_new_trade(earlier.as_ref(), request.timestamp);
-        let attempt = opened.released_as_of.map_or(0, |_| earlier.map_or(0, |it| it.attempts) + 1);
+        // A thief's decoys give the id back however often, and a count of 0 would mean that it does not wait.
+        let met = earlier.map_or(0, |it| it.attempts);
+        let attempt = opened.released_as_of.map_or(0, |_| met.saturating_add(1));
 
         let place = if is_new.is_ok() { &mut flight.trade } else { &mut flight.stray };
         let trade = place.insert(LocalTrade { attempt, ..opened.trade });
