@@ -89,11 +89,18 @@ impl Dossier {
         Self::of(db, case.clone(), life, INSTRUCTIONS.get(db, case)?.flatten()).map(Some)
     }
 
-    /// `None` unless an attempt could begin at that offset, or is in flight.
-    pub fn if_open(db: &dyn Read, case: &Case, at: Offset) -> Result<Option<Self>, StoreError> {
-        let is_open =
-            |it: &Self| it.life.is_waiting(at) || it.life.state == InstructionState::InFlight;
-        Ok(Self::read(db, case)?.filter(is_open))
+    /// Whether the case [names](Self::named) `other`, and an attempt could begin at that offset or is in
+    /// flight. It reads nothing that another member has sent.
+    pub fn awaits(
+        db: &dyn Read,
+        case: &Case,
+        other: &Party,
+        at: Offset,
+    ) -> Result<bool, StoreError> {
+        let is_open = |it: &Life| it.is_waiting(at) || it.state == InstructionState::InFlight;
+        let Some(life) = LIVES.get(db, case)?.filter(is_open) else { return Ok(false) };
+        let side = INSTRUCTIONS.get(db, case)?.flatten();
+        Ok(Self { case: case.clone(), life, side, heard: BTreeMap::new() }.named().contains(other))
     }
 
     pub fn legs(&self) -> impl Iterator<Item = &Leg> + Clone {
@@ -293,7 +300,8 @@ pub fn lacks(db: &dyn Read, side: &Instruction) -> Result<Vec<Lack>, StoreError>
     Ok(lacks)
 }
 
-/// What a side has given the coordinator, unless it has lapsed or is for the other kind of term.
+/// What a side has given the coordinator, unless it has lapsed or is for the other kind of term. Its
+/// [parcels](crate::schema::PARCELS) are empty.
 pub fn contribution(
     db: &dyn Read,
     key: &TradeKey,

@@ -117,6 +117,9 @@ pub const EXPIRIES: Table<Expiry, ()> = Table::new(b'e');
 pub const EXPIRY_CLOCK: Table<(), Offset> = Table::new(b'o');
 /// At the coordinator's node, until their trade is sequenced or they lapse.
 pub const CONTRIBUTIONS: Table<(TradeKey, Party), Contribution> = Table::new(b'k');
+/// The parcels of each of those, whose own row has them empty. They are read only to make an attempt, so
+/// that no small message can have the core read a large row.
+pub const PARCELS: Table<(TradeKey, Party), BTreeMap<MemberId, Bytes>> = Table::new(b'=');
 /// The parties that have a row of [`CONTRIBUTIONS`] for a trade.
 pub const CONTRIBUTORS: Table<TradeKey, BTreeMap<Party, Kept>> = Table::new(b'K');
 /// How many bytes of those rows are charged to each member.

@@ -11,7 +11,10 @@ use bytes::Bytes;
 use commit::codec::{Malformed, decode_bounded, encode, require};
 use commit::{BlindLeaf, Confirmers, Keyring};
 use envelope::Purpose;
-use ledger::{Code, Coordination, Instruction, Leg, MAX_LEGS, Offset, Party, Problem, TradeKey};
+use ledger::{
+    Code, Coordination, Instruction, Leg, MAX_LEGS, MAX_MEMO_BYTES, Offset, Party, Problem,
+    TradeKey,
+};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use stream::MemberId;
@@ -23,6 +26,10 @@ use crate::{Directory, Draft, SideLeaves, SidesDigest};
 
 const PURPOSE: Purpose = "harbourline parcel";
 const LINK: Purpose = "harbourline link";
+
+/// More than a leg takes in a parcel with its salt, and than the rest of a parcel takes once encrypted.
+const MAX_LEG_BYTES: usize = MAX_MEMO_BYTES + 512;
+const MAX_WRAPPING_BYTES: usize = 512;
 
 /// The legs that one party sends and one participant confirms.
 #[derive(Serialize, Deserialize)]
@@ -138,15 +145,45 @@ impl Contribution {
         Ok(Self { party, key, expires_at, release, receives, leaves, parcels, ties })
     }
 
-    /// All that a coordinator can check, and enough to bound the work of assembling it.
-    pub fn is_plausible(&self) -> bool {
-        self.leaves.len() <= MAX_LEGS
-            && self.leaves.iter().all(|leaf| (1..=3).contains(&leaf.confirmers.len()))
-            && self.parcels.len() <= 3 * self.leaves.len()
-            && match &self.ties {
-                Ties::Legs(links) => links.len() <= MAX_LEGS,
-                Ties::Sides { known_to, .. } => known_to.len() <= 3 * MAX_LEGS,
-            }
+    /// All that the coordinator's node can check. No parcel is larger than its legs can be, and the one
+    /// for that node says what the contribution says. So the node can send the attempt that it makes of
+    /// these, and counts it as one when it comes back.
+    pub fn check(&self, coordinator: &Keyring, directory: &Directory) -> Result<(), Malformed> {
+        let author = directory.host(&self.party).map_err(|_| Malformed)?;
+        let is_participant = |member: &MemberId| {
+            *member >= MemberId::FIRST_PARTICIPANT
+                && coordinator.roster().members.contains_key(member)
+        };
+        require(self.leaves.len() <= MAX_LEGS)?;
+        require(match &self.ties {
+            Ties::Legs(links) => links.len() <= MAX_LEGS,
+            Ties::Sides { known_to, .. } => known_to.len() <= 3 * MAX_LEGS,
+        })?;
+        for BlindLeaf { confirmers, .. } in &self.leaves {
+            require(confirmers.len() <= 3 && confirmers.contains(&author))?;
+            require(confirmers.iter().all(|member| self.parcels.contains_key(member)))?;
+        }
+        for (member, ciphertext) in &self.parcels {
+            let legs = self.leaves_of(*member).count();
+            require(legs > 0 && is_participant(member))?;
+            require(ciphertext.len() <= MAX_WRAPPING_BYTES + legs * MAX_LEG_BYTES)?;
+        }
+
+        let Some(ciphertext) = self.parcels.get(&coordinator.me()) else { return Ok(()) };
+        let Parcel { sender, key, expires_at, released_as_of, legs } =
+            decode_bounded(&coordinator.decrypt_from(author, PURPOSE, ciphertext)?)?;
+        require(sender == self.party && key == self.key && expires_at == self.expires_at)?;
+        require(released_as_of == self.release.map(|it| it.as_of))?;
+        require(legs.len() == self.leaves_of(coordinator.me()).count())?;
+        Leg::check_size(legs.iter().map(|leg| &leg.value)).map_err(|_| Malformed)?;
+        legs.iter().zip(self.leaves_of(coordinator.me())).try_for_each(|(leg, leaf)| {
+            let confirmers = directory.confirmers(&leg.value).map_err(|_| Malformed)?;
+            require(leg.value.sender == sender && leg.blind(confirmers) == *leaf)
+        })
+    }
+
+    fn leaves_of(&self, member: MemberId) -> impl Iterator<Item = &BlindLeaf> {
+        self.leaves.iter().filter(move |leaf| leaf.confirmers.contains(&member))
     }
 }
 

@@ -73,11 +73,13 @@ impl Step<'_> {
             return Ok(());
         }
         let key = (case.clone(), from.clone());
-        let earlier = ALLEGEMENTS.get(&self.db, &key)?;
         let charge = self.charge(case, from, ROW_BYTES, delivery)?;
-        if earlier.as_ref().is_some_and(|it| it.is_withdrawn)
-            || !self.has_room(&CHARGES, charge, 2 * ALLOWANCE_BYTES)?
-        {
+        if !self.has_room(&CHARGES, charge, 2 * ALLOWANCE_BYTES)? {
+            return Ok(());
+        }
+        // An allegement may be large, so it is read only when it is sure to be replaced.
+        let earlier = ALLEGEMENTS.get(&self.db, &key)?;
+        if earlier.as_ref().is_some_and(|it| it.is_withdrawn) {
             return Ok(());
         }
         earlier.iter().try_for_each(|earlier| self.discard(&key, earlier))?;
@@ -122,8 +124,8 @@ impl Step<'_> {
         delivery: &Delivery,
     ) -> Result<(MemberId, u32), StoreError> {
         let (sender, now) = (delivery.sender, delivery.timestamp);
-        let is_asked_for = sender == self.context.me()
-            || Dossier::if_open(&self.db, case, now)?.is_some_and(|it| it.named().contains(from));
+        let is_asked_for =
+            sender == self.context.me() || Dossier::awaits(&self.db, case, from, now)?;
         Ok((sender, if is_asked_for { 0 } else { bytes }))
     }
 

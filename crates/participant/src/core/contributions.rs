@@ -4,10 +4,14 @@
 //! those that lapse within [`BRIEF`], and [`ALLOWANCE_BYTES`] of the rest. They go by the log's time and
 //! never by a sweep, so every replica has room for the same ones. One that finds no room is not lost
 //! for good: a coordination that lacks it recalls it from its side.
+//!
+//! **Invariant:** none is kept that has not passed [`Contribution::check`], and filing one reads no parcel
+//! but those that came with it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use commit::codec::encode;
 use ledger::{Offset, Party, TradeKey};
 use seal::Contribution;
@@ -17,7 +21,7 @@ use stream::MemberId;
 use super::{Step, Topic};
 use crate::schema::{
     CONTRIBUTION_CHARGES, CONTRIBUTIONS, CONTRIBUTORS, Case, DROPPED_UNTIL, Kept, LIVES, Life,
-    TRADES, Timer, TradeRecord,
+    PARCELS, TRADES, Timer, TradeRecord,
 };
 
 /// For some 15,000 contributions of one leg.
@@ -39,9 +43,9 @@ impl Step<'_> {
     ) -> Result<(), StoreError> {
         let as_of = |side: &Contribution| side.release.map(|it| it.as_of);
         let is_late = |it: TradeRecord| it.is_taken() || as_of(side) < Some(it.requested_at);
-        if !side.is_plausible()
-            || side.expires_at < now
+        if side.expires_at < now
             || TRADES.get(&self.db, &side.key)?.is_some_and(is_late)
+            || side.check(&self.context.keyring, &self.context.directory).is_err()
         {
             return Ok(());
         }
@@ -68,7 +72,9 @@ impl Step<'_> {
             DROPPED_UNTIL.put(&mut self.db, &sender, &until.max(kept.until));
             return Ok(());
         }
-        CONTRIBUTIONS.insert(&mut self.db, &row, side);
+        let parcels = side.parcels.keys().map(|member| (*member, Bytes::new())).collect();
+        CONTRIBUTIONS.insert(&mut self.db, &row, &Contribution { parcels, ..side.clone() });
+        PARCELS.insert(&mut self.db, &row, &side.parcels);
         self.set_terms(&case, Some(kept))?;
         // Only the call of a coordination that is to fail at once is waiting for it.
         self.effects.touched.extend(side.release.is_none().then_some(Topic::Trade(row.0)));
@@ -108,7 +114,9 @@ impl Step<'_> {
     }
 
     fn forget_contribution(&mut self, case: &Case) -> Result<(), StoreError> {
-        CONTRIBUTIONS.delete(&mut self.db, &(case.1.clone(), case.0.clone()));
+        let row = (case.1.clone(), case.0.clone());
+        CONTRIBUTIONS.delete(&mut self.db, &row);
+        PARCELS.delete(&mut self.db, &row);
         self.set_terms(case, None)
     }
 

@@ -4,11 +4,13 @@ use commit::Message;
 use commit::codec::encode;
 use ledger::{Code, Coordination, Party, Problem, Term};
 use rand::CryptoRng;
-use seal::{Draft, Opened, Sealed};
+use seal::{Contribution, Draft, Opened, Sealed};
+use store::StoreError;
 use stream::{Class, MemberId, Submission};
 
 use super::{Answer, Desk, check_size};
 use crate::dossier::contribution;
+use crate::schema::PARCELS;
 
 impl Desk<'_> {
     /// `None` while a side has no contribution that could serve.
@@ -23,7 +25,9 @@ impl Desk<'_> {
             let side = contribution(self.db, &coordination.key, party, term, self.offset)?;
             let Some(side) = side else { return Ok(None) };
             expires_at = expires_at.min(side.expires_at);
-            sides.push(side);
+            let parcels = PARCELS.get(self.db, &(coordination.key.clone(), party.clone()))?;
+            let lost = || StoreError::Damaged("a contribution's parcels are gone".into());
+            sides.push(Contribution { parcels: parcels.ok_or_else(lost)?, ..side });
         }
         seal::check_contributions(&sides)?;
         let draft = seal::assemble(coordination, &sides, expires_at, &self.context.directory, rng)?;

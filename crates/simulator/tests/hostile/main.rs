@@ -6,6 +6,7 @@
 mod allegements;
 mod answers;
 mod attempts;
+mod contributions;
 mod extremes;
 mod forgeries;
 mod hidden_mandates;
