@@ -455,7 +455,9 @@ fn outcome_in_words(change: &Change) -> String {
             format!("Pruning {waits} for the backups of {name}")
         }
         Change::WaiveLegs { name, requested_at } => {
-            format!("{name} no longer waits for its legs of the request at {requested_at}")
+            format!(
+                "{name} goes on without the legs that no node has of the requests up to {requested_at}"
+            )
         }
         Change::Suspend { subject, is_suspended } => {
             let done = if *is_suspended { "suspended" } else { "restored" };

@@ -45,6 +45,7 @@ mod small_map;
 mod step;
 mod theft;
 mod unsolicited;
+mod waivers;
 mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,6 +74,7 @@ use self::reminders::Reminders;
 use self::retransmit::{Question, Retransmitter};
 use self::step::Step;
 pub use self::theft::{OwnVotes, Theft, VotesUnread};
+use self::waivers::GivenUp;
 use crate::diary::Diary;
 use crate::schema::{DIRECTORY, FLIGHTS, LAST_THEFT, Names, POSITION, ROSTER};
 use crate::{CommitOffsets, Context, Pruning, State, Statement};
@@ -155,6 +157,7 @@ pub struct Participant {
     hold: Option<Hold>,
     /// What holds have found, by the offset of the commit, until that has been applied.
     recovered: BTreeMap<Offset, Option<Excerpt>>,
+    given_up: Vec<GivenUp>,
     retransmitter: Retransmitter,
 }
 
@@ -221,6 +224,7 @@ impl Participant {
             ahead: None,
             hold: None,
             recovered: BTreeMap::new(),
+            given_up: Vec::new(),
             retransmitter: Retransmitter::default(),
         })
     }
@@ -248,6 +252,12 @@ impl Participant {
     /// The commit whose legs the node is waiting for. It stays just short of that, and is not caught up.
     pub fn missing_legs(&self) -> Option<CommitOffsets> {
         self.hold.as_ref().map(|hold| hold.gap.offsets())
+    }
+
+    /// While it waits for legs: the latest of its requests that the log has decided. A waiver of that
+    /// one covers every commit that the node has yet to apply.
+    pub fn last_request_ahead(&self) -> Option<Offset> {
+        self.hold.as_ref().map(|hold| hold.survey.last_request)
     }
 
     /// The link has connected, and a quorum has confirmed that the log reaches this far.
@@ -322,7 +332,8 @@ impl Participant {
         for question in questions {
             effects.notices.extend(self.answer(question, batch.through.offset)?);
         }
-        if let Some(Hold { gap, .. }) = self.hold.take_if(|it| it.gap.is_closed(&it.context)) {
+        if let Some(Hold { gap, survey, context, .. }) = self.hold.take_if(|it| it.is_over()) {
+            self.given_up.extend(survey.into_given_up(context.directory));
             self.recovered.insert(gap.committed_at, gap.found);
             (self.head, effects.rewinds) = (None, true);
         }
@@ -354,6 +365,7 @@ impl Participant {
             own_votes,
             last_theft: &mut self.last_theft,
             recovered: &self.recovered,
+            given_up: &self.given_up,
             gap: None,
             questions,
             changed: BTreeSet::new(),
@@ -379,6 +391,7 @@ impl Participant {
         );
         self.position = batch.through;
         self.recovered.retain(|committed_at, _| *committed_at > batch.through.offset);
+        self.given_up.retain(|it| it.through > batch.through.offset);
         Ok(Effects { votes: self.votes_due(), ..effects })
     }
 
@@ -389,7 +402,7 @@ impl Participant {
         let old = std::mem::replace(self, fresh);
         (self.head, self.pruning, self.hold) = (old.head, old.pruning, Some(hold));
         (self.recovered, self.retransmitter) = (old.recovered, old.retransmitter);
-        self.context.abandoned = old.context.abandoned;
+        (self.given_up, self.context.abandoned) = (old.given_up, old.context.abandoned);
         Ok(())
     }
 

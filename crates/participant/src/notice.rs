@@ -53,6 +53,14 @@ pub enum Notice {
     RevokedAlone { grantor: Party, revoke: Vec<Revocation>, tag: OnceTag },
     /// From a party's host to itself, with the cancellation that it owed to `member`.
     Told { member: MemberId, from: Party, key: TradeKey },
+    /// From a node whose missing legs governance has waived, to every participant and to itself: of which
+    /// of these commits do they have legs for it?
+    LegsSurvey(Vec<CommitOffsets>),
+    /// The answer of a node that has any, with a bit for each commit of the survey that begins at `first`.
+    HasLegs { first: Offset, bits: Vec<u8> },
+    /// From that node to itself: it waits no longer for waived legs of the commits up to `through`.
+    /// `defaulters` said that they had some, and never gave them.
+    LegsGivenUp { through: Offset, defaulters: BTreeSet<MemberId> },
 }
 
 /// Names a commit, even for a node that does not know its trade's id.

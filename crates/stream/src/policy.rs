@@ -28,8 +28,8 @@ pub struct Terms {
     pub quota: Quota,
     /// The archive is pruned without waiting for this member's backups.
     pub is_archive_released: bool,
-    /// The member's node goes on without the legs of this request that no other node has given it.
-    /// Only that node reads it.
+    /// The member's node goes on without the legs that no other node can give it, of the requests up to
+    /// this one that were decided before the waiver.
     pub waived_request: Option<Timestamp>,
     /// Every request that it would have to confirm is aborted. It still reads, and votes on earlier ones.
     pub is_suspended: bool,

@@ -355,7 +355,7 @@ fn motion_in_words(
             vec![format!("Have pruning wait for the backups of {name} again.")]
         }
         Change::WaiveLegs { name, requested_at } => vec![format!(
-            "Have {name} go on without its missing legs of the request at {requested_at}, so that its books may differ for good."
+            "Have {name} go on without its missing legs of the requests up to {requested_at}, so that its books may differ for good."
         )],
         Change::Suspend { subject, is_suspended: true } => {
             vec![format!(

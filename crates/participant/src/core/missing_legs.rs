@@ -9,8 +9,8 @@
 //! and the mediator's tag says which leaves this member confirms.
 //!
 //! **Why it stays a function of the log:** the answers are in the node's own stream, after its position,
-//! so none is pruned before a backup has the commit. If no node can give a leg, the wait ends at the
-//! roster that waives it, and the commit has the legs that came before that.
+//! so none is pruned before a backup has the commit. If no node can give a leg, the wait ends once
+//! governance has waived it (`waivers.rs`), and the commit has the legs that came before that end.
 
 use std::time::Duration;
 
@@ -25,6 +25,7 @@ use stream::{Batch, Delivery, MemberId, Submission};
 use super::Fault;
 use super::notices::MAX_NOTICES;
 use super::retransmit::{QUESTION_LIFETIME, Question, once_tag};
+use super::waivers::Survey;
 use crate::{CommitOffsets, Context, Notice};
 
 /// The pause before the question is repeated doubles from the one to the other.
@@ -47,13 +48,6 @@ impl Gap {
         CommitOffsets { requested_at: self.verdict.requested_at, committed_at: self.committed_at }
     }
 
-    /// Whether there is nothing more to wait for.
-    pub fn is_closed(&self, context: &Context) -> bool {
-        let is_waived = context.keyring.roster().terms_of(context.me()).waived_request
-            == Some(self.verdict.requested_at);
-        is_waived || self.is_filled()
-    }
-
     /// Whether the node has every leg that it confirms.
     pub fn is_filled(&self) -> bool {
         let has_all = |found: &Excerpt| {
@@ -62,21 +56,18 @@ impl Gap {
         self.found.as_ref().is_some_and(has_all)
     }
 
-    /// Takes whatever `offer` proves, whoever sent it.
-    fn fill(&mut self, offer: Excerpt, context: &Context) {
-        let is_committed = |root| {
-            self.roots.contains(&root)
-                && self.verdict.decision_on(root, &offer.secret) == Decision::Commit
-        };
-        if Leg::check_size(offer.legs.iter().map(|(_, leg)| &leg.value)).is_ok()
-            && offer.root(&context.directory).is_some_and(is_committed)
-            && let Some(own) = offer.narrow_to_member(context.me(), &context.directory)
+    /// Takes whatever `offer` proves, whoever sent it. Returns whether it is of this commit.
+    fn fill(&mut self, offer: Excerpt, root: Root, context: &Context) -> bool {
+        let is_committed = self.roots.contains(&root)
+            && self.verdict.decision_on(root, &offer.secret) == Decision::Commit;
+        if is_committed && let Some(own) = offer.narrow_to_member(context.me(), &context.directory)
         {
             self.found = Some(match self.found.take() {
                 Some(earlier) => earlier.merge(own),
                 None => own,
             });
         }
+        is_committed
     }
 }
 
@@ -88,6 +79,7 @@ pub struct Hold {
     pub db: Transaction<'static>,
     /// It has the directory as of the verdict, and follows the roster.
     pub context: Context,
+    pub survey: Survey,
     read_through: Offset,
     ask_at: Offset,
     backoff: Duration,
@@ -96,7 +88,13 @@ pub struct Hold {
 impl Hold {
     pub fn new(gap: Gap, db: Transaction<'static>, context: Context) -> Self {
         let (read_through, ask_at) = (gap.committed_at, Offset::ZERO);
-        Self { gap, db, context, read_through, ask_at, backoff: FIRST_BACKOFF }
+        let survey = Survey::new(gap.offsets());
+        Self { gap, db, context, survey, read_through, ask_at, backoff: FIRST_BACKOFF }
+    }
+
+    /// Whether there is nothing more to wait for.
+    pub fn is_over(&self) -> bool {
+        self.gap.is_filled() || self.survey.has_given_up()
     }
 
     /// Reads until the gap is closed, and adds other nodes' questions to `questions`.
@@ -107,7 +105,7 @@ impl Hold {
         questions: &mut Vec<Question>,
     ) -> Result<(), Fault> {
         for delivery in &batch.deliveries {
-            if delivery.timestamp > self.read_through && !self.gap.is_closed(&self.context) {
+            if delivery.timestamp > self.read_through && !self.is_over() {
                 self.read(delivery, governance, questions)?;
             }
         }
@@ -124,22 +122,37 @@ impl Hold {
         if let Some(keyring) = self.context.keyring.lapsed_by(delivery.timestamp) {
             self.context.keyring = keyring.into();
         }
-        let keyring = &self.context.keyring;
+        let (keyring, at, me) = (&self.context.keyring, delivery.timestamp, self.context.me());
         match decode(&delivery.common) {
             _ if delivery.sender == MemberId::GOVERNANCE => {
                 if let Some(amended) = keyring.roster().amended(delivery, governance)? {
+                    let [earlier, waived] = [keyring.roster(), &amended.roster]
+                        .map(|it| it.terms_of(me).waived_request);
+                    if let Some(through) = waived.filter(|_| waived != earlier) {
+                        self.survey.on_waiver(through, at);
+                    }
                     self.context.keyring = keyring.with_roster(amended.roster)?.into();
                 }
+            }
+            Ok(Message::Verdict(verdict)) if delivery.sender == MemberId::MEDIATOR => {
+                let requested_at = verdict.requested_at;
+                self.survey.on_verdict(CommitOffsets { requested_at, committed_at: at });
             }
             Ok(Message::Notice) => {
                 let notices = Notice::open(delivery, keyring).unwrap_or_default();
                 for notice in notices.into_iter().take(MAX_NOTICES) {
                     match notice {
-                        Notice::Legs(offer) => self.gap.fill(*offer, &self.context),
-                        Notice::LegsWanted(commit) => {
-                            questions.push(Question::new(commit, delivery));
+                        Notice::Legs(offer) => self.on_offer(*offer, delivery.sender),
+                        Notice::LegsSurvey(list) if delivery.sender == me => {
+                            self.survey.on_survey(list, at);
                         }
-                        _ => {}
+                        Notice::HasLegs { first, bits } => {
+                            self.survey.on_claim(first, &bits, delivery);
+                        }
+                        Notice::LegsGivenUp { through, defaulters } if delivery.sender == me => {
+                            self.survey.on_given_up(through, defaulters);
+                        }
+                        other => questions.extend(Question::of(&other, delivery)),
                     }
                 }
             }
@@ -148,23 +161,43 @@ impl Hold {
         Ok(())
     }
 
-    /// The question, if it is due. Short of the `head`, the log may have the answer already. Each
-    /// member is asked by itself, so that one which has no room keeps the question from no other.
-    pub fn ask(&mut self, head: Offset) -> Vec<Submission> {
-        let (now, me) = (self.read_through, self.context.me());
-        if now < head.max(self.ask_at) {
-            return Vec::new();
+    fn on_offer(&mut self, offer: Excerpt, sender: MemberId) {
+        if Leg::check_size(offer.legs.iter().map(|(_, leg)| &leg.value)).is_ok()
+            && let Some(root) = offer.root(&self.context.directory)
+        {
+            let is_taken = self.gap.fill(offer, root, &self.context);
+            self.survey.on_offer(root, is_taken.then_some(sender));
         }
-        self.ask_at = now.plus(self.backoff);
-        self.backoff = MAX_BACKOFF.min(2 * self.backoff);
-        let (commit, keyring) = (self.gap.offsets(), &self.context.keyring);
+    }
+
+    /// The notices that are due. Short of the `head`, the log may have the answers already.
+    pub fn ask(&mut self, head: Offset) -> Vec<Submission> {
+        let (now, me, mut due) = (self.read_through, self.context.me(), Vec::new());
+        if now < head {
+            return due;
+        }
+        if now >= self.ask_at {
+            self.ask_at = now.plus(self.backoff);
+            self.backoff = MAX_BACKOFF.min(2 * self.backoff);
+            due = self.tell(&Notice::LegsWanted(self.gap.offsets()), |it| it != me);
+        }
+        if let Some(notice) = self.survey.next(now) {
+            let is_survey = matches!(notice, Notice::LegsSurvey(_));
+            due.extend(self.tell(&notice, |it| is_survey || it == me));
+        }
+        due
+    }
+
+    /// Each member is told by itself, so that one which has no room keeps the notice from no other.
+    fn tell(&self, notice: &Notice, is_told: impl Fn(MemberId) -> bool) -> Vec<Submission> {
+        let (now, keyring) = (self.read_through, &self.context.keyring);
         let members = keyring.roster().members.range(MemberId::FIRST_PARTICIPANT..);
-        let others = members.filter(|(member, _)| **member != me);
-        let ask = |(member, _): (&MemberId, _)| {
-            let (notice, once) =
-                (Notice::LegsWanted(commit), once_tag(&(commit, now, member), keyring));
-            Notice::submission([(*member, notice)], once, now.plus(QUESTION_LIFETIME), keyring).ok()
+        let tell = |member| {
+            let (once, notices) =
+                (once_tag(&(notice, now, member), keyring), [(member, notice.clone())]);
+            Notice::submission(notices, once, now.plus(QUESTION_LIFETIME), keyring).ok()
         };
-        others.filter_map(ask).map(Submission::urgent).collect()
+        let told = members.map(|(member, _)| *member).filter(|it| is_told(*it));
+        told.filter_map(tell).map(Submission::urgent).collect()
     }
 }

@@ -76,8 +76,7 @@ impl Step<'_> {
                     BARRIERS.put(&mut self.db, &(), &nonces);
                     self.effects.touched.push(key.clone().map_or(Topic::Barrier, Topic::Trade));
                 }
-                Notice::LegsWanted(commit) => self.questions.push(Question::new(*commit, delivery)),
-                _ => {}
+                other => self.questions.extend(Question::of(other, delivery)),
             }
         }
         Ok(())

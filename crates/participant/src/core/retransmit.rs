@@ -17,6 +17,7 @@ use store::{Read, StoreError};
 use stream::{Delivery, MemberId, OnceTag, Submission};
 
 use super::missing_legs::Gap;
+use super::waivers::MAX_SURVEYED;
 use crate::desk::stored_commit;
 use crate::{CommitOffsets, Context, Notice};
 
@@ -27,61 +28,104 @@ pub const QUESTION_LIFETIME: Duration = Duration::from_secs(60);
 const COST_OF_QUESTION: Duration = Duration::from_millis(100);
 const COST_PER_PARTY: Duration = Duration::from_micros(50);
 const COST_PER_BYTE: Duration = Duration::from_millis(1);
+const COST_OF_SURVEY: Duration = Duration::from_millis(500);
+const BURST_OF_SURVEYS: Duration = Duration::from_secs(2);
 
 pub struct Question {
-    commit: CommitOffsets,
+    subject: Subject,
     asker: MemberId,
     asked_at: Offset,
 }
 
+enum Subject {
+    Legs(CommitOffsets),
+    /// Of which of these the node has legs for the asker.
+    Survey(Vec<CommitOffsets>),
+}
+
 impl Question {
-    pub fn new(commit: CommitOffsets, delivery: &Delivery) -> Self {
-        Self { commit, asker: delivery.sender, asked_at: delivery.timestamp }
+    pub fn of(notice: &Notice, delivery: &Delivery) -> Option<Self> {
+        let subject = match notice {
+            Notice::LegsWanted(commit) => Subject::Legs(*commit),
+            Notice::LegsSurvey(list) if (1..=MAX_SURVEYED).contains(&list.len()) => {
+                Subject::Survey(list.clone())
+            }
+            _ => return None,
+        };
+        Some(Self { subject, asker: delivery.sender, asked_at: delivery.timestamp })
     }
 }
 
 #[derive(Default)]
 pub struct Retransmitter {
     ignored_until: BTreeMap<MemberId, Offset>,
+    /// When each member's surveys will have been paid for. Their silence is an answer, so they have a
+    /// limit of their own, which an honest member never reaches.
+    surveys_paid_at: BTreeMap<MemberId, Offset>,
 }
 
 impl Retransmitter {
     /// `gap` is the commit at which this node is itself held, and the log has reached `now`.
     pub fn answer(
         &mut self,
-        Question { commit, asker, asked_at }: Question,
+        Question { subject, asker, asked_at }: Question,
         db: &dyn Read,
         gap: Option<&Gap>,
         context: &Context,
         now: Offset,
     ) -> Result<Option<Submission>, StoreError> {
         let (expires_at, directory) = (asked_at.plus(QUESTION_LIFETIME), &context.directory);
-        let ignored_until = self.ignored_until.entry(asker).or_default();
-        // A node that is held at an earlier commit will read this question again, and can answer it then.
-        let is_early = gap.is_some_and(|it| it.committed_at < commit.committed_at);
-        if is_early || expires_at < now || asked_at < *ignored_until {
+        if expires_at < now || asker == context.me() {
             return Ok(None);
         }
-        let known: Option<Excerpt> = match gap.filter(|it| it.offsets() == commit) {
-            Some(gap) => gap.found.clone(),
-            None => {
-                let hosted = directory.parties.iter().filter(|(_, host)| **host == context.me());
-                stored_commit(db, &context.names, commit, hosted.map(|(party, _)| party))?
-                    .map(|(it, _)| it)
-            }
+        let hosted = directory.parties.iter().filter(|(_, host)| **host == context.me());
+        let hosted = Vec::from_iter(hosted.map(|(party, _)| party));
+        let legs_of = |commit| {
+            let known: Option<Excerpt> = match gap.filter(|it| it.offsets() == commit) {
+                Some(gap) => gap.found.clone(),
+                None => stored_commit(db, &context.names, commit, hosted.iter().copied())?
+                    .map(|(it, _)| it),
+            };
+            Ok::<_, StoreError>(known.and_then(|it| it.narrow_to_member(asker, directory)))
         };
-        let answer = known.and_then(|it| it.narrow_to_member(asker, directory)).and_then(|legs| {
+        let send = |notice| {
             let once = once_tag(&(asker, asked_at), &context.keyring);
-            let notices = [(asker, Notice::Legs(legs.into()))];
-            Notice::submission(notices, once, expires_at, &context.keyring)
-                .ok()
-                .map(Submission::urgent)
-        });
-        // The cost does not depend on whether this node took part, which the asker must not learn.
-        let bytes = answer.as_ref().map_or(0, Submission::payload_bytes) as u32;
-        let search = COST_PER_PARTY * directory.parties.len() as u32;
-        *ignored_until = asked_at.plus(COST_OF_QUESTION + search + COST_PER_BYTE * bytes);
-        Ok(answer)
+            let sent = Notice::submission([(asker, notice)], once, expires_at, &context.keyring);
+            sent.ok().map(Submission::urgent)
+        };
+        match subject {
+            Subject::Legs(commit) => {
+                let ignored_until = self.ignored_until.entry(asker).or_default();
+                // A node that is held at an earlier commit will read this question again, and can answer it then.
+                let is_early = gap.is_some_and(|it| it.committed_at < commit.committed_at);
+                if is_early || asked_at < *ignored_until {
+                    return Ok(None);
+                }
+                let answer = legs_of(commit)?.and_then(|legs| send(Notice::Legs(legs.into())));
+                // The cost does not depend on whether this node took part, which the asker must not learn.
+                let bytes = answer.as_ref().map_or(0, Submission::payload_bytes) as u32;
+                let search = COST_PER_PARTY * directory.parties.len() as u32;
+                *ignored_until = asked_at.plus(COST_OF_QUESTION + search + COST_PER_BYTE * bytes);
+                Ok(answer)
+            }
+            // It is a long search, so it is made only for the requests that governance has waived.
+            Subject::Survey(list) => {
+                let paid_at = self.surveys_paid_at.entry(asker).or_default();
+                if asked_at.plus(BURST_OF_SURVEYS) < *paid_at {
+                    return Ok(None);
+                }
+                *paid_at = asked_at.max(*paid_at).plus(COST_OF_SURVEY);
+                let waived = context.keyring.roster().terms_of(asker).waived_request;
+                let mut bits = vec![0u8; list.len().div_ceil(8)];
+                for (index, commit) in list.iter().enumerate() {
+                    if Some(commit.requested_at) <= waived && legs_of(*commit)?.is_some() {
+                        bits[index / 8] |= 1 << (index % 8);
+                    }
+                }
+                let (first, has_any) = (list[0].committed_at, bits.iter().any(|it| *it != 0));
+                Ok(has_any.then_some(Notice::HasLegs { first, bits }).and_then(send))
+            }
+        }
     }
 }
 

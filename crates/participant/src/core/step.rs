@@ -29,6 +29,7 @@ use super::needs::Resource;
 use super::queues::Queues;
 use super::reminders::Reminders;
 use super::retransmit::Question;
+use super::waivers::GivenUp;
 use super::{Effects, Fault, OwnVotes};
 use crate::diary::Diary;
 use crate::schema::{LAST_DELIVERY, POSITION};
@@ -50,6 +51,7 @@ pub struct Step<'a> {
     /// As [`LAST_THEFT`](crate::schema::LAST_THEFT) has it.
     pub last_theft: &'a mut Option<Offset>,
     pub recovered: &'a BTreeMap<Offset, Option<Excerpt>>,
+    pub given_up: &'a [GivenUp],
     /// A commit that cannot be applied yet. The step ends there, and none of it is written.
     pub gap: Option<Gap>,
     pub questions: &'a mut Vec<Question>,

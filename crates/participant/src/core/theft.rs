@@ -103,7 +103,8 @@ impl Step<'_> {
         let was_of_this_tree = gap.found.is_some();
         match self.recovered.get(&at) {
             Some(found) => gap.found.clone_from(found),
-            None if gap.is_closed(self.context) => {}
+            None if gap.is_filled() => {}
+            None if self.given_up.iter().any(|it| it.covers(&gap, self.context)) => {}
             None => {
                 self.gap = Some(gap);
                 return Ok(());

@@ -164,7 +164,11 @@ impl Feed {
     fn report(&mut self) -> Result<(), Stop> {
         let Self { core, serving, shared, .. } = self;
         let legs = core.missing_legs().map(|CommitOffsets { requested_at, .. }| {
-            format!("other nodes to give it its legs of the request at {requested_at}")
+            let last = core.last_request_ahead().unwrap_or(requested_at);
+            format!(
+                "other nodes to give it its legs of the request at {requested_at} (its last \
+                 decided request is at {last})"
+            )
         });
         let waiting_for = match (self.is_connected, core.has_caught_up()) {
             (false, _) => Some("a sequencer"),

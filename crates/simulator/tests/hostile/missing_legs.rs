@@ -311,11 +311,13 @@ fn only_governance_ends_the_wait_for_a_leg_that_no_honest_node_has() {
     stage.wake("a");
     let waiver = |name: &str, requested_at| Change::WaiveLegs { name: name.into(), requested_at };
     stage.govern(&waiver("b", requested_at)).unwrap();
-    stage.govern(&waiver("a", Offset(requested_at.0 + 1))).unwrap();
+    stage.govern(&waiver("a", Offset(requested_at.0 - 1))).unwrap();
+    (0..20).for_each(|_| wait(stage, 1));
     wait(stage, 3600);
     assert!(is_held(stage, "a"));
 
     stage.govern(&waiver("a", requested_at)).unwrap();
+    (0..10).for_each(|_| wait(stage, 1));
     assert_committed(stage, "mallory/t1", &["a", "mint"]);
     assert_eq!([stage.balance("a", "EUR", "a"), stage.balance("a", "JUNK", "a")], [91, 0]);
 
@@ -325,7 +327,56 @@ fn only_governance_ends_the_wait_for_a_leg_that_no_honest_node_has() {
         stage.ask(&party("mallory"), |it| it.receipt(&party("mallory"), &key("mallory/t1")));
     tell(stage, "mallory", &["a"], &Notice::Legs(receipt.unwrap().finality.trade.into()));
     stage.govern(&waiver("a", commit.committed_at)).unwrap();
+    // Or a node that reads its stream afresh would answer the survey again, and so move the log on.
+    wait(stage, 3600);
     assert_in_agreement(stage);
+}
+
+fn waive_all(stage: &mut Stage) {
+    stage.govern(&Change::WaiveLegs { name: "a".into(), requested_at: Offset::MAX }).unwrap();
+}
+
+#[test]
+fn one_waiver_covers_every_earlier_commit_and_no_later_and_gives_up_no_leg_that_a_node_has() {
+    let mut scene = scene();
+    let (junk, paid) = ("mallory issues a 5 JUNK", "a pays mallory 1 EUR");
+    let both = format!("{paid}, {junk}");
+    for (number, legs) in [junk, junk, &both, junk, paid, junk, junk, &both].into_iter().enumerate()
+    {
+        commit_unseen(&mut scene, &format!("mallory/t{number}"), legs, &[("a", Shown::Nothing)]);
+    }
+    waive_all(&mut scene.stage);
+    scene.stage.wake("a");
+    (0..30).for_each(|_| wait(&mut scene.stage, 1));
+    assert_eq!(scene.stage.balance("a", "EUR", "a"), 97);
+    wait(&mut scene.stage, 3600);
+    assert_in_agreement(&mut scene.stage);
+
+    commit_unseen(&mut scene, "mallory/later", junk, &[("a", Shown::Nothing)]);
+    scene.stage.wake("a");
+    (0..30).for_each(|_| wait(&mut scene.stage, 1));
+    assert!(is_held(&scene.stage, "a"));
+}
+
+#[test]
+fn a_member_that_claims_legs_and_gives_none_delays_a_waiver_once_and_nobody_else_gives_up() {
+    let mut scene = scene();
+    for number in 0..10 {
+        let name = format!("mallory/t{number}");
+        commit_unseen(&mut scene, &name, "mallory issues a 5 JUNK", &[("a", Shown::Nothing)]);
+    }
+    let stage = &mut scene.stage;
+    let first = offsets(stage, "mallory", "mallory/t0").committed_at;
+    let give_up = Notice::LegsGivenUp { through: Offset::MAX, defaulters: Default::default() };
+    tell(stage, "a", &["a"], &give_up);
+    stage.wake("a");
+    waive_all(stage);
+    tell(stage, "mallory", &["a"], &give_up);
+    tell(stage, "mallory", &["a"], &Notice::HasLegs { first, bits: vec![u8::MAX; 2] });
+    (0..30).for_each(|_| wait(stage, 10));
+    assert!(is_held(stage, "a"));
+    (0..6).for_each(|_| wait(stage, 10));
+    assert!(!is_held(stage, "a"));
 }
 
 #[test]

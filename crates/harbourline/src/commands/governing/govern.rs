@@ -165,7 +165,7 @@ enum Action {
     WaiveLegs {
         /// A participant, by its name or as an alarm names it
         member: String,
-        /// The request that its node says it is waiting for
+        /// The last request to waive, as its node names it. Every earlier one is waived too
         #[arg(long, value_name = "OFFSET")]
         request: u64,
         #[command(flatten)]
