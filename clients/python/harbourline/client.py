@@ -68,17 +68,19 @@ class Client:
         token: str | Callable[[], str],
         *,
         participant: str | None = None,
+        tls_name: str | None = None,
         patience: timedelta = timedelta(minutes=2),
     ) -> None:
         """`urls` are the replicas of one node. A `token` function is called for each request.
 
         The token goes only to a node that proves to be `participant`. That may be left out if the
-        party's host has the party's own name.
+        party's host has the party's own name. After a rotation of its keys, give the profile's
+        `server_name` as `tls_name`, with the `authority` that goes with it.
         """
         self.party = party
         self.patience = patience
         urls = [urls] if isinstance(urls, str) else urls
-        name = server_name(party, participant)
+        name = tls_name or server_name(party, participant)
         self._transport = Transport(urls, authority, name, token if callable(token) else lambda: token)
         self._seen = 0
 
@@ -88,8 +90,9 @@ class Client:
         profile = tomllib.loads(Path(file).read_text())
         urls = [f"https://{endpoint}" for endpoint in profile["endpoints"]]
         authority = Path(file).parent / profile["authority"]
-        participant = profile.get("participant")
-        return cls(profile["party"], urls, authority, profile["token"], participant=participant)
+        party, token = profile["party"], profile["token"]
+        participant, name = profile.get("participant"), profile.get("server_name")
+        return cls(party, urls, authority, token, participant=participant, tls_name=name)
 
     def offset(self, after: timedelta = timedelta()) -> int:
         """How far the node has read or, for a deadline, the ledger's time `after` a while from now.

@@ -19,3 +19,11 @@ pub fn all_of(participant: &str, parties: &[String]) -> Vec<String> {
     let namesake = parties.iter().find(|party| *party == participant);
     [of_participant(participant)].into_iter().chain(namesake.map(|it| of_party(it))).collect()
 }
+
+/// For the certificate that comes from the seed whose public signing key this is.
+pub fn of_keys(signing_key: &[u8; 32]) -> String {
+    let id = String::from_iter(signing_key[..8].iter().map(|byte| format!("{byte:02x}")));
+    format!("{KEYS_PREFIX}{id}-api.harbourline.invalid")
+}
+
+pub const KEYS_PREFIX: &str = "keys-";

@@ -15,12 +15,16 @@ use crate::problems::bad_profile;
 pub struct Profile {
     /// `HOST:PORT` of each replica of one participant, in order of preference.
     pub endpoints: Vec<String>,
-    /// The certificate of the consortium's authority, relative to the profile's file.
+    /// The certificate of the authority that vouches for the API, relative to the profile's file.
     pub authority: PathBuf,
     /// The participant whose certificate each endpoint must show. It may be left out if the
     /// participant has the name of `party`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub participant: Option<String>,
+    /// After a rotation: the name of the certificate that comes from the new seed, which `authority`
+    /// must then be for. It is checked in place of the participant's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub server_name: Option<String>,
     pub token: String,
     /// A retry must be sealed with the same key as the first send. The node must never have it.
     pub sealing_key: SealingKey,
@@ -42,6 +46,9 @@ impl Profile {
 
     /// What an endpoint's certificate must name before the token may be sent to it.
     pub fn server_name(&self) -> Result<String, Problem> {
+        if let Some(name) = &self.server_name {
+            return Ok(name.clone());
+        }
         match (&self.participant, &self.party) {
             (Some(participant), _) => Ok(api::server_name::of_participant(participant)),
             (None, Some(party)) => Ok(api::server_name::of_party(party.as_str())),
@@ -78,6 +85,7 @@ mod tests {
             endpoints: vec!["localhost:1".into()],
             authority: "ca.pem".into(),
             participant: None,
+            server_name: None,
             token: "secret".into(),
             sealing_key: SealingKey::random(&mut rand::rng()),
             party: None,

@@ -4,11 +4,12 @@ use std::path::{Path, PathBuf};
 
 use api::token::{Claims, Parties, TokenKey};
 use client::Profile;
+use envelope::{PublicKeys, SecretKeys};
 use ledger::Party;
 use shell::secret::Secret;
 
 use crate::files::{self, Readers};
-use crate::init::secrets::TOKEN_LIFETIME;
+use crate::init::secrets::{SEED, TOKEN_LIFETIME};
 use crate::node_file::{NodeFile, RoleConfig};
 use crate::{Cluster, ClusterError};
 
@@ -44,4 +45,40 @@ pub(crate) fn add_profile(
     let authority = hosts.authority.file_name().unwrap_or_default().into();
     let profile = Profile { authority, token, party: Some(party), ..hosts };
     files::replace(&path, &profile.to_toml()?, Readers::Owner).map(|()| Some(path))
+}
+
+/// Writes the certificate that clients must trust once `keys` are announced. Returns the server name that goes with it, and its path.
+pub(crate) fn write_api_authority(
+    folder: &Path,
+    keys: &SecretKeys,
+) -> Result<(String, PathBuf), ClusterError> {
+    let (name, authority) = participant::api_authority(keys)?;
+    let path = folder.join(format!("{}.pem", name.split('.').next().unwrap_or_default()));
+    files::replace(&path, &authority.certificate(), Readers::Anyone).map(|()| (name, path))
+}
+
+/// Has the participant's profiles trust only what comes from its `announced` keys, if they and its secrets are in
+/// the cluster's folder. Returns their paths.
+pub(crate) fn renew_profiles(
+    cluster: &Cluster,
+    host: &str,
+    announced: &PublicKeys,
+) -> Result<Vec<PathBuf>, ClusterError> {
+    let seed_files = cluster.replicas_of(host).map(|node| cluster.node_dir(&node.name).join(SEED));
+    let mut keychains = seed_files.filter_map(|it| commit::read_keys(&it).ok());
+    let parties =
+        cluster.participants.iter().filter(|it| it.name == host).flat_map(|it| &it.parties);
+    let profiles = parties.map(|party| (cluster.party_profile(party), ""));
+    let profiles = profiles.chain([(cluster.participant_profile(host), "..")]);
+    let profiles = Vec::from_iter(profiles.filter(|(path, _)| path.exists()));
+    let keys = keychains.find_map(|it| it.find(announced).cloned());
+    let Some(keys) = keys.filter(|_| !profiles.is_empty()) else { return Ok(Vec::new()) };
+    let (name, trusted) = write_api_authority(&cluster.dir().join("clients"), &keys)?;
+    let renew = |(path, up): (PathBuf, &str)| {
+        let authority = Path::new(up).join(trusted.file_name().unwrap_or_default());
+        let profile =
+            Profile { authority, server_name: Some(name.clone()), ..Profile::load(&path)? };
+        files::replace(&path, &profile.to_toml()?, Readers::Owner).map(|()| path)
+    };
+    profiles.into_iter().map(renew).collect()
 }

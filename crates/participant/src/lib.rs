@@ -41,7 +41,7 @@ pub use desk::{
     Progress, Subscription, outline,
 };
 pub use inspect::{Inspection, inspect};
-pub use node::{ApiConfig, BackupConfig, Config, run};
+pub use node::{ApiConfig, BackupConfig, Config, api_authority, run};
 pub use notice::{CommitOffsets, Notice, SharedLegs, Word};
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,

@@ -15,6 +15,7 @@
 
 mod backups;
 mod calls;
+mod certificates;
 mod exchange;
 mod feed;
 mod fetcher;
@@ -48,6 +49,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::backups::BackupConfig;
+pub use self::certificates::api_authority;
 use self::shared::Shared;
 
 pub(crate) const STORE_DIRECTORY: &str = "store";
@@ -122,7 +124,7 @@ pub async fn run(
     tokio::select! {
         // A node whose API is badly configured ends before it has touched its store.
         biased;
-        result = server::serve(&config.api, listener, shared.clone()) => result,
+        result = server::serve(&config.api, &config.seed, listener, shared.clone()) => result,
         result = reader::keep_reading(&config, &shared, &shutdown) => result,
         never = backups::keep_holding(&config, &shared) => match never {},
         never = sweeper::keep_comparing_periods(&config, &shared) => match never {},

@@ -1,5 +1,6 @@
 //! TLS for a participant's public API, whose callers bring a token rather than a certificate.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::ready;
 use std::path::Path;
@@ -7,16 +8,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, Stream, StreamExt};
+use parking_lot::Mutex;
 use rustls::ServerConfig;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::secret::Secret;
-use crate::{Connection, NodeError, Reception};
+use crate::{Connection, Credentials, NodeError, Reception};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -26,18 +31,70 @@ const MAX_STRANGERS: usize = 1024;
 /// Offers HTTP/1.1 as well as HTTP/2, which a gRPC server's own TLS does not.
 pub struct ApiTls(TlsAcceptor);
 
+/// Chooses a certificate by the name that the caller asks for (SNI).
+struct Certificates<F> {
+    usual: Arc<CertifiedKey>,
+    issue: F,
+    issued: Mutex<BTreeMap<String, Arc<CertifiedKey>>>,
+    provider: Arc<CryptoProvider>,
+}
+
+impl<F: Fn(&str) -> Option<Credentials>> Certificates<F> {
+    fn named(&self, name: &str) -> Option<Arc<CertifiedKey>> {
+        let mut issued = self.issued.lock();
+        if !issued.contains_key(name) {
+            let Credentials { certificate, key } = (self.issue)(name)?;
+            let chain = vec![CertificateDer::from_pem_slice(certificate.as_bytes()).ok()?];
+            let secret = PrivateKeyDer::from_pem_slice(key.as_bytes()).ok()?;
+            let certified = CertifiedKey::from_der(chain, secret, &self.provider).ok()?;
+            issued.insert(name.to_owned(), certified.into());
+        }
+        issued.get(name).cloned()
+    }
+}
+
+impl<F: Fn(&str) -> Option<Credentials> + Send + Sync> ResolvesServerCert for Certificates<F> {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        hello.server_name().and_then(|name| self.named(name)).or_else(|| Some(self.usual.clone()))
+    }
+}
+
+impl<F> std::fmt::Debug for Certificates<F> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Certificates").finish_non_exhaustive()
+    }
+}
+
 impl ApiTls {
     /// Both files are PEM. The first may hold a chain.
     pub fn load(certificate: &Path, key: &Path) -> Result<Self, NodeError> {
+        Self::load_with(certificate, key, |_| None)
+    }
+
+    /// A caller that asks for a name for which `issue` has credentials is shown those. They are kept, so
+    /// it must have them for only a few names.
+    pub fn load_with(
+        certificate: &Path,
+        key: &Path,
+        issue: impl Fn(&str) -> Option<Credentials> + Send + Sync + 'static,
+    ) -> Result<Self, NodeError> {
         let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
         let chain = chain.map_err(|error| NodeError::bad_key_file(certificate, error))?;
         let secret = PrivateKeyDer::from_pem_slice(Secret::read(key)?.text.as_bytes());
         let secret = secret.map_err(|error| NodeError::bad_key_file(key, error))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let mut config = ServerConfig::builder_with_provider(provider)
+        let unusable = |error| NodeError::bad_key_file(certificate, error);
+        let usual = CertifiedKey::from_der(chain, secret, &provider).map_err(unusable)?.into();
+        let mut config = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, secret))
-            .map_err(|error| NodeError::bad_key_file(certificate, error))?;
+            .map_err(unusable)?
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(Certificates {
+                usual,
+                issue,
+                issued: Mutex::default(),
+                provider,
+            }));
         config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         Ok(Self(Arc::new(config).into()))
     }

@@ -121,6 +121,15 @@ impl Authority {
         Ok(Self { certificate, issuer: Issuer::new(Self::params(), key) })
     }
 
+    /// Whoever has `secret` gets the same authority, and so needs no file for it.
+    pub fn derive(secret: &[u8; 32]) -> Result<Self, NodeError> {
+        /// What comes before an Ed25519 key in PKCS #8 (RFC 8410).
+        const PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+        let key = KeyPair::try_from([PREFIX, secret].concat()).map_err(cannot_issue)?;
+        let certificate = Self::params().self_signed(&key).map_err(cannot_issue)?.pem();
+        Ok(Self { certificate, issuer: Issuer::new(Self::params(), key) })
+    }
+
     /// From the files that hold its [credentials](Self::credentials).
     pub fn load(certificate: &Path, key: &Path) -> Result<Self, NodeError> {
         let read = |path: &Path| {
@@ -182,6 +191,14 @@ impl Authority {
         }
         let names = [&[host.to_owned()], names].concat();
         self.sign("Harbourline API".to_owned(), names, vec![ServerAuth], key)
+    }
+
+    /// For an API whose clients check this name, and no host.
+    pub fn issue_for_api(&self, name: &str) -> Result<Credentials, NodeError> {
+        let (key, subject) = (TlsKey::generate()?, "Harbourline API".to_owned());
+        let certificate =
+            self.sign(subject, vec![name.to_owned()], vec![ServerAuth], &key.public())?;
+        Ok(Credentials { certificate, key: key.pem() })
     }
 
     /// Writes `authority.pem`, `node.pem` and `node.key` into `directory`, creating it if need be.

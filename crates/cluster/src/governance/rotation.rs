@@ -16,6 +16,7 @@ use stream::{MAX_PASSES, MemberId};
 use super::{Approve, Governance, Made, Motion, PATIENCE, READING_PATIENCE};
 use crate::files::{self, Readers};
 use crate::processes::POLL_INTERVAL;
+use crate::token::{renew_profiles, write_api_authority};
 use crate::{ClusterError, Node, NodeFile, Role};
 
 const PROOF: Purpose = "harbourline new keys";
@@ -30,6 +31,10 @@ pub struct NewKeys {
     signatures: [String; 2],
     announcement: Announcement,
     files: SeedFiles,
+    /// For a participant's own operator: the server name that its clients must check, and the file
+    /// of the authority that they must trust.
+    #[serde(skip)]
+    pub api: Option<(String, PathBuf)>,
 }
 
 /// What was in the seed files to which the new seed was added, all together.
@@ -112,8 +117,11 @@ pub fn new_keys(node_files: &[PathBuf]) -> Result<NewKeys, ClusterError> {
     let keys = SecretKeys::derive(&seed);
     let held = chains.iter().flat_map(Keychain::iter).map(|it| Fingerprint(it.public().signing));
     let files = SeedFiles { count: paths.len(), new_seed, seeds, held: held.collect() };
+    let folder = seed_files[0].1.with_file_name("");
+    let api = (member != MemberId::MEDIATOR).then(|| write_api_authority(&folder, &keys));
     let mut made = NewKeys {
         member,
+        api: api.transpose()?,
         announcement: Announcement::from(&keys),
         files,
         signatures: Default::default(),
@@ -210,6 +218,8 @@ impl Governance {
     ) -> Result<Made, ClusterError> {
         let made = self.make(change, approve).await?;
         let member = self.governor.registry().roster.named(name).expect("its keys were rotated");
+        let announced = self.governor.registry().roster.keys(member).expect("it is a member");
+        let made = Made { profiles: renew_profiles(&self.cluster, name, announced)?, ..made };
         let is_safe = member == MemberId::MEDIATOR || self.await_backup(name, member).await;
         let warning = (!is_safe).then(|| {
             format!(

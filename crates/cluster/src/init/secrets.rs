@@ -123,6 +123,7 @@ fn write_profiles(
             endpoints: plan.replicas.iter().map(|it| it.api.advertised.to_string()).collect(),
             authority: authority.into(),
             participant: Some(plan.name.clone()),
+            server_name: None,
             token: key.issue(&Claims::new(parties.clone(), parties, TOKEN_LIFETIME)),
             sealing_key: sealing_key.clone(),
             party,

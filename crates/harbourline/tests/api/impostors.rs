@@ -68,30 +68,59 @@ async fn run(command: &mut Command) {
 #[tokio::test]
 async fn no_client_speaks_to_a_neighbour_that_has_taken_its_nodes_port() {
     let test = neighbours();
-    let (profile, file) = (test.profile("bank-b"), test.cluster().party_profile("bank-b"));
+    each_client_trusts(&test, "bank-b", &[("bank-b", false), ("custodian", true)]).await;
+}
+
+/// Bug 417.
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_rotation_no_client_speaks_to_a_thief_of_the_old_api_key() {
+    let test = neighbours();
+    test.nodes.start_all().await.unwrap();
+    let (before, file) = (test.profile("bank-b"), test.cluster().party_profile("bank-b"));
+    for _ in 0..2 {
+        let rotation = ["govern", "rotate-keys", "custodian"];
+        success(harbourline().env("HARBOURLINE_DIR", test.dir()).args(rotation));
+        // The node has not been started again, and still serves those who have the old profile.
+        let all = Profile::load(test.cluster().participant_profile("custodian")).unwrap();
+        for profile in [&before, &test.profile("bank-b"), &all] {
+            Client::connect(profile).await.unwrap().offset().await.unwrap();
+        }
+    }
+    for mut client in other_clients(&file) {
+        assert!(client.output().await.unwrap().status.success(), "{client:?}");
+    }
+    test.nodes.kill("custodian").unwrap();
+    each_client_trusts(&test, "bank-b", &[("custodian", false)]).await;
+}
+
+/// The party's clients of every kind speak to whoever has a holder's `api.key`, or do not.
+async fn each_client_trusts(test: &TestCluster, party: &str, holders: &[(&str, bool)]) {
+    let (profile, file) = (test.profile(party), test.cluster().party_profile(party));
     let address = &profile.endpoints[0];
-    for (holder, is_genuine) in [("bank-b", false), ("custodian", true)] {
-        assert_eq!(is_trusted(&test, holder, address, call(&profile)).await, is_genuine);
-
-        let mut command_line = Command::from(harbourline());
-        command_line.args(["balances", "--profile"]).arg(&file);
-
-        let mut python = Command::new("python3");
-        let script =
-            "import harbourline, sys; harbourline.Client.from_profile(sys.argv[1]).offset()";
-        python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python"));
-        python.args(["-B", "-c", script]).arg(&file);
-
-        let found = success(harbourline().args(["env", "--profile"]).arg(&file));
-        let [ca, route, api] = ["ca", "route", "api"].map(|it| found[it].as_str().unwrap());
-        let mut curl = Command::new("curl");
-        curl.args(["--disable", "--noproxy", "*", "--cacert", ca, "--connect-to", route, api]);
-
-        for mut client in [command_line, python, curl] {
-            let has_spoken = is_trusted(&test, holder, address, run(&mut client)).await;
+    for &(holder, is_genuine) in holders {
+        assert_eq!(is_trusted(test, holder, address, call(&profile)).await, is_genuine);
+        for mut client in other_clients(&file) {
+            let has_spoken = is_trusted(test, holder, address, run(&mut client)).await;
             assert_eq!(has_spoken, is_genuine, "{client:?}");
         }
     }
+}
+
+fn other_clients(file: &std::path::Path) -> [Command; 3] {
+    let mut command_line = Command::from(harbourline());
+    command_line.args(["balances", "--profile"]).arg(file);
+
+    let mut python = Command::new("python3");
+    let script = "import harbourline, sys; harbourline.Client.from_profile(sys.argv[1]).offset()";
+    python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python"));
+    python.args(["-B", "-c", script]).arg(file);
+
+    let found = success(harbourline().args(["env", "--profile"]).arg(file));
+    let [ca, route, api] = ["ca", "route", "api"].map(|it| found[it].as_str().unwrap());
+    let mut curl = Command::new("curl");
+    curl.args(["--disable", "--noproxy", "*", "--cacert", ca, "--connect-to", route, api]);
+
+    [command_line, python, curl]
 }
 
 #[tokio::test]

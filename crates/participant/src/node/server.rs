@@ -1,5 +1,6 @@
 //! The API's one port: gRPC, and the same calls as JSON, and the console, over TLS.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use tower::layer::layer_fn;
 use tower::util::MapResponseLayer;
 
 use super::ApiConfig;
+use super::certificates::from_seeds;
 use super::metrics::refused;
 use super::places::COMMON_PLACES;
 use super::service::Service;
@@ -35,6 +37,7 @@ const MAX_OPEN_REQUEST_BYTES: usize = 4 << 10;
 
 pub async fn serve(
     config: &ApiConfig,
+    seed_file: &Path,
     listener: TcpListener,
     shared: Arc<Shared>,
 ) -> Result<(), NodeError> {
@@ -47,7 +50,7 @@ pub async fn serve(
         let report = move |what| shared.set_alarm(Alarm::IdentityProviderFailing, what);
         tokio::spawn(async move { provider.keep_fresh(report).await });
     }
-    let tls = ApiTls::load(&config.certificate, &config.key)?;
+    let tls = ApiTls::load_with(&config.certificate, &config.key, from_seeds(seed_file))?;
     let (reporter, health) = tonic_health::server::health_reporter();
     tokio::spawn(report_health(reporter, shared.health()));
     let reflection = || {

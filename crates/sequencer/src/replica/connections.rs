@@ -56,7 +56,7 @@ impl Connections {
             let claim = |it: &ConnectionId| {
                 let is_another = self.open[it].certificate != certificate;
                 let is_pinned = self.is_pinned(*it, policy) == Some(true);
-                (is_pinned, is_another, !self.lacks_pass(*it, &policy.passes))
+                (is_pinned, !self.lacks_pass(*it, &policy.passes), is_another)
             };
             self.close(existing.into_iter().min_by_key(claim).expect("there are many"));
         }
@@ -190,6 +190,24 @@ mod tests {
         (1..100).for_each(|it| connections.open(ConnectionId(it), member, certificate, &policy));
         assert_eq!(connections.of(member).next(), Some(ConnectionId(0)));
         assert_eq!(connections.of(member).count(), MAX_PER_MEMBER);
+    }
+
+    /// Bug 417.
+    #[test]
+    fn nor_do_they_with_the_certificates_of_both_replicas() {
+        let (member, pass) = (MemberId::FIRST_PARTICIPANT, Pass([7; 32]));
+        let pins = [0, 1].map(|number| Fingerprint([number; 32]));
+        let policy = Policy {
+            passes: [(member, pass.hash())].into(),
+            certificates: [(member, pins.to_vec())].into(),
+            ..Policy::default()
+        };
+        let mut connections = Connections::default();
+        connections.open(ConnectionId(0), member, pins[0], &policy);
+        connections.show(ConnectionId(0), &[pass]);
+        (1..100).for_each(|it| connections.open(ConnectionId(it), member, pins[1], &policy));
+        connections.open(ConnectionId(100), member, pins[0], &policy);
+        assert_eq!(connections.of(member).next(), Some(ConnectionId(0)));
     }
 
     #[test]

@@ -25,6 +25,17 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
     let keys = cluster::new_keys(&arguments.files)?;
     let text = format!("# Fingerprint: {}\n{}", keys.fingerprint(), keys.to_toml()?);
-    output.print(text.trim_end(), json!({ "file": text, "keys": keys }))?;
+    let (server_name, authority) = keys.api.clone().unzip();
+    let for_clients = keys.api.as_ref().map_or_else(String::new, |(name, file)| {
+        let file = file.file_name().unwrap_or_default().display();
+        format!(
+            "\n# For the member itself: copy {file} from beside the seed file to your clients, and give their profiles\n\
+             #   authority = \"{file}\"\n#   server_name = \"{name}\"\n"
+        )
+    });
+    let text = text + &for_clients;
+    let fields =
+        json!({ "file": text, "keys": keys, "server_name": server_name, "authority": authority });
+    output.print(text.trim_end(), fields)?;
     Ok(ExitCode::SUCCESS)
 }

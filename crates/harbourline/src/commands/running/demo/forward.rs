@@ -11,12 +11,11 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use client::Profile;
 use cluster::Cluster;
 use ledger::{Code, Problem};
 
 use super::server::refusal;
-use super::story::{BUYER, CAST};
+use super::story::CAST;
 use crate::failure::Failure;
 
 struct Upstream {
@@ -25,7 +24,7 @@ struct Upstream {
 }
 
 pub fn routes(cluster: &Cluster) -> Result<Router, Failure> {
-    let authority = Profile::load(cluster.party_profile(BUYER))?.authority;
+    let authority = cluster.dir().join("clients/authority.pem");
     let unusable = |error: &dyn std::fmt::Display| {
         let message = format!("Cannot use {}: {error}. Start the demo again.", authority.display());
         Failure::new("BAD_TLS_FILES", message)
