@@ -7,6 +7,7 @@
 //! nothing is recorded in the files that the log does not have.
 
 mod admission;
+mod changes;
 mod governors;
 mod moving;
 mod orders;
@@ -24,7 +25,7 @@ use seal::{Change, Governor, Standing, Unreadable};
 use serde::{Deserialize, Serialize};
 use shell::version::{self, Mismatch};
 use shell::{Authority, DataDir, Fingerprint};
-use stream::{Approval, Council, Event, Quota, StreamError};
+use stream::{Amendment, Approval, Council, Event, Quota, StreamError, Submission};
 
 pub use self::admission::Application;
 pub use self::governors::Candidate;
@@ -293,17 +294,20 @@ impl Governance {
 
     /// Returns once the registry has the change.
     async fn make(&mut self, change: &Change, approve: Approve<'_>) -> Result<Made, ClusterError> {
-        let deadline = Instant::now() + PATIENCE;
+        let (deadline, mut sent) = (Instant::now() + PATIENCE, None);
         loop {
             match self
                 .governor
                 .advance(change, |governor, draft, _| approve(governor, draft.digest()))?
             {
                 Standing::Done(offset) => {
+                    let made = sent.unwrap_or(self.governor.registry().roster.charter.last);
+                    changes::note_made(&self.credentials.folder, made, offset)?;
                     self.let_participants_catch_up(offset).await?;
                     return Ok(Made { offset, ..Made::default() });
                 }
                 Standing::Send(submission) => {
+                    sent = Some(changes::note_sent(&self.credentials.folder, &submission)?);
                     while self.link.send(submission.clone()).is_err() {
                         self.read(deadline).await?;
                     }
@@ -311,6 +315,25 @@ impl Governance {
                 Standing::Waiting => self.read(deadline).await?,
             }
         }
+    }
+
+    /// Whether the registry comes to end with the last of these. It sends any that the leader has
+    /// missed, as it would if the replica that resumed the log had been started again.
+    async fn restore(&mut self, lost: &[Submission]) -> Result<bool, ClusterError> {
+        let deadline = Instant::now() + PATIENCE;
+        let mut is_restored = false;
+        for submission in lost {
+            let change = Amendment::decode(&submission.common).expect("it has been decoded before");
+            let is_next = |it: &Governor| it.registry().roster.charter.admits(&change, it.offset());
+            while is_next(&self.governor) && self.link.send(submission.clone()).is_err() {
+                self.read(deadline).await?;
+            }
+            while is_next(&self.governor) {
+                self.read(deadline).await?;
+            }
+            is_restored = self.governor.registry().roster.charter.last == change.digest();
+        }
+        Ok(is_restored)
     }
 
     async fn read(&mut self, deadline: Instant) -> Result<(), ClusterError> {

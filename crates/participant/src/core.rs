@@ -40,6 +40,7 @@ mod queues;
 mod registry;
 mod reminders;
 mod reserve;
+mod retractions;
 mod retransmit;
 mod small_map;
 mod step;
@@ -71,6 +72,8 @@ use self::missing_legs::Hold;
 pub(crate) use self::needs::Resource;
 use self::queues::Queues;
 use self::reminders::Reminders;
+use self::retractions::Repetitions;
+pub use self::retractions::Retraction;
 use self::retransmit::{Question, Retransmitter};
 use self::step::Step;
 pub use self::theft::{OwnVotes, Theft, VotesUnread};
@@ -125,6 +128,8 @@ pub struct Effects {
     /// Of the trades that were decided, each with how long after its request. For operators.
     pub outcomes: Vec<(Outcome, Duration)>,
     pub thefts: Vec<Theft>,
+    /// To be kept apart from the store, before any client hears of them.
+    pub retractions: Vec<Retraction>,
     /// For the [`Reconciler`](crate::Reconciler), each with its sender.
     pub statements: Vec<(MemberId, Statement)>,
     /// Questions and answers about missing legs. They are sent whoever is silent.
@@ -159,6 +164,7 @@ pub struct Participant {
     recovered: BTreeMap<Offset, Option<Excerpt>>,
     given_up: Vec<GivenUp>,
     retransmitter: Retransmitter,
+    repetitions: Repetitions,
 }
 
 impl Participant {
@@ -226,6 +232,7 @@ impl Participant {
             recovered: BTreeMap::new(),
             given_up: Vec::new(),
             retransmitter: Retransmitter::default(),
+            repetitions: Repetitions::default(),
         })
     }
 
@@ -269,6 +276,21 @@ impl Participant {
     pub fn on_abandoned(&mut self, ranges: Vec<Abandoned>) {
         self.context.abandoned = ranges.into();
         self.state.set_context(&self.context);
+    }
+
+    /// Call it before the head, with the retractions that the node had read in abandoned history.
+    pub fn repeat(&mut self, lost: BTreeSet<Retraction>) {
+        self.repetitions.set(lost);
+    }
+
+    /// Whether the log has yet to get some of those again, or to decide a request that came before them.
+    pub fn is_repeating(&self) -> bool {
+        self.repetitions.are_pending()
+            || self
+                .flights
+                .iter()
+                .next()
+                .is_some_and(|it| it.requested_at <= self.repetitions.fence)
     }
 
     /// Whether it will soon have something to do even if no envelope comes. Batches are its only clock.
@@ -381,7 +403,7 @@ impl Participant {
         {
             pruning.carry_out(&mut step.db)?;
         }
-        let (changes, effects) = step.finish(batch);
+        let (changes, mut effects) = step.finish(batch);
         let undecided = self.flights.iter().next().map(|it| Offset(it.requested_at.0 - 1));
         self.state.stage(
             changes,
@@ -392,6 +414,11 @@ impl Participant {
         self.position = batch.through;
         self.recovered.retain(|committed_at, _| *committed_at > batch.through.offset);
         self.given_up.retain(|it| it.through > batch.through.offset);
+        let now = self.position.offset;
+        if self.repetitions.are_pending() && self.head.is_some_and(|head| head <= now) {
+            let db = self.state.snapshot();
+            effects.notices.extend(self.repetitions.advance(&*db, &self.context, now)?);
+        }
         Ok(Effects { votes: self.votes_due(), ..effects })
     }
 
@@ -403,6 +430,7 @@ impl Participant {
         (self.head, self.pruning, self.hold) = (old.head, old.pruning, Some(hold));
         (self.recovered, self.retransmitter) = (old.recovered, old.retransmitter);
         (self.given_up, self.context.abandoned) = (old.given_up, old.context.abandoned);
+        self.repetitions = old.repetitions;
         Ok(())
     }
 
@@ -460,11 +488,15 @@ impl Participant {
 
     /// A node that is behind holds its votes back: most of what it reads was decided long ago.
     fn votes_due(&mut self) -> Vec<Submission> {
-        if self.head.is_none_or(|head| self.position.offset < head) {
+        if self.head.is_none_or(|head| self.position.offset < head)
+            || self.repetitions.are_pending()
+        {
             return Vec::new();
         }
         self.has_caught_up = true;
-        let votes = self.flights.take_unsent().filter_map(|flight| {
+        let fence = self.repetitions.fence;
+        let may_go = |it: &&Flight| it.requested_at > fence || !it.stance.has_approved();
+        let votes = self.flights.take_unsent().filter(may_go).filter_map(|flight| {
             let vote = Vote { requested_at: flight.requested_at, ballot: flight.ballot()? };
             Some((vote, flight.deadline))
         });

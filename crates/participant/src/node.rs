@@ -27,6 +27,7 @@ mod places;
 mod reader;
 mod reconciliation;
 mod recovery;
+mod retractions;
 mod saturation;
 mod server;
 mod service;

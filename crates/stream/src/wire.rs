@@ -81,6 +81,9 @@ pub enum Request {
     /// Calls are queueing in front of the member's API, or it is turning them away for overload. It is
     /// repeated while that lasts, for the leader's [`OverloadMark`](crate::OverloadMark).
     Saturated,
+    /// Before `Resume`: signed changes to the registry that were lost, oldest first. Those that still
+    /// count are the first that the resumed log orders.
+    Replay(Vec<Submission>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use ledger::Offset;
 use shell::tls::Tls;
 use stream::wire::{Reply, Request, Resumption};
-use stream::{Addresses, Approval, Charter, Order, ask_once};
+use stream::{Addresses, Approval, Charter, Order, Submission, ask_once};
 
 use super::proposal::not_approved;
-use super::{Credentials, PATIENCE, sequencer_addresses};
+use super::{Credentials, Governance, PATIENCE, changes, sequencer_addresses};
 use crate::processes::POLL_INTERVAL;
 use crate::{Cluster, ClusterError, Role};
 
@@ -21,18 +21,27 @@ struct Replicas {
     tls: Tls,
     addresses: Addresses,
     count: u8,
+    /// For an order to resume the log: the changes to the registry that it would lose.
+    lost: Vec<Submission>,
 }
 
 impl Replicas {
     fn of(cluster: &Cluster, folder: &Path) -> Result<Self, ClusterError> {
         let tls = Tls::load(&Credentials::load(cluster, folder)?.tls)?;
         let addresses = sequencer_addresses(cluster);
-        Ok(Self { tls, count: addresses.len() as u8, addresses: Addresses::new(addresses) })
+        Ok(Self {
+            tls,
+            count: addresses.len() as u8,
+            addresses: Addresses::new(addresses),
+            lost: Vec::new(),
+        })
     }
 
     /// `None` if it does not answer.
     async fn ask(&self, replica: u8, request: &Request, approval: &Approval) -> Option<Reply> {
-        let requests = [Request::Approve(approval.clone()), request.clone()];
+        let mut requests = vec![Request::Approve(approval.clone())];
+        requests.extend((!self.lost.is_empty()).then(|| Request::Replay(self.lost.clone())));
+        requests.push(request.clone());
         let asking = ask_once(&self.addresses, &self.tls, replica, &requests);
         tokio::time::timeout(REPLY_PATIENCE, asking).await.ok()?.ok()
     }
@@ -66,7 +75,23 @@ pub(super) async fn give(
     let replicas = Replicas::of(cluster, folder)?;
     match order {
         Order::ResumeLog { lost_after } => {
-            resume_log(&replicas, Some(lost_after), approval).await.map(Obeyed::Resumption)
+            let lost = changes::made_after(
+                lost_after,
+                cluster.dir(),
+                &Credentials::load(cluster, folder)?,
+            )?;
+            let replicas = Replicas { lost, ..replicas };
+            let mut resumed = resume_log(&replicas, Some(lost_after), approval).await?;
+            if let Resumed::At { changes, are_restored, .. } = &mut resumed
+                && !replicas.lost.is_empty()
+            {
+                // One of them may have removed this very governor, which then cannot tell.
+                let restoring = async {
+                    Governance::open(cluster.clone(), folder).await?.restore(&replicas.lost).await
+                };
+                (*changes, *are_restored) = (replicas.lost.len(), restoring.await.unwrap_or(false));
+            }
+            Ok(Obeyed::Resumption(resumed))
         }
         Order::RetireSequencer { replica, is_retired, serial } => {
             set_retired(&replicas, (replica, is_retired, serial), approval).await?;
@@ -157,7 +182,14 @@ pub enum Resumed {
     /// Nothing has been given up. The log would go on from `source`, which is a node or the archive.
     NotYet { lost_after: Offset, source: String },
     /// A leader has been elected on a log that goes on at this offset.
-    At { offset: Offset, lost_after: Offset },
+    At {
+        offset: Offset,
+        lost_after: Offset,
+        /// How many lost changes to the registry were handed in again.
+        changes: usize,
+        /// Whether the registry was then seen to have them all.
+        are_restored: bool,
+    },
 }
 
 /// Asks what would be given up. It changes nothing, and so takes no approval.
@@ -179,7 +211,12 @@ async fn resume_log(
         let (asked, reply) = (replica, replicas.ask(replica, &request, approval).await);
         let obstacle = match (reply, begun_at) {
             (Some(Reply::Resumption(Resumption::NotHalted)), Some(offset)) => {
-                return Ok(Resumed::At { offset, lost_after: lost_after.unwrap_or_default() });
+                return Ok(Resumed::At {
+                    offset,
+                    lost_after: lost_after.unwrap_or_default(),
+                    changes: 0,
+                    are_restored: true,
+                });
             }
             (Some(Reply::NotApproved { threshold: Some(threshold), .. }), _) => {
                 return Err(not_approved(threshold, None));

@@ -11,6 +11,7 @@ mod lost_majority;
 mod mediators;
 mod object_store;
 mod participants;
+mod retractions;
 mod s3;
 mod space;
 #[path = "../support/mod.rs"]

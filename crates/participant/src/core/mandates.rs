@@ -70,7 +70,8 @@ impl Step<'_> {
         for Revocation { grantee, instruments } in revoke {
             for instrument in instruments {
                 let key = (grantor.clone(), grantee.clone(), instrument.clone());
-                if self.cache.mandates.get(&self.db, &key)?.is_some() {
+                if let Some(old) = self.cache.mandates.get(&self.db, &key)? {
+                    self.effects.note_mandate(&key, (Some(old), None), now);
                     self.cache.mandates.set(&mut self.db, &key, None);
                     self.owe_revocation(key);
                 }
@@ -120,6 +121,10 @@ impl Step<'_> {
                         let fresh = Budget { since: now, ..Budget::default() };
                         BUDGETS.put(&mut self.db, &key, &fresh);
                     }
+                }
+                if self.context.hosts(grantor) {
+                    let old = self.cache.mandates.get(&self.db, &key)?;
+                    self.effects.note_mandate(&key, (old, terms), now);
                 }
                 self.cache.mandates.set(&mut self.db, &key, terms);
                 let untold = (recipient, key);

@@ -18,6 +18,7 @@ use super::Config;
 use super::metrics::{METRICS, Vitals};
 use super::placement::{Loop, Place};
 use super::reader::Stop;
+use super::retractions::Journal;
 use super::saturation::Saturation;
 use super::shared::{Serving, Shared};
 use crate::{CommitOffsets, Fault, LookAhead, OwnVotes, Participant, Theft, VotesUnread};
@@ -35,6 +36,7 @@ const PATIENCE_ON_API_THREAD: Duration = Duration::from_secs(2);
 pub struct Feed {
     config: Config,
     core: Participant,
+    journal: Journal,
     driver: Driver,
     opener: SyncSender<LookAhead>,
     serving: Arc<Serving>,
@@ -95,6 +97,7 @@ impl Feed {
         // Or nodes that started together would go on flushing at the same moment.
         let heartbeat_at = Instant::now() + 2 * HEARTBEAT_EVERY.mul_f64(rand::random());
         Self {
+            journal: Journal::new(&config.data_dir),
             config,
             core,
             driver,
@@ -129,7 +132,12 @@ impl Feed {
                 self.is_connected = true;
                 self.core.on_head(head);
             }
-            Event::Abandoned(ranges) => self.core.on_abandoned(ranges),
+            Event::Abandoned(ranges) => {
+                if let Some(lost) = self.journal.lost_in(&ranges)? {
+                    self.core.repeat(lost);
+                }
+                self.core.on_abandoned(ranges);
+            }
             Event::Batch(_) => unreachable!("batches are merged"),
             Event::Disconnected => self.is_connected = false,
             Event::Broken(StreamError::Pruned { through }) => return Err(Stop::Pruned(through)),
@@ -151,7 +159,7 @@ impl Feed {
             let _ = self.opener.try_send(core.look_ahead(batch));
         }
         let own_votes = |after, through| read_own_votes(after, through, serving, *place);
-        let rewinds = apply(core, batch, &own_votes, serving, &self.shared)?;
+        let rewinds = apply(core, batch, &own_votes, &mut self.journal, serving, &self.shared)?;
         if is_governed {
             serving.link.learn_addresses(&core.context().keyring.roster().moved_sequencers);
             if key_epoch != Some(core.context().keyring.key_epoch()) {
@@ -173,6 +181,9 @@ impl Feed {
         let waiting_for = match (self.is_connected, core.has_caught_up()) {
             (false, _) => Some("a sequencer"),
             (true, _) if legs.is_some() => legs.as_deref(),
+            (true, false) if core.is_repeating() => {
+                Some("the log to have its parties' revocations and cancellations again")
+            }
             (true, false) => Some("the head of the log"),
             (true, true) if !serving.link.reaches_leader() => Some("the sequencer's leader"),
             (true, true) => None,
@@ -212,6 +223,7 @@ fn apply(
     core: &mut Participant,
     batch: &Batch,
     own_votes: OwnVotes,
+    journal: &mut Journal,
     serving: &Arc<Serving>,
     shared: &Shared,
 ) -> Result<bool, Fault> {
@@ -222,6 +234,10 @@ fn apply(
         core.prune(pruning);
     }
     let effects = core.on_batch(batch, own_votes)?;
+    journal.append(&effects.retractions)?;
+    if !core.is_repeating() {
+        journal.note_repeated()?;
+    }
     for Theft { requested_at, committed_at, is_whole } in effects.thefts {
         let code = Alarm::KeysStolen.code();
         tracing::error!(code, %requested_at, %committed_at, is_whole, "somebody else approved a trade");

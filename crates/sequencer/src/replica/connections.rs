@@ -9,6 +9,7 @@ use shell::Fingerprint;
 use stream::wire::Reply;
 use stream::{
     Approval, Delivery, MAX_PASSES, MemberId, Pass, PassHash, PassHashes, Policy, Position,
+    Submission,
 };
 
 use crate::Output;
@@ -27,6 +28,7 @@ struct Connection {
     certificate: Fingerprint,
     shown: Vec<PassHash>,
     approval: Approval,
+    replay: Vec<Submission>,
     basis: Position,
     unflushed_weight: usize,
 }
@@ -60,8 +62,9 @@ impl Connections {
             };
             self.close(existing.into_iter().min_by_key(claim).expect("there are many"));
         }
-        let (shown, approval, basis, unflushed_weight) = Default::default();
-        let open = Connection { member, certificate, shown, approval, basis, unflushed_weight };
+        let (shown, approval, replay, basis, unflushed_weight) = Default::default();
+        let open =
+            Connection { member, certificate, shown, approval, replay, basis, unflushed_weight };
         self.open.insert(connection, open);
         self.by_member.insert((member, connection));
     }
@@ -95,6 +98,16 @@ impl Connections {
 
     pub fn approval(&self, connection: ConnectionId) -> Approval {
         self.open.get(&connection).map(|open| open.approval.clone()).unwrap_or_default()
+    }
+
+    /// See [`Request::Replay`]. Returns what was there before.
+    pub fn swap_replay(
+        &mut self,
+        connection: ConnectionId,
+        changes: Vec<Submission>,
+    ) -> Vec<Submission> {
+        let open = self.open.get_mut(&connection);
+        open.map(|open| std::mem::replace(&mut open.replay, changes)).unwrap_or_default()
     }
 
     /// See [`Policy::pins`].

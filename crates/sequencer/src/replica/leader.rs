@@ -118,6 +118,10 @@ pub struct Leader {
     open_segment_weight: usize,
     idle_entry_at: Duration,
     backlog: Backlog,
+    /// Changes to the registry that a resumed log had lost, and has yet to order again.
+    replay: VecDeque<Submission>,
+    /// The offset of the last of them that it has ordered.
+    replayed_at: Timestamp,
 }
 
 impl Leader {
@@ -148,6 +152,39 @@ impl Leader {
             open_segment_weight: history.open.weight(),
             idle_entry_at: Duration::ZERO,
             backlog: Backlog::Clear,
+            replay: VecDeque::new(),
+            replayed_at: Timestamp::ZERO,
+        }
+    }
+
+    /// See [`Request::Replay`](stream::wire::Request::Replay).
+    pub fn begin_with(&mut self, changes: &[Submission]) {
+        // No signature covers the tag or the expiry.
+        let plain =
+            |it: &Submission| Submission { once: None, expires_at: Timestamp::MAX, ..it.clone() };
+        self.replay = changes.iter().map(plain).collect();
+    }
+
+    /// Until those changes have shut out whom they should, no outbox may be welcomed.
+    pub fn is_replaying(&self, history: &History) -> bool {
+        !self.replay.is_empty() || history.offset() < self.replayed_at
+    }
+
+    fn replay_next(&mut self, draft: &mut Draft) {
+        let timestamp = draft.next_timestamp();
+        while !draft.is_ended()
+            && let Some(change) = self.replay.pop_front()
+        {
+            if change.class == Class::Registry
+                && self.policy.charter.admits_whole(&change, timestamp)
+            {
+                self.policy.amend(&change);
+                draft.push(
+                    Origin { sender: MemberId::GOVERNANCE, outbox: 0, number: timestamp.0 },
+                    &change,
+                );
+                self.replayed_at = timestamp;
+            }
         }
     }
 
@@ -316,6 +353,12 @@ impl Leader {
             && let Some(mark) = self.overloads.mark(now, draft.next_timestamp())
         {
             draft.push(Origin { sender: MemberId::SEQUENCER, outbox: 0, number: 0 }, &mark);
+        }
+        // The first entry of an epoch is empty.
+        if self.tip.position.offset > history.offset()
+            || self.tip.epoch_count == history.head.epoch_count
+        {
+            self.replay_next(&mut draft);
         }
         while self.backlog < Backlog::Full
             && taken_weight < MAX_ENTRY_WEIGHT

@@ -62,6 +62,21 @@ fn a_majority_of_empty_or_damaged_disks_halts_the_log_until_one_is_put_back() {
     }
 }
 
+/// Bug 415.
+#[test]
+fn lost_changes_to_the_registry_are_ordered_before_whatever_has_waited_for_the_log() {
+    let (mut world, member) = running(3, Retention::default());
+    (0..3).for_each(|replica| world.lose_power(replica));
+    (0..2).for_each(|replica| wipe(&mut world.machines[replica].disk));
+    (0..3).for_each(|replica| world.start(replica));
+    stays_halted(&mut world);
+    let changes = ["first", "second", "third"];
+    world.replay = changes.map(|text| submission(Class::Registry, text, &[2])).into();
+    world.resume_log();
+    world.say(member, "a thief's");
+    assert_eq!(world.members[member].texts()[2..], ["first", "second", "third", "a thief's"]);
+}
+
 /// Marks are synced in a cycle, so it tries every phase of that.
 #[test]
 fn damage_to_more_than_the_last_second_before_a_loss_of_power_halts_the_log() {

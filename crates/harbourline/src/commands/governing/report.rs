@@ -80,12 +80,20 @@ pub fn resumption(resumed: Resumed, output: Output) -> Result<ExitCode, Failure>
             output.print(text, json)?;
             Ok(ExitCode::FAILURE)
         }
-        Resumed::At { offset, lost_after } => {
+        Resumed::At { offset, lost_after, changes, are_restored } => {
+            let registry = match (changes, are_restored) {
+                (0, _) => "This governor has no copy of a later change to the registry.".to_owned(),
+                (_, true) => format!("The registry has got {changes} of its changes back."),
+                (_, false) => format!(
+                    "Of {changes} lost changes to the registry, not all were seen to come back."
+                ),
+            };
             let text = format!(
                 "The log goes on at offset {offset}. Tell every member that commits after offset \
-                 {lost_after} may be lost.\nStart any node that has ended with LOG_FORKED."
+                 {lost_after} may be lost.\nStart any node that has ended with LOG_FORKED.\n{registry} \
+                 Look at `harbourline registry`, and make again at once any change that it lacks."
             );
-            let json = json!({ "resumed": true, "lost_after": lost_after, "offset": offset });
+            let json = json!({ "resumed": true, "lost_after": lost_after, "offset": offset, "changes": changes, "changes_restored": are_restored });
             output.print(text, json)?;
             Ok(ExitCode::SUCCESS)
         }

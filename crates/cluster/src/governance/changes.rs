@@ -1,0 +1,91 @@
+//! A governor's copies of the signed changes that it has submitted, so that a resumed log gets them back.
+//!
+//! Each change names the one before it, so a copy counts only on a log that has lost just that change.
+//! A copy is written before the change is sent, and is played again only once the log was seen to have it.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use commit::codec::{decode, encode};
+use ledger::Offset;
+use shell::Fingerprint;
+use stream::{Amendment, Approval, Submission};
+
+use super::Credentials;
+use crate::ClusterError;
+use crate::files::{self, Readers};
+use crate::layout::GOVERNANCE_FOLDER;
+
+/// In a governor's folder. It has `DIGEST.sent`, and then `OFFSET-DIGEST.made`.
+const FOLDER: &str = "changes";
+
+fn sent_file(folder: &Path, digest: Fingerprint) -> PathBuf {
+    folder.join(FOLDER).join(format!("{digest}.sent"))
+}
+
+/// Returns its digest.
+pub(super) fn note_sent(folder: &Path, change: &Submission) -> Result<Fingerprint, ClusterError> {
+    let digest = Amendment::decode(&change.common).expect("it has just been drafted").digest();
+    if !folder.join(FOLDER).exists() {
+        files::create_folder(&folder.join(FOLDER)).and_then(|()| files::sync(folder))?;
+    }
+    let text = hex::encode(encode(change)) + "\n";
+    files::replace(&sent_file(folder, digest), &text, Readers::Anyone).map(|()| digest)
+}
+
+/// The log has that change, at this offset or before. It does nothing for one that somebody else sent.
+pub(super) fn note_made(
+    folder: &Path,
+    digest: Fingerprint,
+    at: Offset,
+) -> Result<(), ClusterError> {
+    let sent = sent_file(folder, digest);
+    if !sent.exists() {
+        return Ok(());
+    }
+    let made = sent.with_file_name(format!("{}-{digest}.made", at.0));
+    fs::rename(&sent, made).map_err(ClusterError::io("rename", &sent))?;
+    files::sync(&folder.join(FOLDER))
+}
+
+/// Those that this governor or the records have, oldest first. One that this governor had signed alone is signed afresh.
+pub(super) fn made_after(
+    lost_after: Offset,
+    cluster_dir: &Path,
+    credentials: &Credentials,
+) -> Result<Vec<Submission>, ClusterError> {
+    let mut paths = BTreeSet::new();
+    for folder in [&credentials.folder, &cluster_dir.join(GOVERNANCE_FOLDER)] {
+        for file in fs::read_dir(folder.join(FOLDER)).into_iter().flatten().flatten() {
+            let name = file.file_name().to_string_lossy().into_owned();
+            let at = name.strip_suffix(".made").and_then(|it| it.split_once('-')?.0.parse().ok());
+            paths.extend(at.map(Offset).filter(|at| *at > lost_after).map(|at| (at, file.path())));
+        }
+    }
+    let (mut changes, mut followed) = (Vec::new(), BTreeSet::new());
+    for (_, path) in paths.into_iter().rev() {
+        let text = fs::read_to_string(&path).map_err(ClusterError::io("read", &path))?;
+        let kept = hex::decode(text.trim()).ok().and_then(|it| decode::<Submission>(&it).ok());
+        let Some((mut change, kept)) =
+            kept.and_then(|it| Some((Amendment::decode(&it.common)?, it)))
+        else {
+            return Err(ClusterError::config(format!(
+                "{} is damaged. Restore it, or remove it.",
+                path.display()
+            )));
+        };
+        // Of two that follow the same change, the older was given up before, and the newer took its place.
+        if !followed.insert(change.previous) {
+            continue;
+        }
+        let (subject, signed) = (change.digest(), &change.approval);
+        if signed.signatures.len() == 1 && signed.is_signed_by(credentials.signing_key(), subject) {
+            change.approval = Approval::until(Offset::MAX);
+            credentials.sign(&mut change.approval, subject)?;
+        }
+        changes.push(change.submission(kept.parts, Offset::MAX));
+    }
+    changes.reverse();
+    Ok(changes)
+}

@@ -1,0 +1,211 @@
+//! What was revoked, cancelled, retired or removed stays so when the log is resumed from before that (bug 415).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{Order, TradeQuery, Wait};
+use cluster::{NodeFile, RoleConfig};
+use commit::codec::encode;
+use commit::{Keyring, Message};
+use envelope::Seed;
+use ledger::{
+    Amount, Code, Instruction, InstructionState, Mandate, MandateTerms, Offset, Revocation, Rights,
+    Term, Trade, TradeState,
+};
+use seal::{Draft, Registry};
+use stream::{Class, Event, Start, Submission};
+
+use crate::disks::wipe;
+use crate::lost_majority::{forget_changes, health_when, market, pay, resume_from_the_third, run};
+use crate::support::trading::{leg, party, trade, trust};
+use crate::support::{self, PATIENCE, TestCluster, eventually, failure, harbourline, success};
+
+/// `bank-c` may take `bank-a`'s cash.
+async fn with_a_mandate() -> TestCluster {
+    let test = market(support::consortium(3)).await;
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    test
+}
+
+/// All that follows this will be given up.
+async fn begin_the_loss(test: &TestCluster) {
+    let at = pay(test, "last", 1).await;
+    health_when(test, "sequencer-2", "it has all so far", |it| it.offset >= at.0).await;
+    test.nodes.kill("sequencer-2").unwrap();
+}
+
+async fn revoke(test: &TestCluster) {
+    let revocation = Revocation { grantee: party("bank-c"), instruments: Vec::new() };
+    test.client("bank-a").await.set_mandates(&party("bank-a"), &[], &[revocation]).await.unwrap();
+}
+
+fn taking(id: &str) -> Trade {
+    trade("bank-c", id, vec![leg("bank-a", "bank-c", "EUR", 400)])
+}
+
+/// Why it did not commit.
+async fn take(test: &TestCluster, id: &str) -> Option<Code> {
+    let status = test.client("bank-c").await.settle(Order::Sealed(taking(id))).await.unwrap();
+    status.state.problem().map(|it| it.code)
+}
+
+async fn are_back(test: &TestCluster, names: &[&str]) {
+    for name in names {
+        eventually("it serves the resumed log", async || {
+            test.client(name).await.public_keys().await.ok()?.abandoned.pop()
+        })
+        .await;
+    }
+}
+
+/// As a hostile `bank-c` would, whoever is silent. Returns once the log has the request.
+async fn send_straight_to_the_log(test: &TestCluster, trade: &Trade) {
+    let RoleConfig::Participant(mut config) =
+        NodeFile::load(&test.cluster().node_file("bank-c")).unwrap().role
+    else {
+        panic!()
+    };
+    let tls = &mut config.tls;
+    for path in [&mut tls.authority, &mut tls.certificate, &mut tls.key, &mut config.seed] {
+        *path = test.cluster().node_dir("bank-c").join(&path);
+    }
+    let registry = test.client("bank-c").await.refresh_registry().await.unwrap();
+    let keyring = Keyring::new(config.member, commit::read_keys(&config.seed).unwrap());
+    let (keyring, rng) = (keyring.with_roster(registry.roster.clone()).unwrap(), &mut rand::rng());
+    let draft = Draft::of_trade(trade, Offset::MAX, &registry.directory, &Seed::random(rng), rng);
+    let draft = draft.unwrap();
+    let root = draft.tree.root();
+    let parts = draft.encrypt(&registry.roster, keyring.channels(), rng).unwrap().parts;
+    let parts = parts.into_iter().map(|(to, part)| (to, root.vouch(&part, to, &keyring).unwrap()));
+    let request = Submission {
+        class: Class::Starts,
+        expires_at: Offset::MAX,
+        once: Some(stream::OnceTag(rand::random())),
+        common: encode(&Message::Request).into(),
+        parts: parts.collect(),
+    };
+    let (link, mut events) =
+        stream::connect(config.sequencers, &config.tls, Start::Recent(Duration::ZERO)).unwrap();
+    let mut unsent = Some(request.clone());
+    let sending = async {
+        loop {
+            let Event::Batch(batch) = events.recv().await.unwrap() else { continue };
+            if batch.deliveries.iter().any(|it| it.common == request.common) {
+                break;
+            }
+            link.has_read(&batch);
+            unsent.take_if(|it| link.send(it.clone()).is_ok());
+        }
+    };
+    tokio::time::timeout(PATIENCE, sending).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_holds_even_against_a_request_that_waits_for_its_node_to_come_back() {
+    let test = with_a_mandate().await;
+    begin_the_loss(&test).await;
+    revoke(&test).await;
+    test.nodes.kill("bank-a").unwrap();
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-c", "central-bank"]).await;
+
+    send_straight_to_the_log(&test, &taking("early")).await;
+    test.bring_up("bank-a").await;
+    let query = TradeQuery::new(&party("bank-c"), &taking("early").key);
+    let early = eventually("it is decided", async || {
+        let state = test.client("bank-c").await.trade(&query).await.unwrap().state;
+        matches!(state, TradeState::Decided(_)).then_some(state)
+    });
+    assert!(early.await.problem().is_some(), "it committed");
+    assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
+
+    // It is made again only once, and so does not undo a later grant at the next start.
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    test.nodes.kill("bank-a").unwrap();
+    test.bring_up("bank-a").await;
+    assert_eq!(take(&test, "granted").await, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lowered_limit_and_a_cancellation_hold() {
+    let test = with_a_mandate().await;
+    let (client, me) = (test.client("bank-a").await, party("bank-a"));
+    let Trade { key, legs } = taking("instructed");
+    let side = Instruction { party: me.clone(), key: key.clone(), legs, sides: None };
+    let term = Term::SettleBy(client.now().await.unwrap().plus(Duration::from_secs(3600)));
+    client.instruct(&side, term, Wait::No).await.unwrap();
+    eventually("it is filed", async || client.instruction(&me, &key).await.ok()).await;
+
+    begin_the_loss(&test).await;
+    client.cancel_instruction(&me, &key).await.unwrap();
+    let terms = MandateTerms::new(Rights::TRANSFER, Amount::new(1).unwrap(), Offset::MAX);
+    let lower =
+        Mandate { grantee: party("bank-c"), instruments: vec!["EUR".parse().unwrap()], terms };
+    client.set_mandates(&me, &[lower], &[]).await.unwrap();
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+
+    let status = test.client("bank-a").await.instruction(&me, &key).await.unwrap();
+    assert_eq!(status.state, InstructionState::Cancelled);
+    assert_eq!(take(&test, "later").await, Some(Code::NoMandate));
+}
+
+/// Makes three changes in a history that will be given up, and returns the registry that they leave.
+async fn make_changes(test: &TestCluster) -> Arc<Registry> {
+    begin_the_loss(test).await;
+    let (folder, file) = (test.dir().join("alice"), test.dir().join("alice.governor"));
+    let made = success(harbourline().args(["new-governor", "alice", "--dir"]).arg(folder));
+    std::fs::write(&file, made["file"].as_str().unwrap()).unwrap();
+    let changes: [&[&str]; 3] = [
+        &["govern", "rotate-keys", "bank-c"],
+        &["govern", "suspend", "--party", "pension-fund"],
+        &["govern", "set-governors", "--add", file.to_str().unwrap(), "--threshold", "2"],
+    ];
+    let made = changes.map(|words| run(test, words).1["offset"].as_u64().unwrap());
+    health_when(test, "bank-a", "it has read them", |it| it.offset >= made[2]).await;
+    test.client("bank-a").await.refresh_registry().await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_changes_to_the_registry_come_back() {
+    let test = market(support::consortium(3)).await;
+    let before = make_changes(&test).await;
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    pay(&test, "after", 1).await;
+    let after = test.client("bank-a").await.refresh_registry().await.unwrap();
+    assert_eq!(after.roster.members, before.roster.members);
+    assert_eq!(after.directory, before.directory);
+    let error =
+        failure(harbourline().args(["govern", "set-timeout", "9s", "--dir"]).arg(test.dir()));
+    assert_eq!(error.0, "NOT_APPROVED");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 415")]
+async fn so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy() {
+    let test = market(support::consortium(3)).await;
+    let before = make_changes(&test).await;
+    forget_changes(&test);
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-a"]).await;
+    let after = test.client("bank-a").await.refresh_registry().await.unwrap();
+    assert!(
+        after.roster.members == before.roster.members,
+        "known issue 415: retired keys count again"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 415")]
+async fn a_revocation_holds_though_its_node_has_lost_its_disk_too() {
+    let test = with_a_mandate().await;
+    begin_the_loss(&test).await;
+    revoke(&test).await;
+    test.nodes.kill("bank-a").unwrap();
+    wipe(&test.cluster().data_dir("bank-a"));
+    resume_from_the_third(&test).await;
+    test.bring_up("bank-a").await;
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    assert!(take(&test, "later").await.is_some(), "known issue 415: the mandate counts again");
+}

@@ -1,0 +1,166 @@
+//! Making revocations and cancellations again, if the history that had them has been given up.
+//!
+//! **Invariant:** a node that has read such a retraction sends no approval for a request that the
+//! resumed log has before its repetition. It holds because the node neither votes nor answers until
+//! the log has each of them again, and then withholds its approval of whatever is in flight. That
+//! changes no vote, and so no state: those requests time out, as they do at a node that is down.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledger::{Instrument, MandateTerms, Offset, Party, Revocation, TradeKey};
+use serde::{Deserialize, Serialize};
+use store::{Read, StoreError};
+use stream::Submission;
+
+use super::Effects;
+use crate::desk::Cancelling;
+use crate::schema::{MANDATES, MandateKey};
+use crate::{Context, Desk, DeskError, MandateChange};
+
+const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// Well within what one change of mandates may have.
+const MAX_INSTRUMENTS: usize = 1000;
+const MAX_AT_ONCE: usize = 256;
+
+/// One of this node's parties has taken back some of its consent.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Retraction {
+    pub at: Offset,
+    party: Party,
+    of: Consent,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Consent {
+    /// Revoked or narrowed. Either is repeated as a revocation, so that a repetition never grants anything.
+    Mandates {
+        grantee: Party,
+        instruments: Vec<Instrument>,
+    },
+    Instruction(TradeKey),
+}
+
+impl Effects {
+    /// For a mandate that a party here has granted.
+    pub(super) fn note_mandate(
+        &mut self,
+        (party, grantee, instrument): &MandateKey,
+        (old, new): (Option<MandateTerms>, Option<MandateTerms>),
+        at: Offset,
+    ) {
+        if !old
+            .is_some_and(|old| at <= old.expires_at && new.is_none_or(|new| !allows_all(new, old)))
+        {
+            return;
+        }
+        if let Some(last) =
+            self.retractions.last_mut().filter(|it| it.at == at && it.party == *party)
+            && let Consent::Mandates { grantee: same, instruments } = &mut last.of
+            && same == grantee
+            && instruments.len() < MAX_INSTRUMENTS
+        {
+            return instruments.push(instrument.clone());
+        }
+        let of =
+            Consent::Mandates { grantee: grantee.clone(), instruments: vec![instrument.clone()] };
+        self.retractions.push(Retraction { at, party: party.clone(), of });
+    }
+
+    pub(super) fn note_cancellation(&mut self, party: &Party, key: &TradeKey, at: Offset) {
+        let of = Consent::Instruction(key.clone());
+        self.retractions.push(Retraction { at, party: party.clone(), of });
+    }
+}
+
+fn allows_all(new: MandateTerms, old: MandateTerms) -> bool {
+    new.rights.include(old.rights)
+        && new.limit >= old.limit
+        && new.expires_at >= old.expires_at
+        && new.total_limit.is_none_or(|new| old.total_limit.is_some_and(|old| new >= old))
+}
+
+#[derive(Default)]
+pub struct Repetitions {
+    /// Each with the time from which it may be sent.
+    pending: Vec<(Retraction, Offset)>,
+    /// No request up to here gets this node's approval.
+    pub fence: Offset,
+}
+
+impl Repetitions {
+    pub fn set(&mut self, lost: BTreeSet<Retraction>) {
+        self.pending = lost.into_iter().map(|it| (it, Offset::ZERO)).collect();
+    }
+
+    pub fn are_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    /// For a node that has read to the head. Returns what it must send now.
+    pub fn advance(
+        &mut self,
+        db: &dyn Read,
+        context: &Context,
+        now: Offset,
+    ) -> Result<Vec<Submission>, StoreError> {
+        let (mut sends, mut grantors, mut waiting) = (Vec::new(), BTreeSet::new(), 0);
+        let mut left = Vec::new();
+        for (retraction, mut due_at) in std::mem::take(&mut self.pending) {
+            // The log takes one change of a grantor's mandates at a time.
+            let is_mandates = matches!(retraction.of, Consent::Mandates { .. });
+            if waiting < MAX_AT_ONCE && !(is_mandates && grantors.contains(&retraction.party)) {
+                let submission = match retraction.repetition(db, context) {
+                    Ok(Some(submission)) => submission,
+                    Err(DeskError::Store(error)) => return Err(error),
+                    // The resumed log has no such party or instruction, or the instruction has ended.
+                    Ok(None) | Err(DeskError::Problem(_)) => continue,
+                };
+                waiting += 1;
+                grantors.extend(is_mandates.then(|| retraction.party.clone()));
+                if due_at <= now {
+                    due_at = now.plus(SEND_AGAIN_AFTER);
+                    sends.push(submission);
+                }
+            }
+            left.push((retraction, due_at));
+        }
+        (self.pending, self.fence) = (left, now);
+        Ok(sends)
+    }
+}
+
+impl Retraction {
+    /// `None` if the log has it again, perhaps from a twin, or has nothing for it to take back.
+    fn repetition(
+        &self,
+        db: &dyn Read,
+        context: &Context,
+    ) -> Result<Option<Submission>, DeskError> {
+        let desk = Desk::new(db, context)?;
+        let (grantee, instruments) = match &self.of {
+            Consent::Mandates { grantee, instruments } => (grantee, instruments),
+            Consent::Instruction(key) => {
+                let Cancelling::Send(withdrawal) = desk.cancel(&self.party, key)? else {
+                    return Ok(None);
+                };
+                return Ok(Some(withdrawal.whole));
+            }
+        };
+        let listed = instruments.iter().filter(|it| context.directory.issuer(it).is_ok());
+        let (instruments, mut is_on_file) = (Vec::from_iter(listed.cloned()), false);
+        for instrument in &instruments {
+            let key = (self.party.clone(), grantee.clone(), instrument.clone());
+            is_on_file |= MANDATES.get(db, &key)?.is_some();
+        }
+        let change = MandateChange {
+            grantor: self.party.clone(),
+            revoke: vec![Revocation { grantee: grantee.clone(), instruments }],
+            grant: Vec::new(),
+            id: format!("as at {}", self.at),
+            expires_at: desk.default_expiry(),
+        };
+        let is_owed = is_on_file && desk.mandates_changed_at(&change)?.is_none();
+        is_owed.then(|| desk.change_mandates(&change)).transpose()
+    }
+}

@@ -1,0 +1,28 @@
+# 415: after `resume-log`, revoked mandates, retired keys and removed governors counted again
+
+**How it showed.** A bank revoked a mandate. The sequencers came back on older disks, governance resumed the log, and the grantee took the bank's cash before the bank could repeat the revocation.
+
+**Cause.** A resumption gave up everything after an offset alike. Losing a grant is safe, and losing its revocation is not. Nothing outside the lost history remembered those.
+
+**Fix.** Whoever took something back now keeps it apart from the log.
+
+- A participant appends each revocation, narrowing and cancellation of its own parties to a synced journal before it reports it (`participant/src/node/retractions.rs`). When it learns of an abandoned range,
+  it makes those in the range again, and neither votes nor answers until the log has them. It withholds its approval of the requests that came before (`participant/src/core/retractions.rs`).
+- A governor keeps the signed changes that it submits (`cluster/src/governance/changes.rs`), and `resume-log` hands the lost ones to the replica that resumes. As leader, that orders them first, and welcomes
+  no outbox until they are applied. They need no new rule, since each names the change before it and has a quorum's signatures. The command then reads the registry, and sends any that the leader has missed.
+
+Voiding every mandate at a resumption needs no evidence, and was not built: it would stop all trades under mandates until every party had granted them again.
+
+**Tests.** `harbourline/tests/recovery/retractions.rs`, and `lost_changes_to_the_registry_are_ordered_before_whatever_has_waited_for_the_log` in `sequencer/src/tests/lost_disks.rs`.
+The test of an admission that was given up now deletes the governor's copies first, so that it still tries what it did.
+
+**Cost.** A batch with a revocation or a cancellation waits for one sync of the disk, and the journal keeps each for 30 days at least. A mandate that was narrowed in the lost history ends up revoked.
+Requests that wait for such a node after a resumption time out. The sequencers' protocol has one more request. A member whose rotation comes back has no backup under those keys, so it needs the whole log, or its operator's word.
+
+**What stays open.** The fix rests on evidence, which can be missing.
+
+- A replica that never read the revocation, or has lost its disk as well, does not know of it, and approves. `a_revocation_holds_though_its_node_has_lost_its_disk_too` shows that.
+  A backup of the lost history may have it, but is not searched. One is stored only every ten seconds, so it would narrow the gap and not close it.
+- A change of which the resuming governor has no copy, or whose proposal has lapsed, is not played again, and neither is any that followed it. `so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy` shows that.
+  Members cannot supply it, since each is sent only its own part of a change.
+- The resuming replica has the changes only in memory. If it loses the lead before it has ordered them, others can be served for the moment that the command takes to send them again.
