@@ -72,8 +72,7 @@ The rest was argued from the code, and not run.
 
 ## What is left
 
-- A returning disk is compared with the latest resumption only.
-- If every disk is lost again before the resumed log has filled a segment, the archive may still end in a history that was given up, and would be offered.
+- A second disaster could bring back a history that was given up. That has since been fixed, as [bug 120](120-second-disaster-brings-a-history-back.md).
 - A replica whose file of excerpts is damaged does not refill it from the others. It matters only if the object store is lost as well.
 - The sequencers spare no votes. A node that must read back a thief's votes from a lost part of the archive waits.
 - The bound on excerpts is enforced when they leave the whole segments, so what is in those can still be added. It has not been measured at full size.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stream::{Abandoned, Position, Premise, Timestamp};
 
-use crate::entry::Stamp;
+use crate::entry::{Resumed, Stamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
@@ -20,6 +20,8 @@ pub struct Epoch {
     first: Timestamp,
     /// Whether an operator has given up a history that went on from `after` in another way.
     follows_loss: bool,
+    /// The order with which it began, if it is the first after one.
+    resumption: Option<Resumed>,
 }
 
 /// Where a position stands to the log.
@@ -79,7 +81,8 @@ pub fn extend(epochs: &mut Vec<Epoch>, previous: &Stamp, next: &Stamp) {
     }
     let (after, Position { offset: first, epoch: id, .. }) =
         (previous.position.offset, next.position);
-    epochs.push(Epoch { id, after, first, follows_loss });
+    let resumption = follows_loss.then_some(next.resumed);
+    epochs.push(Epoch { id, after, first, follows_loss, resumption });
 }
 
 /// The log that is made of `epochs` and ends at `head`.
@@ -127,6 +130,10 @@ pub fn time_run_since(epochs: &[Epoch], head: &Stamp, offset: Timestamp) -> Dura
         .take_while(|(_, end)| *end > offset)
         .map(|(first, end)| end.since(first.max(offset)))
         .sum()
+}
+
+pub fn resumptions(epochs: &[Epoch]) -> Vec<Resumed> {
+    epochs.iter().filter_map(|epoch| epoch.resumption).collect()
 }
 
 pub fn abandoned(epochs: &[Epoch]) -> Vec<Abandoned> {

@@ -89,6 +89,8 @@ pub(super) enum Body {
         is_halted: bool,
         /// The proof of that, if it has any.
         loss: Option<Loss>,
+        /// When the asker's own log was last resumed.
+        resumed_at: Timestamp,
     },
     Answer {
         nonce: u64,

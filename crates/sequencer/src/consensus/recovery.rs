@@ -37,6 +37,7 @@ impl Consensus {
             stamped,
             end: stamp.position.offset,
             resumed: stamp.resumed,
+            missed: Resumed::default(),
             is_suspect: self.is_suspect || (is_restarting && self.is_behind_its_mark()),
             is_confirmed: self.doubt.is_confirmed(),
             marks: self.marks,
@@ -71,8 +72,8 @@ impl Consensus {
 
     pub(super) fn ask(&mut self, now: Now, peer: u8, nonce: u64) {
         let (is_halted, loss) = (self.halt().is_some(), self.loss.filter(|it| self.stands(*it)));
-        let is_claim = self.restart.is_claiming();
-        self.send(now, peer, Body::Question { nonce, is_claim, is_halted, loss });
+        let (is_claim, resumed_at) = (self.restart.is_claiming(), self.last_stamp().resumed.at);
+        self.send(now, peer, Body::Question { nonce, is_claim, is_halted, loss, resumed_at });
     }
 
     /// Returns whether `message` may be read. If not, its sender is told what it lacks.
@@ -98,13 +99,21 @@ impl Consensus {
         false
     }
 
-    pub(super) fn on_question(&mut self, now: Now, from: u8, nonce: u64) {
+    pub(super) fn on_question(&mut self, now: Now, from: u8, nonce: u64, resumed_at: Timestamp) {
         if self.restart.asked(from, nonce) {
             self.forget_progress(from);
             self.shortcut.forget(from);
             self.doubt.asked_by(from);
         }
-        self.send(now, from, Body::Answer { nonce, report: self.report().into() });
+        let missed = self.first_resumption_after(resumed_at).unwrap_or_default();
+        let report = Report { missed, ..self.report() }.into();
+        self.send(now, from, Body::Answer { nonce, report });
+    }
+
+    fn first_resumption_after(&self, time: Timestamp) -> Option<Resumed> {
+        Some(self.last_stamp().resumed).filter(|last| last.at > time)?;
+        let unapplied = self.entries_after(0).filter_map(|entry| Some(entry.stamp()?.resumed));
+        self.resumptions.iter().copied().chain(unapplied).find(|it| it.at > time)
     }
 
     pub(super) fn on_answer(&mut self, now: Now, from: u8, nonce: u64, report: Report) {
@@ -149,8 +158,9 @@ impl Consensus {
 
     /// A replica that had no part in resuming the log, because it was retired or its disk was missing,
     /// may hold what was given up. Raft would let it serve that, or else overwrite the only copy.
+    /// It goes by the first resumption that it has missed, since a later one keeps later offsets.
     fn check_not_abandoned(&mut self) {
-        let resumed = self.restart.survey().map(Survey::resumed).unwrap_or_default();
+        let resumed = self.restart.survey().map(Survey::missed).unwrap_or_default();
         let last = self.last_stamp();
         let committed = self.node.store().stamp_at(self.node.raft.raft_log.committed);
         // One that took part may have entries that were never committed, and so may one being refilled.
@@ -320,7 +330,8 @@ impl Consensus {
             self.snapshot = Some(base);
         }
         let previous = Stamp { resumed, ..previous.in_new_epoch(self.fresh_epoch()) };
-        let data = Draft::new(previous, resumed.at).finish(false).1.into();
+        // It closes a segment, so that the archive soon knows what has been given up.
+        let data = Draft::new(previous, resumed.at).finish(true).1.into();
         let entry = Entry { id: LogId { term, index: after.index + 1 }, data };
         let log = &mut self.node.raft.raft_log;
         let appended = log.maybe_append(after.index, after.term, 0, &[to_raft(&entry)]);

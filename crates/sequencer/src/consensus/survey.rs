@@ -51,6 +51,8 @@ pub struct Report {
     pub end: Timestamp,
     /// Of its synced log.
     pub resumed: Resumed,
+    /// The first resumption in its log that is later than the asker's last.
+    pub missed: Resumed,
     /// Its disk was found new, damaged or old, and has not reached a floor since.
     pub is_suspect: bool,
     /// See [`super::doubt`].
@@ -88,12 +90,13 @@ impl Survey {
         self.greatest(|report| report.synced.index)
     }
 
-    pub fn resumed(&self) -> Resumed {
-        self.0.iter().map(|report| report.resumed).max_by_key(|it| it.at).unwrap_or_default()
+    /// The first resumption that the asker's log lacks, of the log that was resumed last.
+    pub fn missed(&self) -> Resumed {
+        self.0.iter().max_by_key(|it| it.resumed.at).map(|it| it.missed).unwrap_or_default()
     }
 
     pub fn resumed_at(&self) -> Timestamp {
-        self.resumed().at
+        self.greatest(|report| report.resumed.at)
     }
 
     pub fn latest_loss(&self) -> Option<Loss> {

@@ -11,7 +11,13 @@ const NOW: Now = Now { monotonic: Duration::ZERO, wall: Timestamp::ZERO };
 const LAST: LogId = LogId { term: 1, index: 1 };
 
 fn question(nonce: u64) -> Body {
-    Body::Question { nonce, is_claim: false, is_halted: false, loss: None }
+    Body::Question {
+        nonce,
+        is_claim: false,
+        is_halted: false,
+        loss: None,
+        resumed_at: Timestamp::ZERO,
+    }
 }
 
 /// Replica 0 of three, with the other two played by the test.

@@ -180,6 +180,11 @@ impl Archiving {
         self.absence.as_deref().or(self.store_problem.as_deref())
     }
 
+    /// Whether the log up to `time` has yet to be archived, and nothing is known to prevent that.
+    pub fn is_storing(&self, time: Timestamp) -> bool {
+        self.archived_through < time && self.problem().is_none()
+    }
+
     pub fn is_store_present(&self) -> bool {
         self.serial.is_some() && self.absence.is_none()
     }

@@ -54,6 +54,7 @@ impl Replica {
         let Some(survey) = self.consensus.halt() else {
             return match self.consensus.unanswered() {
                 Some(peers) => waiting(&peers),
+                None if self.is_yet_to_archive(confirmed) => waiting("the archive to record it"),
                 None if self.audit.lacks_witness() => self.halt_unvouched(now, confirmed, approval),
                 None => Reply::Resumption(Resumption::NotHalted),
             };
@@ -88,15 +89,28 @@ impl Replica {
             }
             return waiting("every replica to confirm that it has stopped");
         };
-        // The archive does not keep tags, so their window must pass.
+        // The archive does not keep tags, so their window must pass. If the clocks allow, it waits for
+        // that. A log that ran ahead of them could be resumed again at an offset that it had used.
         let floor = if archived.is_some() { end.plus(ONCE_WINDOW) } else { end };
         let time = self.clock.latest(now);
+        if (end..floor).contains(&time) {
+            return waiting("ten seconds to pass since the end of the archive");
+        }
         let used = found.into_iter().flat_map(End::positions).map(|it| it.offset);
         let used = used.fold(loss.through.max(survey.end()), Timestamp::max);
         let at = Timestamp(time.max(floor).max(used).0 + 1);
         let resumed = Resumed { at, lost_after, kept_through: end };
         self.consensus.resume(kept, archived.cloned(), resumed, time);
         Reply::Resumption(Resumption::Begun { at })
+    }
+
+    /// Whether the order has been obeyed, but only disks know of it. Were those lost too, a disk of
+    /// the history that it gave up would pass for the best. A store that is away is not waited for.
+    fn is_yet_to_archive(&self, confirmed: Option<Timestamp>) -> bool {
+        let Resumed { at, lost_after, .. } = self.consensus.last_stamp().resumed;
+        confirmed == Some(lost_after)
+            && self.consensus.fresh_leader().is_none()
+            && self.archiving.is_storing(at)
     }
 
     /// No witness can vouch for the leader's log, so governance may give up whatever followed it. The

@@ -345,3 +345,56 @@ fn the_log_halts_again_if_the_disk_that_it_was_resumed_from_is_lost_before_it_is
     world.restart(0, |disk, _| wipe(disk));
     stays_halted(&mut world);
 }
+
+/// Returns a disk that holds "lost", which an operator has given up.
+fn with_a_history_given_up() -> (World, FakeDisk) {
+    let (mut world, member) = running(3, Retention::default());
+    world.lose_power(2);
+    world.say(member, "lost");
+    world.run_ms(1500);
+    world.members[member].is_frozen = true;
+    let found = world.machines[0].disk.copy();
+    (0..2).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.start(2);
+    let lost_after = Some(world.resume_log());
+    world.until("the operator is told that it is done", |world| {
+        world.order(2, Request::Resume { lost_after });
+        world.told_operator.take() == Some(Resumption::NotHalted)
+    });
+    (world, found)
+}
+
+#[test]
+fn a_second_disaster_does_not_bring_back_what_the_first_gave_up() {
+    let (mut world, found) = with_a_history_given_up();
+    world.restart(0, |disk, _| *disk = found);
+    (1..3).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.resume_log();
+    assert_eq!(world.whole_log(), ["founding", "ready", "end"]);
+}
+
+#[test]
+fn a_lost_disk_that_turns_up_after_a_second_resumption_is_refused_too() {
+    let (mut world, found) = with_a_history_given_up();
+    world.all_ready();
+    world.run_ms(2000);
+    (0..2).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.resume_log();
+    world.all_ready();
+    world.machines[0].may_end = true;
+    world.restart(0, |disk, _| *disk = found);
+    goes_on(&mut world, 0, 1..3);
+    assert_eq!(world.machines[0].ended_with.as_deref(), Some("LOG_ABANDONED"));
+}
+
+/// Or a second resumption, which goes by the clocks, could use the same offsets again.
+#[test]
+fn a_log_that_goes_on_from_the_archive_does_not_run_ahead_of_the_clocks() {
+    let (mut world, member) = running(3, SMALL);
+    fill_segments(&mut world, member);
+    world.members[member].is_frozen = true;
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.resume_log();
+    world.all_ready();
+    assert!(world.health(0).offset <= world.true_time().0 + 1000);
+}
