@@ -110,7 +110,7 @@ pub enum Reply {
     Abandoned(Vec<Abandoned>),
     /// The last word, in answer to [`Request::Resume`].
     Resumption(Resumption),
-    /// The last word, in answer to [`Request::Retire`]: which replica is retired now.
+    /// The last word, in answer to [`Request::Retire`]: which replica is retired now, on disk too.
     Retired(Option<u8>),
     /// The last word, in answer to an order that a quorum of the governors has not signed.
     NotApproved {
@@ -123,6 +123,8 @@ pub enum Reply {
     Preview(Preview),
     /// From a busy leader, before a head or later: read from this replica instead, if it answers.
     Prefer(u8),
+    /// The last word, in answer to [`Request::Retire`]: ask again, as the replica waits for this.
+    Pending(String),
 }
 
 /// How far an operator's order to resume the log has got.

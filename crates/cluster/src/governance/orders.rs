@@ -119,15 +119,15 @@ pub async fn retirement(
             match replicas.ask(other, &request, &unsigned).await {
                 Some(Reply::NotApproved { serial, .. }) => break latest = latest.max(serial),
                 Some(_) => break,
-                None => pause(deadline, other).await?,
+                None => pause(deadline, other, None).await?,
             }
         }
     }
     Ok(Order::RetireSequencer { replica, is_retired, serial: latest })
 }
 
-/// Returns once all the others know. One replica that takes the order tells the rest, so it is enough
-/// that one knows the governors.
+/// Returns once all the others have it on disk. One replica that takes the order tells the rest, so it
+/// is enough that the one with the latest log knows the governors.
 async fn set_retired(
     replicas: &Replicas,
     (replica, is_retired, serial): (u8, bool, u64),
@@ -138,9 +138,10 @@ async fn set_retired(
     // Twice, since one that had just lost its disk may have answered before it heard the others.
     let mut rounds = 0;
     while rounds < 2 {
-        let (mut unconvinced, mut refusals) = (None, Vec::new());
+        let (mut unconvinced, mut refusals) = (Vec::new(), Vec::new());
         for &other in &others {
-            match replicas.ask(other, &request, approval).await {
+            let reply = replicas.ask(other, &request, approval).await;
+            match reply {
                 Some(Reply::Retired(Some(retired))) if retired != replica => {
                     let message = format!("sequencer-{retired} is retired. Reinstate it first.");
                     return Err(ClusterError::new("INVALID_REQUEST", message));
@@ -153,24 +154,28 @@ async fn set_retired(
                 Some(Reply::NotApproved { threshold, .. }) => refusals.push(threshold),
                 _ => {}
             }
-            unconvinced = Some(other);
+            unconvinced.push((other, reply));
         }
-        match (unconvinced, refusals.iter().flatten().max()) {
+        // One that is silent is the likeliest cause of the others' waiting.
+        let awaited = unconvinced.into_iter().min_by_key(|(_, reply)| reply.is_some());
+        match (awaited, refusals.iter().flatten().max()) {
             (_, Some(&threshold)) if refusals.len() == others.len() => {
                 return Err(not_approved(threshold, None));
             }
-            (Some(other), _) => pause(deadline, other).await?,
+            (Some((other, reply)), _) => pause(deadline, other, reply).await?,
             (None, _) => rounds += 1,
         }
     }
     Ok(())
 }
 
-async fn pause(deadline: Instant, awaited: u8) -> Result<(), ClusterError> {
+async fn pause(deadline: Instant, awaited: u8, reply: Option<Reply>) -> Result<(), ClusterError> {
     if Instant::now() >= deadline {
-        let message = format!(
-            "sequencer-{awaited} does not answer. Start it, and give the same command again."
-        );
+        let trouble = match reply {
+            Some(Reply::Pending(what)) => format!("is waiting for {what}. See to that"),
+            _ => "does not answer. Start it".to_owned(),
+        };
+        let message = format!("sequencer-{awaited} {trouble}, and give the same command again.");
         return Err(ClusterError::new("NOT_READY", message).retryable());
     }
     tokio::time::sleep(POLL_INTERVAL).await;

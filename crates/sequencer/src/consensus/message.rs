@@ -11,7 +11,7 @@ use super::doubt::Assurance;
 use super::entries::{from_raft, to_raft};
 use super::fail_slow::Probe;
 use super::marks::Marks;
-use super::retirement::Retirement;
+use super::retirement::{Consultation, Retirement};
 use super::survey::{Loss, Report};
 use crate::entry::{Base, Entry, LogId};
 use crate::spare::Synced;
@@ -46,6 +46,13 @@ impl PeerMessage {
     pub(crate) fn members_synced(&self) -> Option<&Synced> {
         match &self.body {
             Body::MembersSynced(synced) => Some(synced),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn consultation(&self) -> Option<&Consultation> {
+        match &self.body {
+            Body::Consultation(consultation) => Some(consultation),
             _ => None,
         }
     }
@@ -110,6 +117,8 @@ pub(super) enum Body {
     Upload,
     /// The sender hears another run of the receiver than the one whose pass this shows.
     Unheard,
+    /// For the replica, which knows the governors.
+    Consultation(Box<Consultation>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

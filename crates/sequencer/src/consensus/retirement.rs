@@ -9,11 +9,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stream::{Approval, Order};
 
 use super::Consensus;
-use super::message::Body;
-use crate::entry::Entry;
-use crate::{Output, Write};
+use super::message::{Body, PeerMessage};
+use crate::entry::{Entry, LogId};
+use crate::{Now, Output, Write};
 
 /// The latest of an operator's orders. The greatest spreads to every replica, and is kept on disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,6 +31,21 @@ impl Retirement {
     }
 }
 
+/// Before a replica takes an order, it asks whether the others know of later governors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Consultation {
+    Question {
+        nonce: u64,
+        order: Order,
+        approval: Approval,
+    },
+    Answer {
+        nonce: u64,
+        /// If its governors have not approved: its last stamped entry, and how many of them must sign.
+        objection: Option<(LogId, usize)>,
+    },
+}
+
 impl Consensus {
     pub fn retired(&self) -> Option<u8> {
         self.restart.retirement().retired()
@@ -39,18 +55,38 @@ impl Consensus {
         self.restart.retirement().serial
     }
 
+    /// Whether a loss of power would leave the latest order in force.
+    pub fn is_retirement_synced(&self) -> bool {
+        self.retirement_write.is_none()
+    }
+
     /// Committed or not.
     pub fn entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
         self.node.store().entries.iter().skip_while(move |entry| entry.id.index <= index)
     }
 
     /// Only one replica is retired at a time, and none of three, which could then lose no other disk.
+    pub fn can_set_retired(&self, replica: u8, is_retired: bool) -> bool {
+        self.seat.replica_count == 5
+            && replica < self.seat.replica_count
+            && self.retired() == (!is_retired).then_some(replica)
+    }
+
     pub fn set_retired(&mut self, now: Duration, replica: u8, is_retired: bool) {
-        let is_possible = self.seat.replica_count == 5 && replica < self.seat.replica_count;
-        if is_possible && self.retired() == (!is_retired).then_some(replica) {
+        if self.can_set_retired(replica, is_retired) {
             let serial = self.restart.retirement().serial.saturating_add(1);
             self.note_retirement(now, Retirement { serial, replica, is_retired });
         }
+    }
+
+    /// Whether `message` may be from the process that has its sender's seat.
+    pub fn may_hear(&self, from: u8, message: &PeerMessage) -> bool {
+        self.seat.others().any(|it| it == from)
+            && self.restart.hears(from, message.run) != Some(false)
+    }
+
+    pub fn consult(&mut self, now: Now, peer: u8, consultation: Consultation) {
+        self.send(now, peer, Body::Consultation(consultation.into()));
     }
 
     pub(super) fn note_retirement(&mut self, now: Duration, new: Retirement) {
@@ -65,7 +101,8 @@ impl Consensus {
         if may_have_been_skipped {
             self.step_down();
         }
-        self.submit(now, Write { retirement: Some(new), ..Write::default() });
+        self.retirement_write =
+            Some(self.submit(now, Write { retirement: Some(new), ..Write::default() }));
     }
 
     /// A message may have waited for the disk since before the last order.

@@ -45,6 +45,7 @@ impl Consensus {
             self.outputs.extend(write.held);
         }
         self.repaired_by.take_if(|write| *write <= number);
+        self.retirement_write.take_if(|write| *write <= number);
         self.check_floor(now.monotonic);
         if self.shortcut.is_open && self.leading() == Some(self.synced.term) {
             self.seat.others().for_each(|peer| self.send(now, peer, Body::Synced(self.synced)));

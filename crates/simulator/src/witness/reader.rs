@@ -107,6 +107,7 @@ impl Reader {
             | Reply::Prefer(_)
             | Reply::Resumption(_)
             | Reply::NotApproved { .. }
+            | Reply::Pending(_)
             | Reply::Retired(_) => {}
             Reply::Alive | Reply::Redirect(_) | Reply::Refused(_) | Reply::Broken(_) => {}
         }
