@@ -30,6 +30,7 @@ use stream::{Amendment, Approval, Council, Event, Quota, StreamError, Submission
 pub use self::admission::Application;
 pub use self::governors::Candidate;
 use self::governors::{Credentials, not_governance};
+pub use self::moving::{Relocated, relocate_missing_sequencer};
 pub use self::orders::{Obeyed, Resumed, order_alone, preview_resumption, retirement};
 pub(crate) use self::proposal::fingerprint;
 pub use self::proposal::{Enacted, Proposal, Review};
@@ -128,10 +129,7 @@ impl Governance {
             Vec::new,
             Governor::START,
         )?;
-        let records = match folder.join(CONSORTIUM_FILE).exists() {
-            true => folder.to_owned(),
-            false => cluster.dir().join(GOVERNANCE_FOLDER),
-        };
+        let records = records_of(&cluster, folder);
         let governor = Governor::new(credentials.keys.clone());
         let mut this = Self { cluster, credentials, records, governor, link, events, _alone };
         let deadline = Instant::now() + PATIENCE;
@@ -442,6 +440,13 @@ impl Governance {
             )));
         }
         Ok(file)
+    }
+}
+
+fn records_of(cluster: &Cluster, folder: &Path) -> PathBuf {
+    match folder.join(CONSORTIUM_FILE).exists() {
+        true => folder.to_owned(),
+        false => cluster.dir().join(GOVERNANCE_FOLDER),
     }
 }
 

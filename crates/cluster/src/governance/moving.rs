@@ -1,10 +1,98 @@
 //! Moving a sequencer replica. Members hear of it from the registry, and its peers from itself.
 
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use ledger::Offset;
 use seal::Change;
 
-use super::{Approve, Governance, Made, Motion, Paperwork};
-use crate::layout::NODE_FILE;
-use crate::{ClusterError, Endpoint, NodeFile, Role, RoleConfig, ServerPlan, bundle};
+use super::{Approve, Credentials, Governance, Made, Motion, PATIENCE, Paperwork, records_of};
+use crate::layout::{CONSORTIUM_FILE, NODE_FILE};
+use crate::processes::POLL_INTERVAL;
+use crate::{
+    Cluster, ClusterError, Consortium, Endpoint, Node, NodeFile, Role, RoleConfig, ServerPlan,
+    bundle, files,
+};
+
+/// What became of a replica that the halted log was waiting for.
+pub enum Relocated {
+    /// It runs at its new address, where this cluster has it.
+    Started(Cluster),
+    /// This folder must be laid over its bundle, on its new machine.
+    ToCopy(PathBuf),
+}
+
+/// The first half of a move, for when the log is halted and the replica does not answer. `None` if
+/// that is not so. The registry cannot change until the replica runs, so its own file goes first.
+///
+/// That vouches for no disk, and takes no approval. An address gives no authority, and the replica goes
+/// through the restart rule as it would at the old one. If another has restarted too, the leader then
+/// needs a witness for its log.
+pub async fn relocate_missing_sequencer(
+    binary: &Path,
+    cluster: &Cluster,
+    folder: &Path,
+    name: &str,
+    (address, health): (Endpoint, Option<Endpoint>),
+) -> Result<Option<Relocated>, ClusterError> {
+    let node = sequencer(cluster, name)?;
+    let others = readiness(cluster, |it| it != name).await;
+    let is_halted = others.contains(&Some(false)) && !others.contains(&Some(true));
+    if !is_halted || shell::health::probe(&node.health).await.is_ok() {
+        return Ok(None);
+    }
+    Credentials::load(cluster, folder)?;
+    let mut next: Consortium =
+        files::read_toml(&records_of(cluster, folder).join(CONSORTIUM_FILE))?;
+    next.sequencers[node.replica] = moved(&next, node, address, health);
+    let next = next.checked()?;
+    let path = cluster.node_dir_anywhere(node).join(NODE_FILE);
+    let mut file = NodeFile::load(&path)?;
+    settle_in(&mut file, &next, node);
+    file.save(&path)?;
+
+    let cluster = cluster.as_in(&next);
+    if let Some(update) = bundle::write_update(&cluster, node, &[NODE_FILE.into()], Offset::ZERO)? {
+        return Ok(Some(Relocated::ToCopy(update)));
+    }
+    crate::restart(binary, &cluster, name).await?;
+    let deadline = Instant::now() + PATIENCE;
+    while readiness(&cluster, |_| true).await.contains(&Some(false)) && Instant::now() < deadline {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(Some(Relocated::Started(cluster)))
+}
+
+/// Of the sequencers with these names: whether each is ready, if it answers.
+async fn readiness(cluster: &Cluster, is_wanted: impl Fn(&str) -> bool) -> Vec<Option<bool>> {
+    let mut found = Vec::new();
+    for node in cluster.nodes_with(Role::Sequencer).filter(|it| is_wanted(&it.name)) {
+        found.push(shell::health::probe(&node.health).await.ok().map(|health| health.ready));
+    }
+    found
+}
+
+fn sequencer<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Node, ClusterError> {
+    let message = || format!("{name} is no sequencer. Name one, such as sequencer-0.");
+    let node = Some(cluster.node(name)?).filter(|node| node.role == Role::Sequencer);
+    node.ok_or_else(|| ClusterError::config(message()))
+}
+
+fn moved(now: &Consortium, node: &Node, address: Endpoint, health: Option<Endpoint>) -> ServerPlan {
+    let old = now.sequencers[node.replica].clone();
+    ServerPlan { address, health: health.unwrap_or(old.health), ..old }
+}
+
+/// Changes a replica's own file to where `next` has it.
+fn settle_in(file: &mut NodeFile, next: &Consortium, node: &Node) {
+    let ServerPlan { address, health, .. } = &next.sequencers[node.replica];
+    if let RoleConfig::Sequencer(config) = &mut file.role {
+        config.replicas = next.sequencer_addresses();
+        config.listen = address.listen.to_string();
+        config.moved_to = Some(address.advertised.to_string());
+        file.health = health.listen.to_string();
+    }
+}
 
 impl Governance {
     /// The replica goes on at its old address until it is started again. Nodes try both meanwhile.
@@ -14,14 +102,8 @@ impl Governance {
         address: Endpoint,
         health: Option<Endpoint>,
     ) -> Result<Motion, ClusterError> {
-        let node = self.cluster.node(name)?;
-        if node.role != Role::Sequencer {
-            return Err(ClusterError::config(format!(
-                "{name} is no sequencer. Name one, such as sequencer-0."
-            )));
-        }
-        let old = self.consortium()?.sequencers.swap_remove(node.replica);
-        let plan = ServerPlan { address, health: health.unwrap_or(old.health), ..old };
+        let node = sequencer(&self.cluster, name)?;
+        let plan = moved(&self.consortium()?, node, address, health);
         let (replica, address) = (node.replica as u8, plan.address.advertised.to_string());
         let change = Change::MoveSequencer { replica, address };
         Ok(Motion { change, paperwork: Some(Paperwork::Sequencer(plan)) })
@@ -53,11 +135,8 @@ impl Governance {
             if let Some(listed) = file.role.sequencers().and_then(|it| it.get_mut(node.replica)) {
                 listed.clone_from(&address);
             }
-            if let (RoleConfig::Sequencer(config), true) = (&mut file.role, path == own_file) {
-                config.replicas = next.sequencer_addresses();
-                (config.listen, config.moved_to) =
-                    (plan.address.listen.to_string(), Some(address.clone()));
-                file.health = plan.health.listen.to_string();
+            if path == own_file {
+                settle_in(&mut file, &next, &node);
             }
             file.save(&path)?;
         }

@@ -131,6 +131,49 @@ async fn every_sequencer_moves_and_nodes_with_old_files_follow() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_sequencer_whose_site_is_gone_is_moved_though_the_log_is_halted_without_it() {
+    /// The replica that the command starts belongs to no supervisor.
+    struct Down(TestCluster);
+    impl Drop for Down {
+        fn drop(&mut self) {
+            self.0.nodes.kill_all();
+            let _ = support::harbourline().args(["down", "--dir"]).arg(self.0.dir()).output();
+        }
+    }
+    let test = &Down(TestCluster::start().await).0;
+    let cluster = test.cluster();
+    fund(cluster, "bank-a", "EUR", 100).await;
+    ["sequencer-0", "sequencer-1"].iter().for_each(|it| test.nodes.kill(it).unwrap());
+    fs::remove_dir_all(cluster.data_dir("sequencer-0")).unwrap();
+    test.nodes.start_node("sequencer-1").unwrap();
+    support::eventually("the two that are left have halted", async || {
+        for name in ["sequencer-1", "sequencer-2"] {
+            shell::health::probe(&cluster.node(name).unwrap().health)
+                .await
+                .ok()
+                .filter(|it| !it.ready)?;
+        }
+        Some(())
+    })
+    .await;
+
+    let old: SocketAddr =
+        cluster.node("sequencer-0").unwrap().address.as_ref().unwrap().parse().unwrap();
+    let new = SocketAddr::new(old.ip(), old.port() + 1000).to_string();
+    let words = ["govern", "move-sequencer", "sequencer-0", &new, "--dir"];
+    let made = success(support::harbourline().args(words).arg(test.dir()));
+    let recorded = cluster::Cluster::load(test.dir()).unwrap();
+    assert_eq!(recorded.node("sequencer-0").unwrap().address, Some(new));
+    let at = Offset(made["offset"].as_u64().unwrap());
+    let health = &cluster.node("bank-a").unwrap().health;
+    support::eventually("a member has read it", async || {
+        shell::health::probe(health).await.ok().filter(|it| it.ready && it.offset >= at.0)
+    })
+    .await;
+    assert_eq!(balance(cluster, "bank-a", "EUR", at).await, 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_timeout_changes_while_trades_flow() {
     let market = Market::open().await;
     market.govern("set-timeout 30s").await;

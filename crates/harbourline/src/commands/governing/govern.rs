@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cluster::{
     Address, Application, Candidate, Cluster, ClusterError, Enacted, Endpoint, Governance, Motion,
-    NewKeys, Order, Proposal,
+    NewKeys, Order, Proposal, Relocated,
 };
 use ledger::{Instrument, InstrumentKind, Offset, Party};
 use seal::{Change, Listing, Subject};
@@ -16,7 +16,7 @@ use super::report;
 use crate::cluster_dir::ClusterDir;
 use crate::failure::Failure;
 use crate::output::Output;
-use crate::process::block_on;
+use crate::process::{block_on, this_binary};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -307,7 +307,7 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
             let address =
                 Endpoint { listen: listen.unwrap_or(address.clone()), advertised: address };
             let health = health_port.map(|port| address.at_port(port));
-            governed.change(output, |it| it.move_sequencer(&node, address, health))
+            governed.move_sequencer(output, &node, address, health)
         }
         Action::SetTimeout { timeout, governed } => {
             governed.change(output, |it| it.set_decision_timeout(timeout))
@@ -399,16 +399,47 @@ impl Governed {
         output: Output,
         draft: impl AsyncFnOnce(&Governance) -> Result<Motion, ClusterError>,
     ) -> Result<ExitCode, Failure> {
-        self.governor.act(async |cluster, key| {
-            let mut governance = Governance::open(cluster.clone(), key).await?;
-            if let Some(file) = &self.propose {
-                let motion = draft(&governance).await?;
-                let proposal = governance.propose(motion, self.valid_for)?;
-                return sign(proposal, file, &cluster, key, output).await;
+        self.governor.act(async |cluster, key| self.enact(cluster, key, output, draft).await)
+    }
+
+    async fn enact(
+        &self,
+        cluster: Cluster,
+        key: &Path,
+        output: Output,
+        draft: impl AsyncFnOnce(&Governance) -> Result<Motion, ClusterError>,
+    ) -> Result<ExitCode, Failure> {
+        let mut governance = Governance::open(cluster.clone(), key).await?;
+        if let Some(file) = &self.propose {
+            let motion = draft(&governance).await?;
+            let proposal = governance.propose(motion, self.valid_for)?;
+            return sign(proposal, file, &cluster, key, output).await;
+        }
+        governance.check_is_quorum()?;
+        let made = governance.enact(draft(&governance).await?).await?;
+        report::change(governance.cluster(), made, output).await
+    }
+
+    fn move_sequencer(
+        self,
+        output: Output,
+        node: &str,
+        address: Endpoint,
+        health: Option<Endpoint>,
+    ) -> Result<ExitCode, Failure> {
+        self.governor.act(async |mut cluster, key| {
+            if self.propose.is_none() {
+                let (binary, to) = (this_binary()?, (address.clone(), health.clone()));
+                match cluster::relocate_missing_sequencer(&binary, &cluster, key, node, to).await? {
+                    Some(Relocated::ToCopy(bundle)) => {
+                        return report::relocation(node, &bundle, output);
+                    }
+                    Some(Relocated::Started(moved)) => cluster = moved,
+                    None => {}
+                }
             }
-            governance.check_is_quorum()?;
-            let made = governance.enact(draft(&governance).await?).await?;
-            report::change(governance.cluster(), made, output).await
+            self.enact(cluster, key, output, async |it| it.move_sequencer(node, address, health))
+                .await
         })
     }
 

@@ -53,6 +53,17 @@ pub async fn change(cluster: &Cluster, made: Made, output: Output) -> Result<Exi
     Ok(ExitCode::SUCCESS)
 }
 
+pub fn relocation(node: &str, bundle: &Path, output: Output) -> Result<ExitCode, Failure> {
+    let text = format!(
+        "The log is halted without {node}, so the move is not announced yet.\n\
+         Copy {} over the bundle on its new machine, and `run` it there.\n\
+         Once the sequencers are ready, give the same command again.",
+        bundle.display()
+    );
+    output.print(text, json!({ "announced": false, "node": node, "bundle": bundle }))?;
+    Ok(ExitCode::FAILURE)
+}
+
 pub fn order(obeyed: Obeyed, output: Output) -> Result<ExitCode, Failure> {
     let (node, is_retired) = match obeyed {
         Obeyed::Retirement { replica, is_retired } => (format!("sequencer-{replica}"), is_retired),
