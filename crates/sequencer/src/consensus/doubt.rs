@@ -68,7 +68,7 @@ impl Doubt {
         self.is_assured
     }
 
-    pub(super) fn raise(&mut self) {
+    pub fn raise(&mut self) {
         self.replicas[self.own].is_in_doubt = true;
         self.is_assured = false;
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Consensus;
+use super::doubt::Doubt;
 use super::message::Body;
 use crate::entry::LogId;
 use crate::{Now, Write};
@@ -60,6 +61,20 @@ impl Consensus {
         }
         self.gossip_marks_at = now.monotonic + GOSSIP_EVERY;
         self.seat.others().for_each(|peer| self.send(now, peer, Body::Marks(self.marks)));
+    }
+
+    /// A replica that finds itself behind its mark as it runs is a snapshot of one that had gone further.
+    pub(super) fn hear_marks(&mut self, now: Now, marks: Marks) {
+        self.marks.merge(marks);
+        if self.restart.waiting_for().is_none()
+            && !self.is_suspect
+            && self.marks.of(self.seat.replica) > self.mark_at_rejoining
+            && self.is_behind_its_mark()
+        {
+            self.restart.start_over(now.wall.0 ^ self.marks.of(self.seat.replica).index);
+            self.doubt = Doubt::new(self.seat);
+            self.step_down();
+        }
     }
 
     /// Whether its disk is known to be an old one.

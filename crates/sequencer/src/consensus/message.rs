@@ -30,6 +30,8 @@ pub struct PeerMessage {
     pub(crate) wall_clock: Timestamp,
     /// Members' backups cover the log up to here, as far as the sender knows. The replica fills it in.
     pub(crate) covered_through: Timestamp,
+    /// Whether the sender has seen no commit for longer than an election takes. The replica fills it in.
+    pub(crate) is_out_of_touch: bool,
     pub(super) body: Body,
 }
 
@@ -57,6 +59,10 @@ impl PeerMessage {
         }
     }
 
+    pub(crate) fn grants_pre_vote(&self) -> bool {
+        matches!(self.body, Body::Raft { call: Call::Vote { pre_vote: true, granted: true }, .. })
+    }
+
     pub(crate) fn asks_to_upload(&self) -> bool {
         self.body == Body::Upload
     }
@@ -79,6 +85,7 @@ impl PeerMessage {
             assurance: Assurance::None,
             wall_clock: Timestamp::ZERO,
             covered_through: Timestamp::ZERO,
+            is_out_of_touch: false,
             body,
         }
     }

@@ -142,6 +142,7 @@ impl Consensus {
     fn rejoin(&mut self, now: Duration, term: u64) {
         self.check_not_abandoned();
         self.adopt(term);
+        self.mark_at_rejoining = self.marks.of(self.seat.replica);
         match self.restart.survey().filter(|survey| survey.has_chosen()) {
             _ if self.abandoned_after.is_some() => {}
             Some(survey) => {
@@ -228,6 +229,16 @@ impl Consensus {
     /// to keep beside it.
     pub(super) fn mark(&self) -> (u64, Marks) {
         (self.node.raft.raft_log.committed.min(self.synced.index), self.marks)
+    }
+
+    /// Asks all the others how far their logs reach, unless it is asking already, and takes a new floor.
+    pub fn survey_all(&mut self) {
+        self.restart.look_into_it();
+    }
+
+    /// How many rounds have been complete, and where the longest log of the last one ended.
+    pub fn last_survey(&self) -> (u64, Timestamp) {
+        (self.restart.survey_count, self.restart.survey().map(Survey::end).unwrap_or_default())
     }
 
     /// The round for which this replica has halted, if it has.

@@ -33,6 +33,9 @@
 //!   second shows that every other replica hears the same ones.
 //! - Any other run is told so. It begins again if it has yet to join, and otherwise ends.
 //!
+//! A machine that runs on from a snapshot of its memory has not started. It goes through the rule once
+//! a peer shows it [its mark](super::marks). Until then only outside witnesses can hold it back.
+//!
 //! The `models` crate checks both rules exhaustively, and shows what goes wrong without each part.
 
 use std::time::Duration;
@@ -46,6 +49,9 @@ const REPEAT_QUESTION: Duration = Duration::from_millis(50);
 /// Long enough for an election to finish, which new lines would interrupt.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 const ASK_AGAIN_WHILE_HALTED: Duration = Duration::from_millis(100);
+/// A run ends once it has been told for this long that another has its seat. A peer that runs on from
+/// a snapshot may say so wrongly, until it finds that out.
+const UNHEARD_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
@@ -91,6 +97,10 @@ pub struct Restart {
     run: u64,
     /// Whether it has gone on from a round since it last claimed the seat.
     has_joined: bool,
+    /// False once it has started over, since it may be the old process of a replica that was moved.
+    may_claim: bool,
+    /// When it was first and last told that another run has its seat.
+    unheard: Option<(Duration, Duration)>,
     lines: Vec<Line>,
     round: Option<Round>,
     floor: Option<LogId>,
@@ -99,6 +109,8 @@ pub struct Restart {
     term: u64,
     /// Of the last round that was complete.
     survey: Option<Survey>,
+    /// How many were.
+    pub survey_count: u64,
     /// See [`Self::confirmed_halt`].
     is_halt_confirmed: bool,
 }
@@ -114,12 +126,15 @@ impl Restart {
             drawn: 0,
             run: 0,
             has_joined: false,
+            may_claim: true,
+            unheard: None,
             lines,
             round,
             floor,
             ask_at,
             term: 0,
             survey,
+            survey_count: 0,
             is_halt_confirmed: false,
         };
         restart.issue_passes();
@@ -145,9 +160,10 @@ impl Restart {
         self.lines[usize::from(peer)].run.map(|heard| heard == run)
     }
 
-    /// Whether its questions are those of the first round.
+    /// Whether its questions are those of the first round, and claim the seat.
     pub fn is_claiming(&self) -> bool {
-        self.round.as_ref().is_some_and(|round| round.purpose == Purpose::DrawLines)
+        self.may_claim
+            && self.round.as_ref().is_some_and(|round| round.purpose == Purpose::DrawLines)
     }
 
     /// Returns whether `run` is heard from now on, in place of any other.
@@ -160,12 +176,25 @@ impl Restart {
     }
 
     /// A peer hears another run in this seat. Returns whether that is the end of this one.
-    pub fn yield_seat(&mut self) -> bool {
-        if !self.has_joined && !self.is_claiming() {
+    pub fn yield_seat(&mut self, now: Duration) -> bool {
+        let may_try_again = self.may_claim && !self.has_joined;
+        if may_try_again && !self.is_claiming() {
             self.issue_passes();
             self.begin(Purpose::DrawLines);
         }
-        self.has_joined
+        let unbroken = self.unheard.filter(|(_, last)| now < *last + UNHEARD_FOR / 2);
+        let since = unbroken.map_or(now, |(since, _)| since);
+        self.unheard = Some((since, now));
+        !may_try_again && now >= since + UNHEARD_FOR
+    }
+
+    /// Goes through both rounds as if it had started, but takes the seat from nobody. Its memory is a copy's, so with the same seed it
+    /// would draw the numbers that the original has used.
+    pub fn start_over(&mut self, entropy: u64) {
+        self.seed ^= entropy;
+        self.issue_passes();
+        self.set_retirement(self.retirement, true);
+        self.may_claim = false;
     }
 
     /// A number that neither this run nor any other has used.
@@ -209,6 +238,7 @@ impl Restart {
         if as_if_started {
             // The others may have restarted without asking it.
             self.lines.iter_mut().for_each(|line| line.run = None);
+            self.may_claim = true;
         }
         if as_if_started || self.waiting_for().is_some() {
             self.begin(Purpose::DrawLines);
@@ -325,6 +355,7 @@ impl Restart {
             return None;
         }
         let is_repeat = self.halt().is_some_and(|it| it.suspects() == round.survey.suspects());
+        self.survey_count += 1;
         let survey = self.survey.insert(round.survey);
         self.is_halt_confirmed =
             survey.must_halt() && (self.is_halt_confirmed || is_repeat || survey.loss().is_some());

@@ -79,6 +79,7 @@ impl Subject {
         let message = PeerMessage {
             run: from.into(),
             assurance: Assurance::None,
+            is_out_of_touch: false,
             shown,
             issued: 0,
             retirement: Retirement::default(),

@@ -112,6 +112,12 @@ impl Audit {
         self.found.as_ref()
     }
 
+    /// Forgets what it has found, and whatever a job that is out will find.
+    pub fn look_afresh(&mut self, now: Duration) {
+        self.is_look_stale = self.look_at.is_none();
+        (self.look_at, self.found) = (self.look_at.and(Some(now)), None);
+    }
+
     pub fn found(&mut self, now: Duration, end: Result<Box<End>, String>, heads: &mut Heads) {
         if std::mem::take(&mut self.is_look_stale) {
             self.look_at = Some(now);
@@ -137,8 +143,7 @@ impl Replica {
                 lacks_witness: false,
             });
             audit.has_passed = false;
-            audit.is_look_stale = audit.look_at.is_none();
-            (audit.look_at, audit.found) = (audit.look_at.and(Some(now)), None);
+            audit.look_afresh(now);
         }
         audit.hearing.take_if(|_| leading.is_none());
     }

@@ -137,7 +137,11 @@ impl Replica {
     /// A member reads only what is committed, which a replica that has restarted may not know.
     pub(super) fn note_read(&mut self, position: Position) {
         let last = self.consensus.last_stamp();
-        if position.epoch == last.position.epoch && last.authenticates(position) {
+        if !last.authenticates(position) {
+            return;
+        }
+        self.candidacy.witness(position.offset);
+        if position.epoch == last.position.epoch {
             self.read_by_members = position.max(self.read_by_members);
         }
     }
