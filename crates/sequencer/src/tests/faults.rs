@@ -283,8 +283,7 @@ fn storm_with(
     world.say(members[0], "end");
     world.until("all have read", |world| world.members.iter().all(|it| it.has_read("end")));
 
-    let read = world.members[0].read.clone();
-    assert!(world.members.iter().all(|member| member.read == read), "streams differ");
+    let read = world.common_stream();
     assert!(taken.is_subset(&world.members[0].texts().into_iter().collect()), "one was lost");
     for (index, first) in read.iter().enumerate() {
         let window = first.timestamp.plus(ONCE_WINDOW);
