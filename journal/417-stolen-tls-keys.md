@@ -13,3 +13,24 @@ with `server_name` trusts only that. So no secret travels, the consortium's auth
 `nor_do_they_with_the_certificates_of_both_replicas` is in `sequencer/src/replica/connections.rs`.
 
 **Cost.** A profile has one more optional setting. A client is safe only once it has the renewed profile, and a browser is not covered.
+
+## A sequencer's key, and the smaller holes
+
+These were found by reading.
+
+| hole | fix | test |
+| --- | --- | --- |
+| Nothing could replace a sequencer's `node.key` | `govern rekey-sequencer` certifies a new key and replaces its pin, and nodes read the pins at each handshake with a replica | `a_replicas_stolen_key_opens_nothing_once_it_has_been_replaced` in `harbourline/tests/hostile/identity.rs` |
+| One stranger could crowd out a sequencer's handshakes | The oldest handshake of the address that has most makes way, and finished ones no longer count | `a_flood_from_a_few_addresses_or_one_network_displaces_only_itself` in `sequencer/src/node/handshakes.rs` |
+| A stream outlived the identity provider's withdrawal of its key | A token's claims share a flag with their key, which the next fetch of the keys sets | `an_open_stream_ends_when_its_key_is_withdrawn_and_not_before` in `harbourline/tests/api/identity_provider.rs` |
+
+They cost one more command, one read of a small file for each handshake with a replica, and a pass over 2,048 places for each connection during a flood. A connection that a thief has open with a sequencer's old key lasts until that node restarts.
+
+## What stays open
+
+| hole | how far it got | what shows it |
+| --- | --- | --- |
+| A flood of handshakes from about 2,048 addresses, or from the victim's own | The fix above. Before a handshake, its address is all that tells a member from a stranger | `so_does_a_flood_from_as_many_addresses_as_there_are_places` |
+| The directory's key is never rotated, so a retired seed and a copy of the log give the names of later parties | Not built. Each rotation would have to seal a new key for every participant and governor, and a newcomer would need all of the earlier ones | `retired_keys_do_not_open_later_changes_to_the_directory` in `simulator/tests/governance.rs` |
+| One request of 4 MiB, with a good token, can take hundreds of MB to decode | Not built. It needs a count of the fields before they are decoded, in the codec that clients share | `one_request_takes_little_more_memory_than_its_own_size` in `harbourline/tests/api/exhaustion.rs` |
+| No token can be revoked alone. A stranger can keep an API's thread busy. A member that writes to itself faster than the store accepts has others' trades refused | Not attempted | no test |

@@ -1,8 +1,8 @@
 //! A provider's public keys, and what a token that one of them has signed allows.
 
-use api::token::{Claims, Parties};
+use api::token::{Claims, Parties, Signer};
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
 use jsonwebtoken::{Algorithm, DecodingKey, Header, Validation};
 use ledger::{Code, Problem};
 use serde::Deserialize;
@@ -21,6 +21,8 @@ struct Key {
     /// The only one that it may be used with, if the provider says.
     algorithm: Option<Algorithm>,
     public: DecodingKey,
+    material: AlgorithmParameters,
+    signer: Signer,
 }
 
 impl KeySet {
@@ -33,6 +35,17 @@ impl KeySet {
         let document: Document =
             serde_json::from_slice(jwks).map_err(|_| "it is not a JSON Web Key Set")?;
         Ok(Self(document.keys.iter().filter_map(Key::parse).collect()))
+    }
+
+    /// Ends the streams and the waiting calls under each key that `older` had, and this does not.
+    pub(crate) fn succeeding(mut self, older: &Self) -> Self {
+        for old in &older.0 {
+            match self.0.iter_mut().find(|it| (&it.id, &it.material) == (&old.id, &old.material)) {
+                Some(same) => same.signer = old.signer.clone(),
+                None => old.signer.withdraw(),
+            }
+        }
+        self
     }
 
     /// `None` if the token names a key that is not in the set.
@@ -50,7 +63,9 @@ impl KeySet {
         (validation.validate_nbf, validation.leeway) = (true, CLOCK_SKEW_S);
         let decoded = jsonwebtoken::decode::<Value>(token, &key.public, &validation);
         Some(
-            decoded.map_err(|error| explain(error.kind())).and_then(|it| allow(config, &it.claims)),
+            decoded
+                .map_err(|error| explain(error.kind()))
+                .and_then(|it| allow(config, &it.claims, &key.signer)),
         )
     }
 }
@@ -62,7 +77,8 @@ impl Key {
             return None;
         }
         let algorithm = entry.get("alg").map(Algorithm::deserialize).transpose().ok()?;
-        Some(Self { algorithm, public: DecodingKey::from_jwk(&jwk).ok()?, id: jwk.common.key_id })
+        let (public, signer) = (DecodingKey::from_jwk(&jwk).ok()?, Signer::default());
+        Some(Self { algorithm, public, id: jwk.common.key_id, material: jwk.algorithm, signer })
     }
 
     /// A provider that has only one key need not name it in its tokens.
@@ -73,11 +89,12 @@ impl Key {
     }
 }
 
-fn allow(config: &ProviderConfig, payload: &Value) -> Result<Claims, Problem> {
+fn allow(config: &ProviderConfig, payload: &Value, signer: &Signer) -> Result<Claims, Problem> {
     let claims = Claims {
         read: parties(&payload[&config.read_claim]),
         act: parties(&payload[&config.act_claim]),
         expires_at_s: payload["exp"].as_f64().unwrap_or_default() as u64,
+        signer: signer.clone(),
     };
     claims.check_live()?;
     if claims.read == Parties::NONE && claims.act == Parties::NONE {

@@ -59,6 +59,7 @@ impl Provider {
             let began = Some(Instant::now());
             let failure = match self.source.fetch().await {
                 Ok(keys) => {
+                    let keys = keys.succeeding(&self.known.borrow().keys);
                     self.known.send_replace(Known { keys, fetched_at: began, tried_at: began });
                     None
                 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use jsonwebtoken::errors::ErrorKind;
@@ -57,13 +58,37 @@ pub struct Claims {
     /// Since the Unix epoch, by the node's own clock: no decision of the ledger depends on it.
     #[serde(rename = "exp")]
     pub expires_at_s: u64,
+    #[serde(skip)]
+    pub signer: Signer,
 }
+
+/// The key that signed a token, as far as a call that outlasts its check must know it. Clones are one key.
+#[derive(Clone, Debug, Default)]
+pub struct Signer(Arc<AtomicBool>);
+
+impl Signer {
+    pub fn withdraw(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    fn is_withdrawn(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl PartialEq for Signer {
+    fn eq(&self, other: &Self) -> bool {
+        self.is_withdrawn() == other.is_withdrawn()
+    }
+}
+
+impl Eq for Signer {}
 
 impl Claims {
     pub fn new(read: Parties, act: Parties, valid_for: Duration) -> Self {
         let expires_at_s =
             jsonwebtoken::get_current_timestamp().saturating_add(valid_for.as_secs());
-        Self { read, act, expires_at_s }
+        Self { read, act, expires_at_s, signer: Signer::default() }
     }
 
     /// Also fails once the token has expired, so that a stream can ask again before each batch.
@@ -89,6 +114,9 @@ impl Claims {
     }
 
     pub fn check_live(&self) -> Result<(), Problem> {
+        if self.signer.is_withdrawn() {
+            return Err(rejected("The identity provider has withdrawn the token's key"));
+        }
         if jsonwebtoken::get_current_timestamp() < self.expires_at_s {
             return Ok(());
         }
@@ -278,7 +306,12 @@ mod tests {
     #[test]
     fn a_remembered_token_still_expires() {
         let key = key();
-        let claims = Claims { read: Parties::All, act: Parties::All, expires_at_s: 1 };
+        let claims = Claims {
+            read: Parties::All,
+            act: Parties::All,
+            expires_at_s: 1,
+            signer: Default::default(),
+        };
         let token = key.issue(&claims);
         key.remember(&token, claims);
         assert_eq!(key.verify(&token).unwrap_err().code, Code::Unauthenticated);

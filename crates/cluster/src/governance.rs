@@ -12,6 +12,7 @@ mod governors;
 mod moving;
 mod orders;
 mod proposal;
+mod rekeying;
 mod rotation;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub use self::moving::{Relocated, relocate_missing_sequencer};
 pub use self::orders::{Obeyed, Resumed, order_alone, preview_resumption, retirement};
 pub(crate) use self::proposal::fingerprint;
 pub use self::proposal::{Enacted, Proposal, Review};
+pub use self::rekeying::{SequencerKey, rekey_sequencer};
 pub use self::rotation::{NewKeys, new_keys};
 use crate::files::{self, Readers};
 use crate::layout::{CLUSTER_FILE, CONSORTIUM_FILE, GOVERNANCE_FOLDER, NODE_FILE};

@@ -259,8 +259,8 @@ async fn accept(
     let mut tasks = JoinSet::new();
     for connection in (0..).map(ConnectionId) {
         while tasks.try_join_next().is_some() {}
-        let socket = match listener.accept().await {
-            Ok((socket, _)) => socket,
+        let (socket, source) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(10 * TICK).await;
@@ -269,7 +269,7 @@ async fn accept(
         };
         let Dialler { tls, addresses, .. } = dialler.clone();
         let (inputs, member_inputs) = (inputs.clone(), member_inputs.clone());
-        let (turn, offloader) = (handshakes.begin(), offloader.clone());
+        let (turn, offloader) = (handshakes.begin(source.ip()), offloader.clone());
         tasks.spawn(async move {
             let handshake = async move { turn.run(tls.accept(socket)).await };
             let (identity, socket) =

@@ -11,8 +11,11 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PublicKeyData, SignatureAlgorithm,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
+use crate::tls::identity_in;
 use crate::{Fingerprint, NodeError, TlsFiles};
 
 /// Reserved (RFC 2606), so that no real host's name can be taken for an identity.
@@ -149,9 +152,13 @@ impl Authority {
         params
     }
 
-    /// From now on [its certificate](Self::certificate) has this replica's after it. See [`TlsFiles`].
+    /// From now on [its certificate](Self::certificate) has this replica's after it, in place of any
+    /// that the replica had. See [`TlsFiles`].
     pub fn pin_sequencer(&mut self, certificate: &str) {
-        self.certificate = format!("{}\n{certificate}", self.certificate.trim_end());
+        let named = |pem: &str| identity_in(&CertificateDer::from_pem_slice(pem.as_bytes()).ok()?);
+        let listed = self.certificate.split_inclusive("-----END CERTIFICATE-----").map(str::trim);
+        let others = listed.filter(|it| !it.is_empty() && named(it) != named(certificate));
+        self.certificate = others.map(|it| format!("{it}\n")).collect::<String>() + certificate;
     }
 
     /// The certificate (PEM) that every node and client trusts.

@@ -12,9 +12,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
+use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -29,6 +31,8 @@ const ANY_VERSION: &str = "harbourline";
 
 pub type Connection = tokio_rustls::TlsStream<TcpStream>;
 
+type Pins = Vec<(Identity, Fingerprint)>;
+
 /// PEM files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,6 +41,7 @@ pub struct TlsFiles {
     /// nobody else passes for a replica.
     pub authority: PathBuf,
     pub certificate: PathBuf,
+    /// It may hold several, of which the certificate's is used.
     pub key: PathBuf,
 }
 
@@ -45,7 +50,8 @@ pub struct TlsFiles {
 pub struct Tls {
     identity: Identity,
     version: Version,
-    sequencers: Arc<[(Identity, Fingerprint)]>,
+    /// The file of the sequencers' pins, and what it last had.
+    sequencers: Arc<(PathBuf, Mutex<Pins>)>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -59,20 +65,20 @@ impl Tls {
     pub fn load_as(files: &TlsFiles, version: Version) -> Result<Self, NodeError> {
         let TlsFiles { authority, certificate, key } = files;
         let mut roots = RootCertStore::empty();
-        let listed = CertificateDer::pem_file_iter(authority).and_then(Iterator::collect);
-        let mut listed = Vec::into_iter(listed.map_err(unusable(authority))?);
-        let root = listed.next().ok_or("it has no certificate").map_err(unusable(authority))?;
-        let sequencers: Option<_> = listed.map(|it| identity_in(&it).zip(pin_in(&it))).collect();
-        let sequencers = sequencers.ok_or("it pins no node").map_err(unusable(authority))?;
+        let (root, pins) = read_authority(authority)?;
+        let sequencers = Arc::new((authority.clone(), pins.into()));
         roots.add(root).map_err(unusable(authority))?;
         let roots = Arc::new(roots);
         let own = CertificateDer::from_pem_file(certificate).map_err(unusable(certificate))?;
         let identity =
             identity_in(&own).ok_or("it names no node").map_err(unusable(certificate))?;
         let secret = crate::secret::read_or(key, unusable(key))?;
-        let secret = PrivateKeyDer::from_pem_slice(secret.as_bytes()).map_err(unusable(key))?;
-
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let secret = PrivateKeyDer::pem_slice_iter(secret.as_bytes()).flatten().find(|it| {
+            CertifiedKey::from_der(vec![own.clone()], it.clone_key(), &provider).is_ok()
+        });
+        let secret = secret.ok_or("it has no key for the certificate").map_err(unusable(key))?;
+
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = verifier.build().map_err(unusable(authority))?;
         let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -119,10 +125,21 @@ impl Tls {
         Ok((identity, self.agree(identity, connection.into()).await?))
     }
 
+    /// It reads the file afresh, so that a replica's key can be replaced while its readers run. A file
+    /// that is being copied may have lost its pins for a moment, and then those that it last had stand.
+    fn pins(&self, replica: Identity, pin: Fingerprint) -> bool {
+        let (file, last_read) = &*self.sequencers;
+        let read = read_authority(file).map(|(_, pins)| pins).unwrap_or_default();
+        let mut pins = last_read.lock();
+        if read.len() >= pins.len() {
+            *pins = read;
+        }
+        pins.is_empty() || pins.contains(&(replica, pin))
+    }
+
     /// It comes after the certificates, so that no stranger can raise the alarm.
     async fn agree(&self, peer: Identity, mut connection: Connection) -> io::Result<Connection> {
-        let is_pinned = || self.sequencers.contains(&(peer, pin_of(&connection)));
-        if matches!(peer, Identity::Sequencer(_)) && !self.sequencers.is_empty() && !is_pinned() {
+        if matches!(peer, Identity::Sequencer(_)) && !self.pins(peer, pin_of(&connection)) {
             let message = format!("this is not the certificate that is pinned for {peer}");
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
@@ -144,6 +161,14 @@ impl Tls {
     }
 }
 
+fn read_authority(file: &Path) -> Result<(CertificateDer<'static>, Pins), NodeError> {
+    let listed = CertificateDer::pem_file_iter(file).and_then(Iterator::collect);
+    let mut listed = Vec::into_iter(listed.map_err(unusable(file))?);
+    let root = listed.next().ok_or("it has no certificate").map_err(unusable(file))?;
+    let pins: Option<_> = listed.map(|it| identity_in(&it).zip(pin_in(&it))).collect();
+    Ok((root, pins.ok_or("it pins no node").map_err(unusable(file))?))
+}
+
 /// The pin of the certificate that the other end has shown.
 pub fn pin_of(connection: &Connection) -> Fingerprint {
     let certificate = connection.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -155,7 +180,7 @@ fn pin_in(certificate: &CertificateDer<'_>) -> Option<Fingerprint> {
     Some(crate::authority::pin(&certificate.subject_public_key_info()))
 }
 
-fn identity_in(certificate: &CertificateDer<'_>) -> Option<Identity> {
+pub(crate) fn identity_in(certificate: &CertificateDer<'_>) -> Option<Identity> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
     certificate.valid_dns_names().find_map(Identity::from_dns_name)
 }

@@ -255,3 +255,29 @@ fn a_newcomer_learns_a_directory_that_no_one_submission_could_hold() {
     }
     assert!(open().unwrap().context().registry() == stage.registry);
 }
+
+#[test]
+#[should_panic(expected = "known issue 417")]
+fn retired_keys_do_not_open_later_changes_to_the_directory() {
+    let (mut stage, mut roster) = (Stage::default(), commit::Roster::default());
+    stage.rotate_keys("a");
+    stage.govern(&add_party("d", "b")).unwrap();
+
+    let (thief, mut key) = (commit::Keyring::new(member("a"), keys(member("a"))), None);
+    let mut directory = seal::Directory::default();
+    for entry in &stage.log {
+        let delivery =
+            entry.submission.delivery_to(member("a"), entry.sender, entry.timestamp).unwrap();
+        let founder = keys(MemberId::GOVERNANCE).public();
+        let amended = roster.amended(&delivery, &founder).unwrap().unwrap();
+        key = key.or(seal::DirectoryKey::open(&delivery.part, &thief).ok());
+        if let Some((change, key)) = amended.directory.zip(key.as_ref()) {
+            let _ = directory.amend(&change, key);
+        }
+        roster = amended.roster;
+    }
+    assert!(
+        directory.host(&party("d")).is_err(),
+        "known issue 417: the directory's key is never rotated"
+    );
+}

@@ -172,3 +172,18 @@ async fn a_node_whose_clients_keep_it_busy_votes_from_another_thread() {
     eventually("the core comes back", async || has_own_thread(0).await).await;
     committed(settle(&client, purchase("t3", 1)).await);
 }
+
+/// Each empty leg takes two bytes to send, and the legs are counted only once all have been decoded.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "known issue 417")]
+async fn one_request_takes_little_more_memory_than_its_own_size() {
+    let test = TestCluster::start().await;
+    let peak_mib =
+        || shell::Usage::of(test.nodes.pid("bank-a").unwrap()).unwrap().rss_kib_max >> 10;
+    let (raw, before) = (Raw::connect(test.profile("bank-a")).await, peak_mib());
+    let request =
+        v1::SubmitRequest { legs: vec![Default::default(); 2_000_000], ..Default::default() };
+    raw.stub().submit(raw.request(request)).await.unwrap_err();
+    assert!(peak_mib() < before + 64, "known issue 417: from {before} MiB to {}", peak_mib());
+}

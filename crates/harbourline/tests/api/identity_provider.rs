@@ -284,6 +284,31 @@ async fn known_keys_outlast_an_outage_and_a_withdrawn_one_stops_holding() {
     alarm_comes_to(&test, false).await;
 }
 
+/// Bug 417.
+#[tokio::test]
+async fn an_open_stream_ends_when_its_key_is_withdrawn_and_not_before() {
+    let (test, server, own) = start("refresh_seconds = 1").await;
+    let [old, new] = ["old", "new"].map(Key::new);
+    server.publish(&[&old]);
+    let token = old.sign(&claims());
+    let client = Client::connect(&Profile { token, ..test.profile("bank-b") }).await.unwrap();
+    let mut batches = client.follow(&party("bank-b"), ledger::Offset::ZERO);
+    in_time(batches.next()).await.unwrap().unwrap();
+
+    server.publish(&[&old, &new]);
+    own.with_token(new.sign(&claims())).get(READ).await.ok();
+    client.offset().await.unwrap();
+    server.publish(&[&new]);
+    let problem = in_time(async {
+        loop {
+            if let Err(problem) = batches.next().await.unwrap() {
+                return problem;
+            }
+        }
+    });
+    assert_eq!(problem.await.code, ledger::Code::Unauthenticated);
+}
+
 #[tokio::test]
 async fn keys_that_cannot_be_fetched_again_are_not_trusted_for_ever() {
     let (_test, server, curl) = start("refresh_seconds = 1\ntrust_seconds = 4").await;

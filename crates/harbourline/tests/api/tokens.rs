@@ -89,7 +89,12 @@ async fn a_token_allows_what_it_names_at_its_own_node_until_it_expires() {
     let operator = holder_of(&test, Claims::new(Parties::All, Parties::All, PATIENCE)).await;
     assert_eq!(failed(operator.balances(&Holdings::of(&party("bank-a"))).await), Code::WrongNode);
 
-    let expired = Claims { read: Parties::All, act: Parties::All, expires_at_s: 1 };
+    let expired = Claims {
+        read: Parties::All,
+        act: Parties::All,
+        expires_at_s: 1,
+        signer: Default::default(),
+    };
     let mut strangers = vec![holder_of(&test, expired).await];
     for token in [test.profile("bank-a").token, "nonsense".into()] {
         strangers

@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::support::{PATIENCE, TestCluster, eventually};
+use crate::support::{PATIENCE, TestCluster, eventually, harbourline, success};
 use crate::{credentials, market, member, pay, sequencers};
 
 async fn dial(market: &TestCluster, files: &TlsFiles, replica: u8) -> io::Result<Connection> {
@@ -136,6 +136,44 @@ async fn a_member_is_not_heard_as_a_replica() {
 
     let replica = credentials(&market, "sequencer-1");
     assert_eq!(first_byte(&market, &replica, &consensus).await, Some(0), "a pulse");
+}
+
+/// Bug 417.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replicas_stolen_key_opens_nothing_once_it_has_been_replaced() {
+    let (market, loot) = (market().await, crate::support::scratch());
+    let steal = |path: std::path::PathBuf| {
+        let copy = loot.path().join(path.file_name().unwrap());
+        std::fs::copy(path, &copy).map(|_| copy).unwrap()
+    };
+    let TlsFiles { authority, certificate, key } = credentials(&market, "sequencer-1");
+    let stolen =
+        TlsFiles { authority: steal(authority), certificate: steal(certificate), key: steal(key) };
+    let (thief, running_member) =
+        (Tls::load(&stolen).unwrap(), Tls::load(&credentials(&market, "bank-a")).unwrap());
+    let fools_a_member = async || {
+        let listener = shell::listen("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let accept = async { thief.accept(listener.accept().await?.0).await };
+        tokio::join!(accept, running_member.connect(&address, Identity::Sequencer(1))).1.is_ok()
+    };
+    let greeting = framed(&None::<String>);
+    assert!(fools_a_member().await && first_byte(&market, &stolen, &greeting).await.is_some());
+
+    let file = loot.path().join("sequencer-1.key");
+    let made =
+        success(harbourline().arg("new-keys").arg(market.cluster().node_file("sequencer-1")));
+    std::fs::write(&file, made["file"].as_str().unwrap()).unwrap();
+    let words = ["govern", "rekey-sequencer", "sequencer-1", "--to"];
+    success(harbourline().env("HARBOURLINE_DIR", market.dir()).args(words).arg(file));
+    market.nodes.kill("sequencer-1").unwrap();
+    market.bring_up("sequencer-1").await;
+    assert!(!fools_a_member().await && first_byte(&market, &stolen, &greeting).await.is_none());
+
+    // The new key is one of the two that now make the majority.
+    market.nodes.kill("sequencer-0").unwrap();
+    pay(&market, "t1").await;
+    success(harbourline().args(["govern", "set-timeout", "30s", "--dir"]).arg(market.dir()));
 }
 
 #[tokio::test]

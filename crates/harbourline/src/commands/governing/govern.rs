@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cluster::{
     Address, Application, Candidate, Cluster, ClusterError, Enacted, Endpoint, Governance, Motion,
-    NewKeys, Order, Proposal, Relocated,
+    NewKeys, Order, Proposal, Relocated, SequencerKey,
 };
 use ledger::{Instrument, InstrumentKind, Offset, Party};
 use seal::{Change, Listing, Subject};
@@ -111,6 +111,16 @@ enum Action {
         health_port: Option<u16>,
         #[command(flatten)]
         governed: Governed,
+    },
+    /// Replace the key of a sequencer replica's certificate, as after a theft
+    RekeySequencer {
+        /// Such as sequencer-1
+        node: String,
+        /// What `harbourline new-keys` printed on its machine [default: make a key here]
+        #[arg(long, value_name = "FILE")]
+        to: Option<PathBuf>,
+        #[command(flatten)]
+        governor: Governor,
     },
     /// Change how long a trade waits for a silent confirmer. Trades in flight keep their deadlines
     SetTimeout {
@@ -348,6 +358,10 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
                 report::resumption(cluster::preview_resumption(&cluster, key).await?, output)
             })
         }
+        Action::RekeySequencer { node, to, governor } => governor.act(async |cluster, key| {
+            let to = to.as_deref().map(SequencerKey::load).transpose()?;
+            report::rekeying(&node, cluster::rekey_sequencer(&cluster, key, &node, to)?, output)
+        }),
         Action::Governors { governor } => governor.act(async |cluster, key| {
             report::governors(&Governance::open(cluster, key).await?, output)
         }),

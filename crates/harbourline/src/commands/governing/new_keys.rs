@@ -14,15 +14,24 @@ It adds a line to the node's seed file, and prints the public keys for governanc
 until governance announces them. Before it does, copy the seed file to the member's other replica,
 and to the safe: a replica without it stops, and later backups cannot be read.
 
+For a sequencer replica it makes a key for `govern rekey-sequencer`.
+
 Example:
   harbourline new-keys /etc/harbourline/bundle/nodes/bank-a/node.toml > bank-a.keys")]
 pub struct Arguments {
-    /// The configuration of a participant or a mediator, and of its other replica if that is here too
+    /// The configuration of a participant or a mediator, and of its other replica if that is here too. Or of one sequencer
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode, Failure> {
+    if let [file] = &arguments.files[..]
+        && let Some(key) = cluster::SequencerKey::make(file)?
+    {
+        let text = format!("# Fingerprint: {}\n{}", key.fingerprint(), key.to_toml()?);
+        output.print(text.trim_end(), json!({ "file": text, "keys": key }))?;
+        return Ok(ExitCode::SUCCESS);
+    }
     let keys = cluster::new_keys(&arguments.files)?;
     let text = format!("# Fingerprint: {}\n{}", keys.fingerprint(), keys.to_toml()?);
     let (server_name, authority) = keys.api.clone().unzip();

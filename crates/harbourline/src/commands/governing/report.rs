@@ -64,6 +64,22 @@ pub fn relocation(node: &str, bundle: &Path, output: Output) -> Result<ExitCode,
     Ok(ExitCode::FAILURE)
 }
 
+pub fn rekeying(
+    node: &str,
+    [certificate, pins]: [std::path::PathBuf; 2],
+    output: Output,
+) -> Result<ExitCode, Failure> {
+    let text = format!(
+        "{node} has a new certificate, {}. Its old key counts at no node that has {}.\n\
+         On other machines, put the first in that replica's keys folder, and the second in every node's and every governor's.\n\
+         Then restart {node}, and after it every other node in turn, to end any connection that a thief has open.",
+        certificate.display(),
+        pins.display()
+    );
+    output.print(text, json!({ "certificate": certificate, "pins": pins }))?;
+    Ok(ExitCode::SUCCESS)
+}
+
 pub fn order(obeyed: Obeyed, output: Output) -> Result<ExitCode, Failure> {
     let (node, is_retired) = match obeyed {
         Obeyed::Retirement { replica, is_retired } => (format!("sequencer-{replica}"), is_retired),
