@@ -119,4 +119,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 **The tests could not see these.**
 
 - 501: [the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
+- 505: [the outside check excused too much](505-the-outside-check-excused-too-much.md)
 - 506: [tests that could fail by chance, or hang](506-tests-that-fail-by-chance.md)

@@ -73,6 +73,7 @@ class Api:
         self.exchange = None  # in an extended run
         self.patience = 1  # The short form multiplies the check's own limits by this.
         self.calm = False  # While no fault can be on, calls and retries are that patient too.
+        self.stranded = set()  # Nodes that never came back. The run has failed, and does not wait for their answers.
 
     def patiently(self, limit):
         return limit * (self.patience if self.calm else 1)
@@ -104,6 +105,8 @@ class Api:
     def call(self, node, caller, method, timeout=4, token=None, **fields):
         """Returns (reply, None) or (None, error code)."""
         began = time.time()
+        if node in self.stranded:
+            return None, "grpc:UNAVAILABLE"
         try:
             reply = self.open(node, caller, method, self.patiently(timeout), token, **fields)
             if method == "FollowUpdates":
@@ -212,7 +215,7 @@ class Api:
     def answered(self, reply, error, streamed, brief, **context):
         answer = {"error": error, "status": None, "offset": None, "update": None, "streamed": streamed, "brief": brief}
         if reply:
-            answer |= {"status": self.status_name(reply.status), "offset": reply.offset}
+            answer |= {"status": self.status_name(reply.status), "offset": reply.offset, "code": reply.problem.code}
             answer["update"] = self.update(reply.update) if reply.HasField("update") else None
             if reply.HasField("in_flight"):
                 self.note_in_flight(context["key"], context["party"], reply.in_flight)

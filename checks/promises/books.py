@@ -41,7 +41,7 @@ def _undo(events, loss):
     def void(entry, offset):
         return entry["at"] < heard and last < (offset or 0) < resumed
 
-    loss["commits"] = 0
+    loss["commits"], loss["resumed"] = 0, resumed
     for batch in (batch for batch in events["batch"] if void(batch, batch["offset"])):
         loss["commits"] += sum(u["offset"] > last and u["status"] == "COMMITTED" for u in batch["updates"])
         kept = [update for update in batch["updates"] if update["offset"] <= last]
@@ -97,7 +97,7 @@ class Books:
         self.end = events["closing"][0]["offset"]
         self.extended, self.wide, self.attached = (bool(events[mode]) for mode in ("extended", "wide", "attached"))
         self.short, self.lost, self.large = (bool(events[mode]) for mode in ("short", "lost", "large"))
-        self.governance = bool(events["governance"])
+        self.governance, self.harsh = bool(events["governance"]), bool(events["harsh"])
         self.deals = {key: trade for key, trade in self.trades.items() if trade["way"] == "deal"}
 
     def timeout_at(self, offset):
@@ -243,6 +243,15 @@ class Books:
         for call in self.events["asked"]:
             asked[call["key"].split("/")[1]].add(HOST[call["party"]])
         return asked
+
+    @cached_property
+    def sent_to(self):
+        """The nodes to which each trade was handed. None stands for whichever the command line chose."""
+        nodes = defaultdict(set)
+        for answer in self.events["answer"]:
+            if answer["terms"] is not None:
+                nodes[answer["key"]].add(answer["node"])
+        return nodes
 
     def sent_during(self, halt):
         return [key for key, trade in self.trades.items() if halt["began"] < trade["at"] < halt["at"]]

@@ -8,6 +8,7 @@ import os
 import random
 import re
 import resource
+import select
 import shutil
 import signal
 import socket
@@ -67,6 +68,7 @@ class Cluster:
     def __init__(self, binary, folder, record):
         self.binary, self.dir, self.record = binary, folder / "cluster", record
         self.processes = {}
+        self.environment = lambda node: None  # That of each node that is started from now on, if not this process's.
         ports = free_ports()
         self.port = {node: next(ports) for node in SEQUENCERS + PARTICIPANTS}
         self.health_port = {node: next(ports) for node in NODES}
@@ -155,7 +157,7 @@ class Cluster:
         # The node inherits Python's indifference to SIGXFSZ, and logs through a pipe, for `refuse_writes`.
         output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
         process = self.processes[node] = subprocess.Popen(
-            command, start_new_session=True, restore_signals=False, **output
+            command, env=self.environment(node), start_new_session=True, restore_signals=False, **output
         )
 
         def keep_log():
@@ -173,6 +175,13 @@ class Cluster:
             process.kill()
         for process in dying:
             process.wait()
+
+    def end_stray(self, node):
+        """Ends the process that `govern` has started for a node."""
+        with contextlib.suppress(OSError):
+            process = os.pidfd_open(int((self.home(node) / "node.pid").read_text()))
+            signal.pidfd_send_signal(process, signal.SIGKILL)
+            select.select([process], [], [])
 
     def signal(self, node, number):
         if node in self.processes:

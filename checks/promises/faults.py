@@ -22,9 +22,13 @@ class Faults:
 
     # ---- What can be done to a cluster
 
-    def did(self, what, nodes, undo):
-        self.record.add("fault", episode=self.name, began=self.began, what=what, nodes=list(nodes))
+    def did(self, what, nodes, undo, **more):
+        self.record.add("fault", episode=self.name, began=self.began, what=what, nodes=list(nodes), **more)
         self.undo.append(undo)
+
+    def undo_all(self):
+        while self.undo:
+            self.undo.pop()()
 
     def kill(self, *nodes, disk=None):
         """`disk` is what they come back with: their own, or one that is empty, old or damaged."""
@@ -54,7 +58,7 @@ class Faults:
         links = (pairs if way != "in" else []) + ([(b, a) for a, b in pairs] if way != "out" else [])
         for link in links:
             self.cluster.relays.cut(*link)
-        self.did(f"cut {way}", side, lambda: [self.cluster.relays.cut(*link, -1) for link in links])
+        self.did(f"cut {way}", side, lambda: [self.cluster.relays.cut(*link, -1) for link in links], others=others)
 
     def store_away(self):
         self.cluster.swap_object_store()
@@ -86,15 +90,13 @@ class Faults:
         return [leader] + [node for node in SEQUENCERS if node != leader]
 
     def govern(self, *words):
-        """The governing client of a wide run may have the folder. Only the short form repeats what was cut short."""
-        for _ in range(self.trading.api.patience):
-            offset, error = govern(self.cluster, *words)
-            deadline = time.time() + RECOVERY_S
-            while "DATA_DIR_IN_USE" in (error or "") and time.time() < deadline:
-                time.sleep(0.2)
-                offset, error = govern(self.cluster, *words)
-            if error != "cut short":
-                break
+        """The governing client of a wide run may have the folder. A command that has begun is never repeated."""
+        patience = self.trading.api.patience
+        offset, error = govern(self.cluster, *words, patience=patience)
+        deadline = time.time() + RECOVERY_S * patience
+        while "DATA_DIR_IN_USE" in (error or "") and time.time() < deadline:
+            time.sleep(0.2)
+            offset, error = govern(self.cluster, *words, patience=patience)
         return offset, error
 
     # ---- What must hold meanwhile
@@ -212,8 +214,7 @@ class Faults:
 
     def recover(self):
         """Undoes the episode. The cluster must then come back with nobody's help."""
-        while self.undo:
-            self.undo.pop()()
+        self.undo_all()
 
         def whole():
             self.cluster.note_exits()

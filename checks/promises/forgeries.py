@@ -1,8 +1,10 @@
 """One small forgery of the record for each promise. A rule that misses its forgery has no teeth."""
 
 from rules_governance import spans, touched
+from rules_harsh import confirmed_before, in_the_air
+from rules_overload import taken
 from rules_quotas import refusals
-from world import BROKER, Leg
+from world import BROKER, NEVER, NODES, Leg
 
 ANNA, GINA, CASH = "party-anna", "party-gina", "party-cash"
 
@@ -181,6 +183,56 @@ class Forger:
         update = next(u for u in aborted if any(u["requested_at"] < end < u["offset"] for end in ends))
         self.set(update, status="COMMITTED", code="")
 
+    def abort_told_otherwise(self, **changes):
+        self.set(self.first("answer", lambda a: a["status"] == "ABORTED" and a["update"])["update"], **changes)
+
+    def timeout_beside_a_cut(self):
+        """One member is now cut off for the whole run, and trades that do not need it time out after the last fault."""
+        self.needless_timeout(self.books.events["recovered"][-1])
+        cut = {"what": "cut both", "nodes": ["registry"], "others": NODES}
+        self.set(self.books.events["fault"][-1], **cut, at=2**40)
+
+    def overloaded_for_nothing(self):
+        """The last calls were refused, though no fault was on and every outcome came at once."""
+        for entry in self.books.events["batch"]:
+            self.set(entry, at=0)
+        for answer in [answer for answer in self.books.events["answer"] if answer["method"] == "Submit"][-20:]:
+            self.set(answer, error="OVERLOADED")
+        self.set(self.books.events, fault=[])
+
+    def pending_answer(self):
+        """One whose node was not started again in the next seconds, for a trade that had time enough."""
+
+        def lasted(answer):
+            starts = (start["at"] for start in self.books.events["started"] if start["node"] == answer["node"])
+            in_time = self.books.trades[answer["key"]]["expires_at"] > (answer["at"] + 5) * 1e6
+            quick = self.books.first_seen.get(answer["key"], NEVER) < answer["at"] + 0.5
+            return in_time and quick and not any(answer["began"] < at < answer["at"] + 10 for at in starts)
+
+        return (answer for answer in taken(self.books) if lasted(answer))
+
+    def never_happened(self, keys):
+        for party in self.books.history:
+            for batch in self.books.furthest(party):
+                self.set(batch, updates=[update for update in batch["updates"] if update["key"] not in keys])
+
+    def lost_with_the_power(self):
+        """Needs a cut that took something back."""
+        cut = self.first("power_cut", lambda cut: cut["undone"] and confirmed_before(self.books, cut))
+        told = {answer["key"] for answer in self.books.events["answer"] if answer["status"] == "COMMITTED"}
+        self.never_happened(told.intersection(confirmed_before(self.books, cut)))
+
+    def split_by_an_election(self):
+        """Needs a second fault that came while no replica led."""
+        keys = (key for s in self.books.events["election"] if s["leaderless"] for key in in_the_air(self.books, s))
+        shown = next(self.books.shown[key] for key in keys if len(self.books.shown.get(key, ())) > 1)
+        self.set(next(iter(shown.values())), offset=0)
+
+    def refused_over_quota(self, method):
+        self.set(
+            self.first("over_quota", lambda c: c["method"] == method and c["error"] != "OVERLOADED"), error="OVERLOADED"
+        )
+
     def probe(self, group, got):
         return self.first("probe", lambda p: (p["group"], p["got"]) == (group, got))
 
@@ -192,6 +244,8 @@ def _committed(answer):
 FORGERIES = {
     "C1": lambda f: f.set(f.payment(), status="ABORTED"),
     "C2": lambda f: f.set(f.first("answer", _committed), status="REFUSED", update=None),
+    "C2 offset": lambda f: f.abort_told_otherwise(offset=1),
+    "C2 code": lambda f: f.abort_told_otherwise(code="ANOTHER"),
     "C3": Forger.other_terms_commit,
     "C4": lambda f: f.set(f.payment(1), consumed=f.payment(0)["consumed"]),
     "C5": lambda f: f.set(f.payment(), created=[run._replace(amount=run.amount + 1) for run in f.payment()["created"]]),
@@ -203,6 +257,19 @@ FORGERIES = {
     "C9": Forger.needless_abort,
     "C10": lambda f: f.needless_timeout(f.books.events["recovered"][-1]),
     "C10 limping": lambda f: f.needless_timeout(f.first("fault", lambda fault: fault["what"] == "slow link")),
+    "C10 cut": Forger.timeout_beside_a_cut,
+    "C13": Forger.lost_with_the_power,
+    "C14": Forger.split_by_an_election,
+    "N1": lambda f: f.set(t := f.books.trades[f.payment()["key"]], at=t["at"] + 60),
+    "E9": lambda f: f.never_happened({answer["key"] for answer in list(f.pending_answer())[::10]}),
+    "F16": Forger.overloaded_for_nothing,
+    "Q3": lambda f: f.refused_over_quota("CancelInstruction"),
+    "Q4": lambda f: f.refused_over_quota("SetMandates"),
+    "G13": lambda f: f.set(f.first("second_majority", lambda a: a["got"] != "COMMITTED"), got="COMMITTED"),
+    "S11": lambda f: f.unmet("S11"),
+    "L5": lambda f: f.unmet("L5"),
+    "L8": lambda f: f.set(f.first("given_up", lambda loss: loss["commits"] and not loss["whole"]), whole=True),
+    "L9": lambda f: f.set(f.first("given_up", lambda loss: loss["resumed"]), after=0),
     "C11": Forger.needless_mismatch,
     "H1": Forger.contended_though_covered,
     "H2": Forger.nobody_wins,
@@ -215,6 +282,10 @@ FORGERIES = {
     "R4": lambda f: f.set(f.first("answer", _committed), status="PENDING", update=None),
     "R5": lambda f: f.set(f.first("read", lambda r: r.get("at_least") == f.books.end), offsets=[f.books.end - 1]),
     "O1": lambda f: f.set(p := f.first("pruned"), earliest=int((p["at"] - 11) * 1e6)),
+    # The replica with the longer history now keeps no more than its twin.
+    "O1 twin": lambda f: f.set(
+        f.first("pruned", lambda p: p["node"] == "central-1" and p["earliest"] > (p["at"] - 30) * 1e6), node="central"
+    ),
     "O2": lambda f: f.set(
         b := f.first("batch", lambda b: b["stream"] == "late" and b["updates"]), updates=b["updates"][1:]
     ),

@@ -134,6 +134,23 @@ def claim_forgotten(f):
     f.set(f.first("unknown_instruction"), key=claim["key"], party=claim["party"], at_least=claim["offset"])
 
 
+def overloaded_in_a_calm(f):
+    """An instruction that expired is now said to have failed for overload, on a ledger that never stopped a call."""
+    f.set(
+        next(life[-1] for life in f.books.lives.values() if life[-1]["state"] == "EXPIRED"),
+        code="OVERLOADED_UNTIL_DEADLINE",
+    )
+    answers = [answer for answer in f.books.events["answer"] if answer["error"] != "OVERLOADED"]
+    f.set(f.books.events, error=[], problem=[], page=[], fault=[], answer=answers)
+
+
+def vouched_after_a_rotation(f):
+    """A node lost its disk after every rotation, and then needed an operator."""
+    loss = {"what": "kill, empty disk", "nodes": ["alpha"], "began": NEVER, "at": NEVER}
+    wait = {"node": "alpha", "began": NEVER, "at": NEVER + 1}
+    f.set(f.books.events, fault=[*f.books.events["fault"], loss], vouched=[*f.books.events["vouched"], wait])
+
+
 def _settled(seen):
     return seen["state"] == "SETTLED" and seen["legs"]
 
@@ -170,6 +187,8 @@ WIDE_FORGERIES = {
     "I15": lambda f: f.set(f.first("instruction", _postponed)["attempts"][0], code="INSUFFICIENT_FUNDS"),
     "I15 pushed": pushed_anothers_funds,
     "I16": needlessly_postponed,
+    "I19": overloaded_in_a_calm,
+    "G10": vouched_after_a_rotation,
     "V1": lambda f: f.set(r := f.first("receipt"), legs=[*r["legs"], FOREIGN_LEG]),
     "V2": lambda f: f.set(f.first("verified", lambda v: v["change"] and v["exit"]), exit=0),
     "V3": lambda f: f.set(c := f.first("compared", lambda c: c["rows"]), rows=[[*c["rows"][0][:3], False]]),

@@ -10,11 +10,11 @@ PATIENCE_S = 40
 TURN = threading.Lock()  # An episode holds this to keep the governing client out.
 
 
-def govern(cluster, *words):
+def govern(cluster, *words, patience=1):
     """Returns the offset of the change, or None if the command failed."""
     command = [cluster.binary, "govern", *words, "--json", "--dir", cluster.governed]
     try:
-        done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S * patience)
     except subprocess.TimeoutExpired:
         return None, "cut short"
     return (json.loads(done.stdout)["offset"], None) if done.returncode == 0 else (None, done.stderr[:400])

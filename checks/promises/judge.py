@@ -11,9 +11,11 @@ import rules_consent  # noqa: F401
 import rules_contention  # noqa: F401
 import rules_extended  # noqa: F401
 import rules_governance  # noqa: F401
+import rules_harsh  # noqa: F401
 import rules_instructions  # noqa: F401
 import rules_ledger  # noqa: F401
 import rules_operation  # noqa: F401
+import rules_overload  # noqa: F401
 import rules_quotas  # noqa: F401
 import rules_scripted  # noqa: F401
 import rules_services  # noqa: F401
@@ -22,8 +24,8 @@ from books import Books, load
 from forgeries import FORGERIES, Forger
 from forgeries_wide import WIDE_FORGERIES
 from promises import (
-    EXTENDED_ONLY, GOVERNANCE_ONLY, LARGE_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_GOVERNANCE, NOT_IN_LARGE, NOT_IN_LOST,
-    NOT_IN_SHORT, PROMISES, WIDE_ONLY,
+    EXTENDED_ONLY, GOVERNANCE_ONLY, HARSH_ONLY, LARGE_ONLY, LOCAL_ONLY, LOST_ONLY, NOT_IN_GOVERNANCE, NOT_IN_HARSH,
+    NOT_IN_LARGE, NOT_IN_LOST, NOT_IN_SHORT, PROMISES, WIDE_ONLY,
 )  # fmt: skip
 
 SHOWN = 3
@@ -86,6 +88,8 @@ def left_out(books):
         "they need a run that loses the sequencers' disks": () if books.lost else LOST_ONLY,
         "they need a large run": () if books.large else LARGE_ONLY,
         "they need a governance run": () if books.governance else GOVERNANCE_ONLY,
+        "they need a harsh run": () if books.harsh else HARSH_ONLY,
+        "a harsh run has no episodes for them": NOT_IN_HARSH if books.harsh else (),
         "a governance run has no episodes for them": NOT_IN_GOVERNANCE if books.governance else (),
         "this run has no episodes or clients for them": NOT_IN_LOST if books.lost else (),
         "a large run has no episodes for them": NOT_IN_LARGE if books.large else (),
@@ -98,7 +102,7 @@ def main(path):
     books = Books(load(path))
     summarise(books)
     broken = unsure = 0
-    numbers = sorted(PROMISES, key=lambda number: ("CHRIVGOXJAPEFSQLM".index(number[0]), int(number[1:])))
+    numbers = sorted(PROMISES, key=lambda number: ("CHRIVGOXJAPEFSQLMN".index(number[0]), int(number[1:])))
     for reason, some in left_out(books).items():
         if names := [number for number in numbers if number in some]:
             print(f"left out {' '.join(names)}, as {reason}")

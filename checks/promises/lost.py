@@ -23,12 +23,29 @@ def _stays_halted(f):
     f.expects("L1", "that lasts", lambda: _all_say_why(f), 3)
 
 
+def _all_ready(f):
+    """A member that has met a log without its position ends with LOG_FORKED. It is started again, as `run` would."""
+    f.cluster.note_exits()
+    f.start(*NODES)
+    return not f.cluster.unready()
+
+
 def _resume_log(f, *words):
     return f.cluster.command("govern", "resume-log", *words)
 
 
-def _takes_the_way_on(f, kept, told=None):
-    """`kept` is an offset that a surviving disk has, and `told` the last that any client was shown before the loss."""
+def _reached(f, sequencer):
+    """An offset that this replica knows to be committed, or else that the archive has."""
+    names = [file.name for file in (f.cluster.dir / "objects/archive/segments").glob("*") if "#" not in file.name]
+    archived = max((int(re.match(r"\d*", name)[0] or 0) for name in names), default=0)
+    return max(archived, (sequencer and f.cluster.health(sequencer) or {}).get("offset") or 0)
+
+
+def _takes_the_way_on(f, kept, told=None, whole=False):
+    """`kept` is an offset that a surviving disk has, and `told` the last that any client was shown before the loss.
+
+    `whole` says that the disks have every commit.
+    """
     api, told = f.trading.api, told or f.trading.api.highest
     asked = _resume_log(f)
     named = re.search(r"after offset (\d+)", asked.stdout)
@@ -40,14 +57,10 @@ def _takes_the_way_on(f, kept, told=None):
     )
     if not named:
         return
-    f.record.add("given_up", after=int(named[1]), kept=kept, told=told)
+    f.record.add("given_up", after=int(named[1]), kept=kept, told=told, whole=whole)
     f.expects("L2", "`resume-log` goes on", lambda: not _resume_log(f, "--lost-after", named[1]).returncode, WAY_ON_S)
 
-    def all_ready():
-        f.start(*f.cluster.note_exits())
-        return not f.cluster.unready()
-
-    f.expects("L2", "every node is ready", all_ready, WAY_ON_S)
+    f.expects("L2", "every node is ready", lambda: _all_ready(f), WAY_ON_S)
     for party in PARTIES if told > int(named[1]) else ():
         for node in nodes_of(party):
             calls = {"FollowUpdates": {"after": told}, "GetBalances": {"at": api.pb.ReadAt(exactly=told)}}
@@ -62,11 +75,10 @@ def _lose(f, *sequencers, disk="empty"):
     f.kill("gamma")
     time.sleep(1.5)
     f.kill(*sequencers, "registry", disk=disk)
-    while f.undo:
-        f.undo.pop()()
+    f.undo_all()
 
 
-def all_sequencers_get_old_disks_on_a_quiet_ledger(f):
+def all_sequencers_get_old_disks_on_a_quiet_ledger(f, store_away=False):
     """One trade is lost, too small to reach the archive. Its nodes are away, and others that never knew try to trade."""
     trading, rng, cluster = f.trading, f.probe_rng, f.cluster
     witnesses, others = [*REPLICAS["central"], "gamma"], ["registry", "alpha", "beta"]
@@ -91,17 +103,24 @@ def all_sequencers_get_old_disks_on_a_quiet_ledger(f):
     f.kill(*witnesses, *MEDIATORS)
     f.kill(*SEQUENCERS, disk="old")
     tested = lost["status"] == "COMMITTED" and archived() <= before
+    if store_away:
+        f.store_away()
     f.start(*SEQUENCERS, *MEDIATORS, *others)
-    deadline = time.time() + HALTED_S
+    deadline = time.time() + HALTED_S * (1 + store_away)
     while time.time() < deadline:
         answer = issue("BOND", "party-anna")
         f.record.add("old_disks", key=answer["key"], got=answer["error"] or answer["status"], tested=tested)
         time.sleep(0.2)
-    f.expects("L4", "every sequencer raises LOG_LOST, with no member to tell it", lambda: _all_say_why(f))
-    while f.undo:
+    if store_away:
         f.undo.pop()()
+    f.expects("L4", "every sequencer raises LOG_LOST, with no member to tell it", lambda: _all_say_why(f))
+    f.undo_all()
     _stays_halted(f)
     _takes_the_way_on(f, kept, lost["offset"])
+
+
+def all_sequencers_get_old_disks_while_no_witness_is_there(f):
+    all_sequencers_get_old_disks_on_a_quiet_ledger(f, store_away=True)
 
 
 def two_sequencers_get_old_disks_while_the_third_is_behind(f):
@@ -109,6 +128,7 @@ def two_sequencers_get_old_disks_while_the_third_is_behind(f):
     leader, witness, behind = f.roles()
     kept = f.trading.api.highest
     time.sleep(3)
+    kept = max(kept, _reached(f, behind))
     f.cut([behind])
     f.goes_on(5)
     _lose(f, leader, witness, disk="old")
@@ -120,6 +140,7 @@ def two_sequencers_lose_their_disks_while_the_third_is_behind(f):
     leader, witness, behind = f.roles()
     kept = f.trading.api.highest
     time.sleep(3)
+    kept = max(kept, _reached(f, behind))
     f.cut([behind])
     f.goes_on(2)
     _lose(f, leader, witness)
@@ -132,19 +153,91 @@ def two_sequencers_lose_their_disks_while_the_third_is_behind(f):
 
 def all_sequencers_lose_their_disks(f):
     f.goes_on(5)
+    kept = _reached(f, None)
     _lose(f, *SEQUENCERS)
     _stays_halted(f)
-    _takes_the_way_on(f, 0)
+    _takes_the_way_on(f, kept)
+
+
+def only_a_deposed_leader_keeps_its_disk(f):
+    """It wakes alone, and stamps entries that are later than all that the others committed without it."""
+    leader, *others = f.roles()
+    kept = _reached(f, leader)
+    f.cut([leader])
+    f.pause(leader)
+    f.goes_on(4)
+    f.kill(*others, disk="empty")
+    f.undo.pop(1)()
+    time.sleep(1)
+    f.undo_all()
+    _stays_halted(f)
+    _takes_the_way_on(f, kept)
+
+
+def _set_aside(f, nodes):
+    """Takes the disks out of these sequencers, and returns a way to put one back."""
+    f.kill(*nodes)
+    aside = f.cluster.spare_folder()
+    for node in nodes:
+        (f.cluster.home(node) / "data").rename(aside / node)
+
+    def put_back(node):
+        f.kill(node, disk="empty")
+        (aside / node).rename(f.cluster.home(node) / "data")
+        f.undo.pop()()
+
+    return put_back
+
+
+def all_disks_are_not_mounted_and_two_are_put_back(f):
+    """No operator gives anything up, so nothing is struck from the record."""
+    put_back = _set_aside(f, SEQUENCERS)
+    f.undo_all()
+    _stays_halted(f)
+    for node in f.rng.sample(SEQUENCERS, 2):
+        put_back(node)
+    f.expects("L5", "every node is ready once most disks are back", lambda: _all_ready(f), WAY_ON_S)
+
+
+def old_disks_are_started_and_real_ones_are_put_back(f, count=2):
+    for node in SEQUENCERS:
+        f.cluster.keep_disk(node)
+    f.goes_on(OLD_S + 2)
+    put_back = _set_aside(f, SEQUENCERS)
+    for node in SEQUENCERS:
+        f.cluster.put_back_disk(node)
+    f.undo_all()
+    _stays_halted(f)
+    for node in f.rng.sample(SEQUENCERS, count):
+        put_back(node)
+        time.sleep(2)
+    if f._await(lambda: all((f.cluster.health(node) or {}).get("ready") for node in SEQUENCERS), HALTED_S) is None:
+        _takes_the_way_on(f, 0, whole=True)
+    f.expects("L8", "every node is ready with the real disks", lambda: _all_ready(f), WAY_ON_S)
+
+
+def old_disks_are_started_and_all_real_ones_are_put_back(f):
+    old_disks_are_started_and_real_ones_are_put_back(f, len(SEQUENCERS))
 
 
 def participants_lose_their_disks_afterwards(f):
     f.kill("alpha", "central", "gamma", disk="empty")
 
 
+# These come before the load begins.
+QUIET_EPISODES = [
+    all_sequencers_get_old_disks_on_a_quiet_ledger,
+    all_sequencers_get_old_disks_while_no_witness_is_there,
+]
 EPISODES = [
     two_sequencers_get_old_disks_while_the_third_is_behind,
     two_sequencers_lose_their_disks_while_the_third_is_behind,
     participants_lose_their_disks_afterwards,
     all_sequencers_lose_their_disks,
+    participants_lose_their_disks_afterwards,
+    all_disks_are_not_mounted_and_two_are_put_back,
+    old_disks_are_started_and_all_real_ones_are_put_back,
+    old_disks_are_started_and_real_ones_are_put_back,
+    only_a_deposed_leader_keeps_its_disk,
     participants_lose_their_disks_afterwards,
 ]

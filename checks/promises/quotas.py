@@ -21,23 +21,40 @@ def _put_back(f):
     f.record.add("quota_put_back", node=NODE)
 
 
-def a_member_uses_up_its_quota(f):
-    """What it submits is turned away, and it still confirms what others submit."""
+def _refused(f):
     trading, rng = f.trading, f.probe_rng
+    trade = trading.declare(rng, OWN, "plain", [[trading.leg(rng, OWN, "party-anna", "CASH", 1)]])
+    return trading.send(rng, trade, wait=False)["error"] == "QUOTA_EXCEEDED"
 
-    def refused():
-        legs = [trading.leg(rng, OWN, "party-anna", "CASH", 1)]
-        trade = trading.declare(rng, OWN, "plain", [legs])
-        return trading.send(rng, trade, wait=False)["error"] == "QUOTA_EXCEEDED"
 
+def lower(f):
     f.govern("set-quota", NODE, "--bytes-per-s", "1000", "--burst-bytes", "10000")
     f.did("quota lowered", [NODE], lambda: _put_back(f))
-    f.expects("Q1", "gamma's new trades get QUOTA_EXCEEDED", refused)
+    f.expects("Q1", "gamma's new trades get QUOTA_EXCEEDED", lambda: _refused(f))
+
+
+def a_member_uses_up_its_quota(f):
+    """What it submits is turned away, and it still confirms what others submit."""
+    lower(f)
     f.expects("Q1", "the leader raises QUOTA_LOW", f.alarmed(None, "QUOTA_LOW"))
     for _ in range(3):
         f.goes_on()
     f.undo.pop()()
-    f.expects("Q1", "gamma's trades are taken again under the default quota", lambda: not refused())
+    f.expects("Q1", "gamma's trades are taken again under the default quota", lambda: not _refused(f))
+
+
+def a_member_over_its_quota_cancels_and_revokes(f):
+    trading, api, rng = f.trading, f.trading.api, f.probe_rng
+    legs = [[trading.leg(rng, OWN, "party-anna", "CASH", 1)] for _ in range(3)]
+    trades = [trading.declare(rng, "party-anna", "instructed", [own], 25, may_commit=False) for own in legs]
+    for trade in trades:
+        trading.instruct(rng, trade, OWN, trade["terms"][0])
+    lower(f)
+    for trade in trades:
+        cancellation = {"party": OWN, "coordinator": "party-anna", "trade_id": trade["key"].split("/")[1]}
+        revocation = {"grantor": OWN, "revoke": [api.pb.Revocation(grantee=NEIGHBOUR, instruments=["CASH"])]}
+        for method, fields in ("CancelInstruction", cancellation), ("SetMandates", revocation):
+            f.record.add("over_quota", method=method, error=api.call(NODE, OWN, method, 3, **fields)[1])
 
 
 class _Caller:
@@ -119,4 +136,4 @@ def callers_use_up_their_tokens_quotas(f):
         operator.read()
 
 
-EPISODES = [a_member_uses_up_its_quota, callers_use_up_their_tokens_quotas]
+EPISODES = [a_member_uses_up_its_quota, a_member_over_its_quota_cancels_and_revokes, callers_use_up_their_tokens_quotas]

@@ -9,8 +9,14 @@ from world import HOST, MEMBER, NEVER
 GENTLE = ("polite stop", "slow link", "stutter")  # These may cost time, but excuse no timeout by themselves.
 
 
-def _needs(books, key):
+def needs_of(books, key):
     return {HOST[party] for legs in books.trades[key]["terms"] for party in books.involved(key, legs)}
+
+
+def struck_by(fault):
+    """The members whose nodes a fault struck, or None if it may touch all. A cut with only members on one side strikes those."""
+    sides = [{MEMBER.get(node) for node in side} for side in (fault["nodes"], fault.get("others")) if side is not None]
+    return next((members for members in sides if None not in members), None)
 
 
 def _faults(books):
@@ -18,9 +24,7 @@ def _faults(books):
     ends = [entry["at"] for entry in books.events["recovered"]]
     for fault in (fault for fault in books.events["fault"] if fault["what"] not in GENTLE):
         end = next((at for at in ends if at > fault["at"]), NEVER)
-        members = {MEMBER.get(node) for node in fault["nodes"]}
-        everybody = None in members or fault["what"].startswith("cut")
-        yield books.offset_seen_by(fault["began"]), end * 1e6, None if everybody else members
+        yield books.offset_seen_by(fault["began"]), end * 1e6, struck_by(fault)
 
 
 @promise("C10", "TIMED_OUT comes only if a fault, or a node that the trade needs, held it up")
@@ -41,7 +45,7 @@ def timed_out(books):
         if not update or key not in books.trades:
             yield True, ()
             continue
-        asked, deadline, needs = update["requested_at"], update["offset"], _needs(books, key)
+        asked, deadline, needs = update["requested_at"], update["offset"], needs_of(books, key)
         struck = any(a <= deadline and asked <= b and (hit is None or hit & needs) for a, b, hit in faults)
         slow = not all(kept_up(member, (asked + deadline) // 2, deadline) for member in needs)
         yield struck or slow, ("timed out with no fault on, while all of its nodes confirmed later trades:", update)

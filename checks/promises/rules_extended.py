@@ -4,15 +4,15 @@ from collections import Counter
 
 from promises import promise
 from rules_operation import NODE_AWAY, documented_errors
-from world import HISTORY_S, MEMBER, NEVER_SENT, PARTICIPANTS, REPLICAS, nodes_of
+from world import HISTORY_S, NEVER_SENT, PARTICIPANTS, nodes_of
 
 AWAY = (*NEVER_SENT, *NODE_AWAY, "UNAVAILABLE", "given up", "grpc:UNKNOWN")  # The last is a stream that was cut.
 OVERTAKEN_US = 5_000_000  # This check's own. Answers come in no promised order.
 
 
 def _surely_kept_after(node, moment):
-    """A replica may have restored its twin's backup. Offsets do not run ahead of this machine's clock."""
-    return (moment - min(HISTORY_S[twin] for twin in REPLICAS[MEMBER[node]])) * 1e6
+    """Each replica keeps its own period, even from its twin's backup. Offsets do not run ahead of this machine's clock."""
+    return (moment - HISTORY_S[node]) * 1e6
 
 
 def _probes(books, group):
@@ -45,7 +45,7 @@ def never_skips(books):
 def outcomes_outlive(books):
     for answer in books.events["answer"]:
         if (update := answer["update"]) and update["pruned"]:
-            node = answer["node"] or nodes_of(answer["party"])[0]
+            node = answer["node"] or min(nodes_of(answer["party"]), key=HISTORY_S.get)  # The command line takes any.
             yield update["offset"] <= _surely_kept_after(node, answer["at"]), ("pruned too soon:", answer)
     yield from _probes(books, "old")
 

@@ -33,12 +33,12 @@ def all_or_none(books):
 def final_is_final(books):
     told = defaultdict(set)
     for _, update in books.sightings():
-        told[update["key"]].add((update["status"], update["offset"] if update["status"] == "COMMITTED" else 0))
+        told[update["key"]].add((update["status"], update["offset"], update["code"]))
     for answer in books.events["answer"]:
         if answer["status"] == "REFUSED":
-            told[answer["key"]].add(("REFUSED", 0))
+            told[answer["key"]].add(("REFUSED", 0, ""))
     for key, outcomes in told.items():
-        kept = key in books.commits or all(status != "COMMITTED" for status, _ in outcomes)
+        kept = key in books.commits or all(status != "COMMITTED" for status, *_ in outcomes)
         yield len(outcomes) == 1 and kept, (key, "was reported as", outcomes, "and is in the closing history:", kept)
 
 

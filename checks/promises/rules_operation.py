@@ -168,7 +168,8 @@ def recovers(books):
     for entry in books.events["recovered"]:
         yield entry["took"] is not None, ("after", entry["episode"], "not ready:", entry["unready"])
     for entry in books.events["exited"]:
-        yield False, (entry["node"], "ended by itself:", entry["said"])
+        replaced = entry["node"] == "old-machine" and "SEQUENCER_REPLACED" in " ".join(entry["said"])  # See G13.
+        yield replaced, (entry["node"], "ended by itself:", entry["said"])
 
 
 @promise("F8", "A node that gets SIGTERM ends by itself, and another replica goes on in its place")

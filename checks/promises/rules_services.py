@@ -124,9 +124,9 @@ def newest_updates(books):
 def provider_tokens(books):
     for probe in books.events["probe"]:
         if probe["group"] == "provider" and probe["got"] not in (*NODE_AWAY, "UNAVAILABLE"):
-            # A cancellation that the token does open must go through the log, which may be full.
-            expected = probe["expected"] + ["OVERLOADED"] * (probe["name"] == "CancelInstruction, good")
-            yield probe["got"] in expected, (probe["name"], "got", probe["got"], "not", expected)
+            # A cancellation that the token does open must go through the log. F16 judges whether that was full.
+            if (probe["name"], probe["got"]) != ("CancelInstruction, good", "OVERLOADED"):
+                yield probe["got"] in probe["expected"], (probe["name"], "got", probe["got"], "not", probe["expected"])
 
 
 @promise("A6", "A stream, or a call that waits for an offset, fails once its token has expired", wide=True)

@@ -84,3 +84,23 @@ def halts_at_once(books):
     for answer in books.events["old_disks"]:
         held = answer["got"] != "COMMITTED" and answer["key"] not in books.commits
         yield held, ("committed on a log that lacks an earlier commit:", answer)
+
+
+@promise("L5", "Lost disks that are put back end the halt, and nothing is lost")
+def put_back(books):
+    """C2 and R2 hold that nothing is lost."""
+    yield from expected(books, "L5")
+
+
+@promise("L8", "No commit is given up while a sequencer's disk has it, though old disks had been started")
+def kept_by_a_disk(books):
+    yield from expected(books, "L8")
+    for loss in (loss for loss in books.events["given_up"] if loss["whole"]):
+        yield not loss["commits"], ("commits were given up, though the real disks were back:", loss)
+
+
+@promise("L9", "No commit stands among the offsets that members were told to undo")
+def undone(books):
+    for loss in books.events["given_up"]:
+        kept = [key for key, (update, _) in books.commits.items() if loss["after"] < update["offset"] < loss["resumed"]]
+        yield not kept, (len(kept), "commits such as", kept[:1], "still stand after", loss)

@@ -10,6 +10,7 @@ import traceback
 from pathlib import Path
 
 import exchange
+import harsh
 import large
 import limping
 import lost
@@ -31,14 +32,19 @@ from wide import Wide
 from world import BROKER_CLIENTS, ISSUER, NODES, PARTICIPANTS, PARTIES, SEQUENCERS, nodes_of
 
 TRADING_CLIENTS, READING_CLIENTS, LEAST_STORMS = 20, 4, 3
-FORMS = ("extended", "short", "lost", "large", "governance")
+FORMS = ("extended", "short", "lost", "large", "governance", "harsh")
+ONLY = os.environ.get("PROMISES_EPISODES", "")
+
+
+def chosen(episodes):
+    return [episode for episode in episodes if re.search(ONLY, episode.__name__.replace("_", " "))]
 
 
 class Check:
     def __init__(self, cluster, folder, seed, modes):
         self.cluster, self.record, self.seed = cluster, cluster.record, seed
         self.api = Api(cluster, folder)
-        self.extended, self.short, self.lost, self.large, self.governance = (mode in modes for mode in FORMS)
+        self.extended, self.short, self.lost, self.large, self.governance, self.harsh = (m in modes for m in FORMS)
         for mode in set(FORMS) & set(modes):
             self.record.add(mode)
         if self.short:
@@ -50,7 +56,7 @@ class Check:
         self.reading = Reading(self.api, self.trading)
         self.history = History(self.api, self.trading, self.reading)
         self.canaries = Canaries(cluster, self.trading.everything)
-        self.wide = Wide(self) if self.short or self.governance or "wide" in modes else None
+        self.wide = Wide(self) if self.short or self.governance or self.harsh or "wide" in modes else None
         self.consent = Consent(self.api, self.trading)
         self.faults = Faults(cluster, self.trading, self.consent, self.canaries, self.rng("faults"), self.rng("probes"))
 
@@ -123,8 +129,8 @@ class Check:
             self.history.close(self.rng("history"))
 
     def load_and_faults(self, seconds):
-        if self.lost:
-            self.faults.run(lost.all_sequencers_get_old_disks_on_a_quiet_ledger)
+        for episode in chosen(lost.QUIET_EPISODES) if self.lost else ():
+            self.faults.run(episode)
         clients = self.start_clients()
         began = time.time()
         for number, episode in enumerate(self.schedule(began + seconds)):
@@ -137,6 +143,7 @@ class Check:
             print(f"{time.time() - began:4.0f} s  {self.faults.name}: {outcome}", flush=True)
             if took is None:
                 self.api.patience = 1  # The run has failed, and need not wait long for what will not come.
+                self.api.stranded = set(self.cluster.unready())
                 break
         time.sleep(4)  # Lets the restarted nodes' memory fill with trades again, for the search.
         if self.short and took is not None:
@@ -154,12 +161,14 @@ class Check:
             early, late = [], large.EPISODES
         elif self.governance:
             early, late = [], suspending.EPISODES
-        episodes, only = self.rng("order").sample(early, len(early)) + late, os.environ.get("PROMISES_EPISODES", "")
-        yield from (episode for episode in episodes if re.search(only, episode.__name__.replace("_", " ")))
+        elif self.harsh:
+            early, late = harsh.EPISODES, []
+        yield from chosen(self.rng("order").sample(early, len(early)) + late)
         storms = 0
-        while storms < (0 if only or self.lost else 1 if self.short else LEAST_STORMS) or time.time() < end:
+        while storms < (0 if ONLY or self.lost else 1 if self.short else LEAST_STORMS) or time.time() < end:
             storms += 1
             yield storm
+        yield from chosen(harsh.LAST_EPISODES) if self.harsh else ()
 
     def close_books(self):
         """Once every trade has expired, reads everything again from every replica."""
@@ -204,6 +213,7 @@ def open_record(folder):
 
 
 def main(folder, binary, seed, seconds, *modes):
+    assert "harsh" not in modes or os.geteuid() == 0, "a harsh run needs root, to mount small disks"
     folder = Path(folder)
     record = open_record(folder)
     cluster = Cluster(str(Path(binary).resolve()), folder, record)

@@ -20,7 +20,7 @@ def _note(f, promise, name, got, *expected):
 
 def _insist(f, node, caller, method, **fields):
     """Returns (reply, error), from the first try that was not held up."""
-    deadline = time.time() + FAILOVER_S
+    deadline = time.time() + FAILOVER_S * f.trading.api.patience
     while True:
         reply, error = f.trading.api.call(node, caller, method, **fields)
         if error not in (*NEVER_SENT, "UNAVAILABLE", "grpc:DEADLINE_EXCEEDED") or time.time() > deadline:
@@ -32,7 +32,7 @@ class _Deal:
     def __init__(self, f, sender, receiver, amount):
         self.f, self.api, kind = f, f.trading.api, "issue" if sender == SELLER else "transfer"
         self.name = {"coordinator": SELLER, "trade_id": canary(f.probe_rng)}
-        self.leg, self.settle_by = Leg(kind, sender, receiver, UNIT, amount, "", ""), int((time.time() + 300) * 1e6)
+        self.leg, self.settle_by = Leg(kind, sender, receiver, UNIT, amount, "", ""), int((time.time() + 900) * 1e6)
 
     def instruct(self, party, more=0, **naming):
         legs = self.api.wire_legs([self.leg._replace(amount=self.leg.amount + more)])
@@ -55,7 +55,7 @@ class _Deal:
         self.f.expects(promise, what, shown)
 
 
-def instructions_go_through_their_states(f):
+def instructions_go_through_their_states(f, funded=True):
     for party, node in NODE.items():
         f.govern("add-party", party, "--host", node)
     offset, _ = f.govern("add-instrument", UNIT, "--kind", "fund", "--issuer", SELLER)
@@ -74,10 +74,11 @@ def instructions_go_through_their_states(f):
     for deal in (large, small, middle):
         deal.comes_to("I17", BUYER, "PENDING", "FUNDS")
         deal.comes_to("I17", SELLER, "PENDING", "OTHERS")
-    _Deal(f, SELLER, BUYER, 30).agree()
-    for deal in (small, middle):
-        deal.comes_to("I18", BUYER, "SETTLED")
-    large.comes_to("I18", BUYER, "PENDING", "FUNDS")
+    if funded:
+        _Deal(f, SELLER, BUYER, 30).agree()
+        for deal in (small, middle):
+            deal.comes_to("I18", BUYER, "SETTLED")
+        large.comes_to("I18", BUYER, "PENDING", "FUNDS")
 
     deal, sides = _Deal(f, BUYER, SELLER, 99), list(NODE)
     for name, naming, *expected in [
@@ -91,15 +92,26 @@ def instructions_go_through_their_states(f):
         _note(f, "E4", name, deal.instruct(SELLER, **naming), *expected)
 
 
+def instructions_wait_and_no_funds_come(f):
+    """For the short form: on a slow machine an attempt can time out, and a larger amount then rightly gets its turn."""
+    instructions_go_through_their_states(f, funded=False)
+
+
 def _http(f, method, path, body=None, **headers):
-    connection = http.client.HTTPSConnection(f.cluster.address["alpha"], context=f.trading.api.https, timeout=20)
-    connection.request(method, path, body and json.dumps(body), {"origin": "https://elsewhere.example", **headers})
-    with connection.getresponse() as reply:
-        reply.read()
-        cors = [name for name in reply.headers if name.lower().startswith("access-control-")]
-    connection.close()
-    _note(f, "E4", f"the CORS headers of {method} {path}", cors, [])
-    return reply.status
+    """Returns the status of the first try that did not find the node unready."""
+    api = f.trading.api
+    deadline = time.time() + (limit := FAILOVER_S * api.patience)
+    while True:
+        connection = http.client.HTTPSConnection(f.cluster.address["alpha"], context=api.https, timeout=limit)
+        connection.request(method, path, body and json.dumps(body), {"origin": "https://elsewhere.example", **headers})
+        with connection.getresponse() as reply:
+            reply.read()
+            cors = [name for name in reply.headers if name.lower().startswith("access-control-")]
+        connection.close()
+        _note(f, "E4", f"the CORS headers of {method} {path}", cors, [])
+        if reply.status != http.HTTPStatus.SERVICE_UNAVAILABLE or time.time() > deadline:
+            return reply.status
+        time.sleep(0.2)
 
 
 def the_edges_of_the_api_are_tried(f):

@@ -7,6 +7,8 @@ import time
 from collections import Counter
 
 import faults
+import limping
+import scripted
 import storage
 from sides import MUDDLES
 from world import BROKER, ISSUER, PARTICIPANTS
@@ -29,6 +31,9 @@ EPISODES = [
     faults.all_is_revoked_at_a_replica_that_lags,
     storage.share_is_not_mounted,
     storage.backups_are_of_another_version,
+    limping.a_mediator_and_a_cash_replica_are_stopped_politely,
+    scripted.instructions_wait_and_no_funds_come,
+    scripted.the_edges_of_the_api_are_tried,
 ]
 
 

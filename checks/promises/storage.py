@@ -5,9 +5,7 @@ import hashlib
 import math
 import os
 import re
-import select
 import shutil
-import signal
 import subprocess
 import time
 
@@ -93,10 +91,7 @@ def _admits_a_member(f):
     """`govern` starts the newcomer. It is then ended, and started with an empty disk as one of this check's own."""
     cluster, name = f.cluster, f"newcomer-{len(f.cluster.processes)}"
     error = f.govern("admit", name, "--parties", name)[1]
-    with contextlib.suppress(OSError):
-        process = os.pidfd_open(int((cluster.home(name) / "node.pid").read_text()))
-        signal.pidfd_send_signal(process, signal.SIGKILL)
-        select.select([process], [], [])
+    cluster.end_stray(name)
     if (cluster.home(name) / "node.toml").exists():
         cluster.wipe(name)
         cluster.start(name)
@@ -143,7 +138,7 @@ def object_store_comes_back_from_an_old_copy(f):
     _replaced_for_good(f, copy)
 
 
-def _rotate(f, member):
+def rotate(f, member):
     words, after = ["rotate-keys", member, "--overlap", "1m"], f.trading.api.highest
     offset, error = f.govern(*words)
     f.record.add("governed", words=words, after=after, offset=offset, error=error)
@@ -151,19 +146,19 @@ def _rotate(f, member):
 
 def keys_are_rotated_while_a_participant_waits_to_restore(f):
     """A node that has had other keys asks the log which are announced before it restores."""
-    _rotate(f, "beta")
+    rotate(f, "beta")
     f.goes_on()
     f.cut(["beta"])
     f.kill("beta", disk="empty")
     f.start("beta")
     f.says("beta", "waiting_for", "sequencer")
-    _rotate(f, "beta")
+    rotate(f, "beta")
 
 
 def keys_are_rotated_while_a_participant_has_no_disk(f):
     """Its backups are then all under retired keys, with which a thief could have made them."""
     f.kill("registry", disk="empty")
-    _rotate(f, "registry")
+    rotate(f, "registry")
     f.start("registry")
 
     def waits():

@@ -7,6 +7,7 @@ from world import PARTIES, nodes_of
 
 PRIVATE = re.compile(r"party-[a-z]+|\b(?:CASH|BOND|FUND)\b|[A-Z2-7]{24}")
 BOOKS_DIFFER = re.compile(r'"BOOKS_DIFFER":|code="BOOKS_DIFFER"} 1')
+STOPS = re.compile(r'(?m)^harbourline_admission_stops_total\{code="OVERLOADED"} (\S+)')
 
 
 class Watching:
@@ -22,7 +23,10 @@ class Watching:
 
     def note_page(self, node, path, text):
         differ = bool(BOOKS_DIFFER.search(text))
-        self.record.add("page", node=node, path=path, private=PRIVATE.findall(text)[:5], books_differ=differ)
+        stops = sum(map(float, STOPS.findall(text))) if path == "/metrics" else None
+        self.record.add(
+            "page", node=node, path=path, private=PRIVATE.findall(text)[:5], books_differ=differ, stops=stops
+        )
 
     def list_on(self, rng):
         """The last two calls are the console's, and are left out if `proto/` does not have them."""

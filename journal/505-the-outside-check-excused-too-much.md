@@ -1,0 +1,32 @@
+# Bug 505: the outside check excused too much
+
+**How it showed.** Twelve runs of `checks/promises` passed on a build in which 79 bugs could be reproduced.
+
+**What caused it.** Some rules took the product's word for what was allowed, and the episodes never drew the faults behind the worst bugs.
+
+**How it was fixed.** Each gap has a stricter rule or a new episode. The last column is what that showed on `23dead2`, which still had those bugs.
+
+| the gap | now | what it showed |
+| --- | --- | --- |
+| No rule limited `OVERLOADED`, and A5 took it for cancellations | F16 allows it only if a fault struck the log or a node that the call needs, or trades at those nodes were slow. It judges A5's cancellations too. Q3 and Q4 forbid it over a quota | Q3 and Q4 failed: 315 and 316 |
+| I2, I10 and I14 took any `OVERLOADED_UNTIL_DEADLINE` | I19 needs a call that was stopped for overload just before. A pause or a quota is no cause | I19 failed: 210 or 211 |
+| L2 struck out whatever offset `resume-log` named, and no disk was put back | The offset is held against what a disk or the archive had. Real disks are put back after empty and after old ones (L5, L8), nothing that was given up may stand (L9), and old disks start with no witness (L4) | L4, L8 and L9 failed: 103, 108 and 109 |
+| F4 counted the check's own vouching as "by itself" | G10 allows it only if the disk was lost before the rotation | G10 failed: 314 |
+| C10 excused every timeout during any cut | A cut that strikes only members excuses only the trades that need them | Nothing |
+| C2 ignored an abort's offset and code | They must be the same in every answer and update | Nothing |
+| Nothing judged a `PENDING` that vanished | E9 fails if its node's later trades were sequenced in time, and it never was | Nothing, so only the script of 214 is known to see that bug |
+| The full disk was a limit that the check lifted itself | Disks are small file systems that really fill, and nobody makes room in the archive (S11) | S11 failed: 304 |
+| No fault landed inside an election | A second fault follows the first while no replica leads (C14) | Nothing |
+| O1 went by the twin with the shorter history | Each replica is held to its own period | O1 and O3 failed: 113 |
+| No machine lost power, and none was replaced while frozen | Nodes run under `checks/breaches/power.c`, which takes back what was not synced (C13). A frozen sequencer is replaced and then wakes (G13). N1 holds offsets to the time after a long outage | G13 failed: 102 |
+| `govern admit` was repeated up to 15 times | An episode's command gets more time, and runs once | Nothing |
+| The short form left out 13 rules | It has taken in F8, I17 and E4, whose episodes only wait for conditions | Nothing |
+
+The new faults are a form of their own, `harsh`, as they need root and a C compiler. It also has long outages, wipes right after rotations, and timeouts that outlast the log.
+
+**Which tests show it.** Each new rule has a forgery of the record, which it must catch in every run.
+
+**What it cost.** A harsh run takes a quarter of an hour. The short form takes about half a minute more.
+
+**What is left.** The short form still leaves out the rules that hold a node to a time, or that a slow machine may rightly answer otherwise, since it must never fail by chance. It names them in each run, and the long forms judge them.
+F16 and I19 cannot tell a busy machine from an overload, so they see less on one.
