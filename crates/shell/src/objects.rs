@@ -1,5 +1,6 @@
 //! How a node reaches its object store. The `objects` crate can be the other end.
 
+mod barrier;
 mod label;
 mod paced;
 mod proof;
@@ -152,7 +153,7 @@ impl ObjectStoreConfig {
                     return Err(NodeError::permanent("OBJECT_STORE_UNUSABLE", message));
                 }
                 let store = LocalFileSystem::new_with_prefix(path).map_err(unusable)?;
-                Ok(Arc::new(Paced(store.with_fsync(true))))
+                Ok(Arc::new(Paced::new(store.with_fsync(true))))
             }
             Self::S3 { bucket, prefix, region, endpoint, credentials, proves_answers } => {
                 // Callers retry for ever, and want to say meanwhile that the store is away.

@@ -11,6 +11,7 @@
 //! counts for nothing, whenever the share went away.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join_all};
@@ -19,7 +20,9 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, Result};
 use parking_lot::Mutex;
 
 pub const LABEL: &str = "label";
-const MARKS: &str = "marks";
+pub(super) const MARKS: &str = "marks";
+/// A read of just this range asks whether an object is stored for good.
+pub(super) const PROBE: Range<u64> = 0..1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Label {
@@ -220,7 +223,7 @@ impl Guard {
     /// The caller has just read `serial` from the label.
     async fn look(&self, store: &dyn ObjectStore, serial: u64, objects: &[Path]) -> Result<Marks> {
         let seen_before = self.seen.lock().clone();
-        let present = try_join_all(objects.iter().map(|path| store.get_range(path, 0..1)));
+        let present = try_join_all(objects.iter().map(|path| store.get_range(path, PROBE)));
         let (marks, _) = try_join(self.list(store, serial), present).await?;
         self.check_unchanged(store, serial).await?;
         let mut seen = self.seen.lock();

@@ -6,10 +6,12 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::{fmt, path};
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
@@ -17,11 +19,15 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
+use super::barrier::Barrier;
+use super::label::{MARKS, PROBE};
+
 const PIECE_BYTES: usize = 512 << 10;
 
-/// It leaves everything but the plain put of a large object to the store that it wraps.
-#[derive(Debug)]
-pub struct Paced(pub LocalFileSystem);
+/// It leaves everything to the store that it wraps, but the plain put of a large object, and the
+/// [`Barrier`] before marks and probes.
+#[derive(Clone, Debug)]
+pub struct Paced(LocalFileSystem, Arc<Barrier>);
 
 /// As the wrapped store does, it writes under a name that listings pass over, and then renames.
 fn put(path: &path::Path, payload: &PutPayload) -> io::Result<()> {
@@ -46,9 +52,21 @@ fn create_draft(path: &path::Path) -> io::Result<(File, PathBuf)> {
     }
 }
 
-#[async_trait]
-impl ObjectStore for Paced {
-    async fn put_opts(&self, at: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
+impl Paced {
+    pub fn new(store: LocalFileSystem) -> Self {
+        Self(store, Arc::default())
+    }
+
+    async fn make_durable(&self, object: &ObjectMeta) -> Result<()> {
+        self.1.make_durable(object, self.0.path_to_filesystem(&object.location)?).await
+    }
+
+    async fn put_in_pieces(
+        &self,
+        at: &Path,
+        data: PutPayload,
+        how: PutOptions,
+    ) -> Result<PutResult> {
         if data.content_length() <= PIECE_BYTES || how != PutOptions::default() {
             return self.0.put_opts(at, data, how).await;
         }
@@ -70,6 +88,15 @@ impl ObjectStore for Paced {
             Err(error) => Err(Error::Generic { store: "directory", source: error.into() }),
         }
     }
+}
+
+#[async_trait]
+impl ObjectStore for Paced {
+    async fn put_opts(&self, at: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
+        let put = self.put_in_pieces(at, data, how).await?;
+        self.1.note_durable(at, &put.e_tag);
+        Ok(put)
+    }
 
     async fn put_multipart_opts(
         &self,
@@ -80,7 +107,12 @@ impl ObjectStore for Paced {
     }
 
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
-        self.0.get_opts(at, how).await
+        let is_probe = how.range == Some(PROBE.into());
+        let found = self.0.get_opts(at, how).await?;
+        if is_probe {
+            self.make_durable(&found.meta).await?;
+        }
+        Ok(found)
     }
 
     fn delete_stream(
@@ -91,7 +123,16 @@ impl ObjectStore for Paced {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.0.list(prefix)
+        let listed = self.0.list(prefix);
+        if !prefix.is_some_and(|it| it.parts().any(|part| part.as_ref() == MARKS)) {
+            return listed;
+        }
+        let store = self.clone();
+        let durable = move |mark| {
+            let store = store.clone();
+            async move { store.make_durable(&mark).await.map(|()| mark) }
+        };
+        listed.and_then(durable).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
@@ -111,15 +152,33 @@ impl fmt::Display for Paced {
 
 #[cfg(test)]
 mod tests {
-    use futures::TryStreamExt;
-    use object_store::ObjectStoreExt;
-
     use super::*;
+    use crate::objects::{Guard, Label};
+
+    #[tokio::test]
+    async fn a_guard_relies_on_no_mark_or_object_that_a_loss_of_power_could_take_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = LocalFileSystem::new_with_prefix(folder.path()).unwrap();
+        let never = Barrier::syncing_with(|_| Err(io::Error::other("the power has failed")));
+        let (store, guard) = (Paced(files, never.into()), Guard::new("ours", "", 0));
+        Label::first("ours").write(&store, "").await.unwrap();
+        guard.confirm(&store, 0, 5, &[]).await.unwrap();
+
+        // Another replica has renamed these into place, and is still syncing their folders.
+        let (mark, segment) = (folder.path().join("marks/0/1-9"), folder.path().join("segment"));
+        fs::write(&mark, "").unwrap();
+        let _ = guard.check(&store).await;
+        fs::remove_file(mark).unwrap();
+        guard.check(&store).await.unwrap();
+
+        fs::write(segment, "envelopes").unwrap();
+        assert!(guard.confirm(&store, 0, 6, &["segment".into()]).await.is_err());
+    }
 
     #[tokio::test]
     async fn a_large_object_replaces_the_last_whole_and_a_crashed_draft_is_never_seen() {
         let folder = tempfile::tempdir().unwrap();
-        let store = Paced(LocalFileSystem::new_with_prefix(folder.path()).unwrap());
+        let store = Paced::new(LocalFileSystem::new_with_prefix(folder.path()).unwrap());
         let name = Path::from("new/folder/object");
         for length in [3 * PIECE_BYTES, 2 * PIECE_BYTES + 1] {
             let bytes = Vec::from_iter((0..length).map(|at| (at % 251) as u8));
