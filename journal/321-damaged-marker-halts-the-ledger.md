@@ -10,6 +10,7 @@ A damaged checkpoint no longer hides the segments and the notes of the head. It 
 **Which tests show it.** In `sequencer/src/tests/damage.rs`: `a_damaged_marker_or_note_of_a_gap_stops_neither_uploads_nor_pruning`, `the_archive_bears_witness_against_old_disks_though_its_checkpoint_is_damaged` and
 `a_damaged_checkpoint_is_mended_before_it_is_needed`. The script 321 holds.
 
-**What it cost.** One more read of the registry every ten seconds. A damaged marker is logged as a gap, which backups cover at once.
+**What it cost.** One more read of the registry every ten seconds.
 
-**What is left.** A sequencer's damaged file of excerpts is still not refilled. Readers are then served from the archive, and the other replicas keep their own copies, so one spare copy of three is lost.
+**The file of excerpts.** A sequencer that had lost some of its spare envelopes never got them back, and could pass the hole on in a snapshot. Half a minute after each start or snapshot it now looks for holes, and fills them from the archive (`replica/refill.rs`).
+The test is `spare_envelopes_whose_file_was_damaged_are_read_back_from_the_archive`, in `sequencer/src/tests/archive.rs`. If no replica knows how far a stopped member's disk reaches, this also keeps what the archive has of its earlier envelopes.

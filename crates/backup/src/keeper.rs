@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use store::{LsmStore, StoreError};
-use stream::Timestamp;
+use stream::{Promise, Timestamp};
 
+use crate::anchor::Anchors;
 use crate::hold::Twins;
-use crate::{Advanced, BackupError, Limits, Vault, Writer};
+use crate::{Advanced, BackupError, Limits, Vault, Writer, progress};
 
 /// Thirty renewals, so that a slow object store does not cost a live replica its hold.
 pub const HOLD_LAPSES_AFTER: Duration = Duration::from_secs(30);
@@ -22,7 +23,7 @@ pub enum Turn {
     /// Take the next turn at once.
     Again,
     /// Tell the sequencer `promise`. The disk has been synced that far.
-    BackedUp { through: Timestamp, promise: Timestamp },
+    BackedUp { through: Timestamp, promise: Promise },
     /// Withdraw the promise, and raise the alarm with these words.
     Failed(String),
 }
@@ -42,6 +43,10 @@ pub struct Keeper {
     writer: Writer,
     twins: Twins,
     lapse: Duration,
+    /// `None` until the replica's backups have been listed.
+    anchors: Option<Anchors>,
+    archived_through: Timestamp,
+    decision_timeout: Duration,
     /// Of the backup that is under way.
     ceiling: Option<Timestamp>,
     /// Whether the object store failed the last turn.
@@ -54,7 +59,21 @@ impl Keeper {
         let mut writer = Writer::new(limits);
         // It has yet to look for holds.
         writer.keeps_old_backups = true;
-        Self { writer, twins: Twins::default(), lapse, ceiling: None, has_failed: false }
+        Self {
+            writer,
+            twins: Twins::default(),
+            lapse,
+            anchors: None,
+            archived_through: Timestamp::ZERO,
+            decision_timeout: Duration::ZERO,
+            ceiling: None,
+            has_failed: false,
+        }
+    }
+
+    /// Before each turn: how far the sequencers' archive reaches, and how long a request may be undecided.
+    pub fn follow_log(&mut self, archived_through: Timestamp, decision_timeout: Duration) {
+        (self.archived_through, self.decision_timeout) = (archived_through, decision_timeout);
     }
 
     /// Whether the next turn carries on with a backup or a restore, rather than beginning a backup.
@@ -102,6 +121,14 @@ impl Keeper {
         if std::mem::take(&mut self.has_failed) {
             self.look_for_holds(now, vault).await?;
         }
+        let anchors = match &mut self.anchors {
+            Some(anchors) => anchors,
+            none => {
+                none.insert(Anchors::among(own_backups(vault, store).await?, self.decision_timeout))
+            }
+        };
+        anchors.advance(self.archived_through);
+        self.writer.exemptions.pinned = anchors.pinned();
         match self.writer.advance(vault, store).await? {
             Advanced::Partly => {
                 self.ceiling = Some(ceiling);
@@ -109,8 +136,11 @@ impl Keeper {
             }
             Advanced::Found(damage) => Ok(Turn::Failed(format!("{damage}; it is being replaced"))),
             Advanced::BackedUp(through) => {
+                let covered = through.min(ceiling);
+                let anchor = anchors.backed_up(through, covered, self.archived_through);
                 let held = self.look_for_holds(now, vault).await?;
-                let promise = held.unwrap_or(through).min(through).min(ceiling);
+                let covered = held.unwrap_or(covered).min(covered);
+                let promise = Promise { through: covered, anchor: anchor.min(covered) };
                 Ok(Turn::BackedUp { through, promise })
             }
         }
@@ -128,4 +158,16 @@ impl Keeper {
         self.writer.keeps_old_backups = held == Some(Timestamp::ZERO);
         Ok(held)
     }
+}
+
+/// The offsets of the replica's backups, up to the one that `store` was last at. Later ones may hold a
+/// history that has been given up.
+async fn own_backups(vault: &Vault, store: &LsmStore) -> Result<Vec<Timestamp>, BackupError> {
+    let last = progress::tip(store)?.map_or(Timestamp::MAX, |tip| tip.offset);
+    vault.check().await?;
+    let names = vault.catalogs().await?;
+    // An empty mount point has no backups either.
+    vault.check_label().await?;
+    let own = names.into_iter().filter(|it| it.replica == vault.replica && it.offset <= last);
+    Ok(own.map(|it| it.offset).collect())
 }

@@ -25,6 +25,7 @@
 //! ready at its first poll.
 
 mod abandoned;
+mod anchor;
 mod hold;
 mod keeper;
 mod names;

@@ -2,11 +2,13 @@
 //!
 //! An older backup is what a node falls back on if the newest is damaged, or holds a history that has
 //! been abandoned. So they stay for as long as they take little space that the newest does not.
+//! The [anchor](crate::anchor) stays in any case.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use store::lsm::Run;
+use stream::Timestamp;
 
 use crate::names::{Listing, Name, PartName};
 use crate::{BackupError, Damage, Limits, Vault};
@@ -16,6 +18,15 @@ const LEAST_KEPT: usize = 6;
 const MOST_KEPT: usize = 256;
 /// Older backups may add this share to the size of the newest.
 const SPARE_SHARE: u64 = 16;
+
+/// The older backups that stay, whatever they take.
+#[derive(Default)]
+pub struct Exemptions {
+    /// By offset.
+    pub pinned: Vec<Timestamp>,
+    /// The catalogs that the last tidying could not read.
+    doubted: Vec<Name>,
+}
 
 pub fn bytes(runs: &[Run]) -> u64 {
     runs.iter().map(Run::bytes).sum()
@@ -41,7 +52,7 @@ pub async fn tidy(
     tip: Name,
     runs: &[Run],
     mut wanted: BTreeSet<PartName>,
-    doubted: &mut Vec<Name>,
+    Exemptions { pinned, doubted }: &mut Exemptions,
     limits: Limits,
 ) -> Result<(), BackupError> {
     let own = listing.catalogs.iter().filter(|(name, _)| name.replica == tip.replica);
@@ -56,7 +67,8 @@ pub async fn tidy(
     let (mut kept, mut is_full) = (runs.to_vec(), false);
     let doubted_before = std::mem::take(doubted);
     for (age, (name, catalog_bytes)) in (1..).zip(others) {
-        let older = if is_full { None } else { Some(vault.get(name, &kept).await?) };
+        let is_pinned = name.offset < tip.offset && pinned.contains(&name.offset);
+        let older = if is_full && !is_pinned { None } else { Some(vault.get(name, &kept).await?) };
         if matches!(older, Some(Err(Damage::Unreadable(_)))) && !doubted_before.contains(name) {
             doubted.push(*name);
             continue;
@@ -71,8 +83,8 @@ pub async fn tidy(
             let is_recent = age < LEAST_KEPT
                 && extra_bytes <= limits.spare_bytes + newest_bytes
                 && !has_shrunk(bytes(&older), newest_bytes, limits);
-            is_full = age >= MOST_KEPT || !(is_cheap || is_recent);
-            if !is_full {
+            is_full |= age >= MOST_KEPT || !(is_cheap || is_recent);
+            if !is_full || is_pinned {
                 wanted.extend(extra.into_iter().map(|(part, _)| part));
                 kept.extend(others);
                 continue;

@@ -76,8 +76,7 @@ pub struct Writer {
     sound: BTreeSet<PartName>,
     /// Those that could not be read. They are still listed, but are not sound until they have been read back.
     unreadable: BTreeSet<PartName>,
-    /// The older catalogs that the last tidying could not read.
-    doubted: Vec<Name>,
+    pub(crate) exemptions: retention::Exemptions,
     /// Runs whose parts are known to be among those, which saves looking for each.
     sound_runs: Vec<RunHead>,
     under_way: Option<Attempt>,
@@ -106,7 +105,7 @@ impl Writer {
             listed: BTreeSet::new(),
             sound: BTreeSet::new(),
             unreadable: BTreeSet::new(),
-            doubted: Vec::new(),
+            exemptions: Default::default(),
             sound_runs: Vec::new(),
             under_way: None,
             is_restoring: false,
@@ -252,8 +251,8 @@ impl Writer {
             self.sound.retain(|part| wanted.contains(part));
             self.listed.retain(|part| wanted.contains(part));
             self.unreadable.retain(|part| listing.parts.contains_key(part));
-            let doubted = &mut self.doubted;
-            retention::tidy(vault, &listing, tip, runs, wanted, doubted, self.limits).await?;
+            let exemptions = &mut self.exemptions;
+            retention::tidy(vault, &listing, tip, runs, wanted, exemptions, self.limits).await?;
             self.untidied = (0, 0);
         }
         Ok(Ok(()))

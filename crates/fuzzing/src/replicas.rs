@@ -65,7 +65,7 @@ pub mod requests {
             Request::OpenOutbox { outbox: u64::MAX },
             submit(1, Class::Starts),
             submit(u64::MAX, Class::Finishes),
-            Request::BackedUp(Timestamp::MAX),
+            Request::BackedUp(Timestamp::MAX.into()),
             Request::HasRead(Timestamp::MAX),
         ];
         let reading = |recent| Request::Subscribe { after: Default::default(), recent };
@@ -178,6 +178,8 @@ pub mod archive_objects {
             backups: [(member, Timestamp::MAX)].into(),
             older_than: Timestamp::MAX,
             overdue_before: Timestamp::MAX,
+            anchors: Default::default(),
+            apart_before: Timestamp::MAX,
         };
         let prune = Task::Review { serial: Some(0), pruning: Some(pruning) };
         let [read, prune] = [read, prune].map(|task| Job { local: Default::default(), task });

@@ -32,6 +32,7 @@ pub const RETENTION: Retention = Retention {
     spare_bytes: 0,
     backlog_bytes: 1 << 20,
     archive_ms: 60_000,
+    segment_ms: 30_000,
 };
 
 pub fn seat(replica: u8) -> Seat {

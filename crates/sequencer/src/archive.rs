@@ -5,7 +5,8 @@
 //! also says when each member's last envelope before the segment was. So whatever is missing before
 //! it, pruned or lost, a reader can be told exactly whether any of that was its own.
 //!
-//! **Invariant.** No envelope is deleted before its recipient's backup covers it, unless governance has
+//! **Invariant.** No envelope is deleted before a backup of its recipient covers it that
+//! lies within the archive, unless governance has
 //! released the archive from that member. Either way a reader is told rather than served a gap.
 //! Nothing counts as stored until a guard has seen it in the ledger's own store. Every segment is a
 //! function of the committed log and never changes, so replicas that race, or a deposed leader, can
@@ -14,6 +15,7 @@
 
 mod ends;
 mod jobs;
+mod kept;
 mod key;
 mod layout;
 mod pruning;
@@ -34,6 +36,7 @@ use stream::{Batch, MemberId, StreamError, Timestamp};
 
 pub use self::ends::End;
 pub use self::jobs::{Job, Local, Outcome, Review, Session, Stored, Stretch, Task};
+use self::kept::Direction;
 pub use self::key::Key;
 use self::key::Place;
 use self::layout::{Chunk, Directory};
@@ -81,6 +84,9 @@ enum Error {
     Version(#[from] Mismatch),
     #[error("{0} is damaged")]
     Damaged(Path),
+    /// The store is there, and is the right one. Most likely it is full.
+    #[error(transparent)]
+    Refused(object_store::Error),
     #[error("{0} belongs to another log; give each ledger an archive of its own")]
     Foreign(Path),
 }
@@ -161,6 +167,24 @@ impl Archive<'_> {
         Ok(Presence::At(path))
     }
 
+    /// From the segments, or else from what has been kept apart of them.
+    async fn read_for(
+        &self,
+        member: MemberId,
+        direction: Direction,
+        from: Timestamp,
+    ) -> Result<Stretch, Error> {
+        let recipient = if direction == Direction::Received { member } else { MemberId::MEDIATOR };
+        let mut stretch = self.read(recipient, from).await?;
+        if let Stretch::Broken(_) = stretch
+            && let Some(batches) = self.read_kept(member, direction, from).await?
+        {
+            stretch = Stretch::Batches(batches);
+        }
+        self.guard.check_unchanged(self.store, self.serial).await?;
+        Ok(stretch)
+    }
+
     async fn read(&self, member: MemberId, from: Timestamp) -> Result<Stretch, Error> {
         let Some(opened) = self.open_containing(from).await? else {
             return self.skip(member, from).await;
@@ -227,7 +251,7 @@ impl Archive<'_> {
         member: MemberId,
         from: Timestamp,
     ) -> Result<Vec<Batch>, Error> {
-        let Directory { boundary, through, shares, commons } = &opened.directory;
+        let Directory { boundary, through, shares, commons, .. } = &opened.directory;
         let mut batches = match shares.get(&member).filter(|share| share.last_envelope > from) {
             Some(share) => self.section(opened, &share.batches).await?,
             None => vec![Batch { deliveries: Vec::new(), through: *through }],

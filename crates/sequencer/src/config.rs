@@ -43,6 +43,9 @@ impl Config {
 pub struct Retention {
     /// The log is archived and deleted in pieces of about this size.
     pub segment_bytes: usize,
+    /// A piece is archived once it spans this long, however small it is. That bounds what a quiet
+    /// ledger loses with all of its sequencers' disks.
+    pub segment_ms: u64,
     /// How much of the log a replica keeps in memory to serve readers and other replicas. Its disk
     /// holds this or the last [`stream::ONCE_WINDOW`], whichever is more.
     pub local_bytes: usize,
@@ -64,6 +67,7 @@ impl Default for Retention {
     fn default() -> Self {
         Self {
             segment_bytes: 8 << 20,
+            segment_ms: 30_000,
             local_bytes: 64 << 20,
             spare_bytes: 256 << 20,
             backlog_bytes: 1 << 30,

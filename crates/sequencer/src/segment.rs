@@ -121,6 +121,11 @@ impl Segment {
         &self.boundary
     }
 
+    /// The time of its first entry.
+    pub(crate) fn began_at(&self) -> Option<Timestamp> {
+        self.entries.first().map(|(position, _)| position.offset)
+    }
+
     pub(crate) fn through(&self) -> Position {
         self.entries.last().map_or(self.after.stamp.position, |(position, _)| *position)
     }

@@ -120,6 +120,65 @@ impl Spare {
         excerpts.into_iter().for_each(|excerpt| self.insert(excerpt));
     }
 
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// Where an envelope is first missing that `member` still needs, between `from` and its `last`.
+    pub fn first_hole(
+        &self,
+        member: MemberId,
+        from: Timestamp,
+        last: Timestamp,
+    ) -> Option<Timestamp> {
+        let mut from = from.max(self.synced.get(&member).copied().unwrap_or_default());
+        while let Some(next) = self.next_for(member, from)
+            && next.contents().previous.get(&member).is_some_and(|previous| *previous <= from)
+        {
+            from = next.position.offset;
+        }
+        (from < last).then_some(from)
+    }
+
+    /// Adds the envelopes of `batch`, which are `member`'s next after `from` and `previous`. Returns
+    /// whether they were needed. Other members' may end at the same entry, and share the excerpt.
+    pub fn mend(
+        &mut self,
+        member: MemberId,
+        from: Timestamp,
+        previous: Timestamp,
+        batch: &Batch,
+    ) -> bool {
+        let offset = batch.through.offset;
+        let last = batch.deliveries.last().map(|it| it.timestamp);
+        // A reader takes its excerpts in order, so none may overlap one that it already has.
+        let overlaps = self.next_for(member, from).is_some_and(|next| {
+            next.position.offset <= offset || next.contents().previous.get(&member).copied() < last
+        });
+        if last <= self.synced.get(&member).copied() || overlaps {
+            return false;
+        }
+        let (old, recipients) = self.excerpts.remove(&offset).unzip();
+        let mut contents = old.as_ref().map(Excerpt::contents).unwrap_or_default();
+        contents.previous.insert(member, previous);
+        for Delivery { timestamp, sender, common, part, .. } in &batch.deliveries {
+            let parts = vec![(member, &part[..])];
+            let envelopes = Envelopes {
+                timestamp: *timestamp,
+                sender: *sender,
+                is_urgent: false,
+                common,
+                parts,
+            };
+            self.weight += envelopes.weight();
+            *self.weight_by_sender.entry(*sender).or_default() += envelopes.weight();
+            contents.submissions.push(envelopes);
+        }
+        let excerpt = Excerpt::new(batch.through, &contents);
+        self.excerpts.insert(offset, (excerpt, recipients.unwrap_or(0) + 1));
+        self.needed.insert((member, offset))
+    }
+
     pub fn synced(&self) -> &Synced {
         &self.synced
     }

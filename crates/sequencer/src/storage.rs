@@ -9,8 +9,10 @@
 //! | `loss` | the latest proof that committed entries were lost, if there has been any |
 //! | `retired` | the latest order that retired or reinstated a replica, if there has been any |
 //! | `spare` | the envelopes of discarded segments that some member's own disk lacks |
+//! | `reserve` | noise, which holds the room that a discard needs on a full disk |
 //! | `N.log` | a header naming the checkpoint at index `N`, then the entries of one segment |
 //! | `N.free` | the file of a discarded segment, which a later one will be written over |
+//! | `NAME.aside-N` | a file that could not be read at a start, or that was cut off by one. Only an operator removes it |
 //!
 //! Files are read only at a start. From then on the replica serves from memory.
 
@@ -19,6 +21,7 @@ mod disk;
 mod files;
 mod log;
 mod recycling;
+mod reserve;
 
 use std::path::Path;
 
@@ -56,6 +59,9 @@ pub struct Sequenced {
 /// running; the newest may then not be committed yet.
 pub fn inspect(data_dir: impl AsRef<Path>) -> Result<Vec<Sequenced>, NodeError> {
     let contents = files::read(&mut Directory::new(data_dir.as_ref()))?;
+    if let Some(name) = contents.unreadable.first() {
+        return Err(log::unusable(std::io::Error::other(format!("{name} cannot be read"))));
+    }
     let mut held = Vec::new();
     for change in contents.base.registry {
         let (timestamp, sender) = (change.position.offset, MemberId::GOVERNANCE);

@@ -148,6 +148,19 @@ impl Bucket {
         objects.iter().filter_map(|it| it.location.filename()?.parse().ok()).max().map(Timestamp)
     }
 
+    /// Of an archive: whose envelopes it keeps apart, after when and through when.
+    pub fn kept(&self) -> Vec<(stream::MemberId, Timestamp, Timestamp)> {
+        let objects = block_on(self.real().list(Some(&"kept".into())).try_collect::<Vec<_>>());
+        let parse = |name: &str| {
+            let mut fields = name.split('-');
+            let member = stream::MemberId(fields.next()?.parse().ok()?);
+            let mut time = || fields.next()?.parse().ok().map(Timestamp);
+            Some((member, time()?, time()?))
+        };
+        let objects = objects.expect("memory does not fail");
+        objects.iter().filter_map(|it| parse(it.location.filename()?)).collect()
+    }
+
     /// Of an archive: nothing later than this has been pruned or lost.
     pub fn gone_through(&self) -> Timestamp {
         self.latest("pruned").unwrap_or_default().max(self.lost_through())

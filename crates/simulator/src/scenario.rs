@@ -286,6 +286,7 @@ impl Scenario {
             suspensions: 0,
             retention: Retention {
                 segment_bytes,
+                segment_ms: 5_000,
                 local_bytes: segment_bytes * dice.pick(&[0, 1, 4]),
                 spare_bytes: 0,
                 backlog_bytes: segment_bytes * dice.pick(&[8, 1024]),
@@ -365,6 +366,7 @@ impl Scenario {
             },
             backlog_bytes: 1 << 30,
             archive_ms: dice.pick(&[0, 1_000]),
+            ..self.retention
         };
         Self {
             retention,
@@ -402,6 +404,7 @@ impl Scenario {
             spare_bytes: dice.pick(&[0, 1 << 20]),
             backlog_bytes: 1 << 30,
             archive_ms: dice.pick(&[0, 1_000]),
+            ..self.retention
         };
         Self {
             quota: Quota::new(dice.pick(&[20_000, 100_000]), dice.pick(&[4_000, 50_000])),
@@ -441,6 +444,7 @@ impl Scenario {
             spare_bytes: 0,
             backlog_bytes: 1 << 20,
             archive_ms: 0,
+            ..self.retention
         };
         let calm_at = self.calm_at.max(millis(14_000));
         Self { mediators: 2, strands_a_mediator: true, retention, calm_at, ..self }

@@ -40,4 +40,4 @@ pub use preview::{Premise, Preview};
 pub use quota::{LEAST_ENVELOPE_BYTES, LeakyBucket, Quota, QuotaUsage, quota_bytes};
 pub use route::{Route, TICK};
 pub use subscription::{Event, Subscription};
-pub use wire::StreamError;
+pub use wire::{Promise, StreamError};

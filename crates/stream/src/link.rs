@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::PollSender;
 
 pub use self::driver::Driver;
-use crate::wire::{MAX_REPLY_BYTES, Reply, Request};
+use crate::wire::{MAX_REPLY_BYTES, Promise, Reply, Request};
 use crate::{
     Addresses, Attendance, Batch, Busy, Delivery, Event, Limp, MemberId, Outbox, Outline, Pass,
     Premise, Preview, Route, Shut, Start, StreamError, Submission, Subscription, Timestamp, Work,
@@ -233,12 +233,17 @@ impl Sender {
         *self.link.disk_wait() += wait;
     }
 
-    /// Promises that this member can be restored up to `through` from a fully stored backup, which
+    /// See [`Outbox::archived_through`].
+    pub fn archived_through(&self) -> Timestamp {
+        self.link.outbox().archived_through()
+    }
+
+    /// Promises that this member can be restored that far from a fully stored backup, which
     /// lets the sequencer delete its envelopes up to there. It speaks for all of the member's
     /// replicas, and replaces any earlier promise, so zero withdraws one. A leader forgets promises
     /// whenever it doubts the object store, so say it again each time that the backup is checked.
-    pub fn backed_up(&self, through: Timestamp) {
-        self.link.outbox().backed_up(through);
+    pub fn backed_up(&self, promise: impl Into<Promise>) {
+        self.link.outbox().backed_up(promise);
         self.link.driver.wake();
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::door::Door;
 use crate::fail_slow::{FailSlowDetector, Limp, Sample};
 use crate::own_pace::OwnPace;
-use crate::wire::{Lane, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
+use crate::wire::{Lane, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
     Attendance, Batch, Class, MemberId, Outline, Position, Premise, Preview, QuotaUsage, Route,
     Shut, Submission, Timestamp, Work,
@@ -104,7 +104,8 @@ pub struct Outbox {
     epoch: [u8; 8],
     reported_lag: Duration,
     leaderless_for: Duration,
-    backed_up: Timestamp,
+    archived_through: Timestamp,
+    backed_up: Promise,
     is_promise_due: bool,
     /// Until it has been sent. One that is lost is made good by the next.
     synced: Option<Timestamp>,
@@ -140,7 +141,8 @@ impl Outbox {
             epoch: Default::default(),
             reported_lag: Duration::ZERO,
             leaderless_for: Duration::ZERO,
-            backed_up: Timestamp::ZERO,
+            archived_through: Timestamp::ZERO,
+            backed_up: Promise::default(),
             is_promise_due: false,
             synced: None,
             read_through: Timestamp::ZERO,
@@ -229,8 +231,13 @@ impl Outbox {
         self.detector.limp()
     }
 
-    pub fn backed_up(&mut self, through: Timestamp) {
-        (self.backed_up, self.is_promise_due) = (through, true);
+    /// See [`Status::archived_through`].
+    pub fn archived_through(&self) -> Timestamp {
+        self.archived_through
+    }
+
+    pub fn backed_up(&mut self, promise: impl Into<Promise>) {
+        (self.backed_up, self.is_promise_due) = (promise.into(), true);
     }
 
     pub fn synced(&mut self, through: Timestamp) {
@@ -356,7 +363,7 @@ impl Outbox {
     pub fn dial(&mut self, now: Duration) -> Option<u8> {
         let replica = self.route.dial(now)?;
         self.stage = Stage::Dialled;
-        self.is_promise_due |= self.backed_up > Timestamp::ZERO;
+        self.is_promise_due |= self.backed_up.through > Timestamp::ZERO;
         self.unreported_for = REPEAT_REPORT_AFTER;
         self.door.forget_paces(now);
         self.own_pace = OwnPace::default();
@@ -441,6 +448,7 @@ impl Outbox {
         (self.stage, self.typical_delay) = (Stage::Welcomed, status.typical_delay);
         (self.shedding, self.reported_lag) = (status.shedding, status.lag);
         self.log_time = self.log_time.max(status.time);
+        self.archived_through = status.archived_through;
         self.leaderless_for = Duration::ZERO;
         for (queue, settled) in self.queues.iter_mut().zip(status.settled) {
             while queue.settled < settled

@@ -51,8 +51,8 @@ pub enum Request {
     },
     /// Numbers ascend within a [`Lane`], and a resent submission keeps its own.
     Submit { number: u64, submission: Submission },
-    /// The member can restore itself up to here without the log. It replaces any earlier promise.
-    BackedUp(Timestamp),
+    /// It replaces any earlier promise.
+    BackedUp(Promise),
     /// The member has dealt with its stream up to here, and has room for more.
     HasRead(Timestamp),
     /// Before all else, from a member that has rotated its keys, or is about to.
@@ -140,6 +140,22 @@ pub enum Resumption {
     Begun { at: Timestamp },
 }
 
+/// How far a member can restore itself without the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    /// From its newest backup.
+    pub through: Timestamp,
+    /// From one within [`Status::archived_through`], which still counts if the log has to go on from there.
+    pub anchor: Timestamp,
+}
+
+/// For a backup that is its own anchor.
+impl From<Timestamp> for Promise {
+    fn from(through: Timestamp) -> Self {
+        Self { through, anchor: through }
+    }
+}
+
 /// The leader's report on one connection's submissions. It stops coming when commits stop.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -163,6 +179,8 @@ pub struct Status {
     pub lag: Duration,
     /// The median of the members' [`Request::Delay`]s, once any have come.
     pub typical_delay: Option<Duration>,
+    /// If the sequencers lost their disks, the log could go on from here, or from later.
+    pub archived_through: Timestamp,
 }
 
 /// How much new work any one sender should give a reader.

@@ -18,13 +18,22 @@ struct Replica {
     node: Node,
     keeper: Keeper,
     now: Duration,
+    archived_through: Timestamp,
+    /// As it was last promised.
+    anchor: u64,
 }
 
 impl Replica {
     fn new(objects: &Arc<Objects>, replica: u8) -> Self {
         let mut node = Node::new(objects, replica);
         node.vault = node.vault.guarded("ours");
-        Self { node, keeper: Keeper::new(LIMITS, HOLD_LAPSES_AFTER), now: Duration::ZERO }
+        Self {
+            node,
+            keeper: Keeper::new(LIMITS, HOLD_LAPSES_AFTER),
+            now: Duration::ZERO,
+            archived_through: Timestamp::MAX,
+            anchor: 0,
+        }
     }
 
     fn restart(&mut self) {
@@ -39,6 +48,7 @@ impl Replica {
         }
         self.now += Duration::from_secs(1);
         loop {
+            self.keeper.follow_log(self.archived_through, Duration::ZERO);
             let turn = self.keeper.take_turn(
                 self.now,
                 Ok(&self.node.vault),
@@ -47,7 +57,10 @@ impl Replica {
             );
             match block_on(turn).unwrap() {
                 Turn::Again => {}
-                Turn::BackedUp { promise, .. } => return Ok(promise.0),
+                Turn::BackedUp { promise, .. } => {
+                    self.anchor = promise.anchor.0;
+                    return Ok(promise.through.0);
+                }
                 Turn::Failed(why) => return Err(why),
             }
         }
@@ -225,4 +238,29 @@ fn a_restore_passes_over_a_backup_that_cannot_be_read() {
     replica.work(6).unwrap();
     give_bad_sector(&objects, &objects.ending_in("part")[0]);
     assert_eq!(replica.node.restorable(), Some(3));
+}
+
+/// If the sequencers lose their disks, every later backup is given up.
+#[test]
+fn a_backup_within_the_archive_stays_however_many_follow_it_and_no_later_one_is_the_anchor() {
+    let (objects, mut replica, _) = twins();
+    let catalogs = || {
+        let all = objects.all().into_iter().map(|it| it.location);
+        let catalogs = all.filter(|it| it.extension() == Some("backup"));
+        Vec::from_iter(catalogs.map(|it| it.filename().unwrap()[..20].parse::<u64>().unwrap()))
+    };
+    replica.archived_through = Timestamp(7);
+    for round in 1..=600 {
+        assert_eq!(replica.work(3), Ok(3 * round));
+        assert_eq!(replica.anchor, 6.min(3 * round));
+        if round == 400 {
+            replica.restart();
+        }
+    }
+    assert!(catalogs().contains(&6));
+
+    replica.archived_through = Timestamp(3 * 600);
+    (0..20).for_each(|_| _ = replica.work(3).unwrap());
+    assert!(replica.anchor > 6 && catalogs().contains(&replica.anchor));
+    assert!(!catalogs().contains(&6) && catalogs().len() <= 256 + 10);
 }

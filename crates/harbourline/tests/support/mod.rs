@@ -68,17 +68,22 @@ pub fn instruments() -> Vec<InstrumentPlan> {
     ]
 }
 
+/// So that a slow machine does not save to the archive a commit that a test means to lose.
+const SEGMENT_MS: u64 = 3_600_000;
+
 /// The consortium of the table above. Its decision timeout is long, so that a busy machine does not
 /// abort a trade that a test expects to commit. A test of timeouts sets its own.
 pub fn consortium(sequencers: usize) -> Consortium {
     let local = Consortium::local(sequencers, participants(), instruments());
-    Consortium { decision_timeout_ms: 20_000, ..local.expect("a valid consortium") }
+    let retention = Retention { segment_ms: SEGMENT_MS, ..Retention::default() };
+    Consortium { decision_timeout_ms: 20_000, retention, ..local.expect("a valid consortium") }
 }
 
 /// Backs up and prunes the log within a test's time, and has the same long decision timeout.
 pub fn eager(consortium: Consortium) -> Consortium {
     let retention = Retention {
         segment_bytes: 16 << 10,
+        segment_ms: SEGMENT_MS,
         local_bytes: 32 << 10,
         spare_bytes: 0,
         archive_ms: 500,

@@ -155,6 +155,7 @@ async fn back_up(
         if !keeper.is_midway() {
             decided_through = reports.send()?;
         }
+        keeper.follow_log(serving.link.archived_through(), keyring.roster().decision_timeout);
         let step = async {
             if vault.is_err() {
                 vault = open_vault(config, keyring.keychain()).await;

@@ -7,6 +7,7 @@ use object_store::ObjectStore;
 use shell::objects::{Guard, WrongStore};
 use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
+use super::kept::Direction;
 use super::{Archive, Boundary, Directories, End, Error, Findings, Key, Pruning};
 use crate::ConnectionId;
 use crate::entry::Base;
@@ -40,6 +41,10 @@ pub enum Task {
     NoteHead { replica: u8, head: Position },
     /// What `member` has after `from`, to the end of that segment or a later one.
     Read { connection: ConnectionId, member: MemberId, from: Timestamp },
+    /// The same for the mediator, though it may hold only what `member` has sent to it.
+    ReadSent { connection: ConnectionId, member: MemberId, from: Timestamp },
+    /// As `Read`, for the replica's own [spare envelopes](crate::spare).
+    Refill { member: MemberId, from: Timestamp },
     /// Checks the store. Under a new label it looks for a gap, and under the same one it may prune.
     Review { serial: Option<u64>, pruning: Option<Pruning> },
 }
@@ -48,6 +53,7 @@ pub enum Task {
 pub enum Outcome {
     Stored(Result<Stored, String>),
     Read(ConnectionId, Result<Stretch, String>),
+    Refilled(Result<Stretch, String>),
     Reviewed(Result<Review, String>),
     End(Result<Box<End>, String>),
     /// Whether or not it worked. A store that fails is reported by the reviews.
@@ -58,6 +64,8 @@ pub struct Stored {
     pub serial: u64,
     /// `None` if even the first segment is missing.
     pub through: Option<Timestamp>,
+    /// Whether the archive has a checkpoint there, or a later one.
+    pub has_checkpoint: bool,
 }
 
 pub struct Review {
@@ -81,7 +89,10 @@ impl Job {
             Task::Store { .. } => Outcome::Stored(Err(problem)),
             Task::FindEnd => Outcome::End(Err(problem)),
             Task::NoteHead { .. } => Outcome::HeadNoted,
-            Task::Read { connection, .. } => Outcome::Read(connection, Err(problem)),
+            Task::Read { connection, .. } | Task::ReadSent { connection, .. } => {
+                Outcome::Read(connection, Err(problem))
+            }
+            Task::Refill { .. } => Outcome::Refilled(Err(problem)),
             Task::Review { .. } => Outcome::Reviewed(Err(problem)),
         }
     }
@@ -122,11 +133,12 @@ impl Session {
                 if let Some(through) = through {
                     guard.confirm(store, found, through.0, &paths).await?;
                 }
-                if count == segments.len() {
+                let has_checkpoint = count == segments.len();
+                if has_checkpoint {
                     // After the mark, or a log that went on from it would take the store for an older copy.
                     archive.store_end(end).await?;
                 }
-                Ok(Outcome::Stored(Ok(Stored { serial: found, through })))
+                Ok(Outcome::Stored(Ok(Stored { serial: found, through, has_checkpoint })))
             }
             Task::FindEnd => {
                 let end = archive.end().await?;
@@ -140,10 +152,16 @@ impl Session {
                 archive.note_head(*replica, *head).await.map(|()| Outcome::HeadNoted)
             }
             Task::Read { connection, member, from } => {
-                let stretch = archive.read(*member, *from).await?;
-                guard.check_unchanged(store, found).await?;
+                let stretch = archive.read_for(*member, Direction::Received, *from).await?;
                 Ok(Outcome::Read(*connection, Ok(stretch)))
             }
+            Task::ReadSent { connection, member, from } => {
+                let stretch = archive.read_for(*member, Direction::SentToMediator, *from).await?;
+                Ok(Outcome::Read(*connection, Ok(stretch)))
+            }
+            Task::Refill { member, from } => Ok(Outcome::Refilled(Ok(archive
+                .read_for(*member, Direction::Received, *from)
+                .await?))),
             Task::Review { serial, pruning } => {
                 let findings = match pruning {
                     _ if *serial != Some(found) => {

@@ -4,7 +4,7 @@
 //! in a chunk, and is left empty in the shares. The times of deliveries count from the segment's
 //! beginning, which takes fewer bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -31,6 +31,8 @@ pub struct Directory {
     pub boundary: Boundary,
     pub through: Position,
     pub shares: BTreeMap<MemberId, Share>,
+    /// Those who have sent anything to the mediator.
+    pub voters: BTreeSet<MemberId>,
     /// Each [`Chunk`], by the first time in it.
     pub commons: BTreeMap<Timestamp, Range<u64>>,
 }
@@ -96,12 +98,13 @@ pub fn encode(segment: &Segment, key: &Key, object: &Path) -> [Bytes; 2] {
     let commons = chunks(&shared).map(|(first, chunk)| (first, body.put_section(&chunk)));
     let commons = commons.collect();
 
-    let mut shares = BTreeMap::new();
+    let (mut shares, mut voters) = (BTreeMap::new(), BTreeSet::new());
     for (member, last_envelope) in segment.recipients() {
         let (mut batches, mut from, mut weight) = (Vec::new(), segment.after().offset(), 0);
         while from < through.offset {
             let mut batch = segment.batch(member, from, false);
             for delivery in &mut batch.deliveries {
+                voters.extend((member == MemberId::MEDIATOR).then_some(delivery.sender));
                 weight += delivery.weight() as u64;
                 delivery.timestamp = relative(&boundary, delivery.timestamp);
                 if shared.contains_key(&delivery.timestamp) {
@@ -115,7 +118,11 @@ pub fn encode(segment: &Segment, key: &Key, object: &Path) -> [Bytes; 2] {
         shares.insert(member, Share { batches, weight, last_envelope });
     }
     let mut head = Vec::new();
-    key.put(&mut head, Place::start_of(object), &Directory { boundary, through, shares, commons });
+    key.put(
+        &mut head,
+        Place::start_of(object),
+        &Directory { boundary, through, shares, voters, commons },
+    );
     [head.into(), body.bytes.into()]
 }
 

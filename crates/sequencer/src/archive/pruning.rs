@@ -13,8 +13,10 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::stream::iter;
 use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
 use stream::{MemberId, Timestamp};
 
+use super::kept::Kept;
 use super::records::if_found;
 use super::{Archive, Error, Opened, SEGMENTS, path};
 use crate::entry::Boundary;
@@ -22,21 +24,27 @@ use crate::entry::Boundary;
 pub(super) const PRUNED: &str = "pruned";
 const GAPS: &str = "gaps";
 const MAX_PRUNED_AT_ONCE: usize = 256;
+/// By weight. It is all in memory at once.
+const MAX_KEPT_AT_ONCE: u64 = 8 << 20;
 /// Several times as many as there are uploads, so that pruning outruns them however far off the store is.
-const REQUESTS_IN_FLIGHT: usize = 32;
+pub(super) const REQUESTS_IN_FLIGHT: usize = 32;
 
 /// How far each member has said that its backups reach. One from which governance has released the
 /// archive counts as covered for ever.
 pub type Backups = BTreeMap<MemberId, Timestamp>;
 
 /// What a leader knows that lets it prune.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Pruning {
     pub backups: Backups,
+    /// Those within the archive's end. A later one is given up if the log has to go on from there.
+    pub anchors: Backups,
     /// The archive keeps whatever is not, however well backups cover it.
     pub older_than: Timestamp,
     /// Whoever keeps a segment that is older than this from being pruned is named.
     pub overdue_before: Timestamp,
+    /// A segment that is older than this waits for no backup. What is still needed of it is kept apart.
+    pub apart_before: Timestamp,
 }
 
 /// Whom pruning found to need an operator's attention.
@@ -44,7 +52,7 @@ pub struct Pruning {
 pub struct Findings {
     /// They have lost envelopes which no backup covers.
     pub exposed: Vec<MemberId>,
-    /// The oldest segment is overdue, and their backups do not cover it.
+    /// Their backups do not cover an envelope that is overdue.
     pub holding: Vec<MemberId>,
     /// It stopped only because it had done enough for one job.
     pub has_more: bool,
@@ -94,61 +102,99 @@ impl ReadAhead {
 }
 
 impl Archive<'_> {
-    /// Deletes from the oldest on, and stops at the first segment that somebody still needs.
-    pub(super) async fn prune(
-        &self,
-        Pruning { backups, older_than, overdue_before }: &Pruning,
-    ) -> Result<Findings, Error> {
-        let mut pruned = self.pruned().await?;
-        let (before, mut ahead) = (pruned.at, ReadAhead::default());
-        let (mut holding, mut budget) = (Vec::new(), MAX_PRUNED_AT_ONCE);
-        while budget > 0 {
-            // While nothing can go, nothing but the oldest segment is looked at.
-            let next = match pruned.at == before {
-                true => self.open_on_log(pruned.at).await?,
-                false => ahead.open(self, pruned.at, *older_than).await?,
-            };
-            if let Some(opened) = next {
-                let directory = &opened.directory;
-                if directory.through.offset >= *older_than {
-                    break;
-                }
-                let uncovered =
-                    directory.recipients().filter(|it| !is_covered(backups, it.0, it.1));
-                let uncovered = Vec::from_iter(uncovered.map(|(member, _)| member));
-                if !uncovered.is_empty() {
-                    if directory.through.offset < *overdue_before {
-                        holding = uncovered;
-                    }
-                    break;
-                }
-                pruned = directory.end();
-            } else if pruned.at < self.local.at {
-                pruned = self.note_gap(pruned.at).await?;
-            } else {
-                break;
-            }
-            budget -= 1;
+    /// Deletes from the oldest on, and stops at the first segment that it must wait for a backup of.
+    /// What only a backup beyond the archive's end covers is [kept apart](super::kept).
+    pub(super) async fn prune(&self, pruning: &Pruning) -> Result<Findings, Error> {
+        let Pruning { backups, anchors, overdue_before, .. } = pruning;
+        let (marked, kept) = (self.pruned().await?, self.list_kept().await?);
+        let mut pruned = marked.clone();
+        let (segments, mut findings) = self.choose(pruning, &kept, &mut pruned).await?;
+        let kept = self.review_kept(kept, anchors, &pruned).await?;
+        let count = self.keep_apart(&segments, anchors, &kept).await?;
+        if let Some(last) = segments[..count].last() {
+            pruned = last.directory.end();
         }
-        let (exposed, kept_before) = self.review_gaps(backups).await?;
-        if pruned.at > before {
-            self.put_boundary(PRUNED, &pruned).await?;
+        let kept_before;
+        (findings.exposed, kept_before) = self.review_gaps(backups).await?;
+        if pruned.at > marked.at {
+            match self.put_boundary(PRUNED, &pruned).await {
+                // Freeing space must need none. Until the marker follows, this is a gap that exposes nobody.
+                Err(Error::Refused(_)) => {
+                    self.delete_all(SEGMENTS, kept_before..pruned.at).await?;
+                    self.put_boundary(PRUNED, &pruned).await?;
+                }
+                put => put?,
+            }
             self.delete_all(SEGMENTS, kept_before..pruned.at).await?;
             self.delete_all(PRUNED, Timestamp::ZERO..pruned.at).await?;
         }
-        let has_more = budget == 0;
-        Ok(Findings {
-            exposed,
-            holding,
-            has_more,
-            is_overdue: has_more && pruned.at < *overdue_before,
-        })
+        let overdue = kept.iter().filter(|it| it.after < *overdue_before).map(|it| it.member);
+        findings.holding.extend(overdue.filter(|member| {
+            pruned.last_envelopes.get(member).is_some_and(|it| !is_covered(backups, *member, *it))
+        }));
+        findings.holding.sort_unstable();
+        findings.holding.dedup();
+        findings.has_more |= count < segments.len();
+        findings.is_overdue = findings.has_more && pruned.at < *overdue_before;
+        Ok(findings)
+    }
+
+    /// Moves `pruned` past whatever is missing there, and returns the segments after it that may go.
+    async fn choose(
+        &self,
+        Pruning { backups, anchors, older_than, overdue_before, apart_before }: &Pruning,
+        kept: &[Kept],
+        pruned: &mut Boundary,
+    ) -> Result<(Vec<Arc<Opened>>, Findings), Error> {
+        let (mut segments, mut findings) = (Vec::<Arc<Opened>>::new(), Findings::default());
+        let (mut ahead, mut kept_weight) = (ReadAhead::default(), 0u64);
+        for _ in 0..MAX_PRUNED_AT_ONCE {
+            // While nothing can go, nothing but the oldest segment is looked at.
+            let next = match segments.last() {
+                None => self.open_on_log(pruned.at).await?,
+                Some(last) => ahead.open(self, last.directory.through.offset, *older_than).await?,
+            };
+            let Some(opened) = next else {
+                let at = segments.last().map_or(pruned.at, |it| it.directory.through.offset);
+                if at >= self.local.at {
+                    return Ok((segments, findings));
+                } else if !segments.is_empty() {
+                    break;
+                }
+                *pruned = self.note_gap(at, backups, kept).await?;
+                continue;
+            };
+            let (directory, through) = (&opened.directory, opened.directory.through.offset);
+            if through >= *older_than {
+                return Ok((segments, findings));
+            }
+            let uncovered = |by| {
+                let uncovered = directory.recipients().filter(|it| !is_covered(by, it.0, it.1));
+                Vec::from_iter(uncovered.map(|(member, _)| member))
+            };
+            let awaited = uncovered(backups);
+            if !awaited.is_empty() && through >= *apart_before {
+                if through < *overdue_before {
+                    findings.holding = awaited;
+                }
+                return Ok((segments, findings));
+            }
+            kept_weight += uncovered(anchors).iter().map(|it| opened.weight_for(*it)).sum::<u64>();
+            segments.push(opened);
+            if kept_weight >= MAX_KEPT_AT_ONCE {
+                break;
+            }
+        }
+        Ok((segments, Findings { has_more: true, ..findings }))
     }
 
     /// By listing, so that what an interrupted pruning left behind goes too.
     async fn delete_all(&self, folder: &str, times: Range<Timestamp>) -> Result<(), Error> {
         let listed = self.list(folder).await?.into_iter().filter(|time| times.contains(time));
-        let paths = Vec::from_iter(listed.map(|time| path(folder, time)));
+        self.delete_each(Vec::from_iter(listed.map(|time| path(folder, time)))).await
+    }
+
+    pub(super) async fn delete_each(&self, paths: Vec<Path>) -> Result<(), Error> {
         let deletions = Vec::from_iter(paths.iter().map(|path| self.delete(path)));
         iter(deletions).buffered(REQUESTS_IN_FLIGHT).try_collect().await
     }
@@ -164,22 +210,35 @@ impl Archive<'_> {
         }
         reached = reached.max(self.pruned().await?.at);
         if reached < self.local.at {
-            self.note_gap(reached).await?;
+            self.note_gap(reached, &Backups::new(), &self.list_kept().await?).await?;
         }
         Ok(())
     }
 
     /// No segment begins at `from`. Returns where the log goes on.
-    async fn note_gap(&self, from: Timestamp) -> Result<Boundary, Error> {
+    async fn note_gap(
+        &self,
+        from: Timestamp,
+        backups: &Backups,
+        kept: &[Kept],
+    ) -> Result<Boundary, Error> {
         let end = self.end_of_missing(from).await?;
         // Another replica may have pruned what seems to be missing.
         let pruned = self.pruned().await?;
         if pruned.at > from {
             return Ok(pruned);
         }
-        tracing::error!(code = "ARCHIVE_GAP", %from, through = %end.at, "segments have been lost");
         let mut lost = end.clone();
-        lost.last_envelopes.retain(|_, last| *last > from);
+        lost.last_envelopes.retain(|member, last| {
+            let has_it =
+                |it: &Kept| it.member == *member && it.after < *last && *last <= it.through;
+            *last > from && !is_covered(backups, *member, *last) && !kept.iter().any(has_it)
+        });
+        if lost.last_envelopes.is_empty() {
+            tracing::warn!(%from, through = %end.at, "passing over missing segments that nobody needs");
+            return Ok(end);
+        }
+        tracing::error!(code = "ARCHIVE_GAP", %from, through = %end.at, "segments have been lost");
         self.put_boundary(GAPS, &lost).await?;
         Ok(end)
     }
@@ -248,8 +307,6 @@ impl Archive<'_> {
         folder: &str,
         boundary: &Boundary,
     ) -> Result<(), Error> {
-        let path = path(folder, boundary.at);
-        self.put_value(&path, boundary).await?;
-        Ok(self.guard.confirm(self.store, self.serial, self.local.at.0, &[path]).await?)
+        self.put_confirmed(&path(folder, boundary.at), boundary).await
     }
 }

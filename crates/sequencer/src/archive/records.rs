@@ -10,11 +10,13 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStoreExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shell::objects::WrongStore;
 
 use super::key::Place;
 use super::{Archive, Error};
 
 const READ_ATTEMPTS: usize = 3;
+const WRITE_ATTEMPTS: usize = 3;
 
 impl Archive<'_> {
     /// Returns the size of the whole object too.
@@ -62,6 +64,32 @@ impl Archive<'_> {
         let mut bytes = Vec::new();
         self.key.put(&mut bytes, Place::start_of(path), value);
         Ok(self.store.put(path, bytes.into()).await.map(drop)?)
+    }
+
+    /// Stores the object, and sees it in the ledger's own store.
+    pub(super) async fn put_confirmed(
+        &self,
+        path: &Path,
+        value: &impl Serialize,
+    ) -> Result<(), Error> {
+        let (Self { store, guard, serial, local, .. }, mut attempts) = (self, 0);
+        loop {
+            let put = async {
+                self.put_value(path, value).await?;
+                Ok(guard.confirm(*store, *serial, local.at.0, std::slice::from_ref(path)).await?)
+            };
+            let error = match put.await {
+                Err(Error::Store(error)) => error,
+                done => return done,
+            };
+            if guard.check(*store).await? != *serial {
+                return Err(Error::Store(WrongStore::Changed.into()));
+            }
+            attempts += 1;
+            if attempts == WRITE_ATTEMPTS {
+                return Err(Error::Refused(error));
+            }
+        }
     }
 
     pub(super) async fn delete(&self, path: &Path) -> Result<(), Error> {

@@ -52,6 +52,10 @@ impl Consensus {
         }
     }
 
+    pub fn is_disk_failing(&self) -> bool {
+        self.disk_problem.is_some()
+    }
+
     pub fn write_failed(&mut self, problem: String) {
         self.disk_problem = Some(problem);
     }

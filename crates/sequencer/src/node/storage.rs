@@ -136,7 +136,7 @@ impl Archiver {
         while self.jobs.try_join_next().is_some() {}
         let shared = self.shared.clone();
         let reader = match job.task {
-            Task::Read { connection, .. } => Some(connection),
+            Task::Read { connection, .. } | Task::ReadSent { connection, .. } => Some(connection),
             _ => None,
         };
         let work = async move {

@@ -2,21 +2,22 @@
 //!
 //! **Invariant.** A replica lets go of a segment only after seeing it in the archive for itself, and
 //! what it cannot let go of is bounded, because work is refused beyond the bound. A segment stays on
-//! disk until its tags are out of their window, so that a restart finds them all.
+//! disk until its tags are out of their window, so that a restart finds them all, or until a new base has them.
 //!
 //! Within [`Retention::spare_bytes`] it also keeps the segments that some member's backup does not
 //! cover yet. If the object store is then lost, it uploads them again to the one that replaces it.
 //! Beyond that it keeps only the envelopes that are still needed: see [`crate::spare`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use shell::Alarm;
-use stream::{MemberId, ONCE_WINDOW, Timestamp};
+use stream::{MemberId, ONCE_WINDOW, Promise, Timestamp};
 
 use super::history::History;
 use super::list;
+use super::refill::Refill;
 use crate::archive::{Backups, Findings, Pruning, Review, Stored, Task, is_covered};
 use crate::consensus::StoreAccess;
 use crate::entry::{Boundary, Checkpoint};
@@ -37,6 +38,9 @@ const YOUNG_SPARE_FACTOR: usize = 8;
 /// of an hour, and never before it is [`LEAST_OVERDUE_AGE`] old.
 const OVERDUE_FACTOR: u32 = 15;
 const LEAST_OVERDUE_AGE: Duration = Duration::from_secs(15);
+/// Once a segment has been overdue for as long again, and is at least this old, what is still needed of
+/// it is kept apart. A member that is back sooner costs no copying.
+const LEAST_AGE_KEPT_APART: Duration = Duration::from_secs(120);
 
 /// The store is taken to hang once a review has been out for so long, or three times as long if the
 /// review also prunes. It is taken to be well only if reviews take a tenth of this.
@@ -63,6 +67,9 @@ pub struct Duties {
     pub is_leader: bool,
     /// See [`super::delegation`].
     pub is_uploader: bool,
+    /// Its writes fail. If most disks are full, the log's time stands still and no backup is heard of,
+    /// so it waits for neither.
+    pub must_free_disk: bool,
 }
 
 pub struct Archiving {
@@ -70,6 +77,8 @@ pub struct Archiving {
     /// Of the object store's label. All that is known of the archive was learned under it.
     serial: Option<u64>,
     archived_through: Timestamp,
+    /// The archive has a checkpoint here or later, from which the log could go on.
+    pub checkpointed_through: Timestamp,
     /// Of the segments in memory that are archived.
     archived_weight: usize,
     /// This replica may have the only copy of the log up to here, as the store was replaced then.
@@ -93,9 +102,10 @@ pub struct Archiving {
     /// The ends of the segments that have left memory but not the disk.
     on_disk_only: VecDeque<(Checkpoint, Arc<Boundary>)>,
     /// Not replicated: a leader that knows less only deletes less.
-    backups: Backups,
+    promises: BTreeMap<MemberId, Promise>,
     /// Backups cover every envelope up to here. The leader works it out, and tells the others.
     pub covered_through: Timestamp,
+    pub refill: Refill,
 }
 
 impl Archiving {
@@ -104,6 +114,7 @@ impl Archiving {
             retention,
             serial: None,
             archived_through: Timestamp::ZERO,
+            checkpointed_through: Timestamp::ZERO,
             archived_weight: 0,
             replaced_at: Timestamp::ZERO,
             store_at: Some(Duration::ZERO),
@@ -116,16 +127,17 @@ impl Archiving {
             absence: None,
             findings: Ok(Findings::default()),
             on_disk_only: VecDeque::new(),
-            backups: Backups::new(),
+            promises: BTreeMap::new(),
             covered_through: Timestamp::ZERO,
+            refill: Refill::default(),
         }
     }
 
     /// The latest word counts, so that a member can take a promise back. One that is made while the
     /// ledger's store is absent may rest on whatever has taken its place.
-    pub fn backed_up(&mut self, member: MemberId, through: Timestamp) {
+    pub fn backed_up(&mut self, member: MemberId, promise: Promise) {
         if self.absence.is_none() {
-            self.backups.insert(member, through);
+            self.promises.insert(member, promise);
         }
     }
 
@@ -199,7 +211,7 @@ impl Archiving {
         };
         let findings = self.findings.as_ref().ok();
         let held = findings.and_then(|it| list(&it.holding)).map(|members| {
-            format!("the archive cannot be pruned until a backup is reported by {members}")
+            format!("the archive keeps old envelopes until a backup is reported by {members}")
         });
         let gap = findings.and_then(|it| list(&it.exposed)).map(|members| {
             format!("the archive has lost envelopes that no backup is known to cover, of {members}")
@@ -215,16 +227,21 @@ impl Archiving {
     /// A snapshot has replaced all that was on the disk.
     pub fn restarted(&mut self, history: &History) {
         self.on_disk_only.clear();
+        self.refill = Refill::default();
+        self.checkpointed_through = Timestamp::ZERO;
         self.set_archived(history.start().offset(), history);
     }
 
     pub fn stored(&mut self, now: Duration, stored: Result<Stored, String>, history: &History) {
         match stored {
-            Ok(Stored { serial, through: Some(through) }) => {
+            Ok(Stored { serial, through: Some(through), has_checkpoint }) => {
                 (self.store_at, self.missing_since) = (Some(now), None);
                 self.stored_at_once = MAX_STORED_AT_ONCE.min(2 * self.stored_at_once);
                 if self.serial == Some(serial) {
                     self.set_archived(through, history);
+                    if has_checkpoint {
+                        self.checkpointed_through = through;
+                    }
                 }
             }
             Ok(Stored { through: None, .. }) => {
@@ -240,7 +257,7 @@ impl Archiving {
         self.review_at = Some(now + if review.is_ok() { REVIEW_EVERY } else { RETRY });
         self.last_review_took = now.saturating_sub(self.review_began.0);
         self.absence = review.as_ref().err().cloned();
-        let Ok(Review { serial, findings }) = review else { return self.backups.clear() };
+        let Ok(Review { serial, findings }) = review else { return self.promises.clear() };
         if findings.as_ref().is_ok_and(|it| it.has_more) {
             self.review_at = Some(now);
         }
@@ -250,7 +267,8 @@ impl Archiving {
             self.review_at = Some(now);
             self.set_archived(history.start().offset(), history);
             self.replaced_at = history.offset();
-            self.backups.retain(|_, _| earlier.is_none());
+            self.checkpointed_through = Timestamp::ZERO;
+            self.promises.retain(|_, _| earlier.is_none());
         }
     }
 
@@ -269,7 +287,7 @@ impl Archiving {
         outputs: &mut Vec<Output>,
     ) -> Option<Checkpoint> {
         let mut moved = None;
-        while self.may_forget_oldest(history) {
+        while self.may_forget_oldest(duties, history) {
             self.archived_weight -= history.closed[0].weight();
             for member in history.policy.released() {
                 history.spare.release(member, history.closed[0].through().offset);
@@ -284,9 +302,13 @@ impl Archiving {
 
         let is_old = |(end, _): &(Checkpoint, _)| end.offset().plus(ONCE_WINDOW) < history.offset();
         let old = self.on_disk_only.partition_point(is_old);
+        let has_tags = duties.must_free_disk && old < self.on_disk_only.len();
+        let old = if has_tags { self.on_disk_only.len() } else { old };
         if let Some((end, boundary)) = self.on_disk_only.drain(..old).next_back() {
             outputs.push(Output::Write(Write {
                 discard: Some(history.base_at(end, &boundary).into()),
+                rewrites_base: has_tags,
+                rewrites_spare: std::mem::take(&mut self.refill.has_mended),
                 ..Write::default()
             }));
         }
@@ -294,6 +316,7 @@ impl Archiving {
         let tasks = [
             duties.may_archive.then(|| self.store(now, duties, history)).flatten(),
             self.review(now, duties.is_leader && duties.may_archive, history),
+            self.refill.next_read(now, self.retention.spare_bytes, history),
         ];
         for task in tasks.into_iter().flatten() {
             outputs.push(Output::Archive(history.archive_job(task)));
@@ -301,7 +324,7 @@ impl Archiving {
         moved
     }
 
-    fn may_forget_oldest(&self, history: &History) -> bool {
+    fn may_forget_oldest(&self, duties: Duties, history: &History) -> bool {
         let Retention { local_bytes, spare_bytes, backlog_bytes, .. } = self.retention;
         let excess = history.closed_weight().saturating_sub(local_bytes);
         // After a restart, what is spare counts as backlog until it is seen in the archive again.
@@ -314,7 +337,7 @@ impl Archiving {
             excess > 0
                 && through <= self.archived_through
                 && self.problem().is_none()
-                && (through <= self.covered_through || !has_room)
+                && (through <= self.covered_through || !has_room || duties.must_free_disk)
         })
     }
 
@@ -347,8 +370,10 @@ impl Archiving {
         self.review_at.take_if(|at| now >= *at)?;
         self.review_began = (now, is_leader);
         let pruning = is_leader.then(|| {
-            let mut backups = self.backups.clone();
-            backups.extend(history.policy.released().map(|member| (member, Timestamp::MAX)));
+            let mut promises = self.promises.clone();
+            promises.extend(history.policy.released().map(|it| (it, Timestamp::MAX.into())));
+            let backups = Backups::from_iter(promises.iter().map(|(id, it)| (*id, it.through)));
+            let anchors = Backups::from_iter(promises.iter().map(|(id, it)| (*id, it.anchor)));
             let covered = history.closed.iter().take_while(|segment| {
                 segment.recipients().all(|(member, last)| is_covered(&backups, member, last))
             });
@@ -358,10 +383,11 @@ impl Archiving {
             // A segment that this replica has yet to compare with its own may be an abandoned one.
             let compared = Timestamp(self.archived_through.0 + 1);
             // The time counts back from the archive's end, where the log goes on if every disk is lost.
-            // Members then give up their later backups, and read on from one of those before it.
             let older_than = history.offset().min(compared).minus(archive_time);
             let overdue_age = (archive_time * OVERDUE_FACTOR).max(LEAST_OVERDUE_AGE);
-            Pruning { backups, older_than, overdue_before: history.offset().minus(overdue_age) }
+            let overdue_before = history.offset().minus(overdue_age);
+            let apart_before = history.offset().minus((overdue_age * 2).max(LEAST_AGE_KEPT_APART));
+            Pruning { backups, anchors, older_than, overdue_before, apart_before }
         });
         Some(Task::Review { serial: self.serial, pruning })
     }

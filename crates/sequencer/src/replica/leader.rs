@@ -116,6 +116,9 @@ pub struct Leader {
     tip: Stamp,
     retention: Retention,
     open_segment_weight: usize,
+    open_segment_began_at: Option<Timestamp>,
+    /// See [`Status::archived_through`].
+    pub archived_through: Timestamp,
     idle_entry_at: Duration,
     backlog: Backlog,
     /// Changes to the registry that a resumed log had lost, and has yet to order again.
@@ -150,6 +153,8 @@ impl Leader {
             tip: history.head.in_new_epoch(epoch),
             retention,
             open_segment_weight: history.open.weight(),
+            open_segment_began_at: history.open.began_at(),
+            archived_through: Timestamp::ZERO,
             idle_entry_at: Duration::ZERO,
             backlog: Backlog::Clear,
             replay: VecDeque::new(),
@@ -409,9 +414,11 @@ impl Leader {
         self.in_flight.push_back(Proposal { index, at: now, weight: taken_weight, settles });
         self.idle_entry_at = now + IDLE_ENTRY_EVERY;
         self.open_segment_weight += draft.weight;
-        let closes_segment = self.open_segment_weight >= self.retention.segment_bytes;
+        let span = time.since(*self.open_segment_began_at.get_or_insert(time));
+        let closes_segment = self.open_segment_weight >= self.retention.segment_bytes
+            || span >= Duration::from_millis(self.retention.segment_ms);
         if closes_segment {
-            self.open_segment_weight = 0;
+            (self.open_segment_weight, self.open_segment_began_at) = (0, None);
             self.resends.forget_idle(time);
         }
         let data;
@@ -554,6 +561,7 @@ impl Leader {
             usage,
             lag: inlet.lag,
             typical_delay: self.delays.median(),
+            archived_through: self.archived_through,
         };
         if status.shedding || !status.paces.is_empty() {
             self.refused_at = Some(now);

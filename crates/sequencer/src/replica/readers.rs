@@ -278,7 +278,11 @@ impl Readers {
                         continue;
                     }
                     reader.is_fetching = true;
-                    let task = Task::Read { connection, member: reader.member, from: reader.from };
+                    let from = reader.from;
+                    let task = match reader.only_from {
+                        Some(member) => Task::ReadSent { connection, member, from },
+                        None => Task::Read { connection, member: reader.member, from },
+                    };
                     connections.outputs.push(Output::Archive(history.archive_job(task)));
                 } else {
                     break;

@@ -1,8 +1,12 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use super::direct::SectorWriter;
+
+/// So that an error has time to pass before the next attempt.
+const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
 
 /// One flat directory of files. A loss of power may lose or tear whatever has not been synced, and
 /// a call that fails may have done part of its work.
@@ -59,7 +63,11 @@ impl Disk for Directory {
     }
 
     fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
-        fs::read(self.path.join(name))
+        fs::read(self.path.join(name)).inspect_err(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                std::thread::sleep(PAUSE_AFTER_FAILED_READ);
+            }
+        })
     }
 
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {

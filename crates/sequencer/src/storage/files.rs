@@ -18,14 +18,18 @@ use crate::{Seat, checked};
 
 pub const TERM: &str = "term";
 pub const BASE: &str = "base";
-/// Each discard overwrites the one that the last did not. That needs no room on a full disk.
+/// Each discard overwrites the one that the last did not.
 pub const STARTS: [&str; 2] = ["start-0", "start-1"];
 pub const INTACT: &str = "intact";
 pub const LOSS: &str = "loss";
 pub const RETIRED: &str = "retired";
 pub const SPARE: &str = "spare";
+pub const RESERVE: &str = "reserve";
 /// Where a file is written before it is renamed into place.
 pub const DRAFT: &str = "draft";
+const READ_ATTEMPTS: usize = 3;
+/// A bad sector, and a file system's own checksums: Linux's `EIO`, `EBADMSG` and `EUCLEAN`.
+const DAMAGE_ERRORS: [i32; 3] = [5, 74, 117];
 const WHAT: &str = "the sequencer's data directory";
 
 pub fn segment_name(after_index: u64) -> String {
@@ -141,10 +145,13 @@ pub struct Contents {
     pub retirement: Retirement,
     /// Those from the base on, in order, whether or not they join up.
     pub segments: Vec<SegmentFile>,
+    /// The files that failed every attempt to read them.
+    pub unreadable: Vec<String>,
 }
 
 /// Fails if any file has another version, even one that would not be kept.
 pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
+    let disk = &mut Reading { disk, unreadable: Vec::new() };
     let term = read_value(disk, TERM, checked::take_value)?;
     let mut base = read_value(disk, BASE, take_base)?;
     base.spare = read_values(disk, SPARE)?;
@@ -153,7 +160,7 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
     let retirement = read_value(disk, RETIRED, checked::take_value)?;
     let loss = read_value(disk, LOSS, checked::take_value)?;
     let intact_through = read_values(disk, INTACT)?.pop();
-    let names = disk.list().map_err(unusable)?;
+    let names = disk.disk.list().map_err(unusable)?;
     for name in names.iter().filter(|name| is_free(name)) {
         let mut bytes = read_if_present(disk, name)?.unwrap_or_default();
         checked::take_value::<Header>(&mut bytes, WHAT)?;
@@ -166,7 +173,9 @@ pub fn read(disk: &mut impl Disk) -> Result<Contents, NodeError> {
         let segment = SegmentFile::parse(bytes)?.filter(|_| index >= base.checkpoint.id.index);
         segments.extend(segment.filter(|segment| segment.header.after.id.index == index));
     }
-    Ok(Contents { term, base, starts, intact_through, loss, retirement, segments })
+    // A free file holds nothing that is needed, and goes at every start.
+    let unreadable = disk.unreadable.drain(..).filter(|name| !is_free(name)).collect();
+    Ok(Contents { term, base, starts, intact_through, loss, retirement, segments, unreadable })
 }
 
 /// The base without its registry, the number of changes to that, and then each of them.
@@ -185,7 +194,7 @@ fn take_base(bytes: &mut Bytes, what: &'static str) -> Result<Option<Base>, Mism
 }
 
 fn read_value<T: Default>(
-    disk: &mut impl Disk,
+    disk: &mut Reading<impl Disk>,
     name: &str,
     take: impl Fn(&mut Bytes, &'static str) -> Result<Option<T>, Mismatch>,
 ) -> Result<T, NodeError> {
@@ -197,16 +206,32 @@ fn read_value<T: Default>(
 }
 
 /// Up to the first that is torn or damaged.
-fn read_values<T: DeserializeOwned>(disk: &mut impl Disk, name: &str) -> Result<Vec<T>, NodeError> {
+fn read_values<T: DeserializeOwned>(
+    disk: &mut Reading<impl Disk>,
+    name: &str,
+) -> Result<Vec<T>, NodeError> {
     let mut bytes = read_if_present(disk, name)?.unwrap_or_default();
     let values = std::iter::from_fn(|| checked::take_value(&mut bytes, WHAT).transpose());
     Ok(values.collect::<Result<_, _>>()?)
 }
 
-fn read_if_present(disk: &mut impl Disk, name: &str) -> Result<Option<Bytes>, NodeError> {
-    match disk.read(name) {
-        Ok(bytes) => Ok(Some(bytes.into())),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(unusable(error)),
+/// A disk, and the files on it that could not be read.
+struct Reading<'a, D> {
+    disk: &'a mut D,
+    unreadable: Vec<String>,
+}
+
+fn read_if_present(from: &mut Reading<impl Disk>, name: &str) -> Result<Option<Bytes>, NodeError> {
+    for _ in 0..READ_ATTEMPTS {
+        match from.disk.read(name) {
+            Ok(bytes) => return Ok(Some(bytes.into())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) if error.raw_os_error().is_some_and(|it| DAMAGE_ERRORS.contains(&it)) => {
+                tracing::warn!(name, %error, "cannot read a file");
+            }
+            Err(error) => return Err(unusable(error)),
+        }
     }
+    from.unreadable.push(name.to_owned());
+    Ok(None)
 }

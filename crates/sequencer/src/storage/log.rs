@@ -22,6 +22,7 @@ use super::files::{
     segment_name,
 };
 use super::recycling::{FreeFile, FreeFiles};
+use super::reserve::Reserve;
 use crate::checked::Salt;
 use crate::consensus::{Loss, Marks, Retirement};
 use crate::entry::{Base, Checkpoint, Draft, Entry, LogId, Origin, Stamp};
@@ -44,6 +45,10 @@ pub struct Write {
     pub(crate) entries: Vec<Entry>,
     /// What comes before this is archived, and may go.
     pub(crate) discard: Option<Box<Base>>,
+    /// That base has tags that are still in their window, so a start would not do for it.
+    pub(crate) rewrites_base: bool,
+    /// That base has gained excerpts that are older than the newest on the disk.
+    pub(crate) rewrites_spare: bool,
     /// The disk lacks nothing that it has acknowledged, and will never hold less than this index.
     /// What is known of the other disks is kept with it.
     pub(crate) intact_through: Option<(u64, Marks)>,
@@ -70,6 +75,8 @@ impl Write {
         self.intact_through =
             later.intact_through.or(self.intact_through.filter(|_| !later.is_suspect));
         self.is_suspect |= later.is_suspect;
+        self.rewrites_base |= later.rewrites_base;
+        self.rewrites_spare |= later.rewrites_spare;
         self.retirement = later.retirement.or(self.retirement);
         self.loss = later.loss.or(self.loss);
         if later.snapshot.is_some() {
@@ -124,6 +131,9 @@ pub struct Log<D> {
     seat: Seat,
     segments: VecDeque<OpenSegment>,
     free: FreeFiles,
+    reserve: Reserve,
+    /// How many changes to the registry the reserve allows for.
+    registry_count: u64,
     /// The stamp of the checkpoint in the base file.
     base_stamp: Stamp,
     /// How many more marks may be appended to their file.
@@ -179,6 +189,7 @@ impl<D: Disk> Log<D> {
             loss,
             retirement,
             mut segments,
+            unreadable,
         } = files::read(&mut disk)?;
         let mut seats = segments.iter().map(|segment| segment.header.seat);
         if let Some(Seat { replica, replica_count }) = seats.find(|written_by| *written_by != seat)
@@ -188,6 +199,11 @@ impl<D: Disk> Log<D> {
                  node its own directory, or an empty one"
             );
             return Err(NodeError::permanent("DATA_DIR_MISMATCH", message));
+        }
+        // A start that had to set the whole log aside began an empty segment, which must not cut it off
+        // once it has been put back.
+        if segments.len() > 1 && segments[0].entries.is_empty() {
+            segments.remove(0);
         }
         let joined = |pair: &[SegmentFile]| pair[0].end() == Some(pair[1].header.after);
         segments.truncate(1 + segments.windows(2).take_while(|pair| joined(pair)).count());
@@ -208,8 +224,14 @@ impl<D: Disk> Log<D> {
 
         let last = segments.iter().flat_map(|segment| &segment.entries).next_back();
         let last = last.map_or(base.checkpoint.id, |entry| entry.id);
-        let is_intact = term > 0 && intact_through.is_some_and(|(mark, _)| mark <= last.index);
+        // The mark lags, and cannot say what a file that follows the log held.
+        let is_cut = unreadable.iter().any(|name| files::segment_index(name) >= Some(last.index));
+        let is_intact =
+            term > 0 && !is_cut && intact_through.is_some_and(|(mark, _)| mark <= last.index);
         let marks = intact_through.unwrap_or_default().1;
+        if !unreadable.is_empty() {
+            set_aside(&mut disk, unreadable, &segments, is_intact).map_err(unusable)?;
+        }
         if !is_intact {
             // Or a repair that got past the mark, and no further, would pass for a whole one.
             disk.remove(INTACT).map_err(unusable)?;
@@ -221,6 +243,8 @@ impl<D: Disk> Log<D> {
             seat,
             segments: VecDeque::new(),
             free: FreeFiles::default(),
+            reserve: Reserve::default(),
+            registry_count: 0,
             base_stamp,
             unused_start,
             marks_left: 0,
@@ -228,6 +252,8 @@ impl<D: Disk> Log<D> {
         };
         log.tidy(base.checkpoint, &segments).map_err(unusable)?;
         let entries: Vec<_> = segments.into_iter().flat_map(|segment| segment.entries).collect();
+        log.allow_for_base(&base);
+        log.allow_for(&entries);
         let term = term.max(last.term);
         Ok((log, Recovered { seat, term, base, entries, is_intact, marks, loss, retirement }))
     }
@@ -274,7 +300,11 @@ impl<D: Disk> Log<D> {
     fn try_to_write(&mut self, write: &Write) -> io::Result<()> {
         // First, because on a full disk this is what makes room for the rest.
         if let Some(base) = &write.discard {
+            self.spare_end.take_if(|_| write.rewrites_spare);
             let spared = self.write_spare(&base.spare);
+            if write.rewrites_base && self.base_stamp != base.checkpoint.stamp {
+                self.replace_base(base)?;
+            }
             self.discard_before(base)?;
             spared.or_else(|_| self.write_spare(&base.spare))?;
         }
@@ -295,8 +325,28 @@ impl<D: Disk> Log<D> {
         if write.loss.is_some() {
             self.replace(LOSS, |buffer| checked::put_value(buffer, &write.loss))?;
         }
+        self.allow_for(&write.entries);
+        // Until a segment has closed, there is nothing to discard.
+        if self.segments.len() > 1 {
+            let log_bytes = self.segments.iter().filter_map(|it| it.ends.last()).sum();
+            self.reserve.fill(&mut self.disk, log_bytes);
+        }
         self.append(&write.entries)?;
         write.intact_through.map_or(Ok(()), |mark| self.mark(mark))
+    }
+
+    fn allow_for_base(&mut self, base: &Base) {
+        self.reserve.registry_bytes = base.registry.iter().map(|it| it.submission.weight()).sum();
+        self.registry_count = base.checkpoint.stamp.registry_count;
+    }
+
+    fn allow_for(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            let Some(Stamp { registry_count, .. }) = entry.stamp() else { continue };
+            if registry_count > std::mem::replace(&mut self.registry_count, registry_count) {
+                self.reserve.registry_bytes += entry.data.len();
+            }
+        }
     }
 
     /// Most marks are not synced. One that is lost leaves an earlier one, which is true.
@@ -388,9 +438,11 @@ impl<D: Disk> Log<D> {
         // These disagree with the snapshot, and must not be taken for what follows it.
         self.remove_segments_from(base.checkpoint.id.index)?;
         self.spare_end = None;
-        self.write_spare(&base.spare)?;
+        let spared = self.write_spare(&base.spare);
         self.replace_base(base)?;
         self.discard_before(base)?;
+        spared.or_else(|_| self.write_spare(&base.spare))?;
+        self.allow_for_base(base);
         self.begin_segment(base.checkpoint)
     }
 
@@ -436,7 +488,13 @@ impl<D: Disk> Log<D> {
                 self.disk.sync(SPARE)?;
                 (newest, bytes + bytes_of(new))
             }
-            None => self.replace(SPARE, |buffer| put(buffer, spare)).map(|()| (newest, needed))?,
+            None => {
+                let mut buffer = Vec::new();
+                put(&mut buffer, spare);
+                // It may have grown, and would then never give the reserve back.
+                replace_file(&mut self.disk, SPARE, &buffer)?;
+                (newest, needed)
+            }
         });
         Ok(())
     }
@@ -444,9 +502,11 @@ impl<D: Disk> Log<D> {
     fn write_start(&mut self, base: &Base) -> io::Result<()> {
         let (name, mut buffer) = (STARTS[self.unused_start], Vec::new());
         checked::put_value(&mut buffer, &(base.checkpoint, &base.last_envelopes, &base.quotas));
-        self.disk.remove(name)?;
-        self.disk.append(name, &buffer)?;
-        self.disk.sync(name)?;
+        self.reserve.spend_on(&mut self.disk, |disk| {
+            disk.remove(name)?;
+            disk.append(name, &buffer)?;
+            disk.sync(name)
+        })?;
         self.disk.sync_directory()?;
         self.unused_start = 1 - self.unused_start;
         Ok(())
@@ -461,12 +521,42 @@ impl<D: Disk> Log<D> {
     fn replace(&mut self, name: &str, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         let mut buffer = Vec::new();
         fill(&mut buffer);
-        self.disk.remove(DRAFT)?;
-        self.disk.append(DRAFT, &buffer)?;
-        self.disk.sync(DRAFT)?;
-        self.disk.rename(DRAFT, name)?;
-        self.disk.sync_directory()
+        self.reserve.spend_on(&mut self.disk, |disk| replace_file(disk, name, &buffer))
     }
+}
+
+fn replace_file(disk: &mut impl Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    disk.remove(DRAFT)?;
+    disk.append(DRAFT, bytes)?;
+    disk.sync(DRAFT)?;
+    disk.rename(DRAFT, name)?;
+    disk.sync_directory()
+}
+
+/// An error in reading may pass, and may have struck most replicas at once. So nothing is deleted
+/// because of one. The unreadable files go last, so that a start that is cut short meets them again.
+fn set_aside(
+    disk: &mut impl Disk,
+    unreadable: Vec<String>,
+    kept: &[SegmentFile],
+    is_intact: bool,
+) -> io::Result<()> {
+    let names = disk.list()?;
+    let is_free = |suffix: &String| !names.iter().any(|name| name.ends_with(suffix));
+    let suffix = (1..).map(|it| format!(".aside-{it}")).find(is_free).expect("numbers never end");
+    let is_kept = |index| kept.iter().any(|file| file.header.after.id.index == index);
+    let cut_off = names.iter().filter(|name| {
+        let is_lost = files::segment_index(name).is_some_and(|index| !is_kept(index));
+        (is_lost || (*name == INTACT && !is_intact)) && !unreadable.contains(name)
+    });
+    for names in [Vec::from_iter(cut_off.cloned()), unreadable] {
+        for name in names {
+            tracing::error!(name, suffix, "setting a file aside, as not all could be read");
+            disk.rename(&name, &format!("{name}{suffix}"))?;
+        }
+        disk.sync_directory()?;
+    }
+    Ok(())
 }
 
 /// Whether no change to the registry and no new epoch lies between the two.

@@ -142,6 +142,32 @@ fn what_a_stopped_member_needs_outlasts_the_store_and_each_disk_however_far_behi
 }
 
 #[test]
+fn spare_envelopes_whose_file_was_damaged_are_read_back_from_the_archive() {
+    let mut world = World::new(3, LITTLE_SPARE, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    for text in ["first", "second"] {
+        world.send(active, submission(Class::Starts, text, &[3, 4]));
+        trade(&mut world, active, 12);
+    }
+    for replica in 0..3 {
+        world.restart(replica, |disk, _| crate::Disk::truncate(disk, "spare", 5).unwrap());
+        world.all_ready();
+    }
+    world.send(active, submission(Class::Starts, "third", &[3, 4]));
+    trade(&mut world, active, 35);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.store = InMemory::new();
+    world.label_store(1);
+    trade(&mut world, active, 2);
+
+    for (id, replica) in [(3, 0), (4, 1), (3, 2)] {
+        let stopped = world.join_from_the_beginning(id, replica);
+        world.until("it has caught up", |world| world.members[stopped].has_read("third"));
+        assert_eq!(world.members[stopped].texts(), ["founding", "first", "second", "third"]);
+    }
+}
+
+#[test]
 fn a_sender_that_has_filled_the_spare_room_is_refused_until_the_reader_is_back_and_no_other_is() {
     let mut world = World::new(3, LITTLE_SPARE, 0);
     let [active, flooder] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));

@@ -24,7 +24,7 @@ use super::disk::FakeDisk;
 use super::lost_disks::stays_halted;
 use super::world::{KEY, LEDGER, World};
 use super::{SMALL, submission};
-use crate::archive::{Job, Key, Local, Outcome, Pruning, Session, Stretch, Task};
+use crate::archive::{Backups, Job, Key, Local, Outcome, Pruning, Session, Stretch, Task};
 use crate::entry::{Boundary, Checkpoint};
 use crate::lineage::{self, Lineage};
 use crate::{ConnectionId, checked};
@@ -261,6 +261,7 @@ fn a_damaged_checkpoint_is_mended_before_it_is_needed() {
 struct Distant {
     inner: InMemory,
     unreadable: Option<Path>,
+    room_bytes: u64,
 }
 
 /// Enough for every request that is under way to make its progress.
@@ -293,6 +294,11 @@ impl fmt::Display for Distant {
 impl ObjectStore for Distant {
     async fn put_opts(&self, path: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
         round_trip().await;
+        let stored: Vec<_> = self.inner.list(None).try_collect().await?;
+        let used: u64 = stored.iter().map(|it| it.size).sum();
+        if used + body.content_length() as u64 > self.room_bytes {
+            return Err(Error::Generic { store: "test", source: "no room".into() });
+        }
         self.inner.put_opts(path, body, how).await
     }
 
@@ -338,12 +344,25 @@ impl ObjectStore for Distant {
 
 /// Prunes a copy of the archive as if backups covered everything. Returns how many turns that took.
 fn prune_all(world: &mut World, unreadable: Option<Path>) -> usize {
-    let backups = (2..5).map(|id| (MemberId(id), Timestamp::MAX)).collect();
-    let pruning = Pruning { backups, older_than: Timestamp::MAX, overdue_before: Timestamp::ZERO };
+    let backups = Backups::from_iter((2..5).map(|id| (MemberId(id), Timestamp::MAX)));
+    let anchors = backups.clone();
+    let pruning = Pruning { backups, anchors, older_than: Timestamp::MAX, ..Pruning::default() };
+    review(world, pruning, unreadable, u64::MAX)
+}
+
+/// Prunes once, in a store that holds no more than `room_bytes`.
+pub fn review(
+    world: &mut World,
+    pruning: Pruning,
+    unreadable: Option<Path>,
+    room_bytes: u64,
+) -> usize {
     let task = Task::Review { serial: Some(0), pruning: Some(pruning) };
     let job = Job { local: Default::default(), task };
-    let (store, session) =
-        (Distant { inner: world.store.fork(), unreadable }, Session::new(LEDGER, 0, KEY));
+    let (store, session) = (
+        Distant { inner: world.store.fork(), unreadable, room_bytes },
+        Session::new(LEDGER, 0, KEY),
+    );
     let (mut pruning, began) = (pin!(session.perform(&store, &job)), turn());
     let outcome = loop {
         match pruning.as_mut().poll(&mut Context::from_waker(Waker::noop())) {

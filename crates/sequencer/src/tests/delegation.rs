@@ -17,6 +17,7 @@ fn three_sites() -> (World, usize) {
         local_bytes: 16 << 20,
         spare_bytes: 0,
         archive_ms: 0,
+        segment_ms: 30_000,
         ..Retention::default()
     };
     let mut world = World::new(3, retention, 0);

@@ -14,6 +14,7 @@ const SECTOR_BYTES: usize = 64;
 struct File {
     cached: Vec<u8>,
     synced: Vec<u8>,
+    has_bad_sector: bool,
 }
 
 impl File {
@@ -31,6 +32,8 @@ pub struct State {
     /// How many more changes succeed, if not all.
     pub fails_after: Option<usize>,
     pub is_full: bool,
+    /// How much all the files may hold.
+    pub room_bytes: Option<usize>,
 }
 
 /// Clones share one state.
@@ -42,9 +45,29 @@ impl FakeDisk {
         Self(Rc::new(RefCell::new(self.0.borrow().clone())))
     }
 
+    /// Without the reserve, which does not grow with the log.
     pub fn bytes(&self) -> usize {
         let state = self.0.borrow();
+        let files = state.names.iter().filter(|(name, _)| *name != "reserve");
+        files.map(|(_, file)| state.files[*file].cached.len()).sum()
+    }
+
+    pub fn all_bytes(&self) -> usize {
+        let state = self.0.borrow();
         state.names.values().map(|file| state.files[*file].cached.len()).sum()
+    }
+
+    /// Takes what there is room for, as a real disk does.
+    fn check_room(&self, name: &str, end: impl Fn(usize) -> usize) -> io::Result<()> {
+        let Some(room) = self.0.borrow().room_bytes else { return Ok(()) };
+        let free = room.saturating_sub(self.all_bytes());
+        let mut state = self.0.borrow_mut();
+        let file = &mut state.file(name).cached;
+        if end(file.len()) <= file.len() + free {
+            return Ok(());
+        }
+        file.resize(file.len() + free, 0);
+        Err(io::ErrorKind::StorageFull.into())
     }
 
     /// Each unsynced change is kept, lost or torn, regardless of the others.
@@ -76,10 +99,14 @@ impl FakeDisk {
         (state.names, state.fails_after) = (state.synced_names.clone(), None);
     }
 
+    pub fn set_unreadable(&self, name: &str, has_bad_sector: bool) {
+        self.0.borrow_mut().file(name).has_bad_sector = has_bad_sector;
+    }
+
     pub fn flip_a_bit(&self, rng: &mut impl Rng) {
         let state = &mut *self.0.borrow_mut();
-        let chosen = state.names.values().nth(rng.random_range(0..state.names.len())).unwrap();
-        let file = &mut state.files[*chosen];
+        let read = Vec::from_iter(state.names.iter().filter(|(name, _)| *name != "reserve"));
+        let file = &mut state.files[*read[rng.random_range(0..read.len())].1];
         if !file.cached.is_empty() {
             let at = rng.random_range(0..file.cached.len());
             file.cached[at] ^= 1 << rng.random_range(0..8);
@@ -114,10 +141,15 @@ impl Disk for FakeDisk {
 
     fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
         let state = self.0.borrow();
-        Ok(state.files[*state.names.get(name).ok_or(io::ErrorKind::NotFound)?].cached.clone())
+        let file = &state.files[*state.names.get(name).ok_or(io::ErrorKind::NotFound)?];
+        if file.has_bad_sector {
+            return Err(io::Error::from_raw_os_error(5));
+        }
+        Ok(file.cached.clone())
     }
 
     fn append(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.check_room(name, |length| length + bytes.len())?;
         let (first, second) = bytes.split_at(bytes.len() / 2);
         self.change(|state| state.file(name).cached.extend(first))?;
         if self.0.borrow().is_full {
@@ -127,6 +159,7 @@ impl Disk for FakeDisk {
     }
 
     fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.check_room(name, |_| offset as usize + bytes.len())?;
         let (first, second) = bytes.split_at(bytes.len() / 2);
         self.change(|state| state.file(name).write_at(offset as usize, first))?;
         if self.0.borrow().is_full {

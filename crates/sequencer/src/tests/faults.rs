@@ -320,3 +320,70 @@ fn nothing_is_lost_while_replicas_that_still_run_are_retired_and_reinstated() {
 fn a_seed_replays_exactly() {
     assert_eq!(storm(3, 1), storm(3, 1));
 }
+
+#[test]
+fn disks_that_filled_while_the_object_store_was_away_free_themselves_when_it_is_back() {
+    // One replica is frozen when the store comes back, so that it needs a snapshot on a disk that is full.
+    for straggler in [None, Some(2)] {
+        let mut world = World::new(3, SMALL, 0);
+        let member = world.join_from_the_beginning(2, 0);
+        world.say(member, "ready");
+        world.store_is_away = true;
+        super::archive::trade(&mut world, member, 20);
+        for machine in &world.machines {
+            let used = machine.disk.all_bytes();
+            machine.disk.0.borrow_mut().room_bytes = Some(used);
+        }
+        world.send(member, submission(Class::Finishes, "all are full", &[2]));
+        world.run_ms(3_000);
+        assert!(!world.members[member].has_read("all are full"));
+
+        straggler.into_iter().for_each(|replica: usize| world.machines[replica].is_frozen = true);
+        world.store_is_away = false;
+        world.until("it is read", |world| world.members[member].has_read("all are full"));
+        super::archive::trade(&mut world, member, 15);
+        straggler.into_iter().for_each(|replica| world.machines[replica].is_frozen = false);
+        world.run_ms(2_000);
+        world.all_ready();
+    }
+}
+
+#[test]
+fn a_replica_with_a_bad_sector_is_repaired_after_all_have_lost_power() {
+    let (mut world, member, _) = running(3);
+    (0..3).for_each(|replica| world.lose_power(replica));
+    let disk = &mut world.machines[1].disk;
+    let newest = crate::Disk::list(disk).unwrap().into_iter().rfind(|it| it.ends_with(".log"));
+    disk.set_unreadable(&newest.unwrap(), true);
+    (0..3).for_each(|replica| world.start(replica));
+    world.all_ready();
+    world.say(member, "afterwards");
+}
+
+/// The log's time stands still from then on, and the leader hears of no backup.
+#[test]
+fn disks_that_filled_within_seconds_free_themselves_and_forget_no_tag() {
+    let mut world = World::new(3, crate::Retention { spare_bytes: 1 << 20, ..SMALL }, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.store_is_away = true;
+    let tagged = |text| Submission {
+        once: Some(OnceTag([7; 16])),
+        ..submission(Class::Finishes, text, &[2])
+    };
+    world.send(member, tagged("first"));
+    super::archive::trade(&mut world, member, 2);
+    for machine in &world.machines {
+        let used = machine.disk.all_bytes();
+        machine.disk.0.borrow_mut().room_bytes = Some(used);
+    }
+    world.send(member, submission(Class::Finishes, "all are full", &[2]));
+    world.run_ms(500);
+    world.store_is_away = false;
+    world.until("it is read", |world| world.members[member].has_read("all are full"));
+
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.send(member, tagged("second"));
+    world.send(member, submission(Class::Finishes, "end", &[2]));
+    world.until("it is read", |world| world.members[member].has_read("end"));
+    assert!(world.members[member].has_read("first") && !world.members[member].has_read("second"));
+}

@@ -125,6 +125,30 @@ fn a_flipped_bit_anywhere_leaves_a_shorter_log_and_never_another() {
     }
 }
 
+#[test]
+fn a_file_that_cannot_be_read_counts_as_damage_and_the_whole_log_can_be_put_back() {
+    let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
+    script()[..4].iter().for_each(|(write, _)| log.write(write).unwrap());
+    log.write(&Write { intact_through: Some((16, Default::default())), ..Write::default() })
+        .unwrap();
+    let whole = recover(&log.disk().copy());
+    for name in log.disk().list().unwrap() {
+        let mut disk = log.disk().copy();
+        disk.set_unreadable(&name, true);
+        let (_, recovered) = Log::open(disk.clone(), SEAT).unwrap();
+        let last = recovered.entries.last().map(|entry| entry.id);
+        assert!(last.as_ref() == whole.1.last() || !recovered.is_intact, "{name}");
+
+        for aside in disk.list().unwrap() {
+            let Some(name) = aside.strip_suffix(".aside-1") else { continue };
+            disk.rename(&aside, name).unwrap();
+            disk.set_unreadable(name, false);
+        }
+        assert_eq!(recover(&disk), whole, "{name}");
+        assert!(Log::open(disk, SEAT).unwrap().1.is_intact, "{name}");
+    }
+}
+
 fn segment_file(after_index: u64) -> String {
     format!("{after_index:020}.log")
 }
@@ -209,7 +233,9 @@ fn one_file_of_another_version_is_refused_by_name_and_no_file_is_changed() {
     let (mut log, _) = Log::open(FakeDisk::default(), SEAT).unwrap();
     script()[..4].iter().for_each(|(write, _)| log.write(write).unwrap());
     // The last is older than the base, and would be removed if it were this build's.
-    let names = [log.disk().list().unwrap(), vec![format!("{:020}.log", 0)]].concat();
+    let mut names = [log.disk().list().unwrap(), vec![format!("{:020}.log", 0)]].concat();
+    // It holds no record, and is never read.
+    names.retain(|name| name != "reserve");
     for (name, version) in names.iter().flat_map(|name| OTHER_VERSIONS.map(|it| (name, it))) {
         let mut disk = log.disk().copy();
         disk.remove(name).unwrap();
@@ -236,11 +262,8 @@ fn a_build_from_before_versions_reads_a_header_as_one_of_another_format() {
 #[test]
 fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
     let segment = Segment::new(Checkpoint::default(), Default::default());
-    let pruning = Pruning {
-        backups: Default::default(),
-        older_than: Timestamp::MAX,
-        overdue_before: Timestamp::ZERO,
-    };
+    let pruning =
+        Pruning { backups: Default::default(), older_than: Timestamp::MAX, ..Pruning::default() };
     let tasks = [
         Task::Store {
             serial: 0,
@@ -265,7 +288,9 @@ fn an_archive_of_another_version_is_named_and_neither_replaced_nor_pruned() {
                 Outcome::Reviewed(result) => {
                     assert_eq!(result.unwrap().findings.err(), Some(wanted.clone()))
                 }
-                Outcome::End(_) | Outcome::HeadNoted => unreachable!("it was not asked for"),
+                Outcome::End(_) | Outcome::HeadNoted | Outcome::Refilled(_) => {
+                    unreachable!("it was not asked for")
+                }
             }
         }
         assert_eq!(block_on(block_on(store.get(&path)).unwrap().bytes()).unwrap(), record);

@@ -21,6 +21,7 @@ const SMALL: Retention = Retention {
     spare_bytes: 0,
     backlog_bytes: 1 << 20,
     archive_ms: 0,
+    segment_ms: 30_000,
 };
 
 /// Sends `text` to members 2 and 3, and waits to read it back.

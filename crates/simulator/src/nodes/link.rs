@@ -121,8 +121,12 @@ impl Link {
         self.outbox.log_time()
     }
 
-    pub fn backed_up(&mut self, env: &mut Environment, through: Timestamp) {
-        self.outbox.backed_up(through);
+    pub fn archived_through(&self) -> Timestamp {
+        self.outbox.archived_through()
+    }
+
+    pub fn backed_up(&mut self, env: &mut Environment, promise: impl Into<stream::Promise>) {
+        self.outbox.backed_up(promise);
         self.pump(env);
     }
 

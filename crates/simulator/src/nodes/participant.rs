@@ -375,6 +375,8 @@ impl ParticipantNode {
                     self.disk.note_report();
                     reading.link.synced(env, decided_through);
                 }
+                let decision_timeout = reading.core.context().keyring.roster().decision_timeout;
+                keeper.follow_log(reading.link.archived_through(), decision_timeout);
                 let (store, now) = (reading.store.clone(), env.now());
                 reading.reports.turn_began_at = now;
                 self.errands.start(env, async move {
@@ -458,7 +460,7 @@ impl ParticipantNode {
                         env.tally.add(
                             Group::Recovery,
                             "promises held back",
-                            (promise < through).into(),
+                            (promise.through < through).into(),
                         );
                         env.witness.promises.backed_up(member_of(self.node.participant), through);
                         reading.link.backed_up(env, promise);

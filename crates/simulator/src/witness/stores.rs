@@ -125,14 +125,23 @@ impl Promises {
         self.0.get(&member).copied().unwrap_or_default()
     }
 
-    /// The archive has deleted what lay between `after` and `through`.
-    pub fn check_pruned(&self, after: Timestamp, through: Timestamp, log: &TrueLog) -> Checked {
+    /// The archive has deleted what lay between `after` and `through`, but for what it has `kept` apart.
+    pub fn check_pruned(
+        &self,
+        after: Timestamp,
+        through: Timestamp,
+        kept: &[(MemberId, Timestamp, Timestamp)],
+        log: &TrueLog,
+    ) -> Checked {
         let gone = log.between(after, through).iter();
         for it in gone.filter(|it| it.submission.class != Class::Registry) {
             for (member, _) in &it.submission.parts {
                 require!(
                     *member < MemberId::FIRST_PARTICIPANT
                         || it.timestamp <= self.reach(*member)
+                        || kept.iter().any(|(to, after, through)| {
+                            to == member && *after < it.timestamp && it.timestamp <= *through
+                        })
                         || log.roster.terms_of(*member).is_archive_released,
                     "the envelope at {} is gone, though no backup of {member} covers it",
                     it.timestamp

@@ -1,0 +1,58 @@
+//! The anchor: a replica's newest backup that lies within the sequencers' archive.
+//!
+//! If the sequencers lose their disks, the log goes on from the archive's end, and every later backup is
+//! given up with it. So the log is kept from the anchor on, whatever later backups cover.
+//!
+//! **Invariant.** A backup is pinned from before it is named as the anchor until a later one has been.
+//! A replica that starts cannot know which one it last named, so it pins all that may be.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use stream::Timestamp;
+
+#[derive(Clone, Copy, Default)]
+struct Backup {
+    offset: Timestamp,
+    /// It needs the log after this.
+    covers: Timestamp,
+}
+
+pub struct Anchors {
+    present: Backup,
+    /// Oldest first. Only one is added at a time, so that they take little room while the archive stands still.
+    candidates: VecDeque<Backup>,
+}
+
+impl Anchors {
+    /// A backup needs the log from its oldest undecided request on, which is no older than `decision_timeout`.
+    pub fn among(mut offsets: Vec<Timestamp>, decision_timeout: Duration) -> Self {
+        offsets.sort_unstable();
+        let backup = |offset: Timestamp| Backup { offset, covers: offset.minus(decision_timeout) };
+        Self { present: Backup::default(), candidates: offsets.into_iter().map(backup).collect() }
+    }
+
+    pub fn advance(&mut self, archived_through: Timestamp) {
+        let within = self.candidates.partition_point(|it| it.offset <= archived_through);
+        self.present = self.candidates.drain(..within).next_back().unwrap_or(self.present);
+    }
+
+    /// Takes note of the newest backup, and returns how far the anchor covers the log.
+    pub fn backed_up(
+        &mut self,
+        offset: Timestamp,
+        covers: Timestamp,
+        archived_through: Timestamp,
+    ) -> Timestamp {
+        if offset <= archived_through {
+            (self.present, self.candidates) = (Backup { offset, covers }, VecDeque::new());
+        } else if self.candidates.is_empty() {
+            self.candidates.push_back(Backup { offset, covers });
+        }
+        self.present.covers
+    }
+
+    pub fn pinned(&self) -> Vec<Timestamp> {
+        self.candidates.iter().chain([&self.present]).map(|it| it.offset).collect()
+    }
+}

@@ -1,0 +1,250 @@
+//! Log compaction: the envelopes that one member still needs outlast their segments, so that the rest can go.
+//!
+//! `kept/MEMBER-AFTER-THROUGH` holds what the member was sent between those times, and what it sent to
+//! the mediator, which it may have to read back. A member's objects follow one another without a hole
+//! for as long as it needs any of them.
+//!
+//! **Invariant.** An object is confirmed before its segments are deleted, and before a smaller one that
+//! it has absorbed is. Each says which envelope came before it, so a reader is never served past one that is missing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use futures::stream::iter;
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use stream::{Batch, MemberId, Position, Timestamp};
+
+use super::pruning::REQUESTS_IN_FLIGHT;
+use super::records::if_found;
+use super::{Archive, Backups, Boundary, Error, Opened, is_covered};
+
+const KEPT: &str = "kept";
+/// An object that is smaller is absorbed by the next, or each round of pruning would leave one.
+const ABSORBED_BYTES: u64 = 64 << 10;
+
+/// Which of a member's envelopes a reader wants.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Direction {
+    Received,
+    SentToMediator,
+}
+
+/// An object, as a listing shows it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Kept {
+    pub member: MemberId,
+    pub after: Timestamp,
+    pub through: Timestamp,
+    bytes: u64,
+}
+
+impl Kept {
+    fn path(&self) -> Path {
+        format!("{KEPT}/{}-{:020}-{:020}", self.member.0, self.after.0, self.through.0).into()
+    }
+
+    fn parse(path: &Path, bytes: u64) -> Option<Self> {
+        let mut fields = path.filename()?.split('-');
+        let kept = Self {
+            member: MemberId(fields.next()?.parse().ok()?),
+            after: Timestamp(fields.next()?.parse().ok()?),
+            through: Timestamp(fields.next()?.parse().ok()?),
+            bytes,
+        };
+        (kept.path() == *path).then_some(kept)
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct KeptEnvelopes {
+    /// When the member's last envelope before these was.
+    previous: Timestamp,
+    end: Position,
+    received: Vec<Batch>,
+    sent: Vec<Batch>,
+}
+
+/// For each member, where its new object begins, and what it holds.
+type Gathered = BTreeMap<MemberId, (Timestamp, KeptEnvelopes)>;
+
+impl Archive<'_> {
+    pub(super) async fn list_kept(&self) -> Result<Vec<Kept>, Error> {
+        let objects: Vec<_> = self.store.list(Some(&KEPT.into())).try_collect().await?;
+        let mut kept =
+            Vec::from_iter(objects.iter().filter_map(|it| Kept::parse(&it.location, it.size)));
+        kept.sort_unstable();
+        Ok(kept)
+    }
+
+    /// What follows `from`, if it has been kept.
+    pub(super) async fn read_kept(
+        &self,
+        member: MemberId,
+        direction: Direction,
+        from: Timestamp,
+    ) -> Result<Option<Vec<Batch>>, Error> {
+        // A listing that is under way can miss both a new object and the one that it has absorbed.
+        let mut listed = [self.list_kept().await?, self.list_kept().await?].concat();
+        listed.sort_unstable();
+        listed.dedup();
+        for kept in listed.iter().filter(|it| it.member == member && it.through > from) {
+            let Some(found) = self.get_value::<KeptEnvelopes>(&kept.path()).await? else {
+                continue;
+            };
+            let (is_complete, mut batches) = match direction {
+                Direction::Received => (found.previous <= from, found.received),
+                Direction::SentToMediator => (kept.after <= from, found.sent),
+            };
+            if !is_complete {
+                break;
+            }
+            if batches.last().is_none_or(|last| last.through != found.end) {
+                batches.push(Batch { deliveries: Vec::new(), through: found.end });
+            }
+            batches.retain(|Batch { through, .. }| {
+                through.offset > from && !self.lineage.has_given_up(through.epoch, through.offset)
+            });
+            batches.iter_mut().for_each(|it| it.deliveries.retain(|it| it.timestamp > from));
+            if !batches.is_empty() {
+                return Ok(Some(batches));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Deletes those that `anchors` have made needless, and returns the others.
+    pub(super) async fn review_kept(
+        &self,
+        mut listed: Vec<Kept>,
+        anchors: &Backups,
+        pruned: &Boundary,
+    ) -> Result<Vec<Kept>, Error> {
+        let needless = listed.extract_if(.., |kept| {
+            let last = pruned.last_envelopes.get(&kept.member).copied();
+            let last = last.filter(|_| kept.through <= pruned.at).unwrap_or(Timestamp::MAX);
+            is_covered(anchors, kept.member, last.min(kept.through))
+        });
+        self.delete_each(Vec::from_iter(needless.map(|it| it.path()))).await?;
+        Ok(listed)
+    }
+
+    /// Stores what `anchors` do not cover of `segments`, which follow one another. Returns how many of
+    /// those, from the first on, may now be deleted.
+    pub(super) async fn keep_apart(
+        &self,
+        segments: &[Arc<Opened>],
+        anchors: &Backups,
+        listed: &[Kept],
+    ) -> Result<usize, Error> {
+        let gathered = self.gather(segments, anchors, listed).await?;
+        let Some((gathered, count)) = gathered else { return Ok(0) };
+        let Err(refusal) = self.store_kept(&gathered, listed).await else { return Ok(count) };
+        let Error::Refused(_) = refusal else { return Err(refusal) };
+        // The store is full, so the segments from which nothing is kept make the room.
+        let is_needless = |opened: &&Arc<Opened>| {
+            let directory = &opened.directory;
+            directory.recipients().all(|(member, last)| is_covered(anchors, member, last))
+                && !gathered.keys().any(|member| directory.voters.contains(member))
+        };
+        let needless = segments[..count].iter().filter(is_needless);
+        self.delete_each(Vec::from_iter(needless.map(|it| it.path.clone()))).await?;
+        match self.store_kept(&gathered, listed).await {
+            Err(Error::Refused(_)) if count > 1 => {
+                let first = self.gather(&segments[..1], anchors, listed).await?;
+                let Some((gathered, count)) = first else { return Ok(0) };
+                self.store_kept(&gathered, listed).await.map(|()| count)
+            }
+            stored => stored.map(|()| count),
+        }
+    }
+
+    /// Returns how many segments that is of, unless it is none. One with a damaged share is taken
+    /// alone, and gets a note of a gap, behind which it stays.
+    async fn gather(
+        &self,
+        segments: &[Arc<Opened>],
+        anchors: &Backups,
+        listed: &[Kept],
+    ) -> Result<Option<(Gathered, usize)>, Error> {
+        let mut gathered = Gathered::new();
+        for (count, opened) in segments.iter().enumerate() {
+            let (directory, from) = (&opened.directory, opened.directory.boundary.at);
+            let uncovered = directory.recipients().filter(|it| !is_covered(anchors, it.0, it.1));
+            let mut members = Vec::from_iter(uncovered.map(|(member, _)| member));
+            members.extend(gathered.keys().copied().chain(listed.iter().map(|it| it.member)));
+            members.sort_unstable();
+            members.dedup();
+
+            let has_votes = members.iter().any(|member| directory.voters.contains(member));
+            let readers = members.iter().copied().chain(has_votes.then_some(MemberId::MEDIATOR));
+            let shares = join_all(readers.clone().map(|it| self.share(opened, it, from))).await;
+            let mut sound = BTreeMap::new();
+            for (reader, share) in readers.zip(shares) {
+                match share {
+                    Ok(batches) => _ = sound.insert(reader, batches),
+                    Err(Error::Damaged(_)) if count > 0 => return Ok(Some((gathered, count))),
+                    Err(Error::Damaged(_)) => {
+                        let last = directory.shares[&reader].last_envelope;
+                        self.note_damage(opened, reader, last).await?;
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            let is_damaged = sound.len() < members.len() + usize::from(has_votes);
+            let votes = sound.remove(&MemberId::MEDIATOR);
+            for (member, received) in sound {
+                let previous = directory.boundary.last_envelopes.get(&member).copied();
+                let new =
+                    KeptEnvelopes { previous: previous.unwrap_or_default(), ..Default::default() };
+                // Without its votes, the object begins too late to pass for having them.
+                let lacks_votes = votes.is_none() && directory.voters.contains(&member);
+                let after = if lacks_votes { directory.through.offset } else { from };
+                let (_, kept) = gathered.entry(member).or_insert((after, new));
+                let sent = votes.iter().flatten().map(|batch| {
+                    let own = batch.deliveries.iter().filter(|it| it.sender == member);
+                    Batch { deliveries: own.cloned().collect(), through: batch.through }
+                });
+                kept.sent.extend(sent.filter(|it| !it.deliveries.is_empty()));
+                kept.received.extend(received.into_iter().filter(|it| !it.deliveries.is_empty()));
+                kept.end = directory.through;
+            }
+            if is_damaged {
+                return Ok(Some((gathered, 1)));
+            }
+        }
+        Ok((!segments.is_empty()).then_some((gathered, segments.len())))
+    }
+
+    async fn store_kept(&self, gathered: &Gathered, listed: &[Kept]) -> Result<(), Error> {
+        let each = gathered.iter().map(|(member, (after, new))| {
+            let is_absorbed = |it: &&Kept| {
+                (it.member, it.through) == (*member, *after) && it.bytes < ABSORBED_BYTES
+            };
+            let kept = Kept { member: *member, after: *after, through: new.end.offset, bytes: 0 };
+            self.store_one(kept, new, listed.iter().find(is_absorbed))
+        });
+        iter(Vec::from_iter(each)).buffered(REQUESTS_IN_FLIGHT).try_collect().await
+    }
+
+    async fn store_one(
+        &self,
+        kept: Kept,
+        new: &KeptEnvelopes,
+        absorbed: Option<&Kept>,
+    ) -> Result<(), Error> {
+        if let Some(absorbed) = absorbed.filter(|it| it.through < kept.through)
+            && let Some(Some(mut all)) =
+                if_found(self.get_value::<KeptEnvelopes>(&absorbed.path()).await)?
+        {
+            all.received.extend_from_slice(&new.received);
+            all.sent.extend_from_slice(&new.sent);
+            all.end = new.end;
+            self.put_confirmed(&Kept { after: absorbed.after, ..kept }.path(), &all).await?;
+            return self.delete(&absorbed.path()).await;
+        }
+        self.put_confirmed(&kept.path(), new).await
+    }
+}

@@ -1,0 +1,155 @@
+//! What the archive keeps for a disaster, for a member that stays down, and when it is full.
+
+use futures::TryStreamExt;
+use futures::executor::block_on;
+use object_store::ObjectStore;
+use stream::{Class, MemberId, Promise, Start, Timestamp};
+
+use super::archive::{alarm, pruned_through, trade};
+use super::damage::{names, review};
+use super::disk::FakeDisk;
+use super::world::{KEY, LEDGER, World};
+use super::{SMALL, submission};
+use crate::archive::{Backups, Job, Local, Outcome, Pruning, Session, Stretch, Task};
+use crate::entry::Boundary;
+use crate::{ConnectionId, Retention};
+
+fn lose_all_disks_and_resume(world: &mut World) {
+    (0..3).for_each(|replica| world.lose_power(replica));
+    world.members.iter_mut().for_each(|member| member.is_frozen = true);
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    world.resume_log();
+    world.all_ready();
+}
+
+fn reads_from_the_beginning(world: &mut World, id: u16, text: &str) -> usize {
+    let member = world.join_from_the_beginning(id, 0);
+    world.until("it is read", |world| world.members[member].has_read(text));
+    member
+}
+
+fn stored_bytes(world: &World) -> u64 {
+    let objects: Vec<_> = block_on(world.store.list(None).try_collect()).unwrap();
+    objects.iter().map(|it| it.size).sum()
+}
+
+#[test]
+fn a_quiet_ledger_that_loses_every_disk_loses_no_more_than_its_last_segments_time() {
+    let defaults = Retention::default();
+    let mut world = World::new(3, defaults, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "the only trade");
+    world.run_ms(defaults.segment_ms + 1_000);
+    lose_all_disks_and_resume(&mut world);
+    reads_from_the_beginning(&mut world, 3, "the only trade");
+}
+
+#[test]
+fn a_member_is_told_how_far_the_archive_reaches_and_never_more() {
+    let mut world = World::new(3, SMALL, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    let began = world.members[active].position.offset;
+    trade(&mut world, active, 2);
+    world.store_is_away = true;
+    let away_at = world.true_time();
+    trade(&mut world, active, 2);
+    let told = world.members[active].outbox.archived_through();
+    assert!(began < told && told <= away_at);
+}
+
+/// Its backup is given up with the sequencers' disks, and it then has only an older one.
+#[test]
+fn a_backup_beyond_the_archives_end_lets_nothing_be_lost_that_its_anchor_lacks() {
+    let mut world = World::new(3, SMALL, 0);
+    let [active, late] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(active, "missed");
+    trade(&mut world, active, 3);
+    let through = world.members[late].position.offset;
+    world.members[late].outbox.backed_up(Promise { through, anchor: Timestamp::ZERO });
+    trade(&mut world, active, 3);
+    assert!(pruned_through(&world) > through);
+    lose_all_disks_and_resume(&mut world);
+    reads_from_the_beginning(&mut world, 3, "missed");
+}
+
+#[test]
+fn a_member_that_stays_down_holds_only_its_own_envelopes_and_loses_none() {
+    let mut world = World::new(3, SMALL, 0);
+    let [active, down] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(active, "request");
+    let requested_at = world.members[active].read.last().unwrap().timestamp;
+    trade(&mut world, active, 1);
+    world.send(down, submission(Class::Finishes, "vote", &[MemberId::MEDIATOR.0]));
+    world.send(active, submission(Class::Finishes, "another's vote", &[MemberId::MEDIATOR.0]));
+    trade(&mut world, active, 1);
+    world.members[down].is_frozen = true;
+    let mut texts = vec!["founding".to_owned(), "request".to_owned()];
+    for round in 0..14 {
+        texts.push(format!("round {round}"));
+        world.say(active, texts.last().unwrap());
+        trade(&mut world, active, 10);
+    }
+    let (bytes, through) = (stored_bytes(&world), pruned_through(&world));
+    assert!(through > requested_at);
+    trade(&mut world, active, 20);
+    assert!(stored_bytes(&world) < bytes + bytes / 20);
+    assert_eq!(names(&world, "kept").len(), 1);
+    assert!(alarm(&mut world, "PRUNING_HELD").unwrap().ends_with("by member-3"));
+
+    let (connection, member, from) = (ConnectionId(0), MemberId(3), requested_at);
+    let boundary = Boundary { at: world.members[active].position.offset, ..Boundary::default() };
+    let local = Local { boundary: boundary.into(), ..Local::default() }.into();
+    let job = Job { local, task: Task::ReadSent { connection, member, from } };
+    let read = block_on(Session::new(LEDGER, 7, KEY).perform(&world.store.fork(), &job));
+    let Outcome::Read(_, Ok(Stretch::Batches(sent))) = read else { panic!("its votes are gone") };
+    let sent = Vec::from_iter(sent.iter().flat_map(|it| &it.deliveries).map(|it| &it.common));
+    assert_eq!(sent, ["vote"]);
+
+    let returned = reads_from_the_beginning(&mut world, 3, "round 13");
+    assert_eq!(world.members[returned].texts(), texts);
+    let position = world.members[returned].position;
+    world.members[returned].outbox.backed_up(position.offset);
+    world.until("nothing is kept", |world| names(world, "kept").is_empty());
+    world.until("the alarm ends", |world| alarm(world, "PRUNING_HELD").is_none());
+}
+
+#[test]
+fn a_reader_is_never_served_past_kept_envelopes_that_are_missing() {
+    let mut world = World::new(3, SMALL, 0);
+    let [active, late] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    for text in ["x".repeat(80 << 10), "second".to_owned()] {
+        world.say(active, &text);
+        trade(&mut world, active, 1);
+        let through = world.members[late].position.offset;
+        world.members[late].outbox.backed_up(Promise { through, anchor: Timestamp::ZERO });
+        trade(&mut world, active, 3);
+    }
+    let kept = names(&world, "kept");
+    assert_eq!(kept.len(), 2);
+    block_on(object_store::ObjectStoreExt::delete(&world.store, &kept[0])).unwrap();
+    let restored = world.join(3, Start::After(Default::default()), 0);
+    world.members[restored].may_lose = true;
+    world.until("it is told", |world| world.members[restored].lost_through.is_some());
+    assert!(!world.members[restored].has_read("second"));
+}
+
+#[test]
+fn an_archive_without_room_for_one_byte_is_pruned_and_loses_nothing_that_an_anchor_lacks() {
+    for anchor in [Timestamp::MAX, Timestamp::ZERO] {
+        let mut world = World::new(3, SMALL, 0);
+        let active = world.join_from_the_beginning(2, 0);
+        world.say(active, "unread");
+        trade(&mut world, active, 5);
+        let full = stored_bytes(&world);
+        let backups = Backups::from([2, 3].map(|id| (MemberId(id), Timestamp::MAX)));
+        let anchors = Backups::from([(MemberId(2), Timestamp::MAX), (MemberId(3), anchor)]);
+        let older_than = world.true_time().minus(std::time::Duration::from_secs(1));
+        let pruning = Pruning { backups, anchors, older_than, ..Pruning::default() };
+        review(&mut world, pruning, None, full);
+        assert!(stored_bytes(&world) < full / 2);
+        assert!(names(&world, "gaps").is_empty());
+        if anchor == Timestamp::ZERO {
+            reads_from_the_beginning(&mut world, 3, "unread");
+        }
+    }
+}
