@@ -26,6 +26,11 @@ const HOLDS: &str = "holds";
 pub const RENEW_EVERY: Duration = Duration::from_secs(1);
 /// A replica that is further behind the head holds the log.
 const FAR_BEHIND: Duration = Duration::from_secs(2);
+/// The store may have been away for the rest of the time, and then no twin could renew its hold.
+const MOST_AGEING_IN_A_FAILURE: Duration = Duration::from_secs(3);
+/// On a share that takes not even an empty object, a live twin looks like a dead one. Its hold must
+/// still lapse in the end, since nothing else makes room.
+const SLOWER_AGEING_WHEN_FULL: u32 = 10;
 
 /// What a replica needs its twins to leave in place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -126,31 +131,52 @@ impl Holder {
     }
 }
 
-/// What one replica has seen of its twins' holds, each with when it first saw that renewal.
+/// What one replica has seen of its twins' holds.
 #[derive(Default)]
-pub(crate) struct Twins(BTreeMap<u8, (Hold, Duration)>);
+pub(crate) struct Twins {
+    /// Each twin's latest, with how long the twin has had to renew it.
+    holds: BTreeMap<u8, (Hold, Duration)>,
+    looked_at: Duration,
+}
 
 impl Twins {
-    /// The earliest offset that a twin holds. It removes the holds that have lapsed.
+    /// The earliest offset that a twin holds. It removes the holds that have lapsed. `has_failed` says
+    /// that the object store has failed a request since the last look.
     pub async fn earliest_hold(
         &mut self,
         vault: &Vault,
         now: Duration,
         lapse: Duration,
+        has_failed: bool,
     ) -> Result<Option<Timestamp>, Error> {
-        let before = std::mem::take(&mut self.0);
+        let before = std::mem::take(&mut self.holds);
+        let mut elapsed = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
+        if has_failed && !before.is_empty() && !elapsed.is_zero() {
+            elapsed = elapsed.min(MOST_AGEING_IN_A_FAILURE);
+            if !takes_holds(vault).await? {
+                elapsed /= SLOWER_AGEING_WHEN_FULL;
+            }
+        }
         for (replica, holds) in Hold::list(vault).await? {
             let Some(&latest) = holds.last().filter(|_| replica != vault.replica) else { continue };
             let unchanged = before.get(&replica).filter(|(hold, _)| *hold == latest);
-            let since = unchanged.map_or(now, |(_, since)| *since);
-            if now < since + lapse {
-                self.0.insert(replica, (latest, since));
+            let age = unchanged.map_or(Duration::ZERO, |(_, age)| *age + elapsed);
+            if age < lapse {
+                self.holds.insert(replica, (latest, age));
                 continue;
             }
             for hold in holds {
                 vault.remove(&hold.path(vault)).await?;
             }
         }
-        Ok(self.0.values().map(|(hold, _)| hold.offset).min())
+        Ok(self.holds.values().map(|(hold, _)| hold.offset).min())
     }
+}
+
+/// Whether a twin could renew its hold at present.
+async fn takes_holds(vault: &Vault) -> Result<bool, Error> {
+    vault.check_label().await?;
+    let probe = vault.folder(HOLDS).join(format!("probe-{}", vault.replica));
+    let is_taken = vault.touch(&probe).await.is_ok();
+    vault.remove(&probe).await.map(|()| is_taken)
 }

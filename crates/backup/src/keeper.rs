@@ -1,7 +1,8 @@
 //! The backup loop's state machine: it drives a [`Writer`], and decides what the sequencer is told.
 //!
 //! **Invariant.** A promise names a backup that was seen in the ledger's own object store in this
-//! very turn, and reaches no further than any twin's hold. Any doubt withdraws it.
+//! very turn, and reaches no further than any twin's hold. Any doubt withdraws it. A store that
+//! only refuses to take more casts no doubt on what it has, and pruning is what gives it room again.
 
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ pub enum Turn {
     Again,
     /// Tell the sequencer `promise`. The disk has been synced that far.
     BackedUp { through: Timestamp, promise: Promise },
+    /// No new backup could be stored, but the last one stands. Tell the sequencer `promise`, and raise
+    /// the alarm with the words `why`.
+    Refused { through: Timestamp, promise: Promise, why: String },
     /// Withdraw the promise, and raise the alarm with these words.
     Failed(String),
 }
@@ -34,7 +38,7 @@ impl Turn {
         match self {
             Self::Again => Duration::ZERO,
             Self::BackedUp { .. } => interval,
-            Self::Failed(_) => interval.min(RETRY_AFTER),
+            Self::Refused { .. } | Self::Failed(_) => interval.min(RETRY_AFTER),
         }
     }
 }
@@ -92,22 +96,65 @@ impl Keeper {
     ) -> Result<Turn, StoreError> {
         // A backup that takes several turns holds the store as it was at the first.
         let ceiling = self.ceiling.take().unwrap_or(ceiling);
+        let failing = |why| format!("backups are not being taken ({why})");
         let why = match vault {
-            Err(why) => why,
+            Err(why) => {
+                self.twins = Twins::default();
+                why
+            }
             Ok(vault) => match self.try_turn(now, vault, store, ceiling).await {
                 Ok(turn) => return Ok(turn),
                 Err(BackupError::Store(error)) => return Err(error),
-                Err(BackupError::Objects(error)) => error.to_string(),
+                Err(BackupError::Objects(error)) => {
+                    self.has_failed = true;
+                    match self.fall_back(now, vault, store).await {
+                        Ok(Some((through, promise))) => {
+                            let why = failing(error.to_string());
+                            return Ok(Turn::Refused { through, promise, why });
+                        }
+                        Err(BackupError::Store(error)) => return Err(error),
+                        Ok(None) | Err(_) => error.to_string(),
+                    }
+                }
                 Err(BackupError::Version(mismatch)) => {
+                    self.twins = Twins::default();
                     mismatch.raise_alarm();
                     mismatch.to_string()
                 }
             },
         };
-        // Twins cannot renew their holds meanwhile.
-        (self.twins, self.has_failed) = (Twins::default(), true);
+        self.has_failed = true;
         self.writer.wait(store)?;
-        Ok(Turn::Failed(format!("backups are not being taken ({why})")))
+        Ok(Turn::Failed(failing(why)))
+    }
+
+    /// If it was an upload that failed, returns how far the last backup reaches, and what may be promised.
+    async fn fall_back(
+        &mut self,
+        now: Duration,
+        vault: &Vault,
+        store: &LsmStore,
+    ) -> Result<Option<(Timestamp, Promise)>, BackupError> {
+        if !std::mem::take(&mut self.writer.is_uploading) {
+            return Ok(None);
+        }
+        let held = self.look_for_holds(now, vault).await?;
+        let last = self.writer.fall_back(vault, store, self.archived_through).await?;
+        Ok(last.map(|(through, ceiling)| (through, self.promise(through, ceiling, held))))
+    }
+
+    /// For the newest backup, which has been seen in this turn.
+    fn promise(
+        &mut self,
+        through: Timestamp,
+        ceiling: Timestamp,
+        held: Option<Timestamp>,
+    ) -> Promise {
+        let covered = through.min(ceiling);
+        let anchors = self.anchors.as_mut().expect("they are listed before the writer advances");
+        let anchor = anchors.backed_up(through, covered, self.archived_through);
+        let covered = held.unwrap_or(covered).min(covered);
+        Promise { through: covered, anchor: anchor.min(covered) }
     }
 
     async fn try_turn(
@@ -118,8 +165,9 @@ impl Keeper {
         ceiling: Timestamp,
     ) -> Result<Turn, BackupError> {
         // The writer tidies after a failure, and must know whether a twin needs the old backups.
-        if std::mem::take(&mut self.has_failed) {
+        if self.has_failed {
             self.look_for_holds(now, vault).await?;
+            self.has_failed = false;
         }
         let anchors = match &mut self.anchors {
             Some(anchors) => anchors,
@@ -129,6 +177,7 @@ impl Keeper {
         };
         anchors.advance(self.archived_through);
         self.writer.exemptions.pinned = anchors.pinned();
+        self.writer.ceiling = ceiling;
         match self.writer.advance(vault, store).await? {
             Advanced::Partly => {
                 self.ceiling = Some(ceiling);
@@ -136,11 +185,8 @@ impl Keeper {
             }
             Advanced::Found(damage) => Ok(Turn::Failed(format!("{damage}; it is being replaced"))),
             Advanced::BackedUp(through) => {
-                let covered = through.min(ceiling);
-                let anchor = anchors.backed_up(through, covered, self.archived_through);
                 let held = self.look_for_holds(now, vault).await?;
-                let covered = held.unwrap_or(covered).min(covered);
-                let promise = Promise { through: covered, anchor: anchor.min(covered) };
+                let promise = self.promise(through, ceiling, held);
                 Ok(Turn::BackedUp { through, promise })
             }
         }
@@ -152,9 +198,12 @@ impl Keeper {
         now: Duration,
         vault: &Vault,
     ) -> Result<Option<Timestamp>, BackupError> {
-        let held = self.twins.earliest_hold(vault, now, self.lapse).await?;
+        // If this fails, twins cannot renew their holds either, so their ages begin again.
+        let mut twins = std::mem::take(&mut self.twins);
+        let held = twins.earliest_hold(vault, now, self.lapse, self.has_failed).await?;
         // An empty mount point has no holds either.
         vault.check_label().await?;
+        self.twins = twins;
         self.writer.keeps_old_backups = held == Some(Timestamp::ZERO);
         Ok(held)
     }

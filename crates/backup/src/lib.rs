@@ -12,14 +12,15 @@
 //!
 //! **Why a backup is never given up:** a replica deletes only in its own folder, and only when its own
 //! last backup has been read back whole and reaches at least as far as every other there. A store
-//! that is being restored takes no backup until it has fetched and checked every table.
+//! that is being restored takes no backup until it has fetched and checked every table. One that
+//! has so read its twin's backup, and is refused room, may delete its own earlier ones once the twin has a later one within the archive.
 //!
 //! A [`Keeper`] drives the writer and decides what the sequencer is promised. A [`Holder`] keeps a
 //! replica's twins from promising or deleting what it still needs.
 //!
 //! **Why a stolen seed forges nothing after a rotation:** a restore takes only a catalog under the
 //! announced keys, whose hashes fix every byte of its parts. A replica adds one as soon as it has read
-//! the rotation.
+//! the rotation. From when it has the new seed until then, it vouches for each catalog with that seed.
 //!
 //! Nothing here has a clock, a thread or a runtime. Over an in-memory object store, every future is
 //! ready at its first poll.

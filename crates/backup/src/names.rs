@@ -11,6 +11,7 @@ pub type Hash = [u8; 20];
 
 /// Within a replica's folder.
 pub const PARTS: &str = "parts";
+const VOUCHERS: &str = "vouchers";
 
 /// Of a catalog: `replica-R/OFFSET-HASH.vVERSION.backup`. After a rotation, `-KEY_EPOCH` follows the hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,12 @@ impl Name {
     /// A backup under later keys outranks any under earlier ones, which a thief may have made.
     pub fn rank(&self) -> (u32, Timestamp) {
         (self.key_epoch, self.offset)
+    }
+
+    /// Whether its replica has deleted it in favour of one of the catalogs that are `listed`.
+    pub fn is_superseded_in(&self, listed: &[Self]) -> bool {
+        !listed.contains(self)
+            && listed.iter().any(|it| it.replica == self.replica && it.rank() > self.rank())
     }
 
     pub fn from_path(path: &str) -> Option<Self> {
@@ -70,6 +77,31 @@ impl PartName {
     }
 }
 
+/// An empty object, `vouchers/REPLICA-OFFSET-TAG`. It says that whoever had the member's next keys,
+/// before they were announced, took that replica's catalog of that offset for its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Voucher {
+    pub replica: u8,
+    pub offset: Timestamp,
+    /// A hash of the catalog's whole name, keyed with those keys.
+    pub tag: Hash,
+}
+
+impl Voucher {
+    pub fn to_path(self) -> String {
+        format!("{VOUCHERS}/{}-{}-{}", self.replica, self.offset.0, hex::encode(self.tag))
+    }
+
+    pub fn from_path(path: &str) -> Option<Self> {
+        let mut fields = path.strip_prefix(VOUCHERS)?.strip_prefix('/')?.split('-');
+        Some(Self {
+            replica: fields.next()?.parse().ok()?,
+            offset: Timestamp(fields.next()?.parse().ok()?),
+            tag: Hash::from_hex(fields.next()?).ok()?,
+        })
+    }
+}
+
 /// `None` if the object is no part of a backup. Whatever else changes, names end in `.vVERSION.KIND`.
 pub fn version_of(path: &str) -> Option<Version> {
     let (stem, kind) = path.rsplit_once('/')?.1.rsplit_once('.')?;
@@ -88,4 +120,7 @@ pub struct Listing {
     /// Each with its size.
     pub catalogs: Vec<(Name, u64)>,
     pub parts: BTreeMap<PartName, u64>,
+    /// The catalogs of histories that have been given up, which are not among the others.
+    pub abandoned: Vec<Name>,
+    pub vouchers: Vec<Voucher>,
 }

@@ -41,6 +41,16 @@ pub fn label(tip: Option<Name>) -> Vec<u8> {
     tip.map(|it| postcard::to_stdvec(&it).expect("a name is plain data")).unwrap_or_default()
 }
 
+/// The label of a store that has just made the backup `tip`, which needs the log after `ceiling`.
+pub fn label_with_ceiling(tip: Name, ceiling: Timestamp) -> Vec<u8> {
+    postcard::to_stdvec(&(tip, ceiling)).expect("a name is plain data")
+}
+
+/// `None` unless the store has made its last backup itself.
+pub fn ceiling(store: &LsmStore) -> Option<Timestamp> {
+    postcard::from_bytes::<(Name, Timestamp)>(&store.label()).ok().map(|(_, ceiling)| ceiling)
+}
+
 pub fn read_label(label: &[u8]) -> Result<Name, StoreError> {
     postcard::from_bytes(label).map_err(|_| damaged())
 }

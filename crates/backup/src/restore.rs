@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use store::{Disk, LsmStore, StoreError, lsm};
 use stream::Timestamp;
 
-use crate::names::Name;
+use crate::names::{Listing, Name};
 use crate::{BackupError, Damage, Limits, Vault, progress};
 
 const PARTS_AT_ONCE: usize = 4;
@@ -22,7 +22,7 @@ pub struct Restored<D> {
 }
 
 /// Restores the newest sound backup, provided that it reaches `at_least`. It must be under the keys
-/// that the vault has as announced, or else be one that an operator [vouches for](Vault::vouching_for).
+/// that the vault has as announced, or have a voucher from them, or else be one that an operator [vouches for](Vault::vouching_for).
 ///
 /// Only [`Limits::eager_bytes`] of its parts have been fetched, and the others have been looked for only
 /// if they are [few](Limits::listed_parts). If one turns out to be damaged or missing, so is the store,
@@ -38,10 +38,12 @@ pub async fn restore<D: Disk + 'static>(
     let (mut passed_over, mut damage) = (Vec::new(), Vec::new());
     loop {
         vault.check().await?;
-        let names = vault.catalogs().await?.into_iter();
+        let Listing { catalogs, vouchers, .. } = vault.list_without_parts().await?;
+        let names = catalogs.into_iter().map(|(name, _)| name);
         vault.check_label().await?;
         let names = names.filter(|name| name.offset >= at_least && !passed_over.contains(name));
-        let (mut names, unvouched): (Vec<_>, Vec<_>) = names.partition(|name| vault.trusts(name));
+        let (mut names, unvouched): (Vec<_>, Vec<_>) =
+            names.partition(|name| vault.trusts(name, &vouchers));
         if names.is_empty() {
             if damage.is_empty() && !unvouched.is_empty() {
                 damage.push(Damage::Unvouched);
@@ -58,8 +60,10 @@ pub async fn restore<D: Disk + 'static>(
             passed_over.push(name);
             if !damage.contains(&found) {
                 vault.check_label().await?;
-                damage.push(found);
                 // An object may be gone because a twin has made a better backup, so it looks again.
+                if !name.is_superseded_in(&vault.catalogs().await?) {
+                    damage.push(found);
+                }
                 break;
             }
         }

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use object_store::Error;
 use store::lsm::Run;
 use stream::Timestamp;
 
@@ -62,6 +63,10 @@ pub async fn tidy(
     if others.first().is_some_and(|(newest, _)| newest.rank() > tip.rank()) {
         return Ok(());
     }
+    // Nothing goes before there is a backup of the log as it has gone on.
+    if listing.abandoned.iter().any(|it| it.replica == tip.replica && it.offset > tip.offset) {
+        return Ok(());
+    }
     let (newest_bytes, mut extra_bytes) = (bytes(runs), 0);
     // The runs whose parts are all wanted.
     let (mut kept, mut is_full) = (runs.to_vec(), false);
@@ -92,10 +97,34 @@ pub async fn tidy(
         }
         vault.remove(&vault.path(name.to_path())).await?;
     }
-    if !doubted.is_empty() {
-        return Ok(());
+    remove_leftovers(vault, listing).await?;
+    if doubted.is_empty() {
+        remove_parts(vault, listing, &wanted).await?;
     }
-    for part in listing.parts.keys().filter(|it| it.replica == tip.replica && !wanted.contains(it))
+    Ok(())
+}
+
+/// Deletes the replica's catalogs of abandoned histories, and its vouchers for catalogs that have gone.
+pub async fn remove_leftovers(vault: &Vault, listing: &Listing) -> Result<(), Error> {
+    let own = listing.catalogs.iter().filter(|(name, _)| name.replica == vault.replica);
+    let offsets = BTreeSet::from_iter(own.map(|(name, _)| name.offset));
+    let abandoned = listing.abandoned.iter().filter(|it| it.replica == vault.replica);
+    let vouchers = listing.vouchers.iter().filter(|it| it.replica == vault.replica);
+    let void = vouchers.filter(|it| !offsets.contains(&it.offset)).map(|it| it.to_path());
+    for name in Vec::from_iter(abandoned.map(|it| it.to_path()).chain(void)) {
+        vault.remove(&vault.path(name)).await?;
+    }
+    Ok(())
+}
+
+/// Deletes the replica's parts, but for those that are `wanted`.
+pub async fn remove_parts(
+    vault: &Vault,
+    listing: &Listing,
+    wanted: &BTreeSet<PartName>,
+) -> Result<(), Error> {
+    for part in
+        listing.parts.keys().filter(|it| it.replica == vault.replica && !wanted.contains(it))
     {
         vault.remove(&vault.path(part.to_path())).await?;
     }

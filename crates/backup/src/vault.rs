@@ -14,13 +14,16 @@ use shell::version;
 use store::lsm::{Run, RunHead, Table};
 use stream::{Abandoned, MemberId, Timestamp};
 
-use crate::names::{self, Hash, Listing, Name, PARTS, PartName};
+use crate::BackupError;
+use crate::names::{self, Hash, Listing, Name, PARTS, PartName, Voucher};
 use crate::parts::sealed_bytes;
-use crate::{AbandonedHistories, BackupError};
 
 const KEY: Purpose = "harbourline backup";
 const UNVOUCHED: &str = "BACKUP_UNVOUCHED";
 const NAMING_KEY: Purpose = "harbourline backup names";
+const VOUCHER_KEY: Purpose = "harbourline backup vouchers";
+/// Of the keys that await their announcement, the newest this many vouch for each backup.
+const MOST_NEXT_KEYS: usize = 4;
 const PROBES_AT_ONCE: usize = 16;
 const READ_ATTEMPTS: usize = 2;
 const CODE: &str = "BACKUP_DAMAGED";
@@ -57,6 +60,9 @@ pub struct Vault {
     pub(crate) other_keys: Vec<SymmetricKey>,
     /// Of `key`.
     pub(crate) key_epoch: u32,
+    /// For the vouchers of the announced keys, and for those of keys that may be announced next.
+    voucher_key: SymmetricKey,
+    next_voucher_keys: Vec<SymmetricKey>,
     is_vouched_for: Arc<dyn Fn(&str) -> bool + Send + Sync>,
     /// A node always has one. A tool that only reads can do without.
     guard: Option<Arc<Guard>>,
@@ -80,6 +86,8 @@ impl Vault {
             key: keys.own_key(KEY),
             other_keys: Vec::new(),
             key_epoch: 0,
+            voucher_key: keys.own_key(VOUCHER_KEY),
+            next_voucher_keys: Vec::new(),
             is_vouched_for: Arc::new(|_| false),
             abandoned: Vec::new(),
             guard: None,
@@ -92,9 +100,9 @@ impl Vault {
         Self { guard: Some(Arc::new(guard)), ..self }
     }
 
-    /// For a restore, which then passes over every backup of those histories.
-    pub fn without(self, abandoned: &AbandonedHistories) -> Self {
-        Self { abandoned: abandoned.ranges().to_vec(), ..self }
+    /// A restore then passes over every backup of those histories, and a writer deletes its own.
+    pub fn without(self, abandoned: &[Abandoned]) -> Self {
+        Self { abandoned: abandoned.to_vec(), ..self }
     }
 
     /// Reads with any of the member's keys, and writes with those that the registry announces, which
@@ -102,7 +110,18 @@ impl Vault {
     pub fn with_keys(self, all: &Keychain, announced: &SecretKeys, key_epoch: u32) -> Self {
         let others = all.iter().rev().filter(|it| it.public() != announced.public());
         let other_keys = others.map(|it| it.own_key(KEY)).collect();
-        Self { key: announced.own_key(KEY), other_keys, key_epoch, ..self }
+        let voucher_key = announced.own_key(VOUCHER_KEY);
+        Self { key: announced.own_key(KEY), other_keys, key_epoch, voucher_key, ..self }
+    }
+
+    /// A writer then vouches for its backups with these keys, which have yet to be announced. Newest first.
+    pub fn with_next_keys<'a>(self, next: impl IntoIterator<Item = &'a SecretKeys>) -> Self {
+        let keys = next.into_iter().take(MOST_NEXT_KEYS).map(|it| it.own_key(VOUCHER_KEY));
+        Self { next_voucher_keys: keys.collect(), ..self }
+    }
+
+    pub(crate) fn vouchers_for(&self, tip: &Name) -> Vec<Voucher> {
+        self.next_voucher_keys.iter().map(|key| voucher(key, tip)).collect()
     }
 
     /// Lets a restore end at a backup under retired keys, if the operator trusts the object of that name.
@@ -111,8 +130,10 @@ impl Vault {
     }
 
     /// Whether this catalog may be restored. It holds its tables' hashes, and so vouches for them.
-    pub(crate) fn trusts(&self, tip: &Name) -> bool {
-        tip.key_epoch == self.key_epoch || (self.is_vouched_for)(&tip.to_path())
+    pub(crate) fn trusts(&self, tip: &Name, vouchers: &[Voucher]) -> bool {
+        tip.key_epoch == self.key_epoch
+            || vouchers.contains(&voucher(&self.voucher_key, tip))
+            || (self.is_vouched_for)(&tip.to_path())
     }
 
     /// For an audit: the plaintext of each of this replica's objects, whether or not a restore needs it.
@@ -126,7 +147,7 @@ impl Vault {
                 visit(found);
             }
         };
-        let Listing { catalogs, parts } = self.list().await?;
+        let Listing { catalogs, parts, .. } = self.list().await?;
         for (name, _) in catalogs.iter().filter(|(name, _)| name.replica == self.replica) {
             visit(self.open(name).await?);
         }
@@ -149,8 +170,12 @@ impl Vault {
         Ok(!catalogs.is_empty())
     }
 
-    /// Lists everything but parts, so it takes no longer for a larger store.
     pub(crate) async fn catalogs(&self) -> Result<Vec<Name>, BackupError> {
+        Ok(self.list_without_parts().await?.catalogs.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// It takes no longer for a larger store.
+    pub(crate) async fn list_without_parts(&self) -> Result<Listing, BackupError> {
         let (mut folders, mut objects) = (vec![self.folder("")], Vec::new());
         while !folders.is_empty() {
             let list = |folder| self.objects.list_with_delimiter(Some(folder));
@@ -162,7 +187,7 @@ impl Vault {
                 objects.extend(found.objects);
             }
         }
-        Ok(self.sort_out(objects)?.catalogs.into_iter().map(|(name, _)| name).collect())
+        self.sort_out(objects)
     }
 
     pub(crate) async fn list(&self) -> Result<Listing, BackupError> {
@@ -177,10 +202,13 @@ impl Vault {
             if let Some(version) = names::version_of(path) {
                 version.check(format_args!("a backup in {folder}"))?;
             }
-            if let Some(name) = Name::from_path(path)
-                && !self.abandoned.iter().any(|range| range.contains(name.offset))
-            {
-                listing.catalogs.push((name, object.size));
+            if let Some(name) = Name::from_path(path) {
+                match self.abandoned.iter().any(|range| range.contains(name.offset)) {
+                    true => listing.abandoned.push(name),
+                    false => listing.catalogs.push((name, object.size)),
+                }
+            } else if let Some(voucher) = Voucher::from_path(path) {
+                listing.vouchers.push(voucher);
             } else if let Some(name) = PartName::from_path(path) {
                 listing.parts.insert(name, object.size);
             }
@@ -358,6 +386,11 @@ impl Vault {
 /// Every member may read the label, so that can succeed with credentials that open nothing else.
 fn is_refusal(error: &Error) -> bool {
     matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
+}
+
+fn voucher(key: &SymmetricKey, tip: &Name) -> Voucher {
+    let tag = *key.fingerprint(tip.to_path().as_bytes()).first_chunk().expect("it has 32 bytes");
+    Voucher { replica: tip.replica, offset: tip.offset, tag }
 }
 
 fn hash(ciphertext: &[u8]) -> Hash {

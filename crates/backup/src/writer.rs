@@ -11,7 +11,7 @@ use store::lsm::{Run, RunHead, Table, View};
 use store::{LsmStore, Store, StoreError};
 use stream::Timestamp;
 
-use crate::names::{Listing, Name, PartName};
+use crate::names::{Listing, Name, PartName, Voucher};
 use crate::{BackupError, Damage, Vault, progress, restore, retention};
 
 /// A merged run is stored whatever its size, if it replaces this many.
@@ -87,6 +87,12 @@ pub struct Writer {
     untidied: (usize, u64),
     /// A twin may be restoring from one of them.
     pub(crate) keeps_old_backups: bool,
+    /// The backup that is under way needs the log after this.
+    pub(crate) ceiling: Timestamp,
+    /// It stays set if an upload fails.
+    pub(crate) is_uploading: bool,
+    /// Those that it has stored for the last backup.
+    vouchers: Vec<Voucher>,
 }
 
 /// One backup in the making.
@@ -112,6 +118,9 @@ impl Writer {
             checked: 0,
             untidied: (usize::MAX, 0),
             keeps_old_backups: false,
+            ceiling: Timestamp::ZERO,
+            is_uploading: false,
+            vouchers: Vec::new(),
         }
     }
 
@@ -131,7 +140,66 @@ impl Writer {
             Ok(_) => {}
             Err(_) => self.forget(),
         }
+        self.is_uploading &= advanced.is_err();
         advanced
+    }
+
+    /// For after an upload has failed, as it does for want of room. It deletes what is needless, and makes
+    /// as sure of the last backup as a turn without changes would. Returns its offset and its ceiling.
+    pub(crate) async fn fall_back(
+        &mut self,
+        vault: &Vault,
+        store: &LsmStore,
+        archived_through: Timestamp,
+    ) -> Result<Option<(Timestamp, Timestamp)>, BackupError> {
+        let Some(tip) = progress::tip(store)? else { return Ok(None) };
+        if tip.replica != vault.replica {
+            self.give_way_to(vault, store, tip, archived_through).await?;
+            return Ok(None);
+        }
+        let mut checked = self.look(vault, store, Some(tip)).await?;
+        let is_sound = self.catalog.as_ref().is_some_and(|runs| self.is_sound(vault, runs));
+        let stands = is_sound && tip.key_epoch == vault.key_epoch;
+        let ceiling = progress::ceiling(store).filter(|_| stands);
+        if checked.is_ok() && ceiling.is_some() {
+            checked = self.scrub(vault, store, tip).await?;
+        }
+        if let Err(damage) = checked {
+            self.note(vault, &damage);
+            return Ok(None);
+        }
+        Ok(ceiling.map(|ceiling| (tip.offset, ceiling)))
+    }
+
+    /// A replica that has restored its twin's backup `origin` has no room for a first one of its own. So it
+    /// deletes those from before the restore, for whose sake the twin has stopped keeping the log.
+    async fn give_way_to(
+        &mut self,
+        vault: &Vault,
+        store: &LsmStore,
+        origin: Name,
+        archived_through: Timestamp,
+    ) -> Result<(), BackupError> {
+        vault.check().await?;
+        let listing = vault.list().await?;
+        let of = |replica| {
+            listing.catalogs.iter().map(|it| it.0).filter(move |it| it.replica == replica)
+        };
+        // One that is beyond the archive would be given up if the sequencers lost their disks.
+        let lasting = of(origin.replica).filter(|it| it.offset <= archived_through);
+        let replaced_through = lasting.map(|it| it.rank().min(origin.rank())).max();
+        let is_needless = |it: Name| Some(it.rank()) <= replaced_through;
+        if self.keeps_old_backups || !of(vault.replica).all(is_needless) {
+            return Ok(());
+        }
+        let wanted =
+            BTreeSet::from_iter(parts(vault, store.synced().runs().iter().map(Arc::as_ref)));
+        self.sound.retain(|part| wanted.contains(part));
+        for name in of(vault.replica) {
+            vault.remove(&vault.path(name.to_path())).await?;
+        }
+        retention::remove_leftovers(vault, &listing).await?;
+        Ok(retention::remove_parts(vault, &listing, &wanted).await?)
     }
 
     /// The next backup then stores the part again, or does without it.
@@ -156,6 +224,7 @@ impl Writer {
     /// backup until it has been tidied, so that cannot wait for more backups.
     fn forget(&mut self) {
         (self.catalog, self.under_way, self.untidied.0) = (None, None, usize::MAX);
+        self.vouchers.clear();
     }
 
     async fn try_to_advance(
@@ -171,12 +240,14 @@ impl Writer {
             return Ok(Advanced::Partly);
         }
         // A twin may delete its backups at any time, so nothing is built on one of those.
-        let mut tip = tip.filter(|tip| tip.replica == vault.replica);
+        let own = |tip: Option<Name>| tip.filter(|tip| tip.replica == vault.replica);
+        let mut tip = own(tip);
         let mut attempt = self.under_way.take();
         if attempt.is_none() {
             if let Err(damage) = self.look(vault, store, tip).await? {
                 return Ok(Advanced::Found(damage));
             }
+            tip = own(progress::tip(store)?);
             // The store may by now be past a rotation that this vault lacks, so the next one stores it.
             self.under_way = self.plan(vault, store.synced(), tip)?;
             if self.under_way.is_some() {
@@ -184,6 +255,7 @@ impl Writer {
             }
         }
         if let Some(Attempt { view, due }) = &mut attempt {
+            self.is_uploading = true;
             if let Some(table) = due.pop() {
                 if let Err(damage) = self.store_table(vault, view, &table).await? {
                     vault.check().await?;
@@ -201,12 +273,24 @@ impl Writer {
             }
         }
         let Some(tip) = tip else { return Ok(Advanced::BackedUp(Timestamp::ZERO)) };
+        self.is_uploading = false;
+        self.vouch(vault, tip).await?;
         let scrubbed = self.scrub(vault, store, tip).await?;
         if scrubbed.is_err() {
             // Whatever took one object may have taken others.
             self.take_stock(vault, &vault.list().await?);
         }
         Ok(scrubbed.map_or_else(Advanced::Found, |()| Advanced::BackedUp(tip.offset)))
+    }
+
+    /// Lets the backup be restored after a rotation that this replica does not live to read.
+    async fn vouch(&mut self, vault: &Vault, tip: Name) -> Result<(), BackupError> {
+        let vouchers = vault.vouchers_for(&tip);
+        for voucher in vouchers.iter().filter(|it| !self.vouchers.contains(it)) {
+            vault.touch(&vault.path(voucher.to_path())).await?;
+        }
+        self.vouchers = vouchers;
+        Ok(())
     }
 
     /// Makes sure of the last backup before the next is built on it, and deletes what that has replaced.
@@ -232,6 +316,8 @@ impl Writer {
         {
             return Ok(Err(damage));
         }
+        // The survey may have found that it has been superseded.
+        let tip = tip.filter(|_| !store.label().is_empty());
         let (Some(tip), Some(runs)) = (tip, &self.catalog) else { return Ok(Ok(())) };
         let ((backups, given_up), bytes) = (self.untidied, retention::bytes(runs));
         let listings = count_parts(runs).div_ceil(self.limits.listed_parts).max(1);
@@ -275,7 +361,9 @@ impl Writer {
                 // A share that has just gone away is no reason to give up a backup.
                 vault.check().await?;
                 store.set_label(&progress::label(None))?;
-                return Ok(Err(damage));
+                // An old disk may name a backup that its replica has since tidied away.
+                let listed = Vec::from_iter(listing.catalogs.iter().map(|(name, _)| *name));
+                return Ok(if tip.is_superseded_in(&listed) { Ok(()) } else { Err(damage) });
             }
         };
         // An old disk may name a backup whose parts have been found damaged since.
@@ -411,7 +499,7 @@ impl Writer {
             Ok(tip) => tip,
             Err(damage) => return Ok(Err(damage)),
         };
-        store.set_label(&progress::label(Some(tip)))?;
+        store.set_label(&progress::label_with_ceiling(tip, self.ceiling))?;
         self.untidied = (self.untidied.0.saturating_add(1), self.untidied.1 + given_up);
         self.sound_runs = runs.iter().map(Run::head).collect();
         self.catalog = Some(runs);

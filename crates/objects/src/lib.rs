@@ -129,7 +129,8 @@ impl Service {
                 None if tenant.folder == ARCHIVE => Limit::None,
                 None => Limit::ShareOfFreeSpace,
             };
-            let quota = FolderQuota::new(root.join(&tenant.folder), limit);
+            let quota = FolderQuota::new(root.join(&tenant.folder), limit)
+                .beside_archive(root.join(ARCHIVE));
             bucket.admit(key_id.clone(), &tenant.folder, quota);
             proof_keys.insert(key_id.clone(), ProofKey::new(&secret));
             auth.register(key_id, secret.into());

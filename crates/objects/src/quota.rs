@@ -4,6 +4,9 @@
 //! buffer: it may hold a multiple of what is still free. So the disk never fills, however large it is,
 //! and the largest tenant is the first to be refused. A file system can also run out of inodes, so
 //! every folder with a quota has such a threshold for the number of its files too.
+//!
+//! What the archive takes counts as free. Only backups let it be pruned, so if it could lower their
+//! threshold, it would grow until the disk was full.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -35,12 +38,15 @@ pub struct FolderQuota {
     /// A permit for each byte of the uploads in progress.
     memory: Semaphore,
     count: Mutex<Count>,
+    archive: Option<PathBuf>,
 }
 
 /// Deletions are not subtracted. The folder is counted again when it seems to be full.
 #[derive(Default)]
 struct Count {
     used: Room,
+    /// As of when the folder last seemed to be full.
+    archive_bytes: u64,
     counted_at: Option<Instant>,
 }
 
@@ -75,7 +81,13 @@ impl Room {
 
 impl FolderQuota {
     pub fn new(path: PathBuf, limit: Limit) -> Self {
-        Self { path, limit, memory: Semaphore::new(MAX_OBJECT_BYTES), count: Mutex::default() }
+        let memory = Semaphore::new(MAX_OBJECT_BYTES);
+        Self { path, limit, memory, count: Mutex::default(), archive: None }
+    }
+
+    /// The archive is in that folder, on the same disk.
+    pub fn beside_archive(self, archive: PathBuf) -> Self {
+        Self { archive: Some(archive), ..self }
     }
 
     /// Waits until the folder's other uploads leave room in memory. Keep the permit until it is stored.
@@ -93,26 +105,40 @@ impl FolderQuota {
     }
 
     async fn admit_beside(&self, free: Room, bytes: usize, depth: usize) -> S3Result<()> {
-        let limit = match self.limit {
-            Limit::None => return Ok(()),
-            Limit::Bytes(limit) => limit,
-            Limit::ShareOfFreeSpace => free.bytes.saturating_mul(FREE_SPACE_FACTOR),
+        if matches!(self.limit, Limit::None) {
+            return Ok(());
+        }
+        let limit_beside = |archive_bytes| {
+            let limit = match self.limit {
+                Limit::Bytes(limit) => limit,
+                _ => free.bytes.saturating_add(archive_bytes).saturating_mul(FREE_SPACE_FACTOR),
+            };
+            let limit = Room { bytes: limit, files: free.files / FREE_INODES_DIVISOR };
+            limit.plus(if bytes == 0 { MARGIN } else { Room::default() })
         };
-        let limit = Room { bytes: limit, files: free.files / FREE_INODES_DIVISOR };
-        let limit = limit.plus(if bytes == 0 { MARGIN } else { Room::default() });
         let depth = depth as u64;
         let cost = Room { bytes: blocks(bytes as u64) + BLOCK_BYTES * depth, files: depth };
         let mut count = self.count.lock().await;
-        let seems_full = count.used.plus(cost).exceeds(limit);
+        // The archive may have been pruned since it was counted.
+        let seems_full = count.used.plus(cost).exceeds(limit_beside(0));
         if count.counted_at.is_none_or(|at| seems_full && at.elapsed() >= RECOUNT_AFTER) {
             // Before the walk, so that an upload which ends during it is not missed by both.
             let uploading = MAX_OBJECT_BYTES - self.memory.available_permits();
             let uploading = Room { bytes: uploading.saturating_sub(bytes) as u64, files: 0 };
             let path = self.path.clone();
-            let stored = tokio::task::spawn_blocking(move || used_under(path)).await;
-            let stored = stored.map_err(|_| s3_error!(InternalError))?;
-            *count = Count { used: stored.plus(uploading), counted_at: Some(Instant::now()) };
+            let archive =
+                self.archive.clone().filter(|_| matches!(self.limit, Limit::ShareOfFreeSpace));
+            let unaided = limit_beside(0);
+            let walk = move || {
+                let used = used_under(path).plus(uploading);
+                let archive = archive.filter(|_| used.plus(cost).exceeds(unaided));
+                (used, archive.map_or(0, |it| used_under(it).bytes))
+            };
+            let walked = tokio::task::spawn_blocking(walk).await;
+            let (used, archive_bytes) = walked.map_err(|_| s3_error!(InternalError))?;
+            *count = Count { used, archive_bytes, counted_at: Some(Instant::now()) };
         }
+        let limit = limit_beside(count.archive_bytes);
         if count.used.plus(cost).exceeds(limit) {
             let (code, Room { bytes, files }) = ("QUOTA_EXCEEDED", count.used);
             let message = format!(
@@ -149,6 +175,21 @@ fn used_under(folder: PathBuf) -> Room {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_growing_archive_does_not_crowd_out_the_backups_that_would_let_it_be_pruned() {
+        for (neighbour, is_admitted) in [("archive", true), ("another-member", false)] {
+            let root = tempfile::tempdir().unwrap();
+            for folder in ["member", neighbour] {
+                std::fs::create_dir(root.path().join(folder)).unwrap();
+                std::fs::write(root.path().join(folder).join("object"), [0; 400 << 10]).unwrap();
+            }
+            let quota = FolderQuota::new(root.path().join("member"), Limit::ShareOfFreeSpace)
+                .beside_archive(root.path().join("archive"));
+            let free = Room { bytes: 160 << 10, ..Room::ENDLESS };
+            assert_eq!(quota.admit_beside(free, 1000, 1).await.is_ok(), is_admitted);
+        }
+    }
 
     /// The disk has room for any number of bytes, and for 2,000 files.
     #[tokio::test]

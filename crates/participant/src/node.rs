@@ -27,6 +27,7 @@ mod places;
 mod reader;
 mod reconciliation;
 mod recovery;
+mod reserve;
 mod retractions;
 mod saturation;
 mod server;

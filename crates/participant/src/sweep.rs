@@ -147,6 +147,11 @@ impl Pruning {
         self.updates.is_none() && self.changes.is_empty()
     }
 
+    /// About how many rows it writes.
+    pub fn rows(&self) -> usize {
+        usize::from(self.updates.is_some()) + self.changes.len()
+    }
+
     /// Steps back from the first update after the horizon, so that none before it is read.
     fn find_updates(&mut self, db: &dyn Read, party: &Party) -> Result<(), StoreError> {
         let after = (party.clone(), Offset(self.horizon.0.saturating_add(1)));

@@ -4,21 +4,23 @@ mod barrier;
 mod label;
 mod paced;
 mod proof;
+mod timeouts;
 mod uploads;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 pub use self::label::{Guard, LABEL, Label, WrongStore};
 use self::paced::Paced;
 pub use self::proof::{Challenge, ProofKey};
+use self::timeouts::IdleTimeouts;
 use crate::NodeError;
 
 /// The two parts of a ledger's store. Each has a [`Label`].
@@ -160,10 +162,7 @@ impl ObjectStoreConfig {
                 let retry_timeout = Duration::from_secs(5);
                 let retry = RetryConfig { max_retries: 2, retry_timeout, ..RetryConfig::default() };
                 let mut s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-                // A download may take as long as it needs while bytes arrive, or no restore over a
-                // slow line would ever end. Setting these by key keeps the environment's other options.
-                s3 = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "24h");
-                s3 = s3.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), "30s");
+                s3 = s3.with_http_connector(IdleTimeouts);
                 if let Some(region) = region {
                     s3 = s3.with_region(region);
                 }
@@ -187,4 +186,41 @@ impl ObjectStoreConfig {
 fn unusable(error: object_store::Error) -> NodeError {
     let message = format!("cannot use the object store ({error}); check its settings");
     NodeError::permanent("OBJECT_STORE_UNUSABLE", message)
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::ObjectStoreExt;
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_upload_that_keeps_moving_may_take_longer_than_a_server_may_be_silent() {
+        const SECONDS: usize = 33;
+        const BYTES_PER_S: usize = 128 << 10;
+        let (folder, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0"));
+        let (credentials, listener) = (folder.path().join("key"), listener.await.unwrap());
+        std::fs::write(&credentials, "id:secret").unwrap();
+        let config = ObjectStoreConfig::S3 {
+            bucket: "ledger".into(),
+            prefix: String::new(),
+            region: None,
+            endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
+            credentials: Some(credentials),
+            proves_answers: false,
+        };
+        tokio::spawn(async move {
+            let (mut line, mut head) = (BufReader::new(listener.accept().await?.0), String::new());
+            while line.read_line(&mut head).await? > "\r\n".len() {}
+            for _ in 0..SECONDS {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                line.read_exact(&mut vec![0; BYTES_PER_S]).await?;
+            }
+            line.write_all(b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n").await
+        });
+        let object = vec![0; SECONDS * BYTES_PER_S];
+        config.open().unwrap().put(&"object".into(), object.into()).await.unwrap();
+    }
 }

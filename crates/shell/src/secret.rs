@@ -36,8 +36,8 @@ pub struct Secret {
 
 impl Secret {
     pub fn read(path: &Path) -> Result<Self, NodeError> {
-        let text =
-            fs::read_to_string(path).map_err(|error| NodeError::bad_key_file(path, error))?;
+        let text = fs::read_to_string(path)
+            .map_err(|error| NodeError::unreadable_key_file(path, error))?;
         let Some(lines) = text.strip_prefix(HEADING) else { return Ok(Self { text, key: None }) };
         let damaged = || NodeError::bad_key_file(path, "it is wrapped, and damaged");
         let lines: Vec<_> = lines

@@ -7,11 +7,27 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
 /// A node has other uses for its file descriptors.
 const MAX_OPEN_FILES: usize = 128;
+/// A store that cannot be read is given up, so an error gets some seconds in which to pass, as when a
+/// path to the disk fails over.
+const PAUSES_BEFORE_REREADING: [Duration; 5] = [
+    Duration::from_millis(10),
+    Duration::from_millis(100),
+    Duration::from_secs(1),
+    Duration::from_secs(2),
+    Duration::from_secs(2),
+];
+
+/// Whether the disk itself has failed a read. A file system that checks its own blocks may give the second.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
 
 /// A crash may lose any of the changes since the last [`Disk::sync`], or leave part of a write.
 pub trait Disk: Send + Sync {
@@ -72,8 +88,16 @@ impl Disk for Folder {
 
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.open(name)?.read_exact_at(&mut bytes, range.start)?;
-        Ok(bytes)
+        let mut pauses = PAUSES_BEFORE_REREADING.into_iter();
+        loop {
+            let read = self.open(name).and_then(|file| file.read_exact_at(&mut bytes, range.start));
+            let Err(error) = read else { return Ok(bytes) };
+            let Some(pause) = pauses.next().filter(|_| is_unreadable(&error)) else {
+                return Err(error);
+            };
+            self.open_files.lock().remove(name);
+            std::thread::sleep(pause);
+        }
     }
 
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -217,5 +241,20 @@ mod tests {
             let twice = once.after_crash(2, |sides| sides - 1);
             assert_eq!(twice.read("kept", 0..5).unwrap(), b"whole");
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn an_error_in_reading_is_reported_only_if_it_lasts() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, file) = (Folder::create(root.path()).unwrap(), root.path().join("file"));
+        // A process's memory has nothing at its start, and reading there fails as a bad sector does.
+        std::os::unix::fs::symlink("/proc/self/mem", &file).unwrap();
+        assert!(is_unreadable(&folder.read("file", 0..5).unwrap_err()));
+
+        // The folder still has the failing one open, so exactly one read fails.
+        fs::remove_file(&file).unwrap();
+        fs::write(&file, "sound").unwrap();
+        assert_eq!(folder.read("file", 0..5).unwrap(), b"sound");
     }
 }

@@ -328,8 +328,10 @@ impl LsmStore {
         self.commit(change, Some(retired))
     }
 
+    /// Removes the files that neither the store nor a reader has any more, and writes nothing.
+    ///
     /// In order, since a table that one merge made needless may also be in a run that an earlier retired.
-    fn remove_needless_tables(&self) -> Result<(), StoreError> {
+    pub fn remove_needless_tables(&self) -> Result<(), StoreError> {
         let is_unread = |it: &Retired| it.runs.iter().all(|run| run.strong_count() == 0);
         loop {
             let mut queue = self.retired.lock();

@@ -21,6 +21,9 @@ struct Replica {
     archived_through: Timestamp,
     /// As it was last promised.
     anchor: u64,
+    /// What the sequencer was last told.
+    told: u64,
+    ceiling: Timestamp,
 }
 
 impl Replica {
@@ -33,6 +36,8 @@ impl Replica {
             now: Duration::ZERO,
             archived_through: Timestamp::MAX,
             anchor: 0,
+            told: 0,
+            ceiling: Timestamp::MAX,
         }
     }
 
@@ -53,16 +58,19 @@ impl Replica {
                 self.now,
                 Ok(&self.node.vault),
                 &self.node.store,
-                Timestamp::MAX,
+                self.ceiling,
             );
-            match block_on(turn).unwrap() {
-                Turn::Again => {}
+            let (told, outcome) = match block_on(turn).unwrap() {
+                Turn::Again => continue,
                 Turn::BackedUp { promise, .. } => {
                     self.anchor = promise.anchor.0;
-                    return Ok(promise.through.0);
+                    (promise.through.0, Ok(promise.through.0))
                 }
-                Turn::Failed(why) => return Err(why),
-            }
+                Turn::Refused { promise, why, .. } => (promise.through.0, Err(why)),
+                Turn::Failed(why) => (0, Err(why)),
+            };
+            self.told = told;
+            return outcome;
         }
     }
 
@@ -263,4 +271,116 @@ fn a_backup_within_the_archive_stays_however_many_follow_it_and_no_later_one_is_
     (0..20).for_each(|_| _ = replica.work(3).unwrap());
     assert!(replica.anchor > 6 && catalogs().contains(&replica.anchor));
     assert!(!catalogs().contains(&6) && catalogs().len() <= 256 + 10);
+}
+
+#[test]
+fn a_replica_that_is_refused_room_promises_its_last_backup_for_as_long_as_that_is_sound() {
+    for harm in ["part", "backup", "label"] {
+        let (objects, mut replica, twin) = twins();
+        replica.ceiling = Timestamp(5);
+        assert_eq!(replica.work(6), Ok(5));
+        replica.ceiling = Timestamp::MAX;
+        objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
+        for _ in 0..3 {
+            assert!(replica.work(3).unwrap_err().contains("full"));
+            assert_eq!(replica.told, 5);
+            replica.restart();
+        }
+        twin.hold(Need::LogAfter(Timestamp(2)));
+        replica.work(3).unwrap_err();
+        assert_eq!(replica.told, 2);
+
+        objects.quota_bytes.store(0, Relaxed);
+        objects.remove(&objects.ending_in(harm).pop().unwrap_or("label".into()));
+        for _ in 0..3 {
+            replica.work(3).unwrap_err();
+            assert_eq!(replica.told, 0, "{harm}");
+        }
+    }
+}
+
+/// The first replica's folder is full of the backups that its twin's restore has held.
+fn folder_filled_by_a_hold() -> (Arc<Objects>, Replica, Replica) {
+    let (objects, mut ahead, behind) = twins();
+    for _ in 0..200 {
+        behind.hold(Need::Backups);
+        ahead.work(3).unwrap();
+    }
+    objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
+    (objects, ahead, behind)
+}
+
+#[test]
+fn a_dead_twins_hold_lapses_while_backups_fail_and_later_if_no_hold_could_be_renewed() {
+    for (is_jammed, lapse) in [(false, 30), (true, 300)] {
+        let (objects, mut ahead, _) = folder_filled_by_a_hold();
+        objects.is_jammed.store(is_jammed, Relaxed);
+        let waited = (0..1000).position(|turn| ahead.work(u64::from(turn == 0)).is_ok());
+        assert!(waited.is_some_and(|it| it.abs_diff(lapse) < 15), "{waited:?}");
+    }
+}
+
+#[test]
+fn a_hold_outlasts_failing_backups_if_it_is_renewed_or_the_store_was_away() {
+    let (objects, mut ahead, behind) = folder_filled_by_a_hold();
+    let full = stored_bytes(&objects);
+    for _ in 0..100 {
+        behind.hold(Need::Backups);
+        ahead.work(1).unwrap_err();
+    }
+    objects.go_away_after(0);
+    (0..100).for_each(|_| _ = ahead.work(0).unwrap_err());
+    objects.come_back();
+    (0..10).for_each(|_| _ = ahead.work(0).unwrap_err());
+    // A request has hung for this long, and the store is back just before the next turn.
+    ahead.now += Duration::from_secs(100);
+    ahead.work(0).unwrap_err();
+    assert_eq!(stored_bytes(&objects), full);
+}
+
+#[test]
+fn a_replica_that_has_restored_its_twins_backup_gives_up_its_earlier_ones_if_it_lacks_room() {
+    let (objects, mut ahead, mut behind) = twins();
+    behind.work(2000).unwrap();
+    (0..400).for_each(|_| _ = ahead.work(10).unwrap());
+    behind.node.restore_lazily();
+    behind.restart();
+    let full = stored_bytes(&objects);
+    // It stores one table for each run, which together may well be larger than what it deletes.
+    let room = behind.node.store.synced().runs().iter().map(|run| run.bytes()).sum::<u64>();
+    objects.quota_bytes.store(full + room - 1000, Relaxed);
+    assert!(behind.work(0).unwrap_err().contains("full"));
+    assert_eq!(behind.work(0), Ok(4000));
+    assert_eq!(behind.node.restorable(), Some(4000));
+}
+
+#[test]
+fn a_replica_that_lacks_room_keeps_a_backup_that_its_twin_could_not_stand_in_for() {
+    let (objects, mut ahead, mut behind) = twins();
+    behind.work(6).unwrap();
+    (0..3).for_each(|_| _ = ahead.work(3).unwrap());
+    behind.node.restore_lazily();
+    behind.restart();
+    let before = objects.ending_in("backup");
+    objects.quota_bytes.store(0, Relaxed);
+    // Of the twin's backups, only the one of 3 would outlast the loss of the sequencers' disks.
+    behind.archived_through = Timestamp(5);
+    (0..3).for_each(|_| _ = behind.work(0).unwrap_err());
+    assert_eq!(objects.ending_in("backup"), before);
+
+    behind.archived_through = Timestamp(6);
+    behind.work(0).unwrap_err();
+    assert_eq!(objects.ending_in("backup"), before[..3]);
+}
+
+#[test]
+fn an_old_disk_whose_backup_has_been_tidied_away_raises_no_alarm() {
+    let (_, mut replica, _) = twins();
+    replica.work(3).unwrap();
+    let old_disk = replica.node.copy_of_disk();
+    (0..400).for_each(|_| _ = replica.work(3).unwrap());
+    replica.node.restart_on(old_disk);
+    replica.restart();
+    assert_eq!(replica.work(3), Ok(6));
+    assert_eq!(replica.node.restorable(), Some(1203));
 }

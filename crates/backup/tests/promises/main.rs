@@ -17,6 +17,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use store::{MemoryDisk, Store, StoreError};
+use stream::{Abandoned, Timestamp};
 
 fn stored_bytes(objects: &Objects) -> u64 {
     objects.all().iter().map(|object| object.size).sum()
@@ -100,7 +101,7 @@ fn a_bulk_write_is_stored_in_parts_and_restored_whole_or_not_at_all() {
     node.work(1);
     let mut bulk: store::Changes =
         (0..100_000u32).map(|serial| (serial.to_be_bytes().to_vec(), None)).collect();
-    harbourline_backup::record(&mut bulk, stream::Timestamp(4));
+    harbourline_backup::record(&mut bulk, Timestamp(4));
     node.store.write(&bulk).unwrap();
     let mut parts = 0;
     while node.advance().unwrap() == Advanced::Partly {
@@ -312,7 +313,7 @@ fn history_is_sent_once_though_its_runs_are_merged_and_its_node_restarts_or_is_r
         let key = |row: u32| [&b"history\0"[..], &round.to_be_bytes(), &row.to_be_bytes()].concat();
         let mut changes =
             store::Changes::from_iter((0..8).map(|row| (key(row), Some(vec![7; 50_000]))));
-        harbourline_backup::record(&mut changes, stream::Timestamp(round.into()));
+        harbourline_backup::record(&mut changes, Timestamp(round.into()));
         node.store.write(&changes).unwrap();
         while node.advance().unwrap() == Advanced::Partly {}
         while node.store.maintain().unwrap() {}
@@ -427,4 +428,62 @@ fn what_was_once_promised_can_always_be_restored() {
             assert!(node.restorable() >= Some(promised.max(position(&node.store))), "seed {seed}");
         }
     }
+}
+
+#[test]
+fn a_backup_from_before_a_rotation_is_restored_only_if_the_new_keys_have_vouched_for_it() {
+    let objects = Objects::new();
+    let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 1));
+    node.work(1);
+    // The thief has the old seed, and keys of its own making.
+    thief.prepare_to_rotate(2);
+    thief.read(5000);
+    thief.back_up();
+    let mut replacement = Node::new(&objects, 0);
+    replacement.rotate();
+    assert_eq!(replacement.restore(0).unwrap().damage, [Damage::Unvouched]);
+
+    node.prepare_to_rotate(1);
+    node.back_up();
+    assert_eq!(replacement.restorable(), Some(3));
+    node.work(600);
+    assert_eq!(replacement.restorable(), Some(1803));
+    let vouchers = objects.all().into_iter().filter(|it| it.location.as_ref().contains("vouchers"));
+    assert!(vouchers.count() < 300);
+}
+
+#[test]
+fn a_backup_under_keys_of_an_abandoned_history_does_not_stop_the_tidying() {
+    let objects = Objects::new();
+    let (mut lost, mut resumed) = (Node::new(&objects, 0), Node::new(&objects, 0));
+    lost.work(1);
+    resumed.restore_lazily();
+    lost.rotate();
+    lost.work(1);
+    let abandoned = objects.ending_in("backup").pop().unwrap();
+    let range = Abandoned { after: Timestamp(3), before: Timestamp(9) };
+    resumed.vault = resumed.vault.without(&[range]);
+    resumed.read(6);
+    resumed.work(600);
+    let catalogs = objects.ending_in("backup");
+    assert!(catalogs.len() < 300 && !catalogs.contains(&abandoned));
+    assert_eq!(resumed.restorable(), Some(1809));
+}
+
+#[test]
+fn a_backup_that_a_twin_replaces_just_as_it_is_restored_is_no_damage() {
+    let objects = Objects::new();
+    let (mut twin, node) = (Node::new(&objects, 0), Node::new(&objects, 1));
+    twin.work(1);
+    let (first, mut backups) = (objects.ending_in("part").remove(0), 400);
+    let empty_disk = || {
+        // The twin has an executor of its own.
+        std::thread::scope(|threads| _ = threads.spawn(|| twin.work(std::mem::take(&mut backups))));
+        Ok(MemoryDisk::default())
+    };
+    let restoring =
+        harbourline_backup::restore(&node.vault, Timestamp::ZERO, node::LIMITS, empty_disk);
+    let restored = block_on(restoring).unwrap();
+    assert!(!objects.ending_in("part").contains(&first));
+    assert_eq!((restored.backup.unwrap().1, restored.damage), (Timestamp(1203), Vec::new()));
 }

@@ -65,6 +65,11 @@ impl Node {
         self.vault = self.vault.clone().with_keys(&Keychain::from(keys(0)), &keys(1), 1);
     }
 
+    /// It has been given the keys of that seed, which have yet to be announced.
+    pub fn prepare_to_rotate(&mut self, seed: u64) {
+        self.vault = self.vault.clone().with_next_keys([&keys(seed)]);
+    }
+
     pub fn restart_on(&mut self, disk: Arc<MemoryDisk>) {
         self.store = open(&disk, &self.vault);
         (self.disk, self.writer) = (disk, Writer::new(LIMITS));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -223,8 +224,8 @@ impl Governance {
         let is_safe = member == MemberId::MEDIATOR || self.await_backup(name, member).await;
         let warning = (!is_safe).then(|| {
             format!(
-                "{name} was not seen to store a backup under its new keys. Until it has, it cannot \
-                 recover from a lost disk without its operator. Look at `harbourline status`."
+                "{name} was not seen to store a backup under its new keys. Until it has, it may \
+                 need its operator to recover from a lost disk. Look at `harbourline status`."
             )
         });
         Ok(Made { warning, ..made })
@@ -236,15 +237,15 @@ impl Governance {
         let key_epoch = self.governor.registry().roster.key_epoch(member);
         let nodes = self.cluster.nodes.iter();
         let replicas = Vec::from_iter(nodes.filter(|it| it.participant.as_deref() == Some(name)));
-        let (began, mut last_ready) = (Instant::now(), Instant::now());
-        while began.elapsed() < PATIENCE && last_ready.elapsed() < READING_PATIENCE {
+        let (began, mut last_running) = (Instant::now(), Instant::now());
+        while began.elapsed() < PATIENCE && last_running.elapsed() < READING_PATIENCE {
             let probes = replicas.iter().map(|node| shell::health::probe(&node.health));
-            for health in futures::future::join_all(probes).await.into_iter().flatten() {
-                if health.backup_key_epoch >= key_epoch {
-                    return true;
-                }
-                if health.ready {
-                    last_ready = Instant::now();
+            for probe in futures::future::join_all(probes).await {
+                match probe {
+                    Ok(health) if health.backup_key_epoch >= key_epoch => return true,
+                    Err(error) if error.kind() == ErrorKind::ConnectionRefused => {}
+                    // A node that is busy, or is not ready for the moment, may still get there.
+                    _ => last_running = Instant::now(),
                 }
             }
             tokio::time::sleep(POLL_INTERVAL).await;

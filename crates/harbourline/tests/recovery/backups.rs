@@ -11,10 +11,12 @@ use futures::StreamExt;
 use ledger::{Code, Leg, LegKind, MAX_MEMO_BYTES, Offset, Outcome, Trade, TradeState};
 use rand::distr::{Alphanumeric, SampleString};
 use rustix::fs::{CWD, FileType, Mode, mknodat};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use shell::{Health, ObjectStoreConfig};
 use tokio::time::timeout;
 
 use crate::business::{Business, Objects, consortium};
+use crate::disks::{bytes_in, limit_files, wipe};
 use crate::support::trading::{commit, fund, leg, party, trade};
 use crate::support::{self, TestCluster, eager, eventually};
 
@@ -132,4 +134,86 @@ async fn a_replica_keeps_its_longer_history_though_it_restores_the_backup_of_a_f
     assert!(business.times_logged(MINDFUL, "restored a backup") > restores);
     test.nodes.kill(FORGETFUL).unwrap();
     assert_eq!(business.books(FORGETFUL, early).await, books);
+}
+
+fn govern(test: &TestCluster, words: &[&str]) {
+    let mut command = support::harbourline();
+    command.env("HARBOURLINE_DIR", test.dir()).arg("govern").args(words);
+    tokio::task::block_in_place(|| support::success(&mut command));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_loses_its_disk_before_it_reads_a_routine_rotation_comes_back_by_itself() {
+    const NODE: &str = "bank-a";
+    let business = Business::open(Objects::Directory, consortium()).await;
+    let test = &business.test;
+    let (keys, mut new_keys) = (test.dir().join("new.keys"), support::harbourline());
+    let made = new_keys.arg("new-keys").arg(test.cluster().node_file(NODE)).output().unwrap();
+    fs::write(&keys, made.stdout).unwrap();
+    // The second of these backups was begun after the seed was added.
+    for _ in 0..2 {
+        let at = business.more_commits(5).await;
+        business.health_when(NODE, "it has a backup", |it| it.backed_up >= at.0).await;
+    }
+    business.pruned_past(business.more_commits(5).await).await;
+
+    test.nodes.kill(NODE).unwrap();
+    wipe(&test.cluster().data_dir(NODE));
+    govern(test, &["rotate-keys", NODE, "--to", keys.to_str().unwrap()]);
+    test.bring_up(NODE).await;
+    business.close().await;
+}
+
+/// No table of trades fits under the limit, so the node never gets as far as an ordinary sweep.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_cannot_write_what_it_reads_still_removes_its_old_history() {
+    let mut consortium = support::consortium(3);
+    consortium.backup_interval_ms = NonZero::new(3_600_000).unwrap();
+    let test = TestCluster::start_with(&consortium).await;
+    let (client, disk) = (test.client(ISSUER).await, test.cluster().data_dir(ISSUER));
+    assert!(fs::metadata(disk.join("reserve")).unwrap().len() >= 1 << 20);
+    let mut sent = 0;
+    eventually("its disk has 8 MiB of history", async || {
+        let trades = (sent..sent + 16).map(|number| client.settle(wordy_issue(number)));
+        futures::future::join_all(trades).await;
+        sent += 16;
+        (bytes_in(&disk.join("store")) > 8 << 20).then_some(())
+    })
+    .await;
+    limit_files(test.nodes.pid(ISSUER).unwrap(), Some(32 << 10));
+    let address = &test.cluster().node(ISSUER).unwrap().health;
+    eventually("it waits for its disk", async || {
+        sent += 1;
+        let _ = timeout(Duration::from_secs(1), client.settle(wordy_issue(sent))).await;
+        shell::health::probe(address).await.ok()?.waiting_for.filter(|it| it.contains("its disk"))
+    })
+    .await;
+    test.nodes.kill(ISSUER).unwrap();
+
+    configure(&test, ISSUER, |config| config.history_seconds = NonZero::new(5).unwrap());
+    test.nodes.start_node(ISSUER).unwrap();
+    limit_files(test.nodes.pid(ISSUER).unwrap(), Some(32 << 10));
+    let is_freed = async || (bytes_in(&disk.join("store")) < 4 << 20).then_some(());
+    eventually("its history has gone", is_freed).await;
+    limit_files(test.nodes.pid(ISSUER).unwrap(), None);
+    health_when(&test, ISSUER, "it is ready", |it| it.ready).await;
+    commit(test.cluster(), wordy_issue(sent + 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_runs_out_of_descriptors_waits_and_does_not_blame_its_keys() {
+    let test = TestCluster::start_with(&consortium()).await;
+    let pid = Pid::from_raw(test.nodes.pid(ISSUER).unwrap() as i32);
+    let none_left = Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) };
+    let before = prlimit(pid, Resource::Nofile, none_left).unwrap();
+    // A node reads its seed file at each change to the registry, and whenever it opens its store.
+    govern(&test, &["set-timeout", "7s"]);
+    eventually("it says what it lacks", async || {
+        test.nodes.check().unwrap();
+        test.log(ISSUER).contains("OUT_OF_DESCRIPTORS").then_some(())
+    })
+    .await;
+    prlimit(pid, Resource::Nofile, before).unwrap();
+    health_when(&test, ISSUER, "it is ready", |it| it.ready).await;
+    commit(test.cluster(), wordy_issue(0)).await;
 }

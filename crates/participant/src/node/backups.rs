@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use backup::{HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn, Vault};
 use commit::Keyring;
-use envelope::Keychain;
+use envelope::{Keychain, SecretKeys};
 use serde::{Deserialize, Serialize};
 use shell::{Alarm, ObjectStoreConfig};
 use store::{Store, StoreError};
@@ -19,7 +19,7 @@ use super::Config;
 use super::merger::MAX_REST;
 use super::metrics::METRICS;
 use super::shared::{Serving, Shared};
-use crate::GROWING_TABLES;
+use crate::{Context, GROWING_TABLES};
 
 /// An object store that hangs takes minutes to fail a call.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
@@ -64,6 +64,13 @@ pub async fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, Strin
 
 pub fn with_keys(vault: Vault, keyring: &Keyring) -> Vault {
     vault.with_keys(keyring.keychain(), keyring.secret(), keyring.key_epoch())
+}
+
+/// Newest first. Every member's first keys are announced, though the node may not have read that yet.
+fn unannounced<'a>(keys: &'a Keychain, keyring: &Keyring) -> Vec<&'a SecretKeys> {
+    let announced = Vec::from_iter(keyring.roster().keys_ever(keyring.me()));
+    let later = keys.iter().skip(1).rev();
+    later.filter(|it| !announced.contains(&&it.public())).collect()
 }
 
 /// For the objects whose names say it all, which need none of the announced keys.
@@ -146,13 +153,15 @@ async fn back_up(
     let mut vault = Err(String::new());
     // Or nodes that started together would go on taking their backups at the same moment.
     let mut spread = interval.mul_f64(rand::random());
-    let mut decided_through = Timestamp::ZERO;
+    let (mut decided_through, mut seed_file) = (Timestamp::ZERO, None);
     let warn = |what| shared.set_alarm(Alarm::BackupFailing, what);
     shared.note(|health| _ = health.backed_up_at.get_or_insert(Instant::now()));
     loop {
         // It is read before the flush, so that the backup is at least as late as it is.
-        let keyring = serving.state.context().keyring;
+        let Context { keyring, abandoned, .. } = serving.state.context();
         if !keeper.is_midway() {
+            // Keys are added to the file while the node runs.
+            seed_file = commit::read_keys(&config.seed).ok().or(seed_file);
             decided_through = reports.send()?;
         }
         keeper.follow_log(serving.link.archived_through(), keyring.roster().decision_timeout);
@@ -160,7 +169,9 @@ async fn back_up(
             if vault.is_err() {
                 vault = open_vault(config, keyring.keychain()).await;
             }
-            vault = vault.clone().map(|vault| with_keys(vault, &keyring));
+            let next_keys = unannounced(seed_file.as_ref().unwrap_or(keyring.keychain()), &keyring);
+            vault = (vault.clone())
+                .map(|it| with_keys(it, &keyring).with_next_keys(next_keys).without(&abandoned));
             let opened = vault.as_ref().map_err(Clone::clone);
             keeper.take_turn(started.elapsed(), opened, &serving.store, decided_through).await
         };
@@ -181,6 +192,10 @@ async fn back_up(
             Turn::Failed(what) => {
                 serving.link.backed_up(Timestamp::ZERO);
                 warn(Some(what));
+            }
+            Turn::Refused { promise, why, .. } => {
+                serving.link.backed_up(promise);
+                warn(Some(why));
             }
             Turn::BackedUp { through, promise } => {
                 serving.link.backed_up(promise);

@@ -76,8 +76,11 @@ fn read_until(
     shared.report(Offset::ZERO, Some("its store to open"));
     let mut lost = Vec::new();
     while !stop.is_cancelled() {
-        let keys = commit::with_stand_ins(commit::read_keys(&config.seed)?, &lost);
-        let waiting_for = match open_and_read(config, &keys, &mut findings, shared, stop) {
+        let keys = commit::read_keys(&config.seed).map(|it| commit::with_stand_ins(it, &lost));
+        let read = keys
+            .map_err(Stop::from)
+            .and_then(|keys| open_and_read(config, &keys, &mut findings, shared, stop));
+        let waiting_for = match read {
             Ok(()) => continue,
             Err(Stop::Node(error)) if error.code == MissingKey::CODE => {
                 shared.report(Offset::ZERO, Some("the registry, as it lacks announced keys"));
@@ -101,7 +104,10 @@ fn read_until(
                 }
                 what
             }
-            Err(Stop::Store(StoreError::Unavailable(why))) => format!("its disk ({why})"),
+            Err(Stop::Store(StoreError::Unavailable(why))) => {
+                findings.lacks_room = true;
+                format!("its disk ({why})")
+            }
             Err(Stop::Store(StoreError::NotRestored(why))) => {
                 format!("the object store with its backups ({why})")
             }
@@ -241,7 +247,12 @@ fn run_threads(
 
 impl From<NodeError> for Stop {
     fn from(error: NodeError) -> Self {
-        Self::Node(error)
+        if error.code != NodeError::OUT_OF_DESCRIPTORS {
+            return Self::Node(error);
+        }
+        // Nobody may be able to reach its health port.
+        tracing::warn!(code = error.code, why = error.message, "waiting for a file descriptor");
+        Self::Wait(format!("the process's limit on open files to be raised ({error})"))
     }
 }
 

@@ -25,7 +25,7 @@ use super::fetcher::Fetcher;
 use super::reader::Stop;
 use super::shared::Shared;
 use super::threads::block_until;
-use super::{Config, STORE_DIRECTORY, store_version};
+use super::{Config, STORE_DIRECTORY, reserve, store_version};
 
 const RESTORING_DIRECTORY: &str = "restoring";
 const OUTDATED_DIRECTORY: &str = "outdated";
@@ -33,6 +33,7 @@ const OUTDATED_DIRECTORY: &str = "outdated";
 const DAMAGED_DIRECTORY: &str = "damaged";
 /// Holds each store of an abandoned history, as evidence, until an operator removes it.
 const ABANDONED_DIRECTORY: &str = "abandoned";
+const HEAD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What one run of the node has learned about its store and its backups.
 #[derive(Default)]
@@ -43,6 +44,8 @@ pub struct Findings {
     pub is_partial: bool,
     /// Until a restore meets no damage, each checks every byte of a backup before it uses any.
     pub distrusts_backups: bool,
+    /// The last reader could not use the disk, which may be full.
+    pub lacks_room: bool,
 }
 
 /// What the last reader learned about the store.
@@ -91,7 +94,38 @@ pub fn open_store(
     for leftover in [RESTORING_DIRECTORY, OUTDATED_DIRECTORY] {
         remove(&config.data_dir.join(leftover))?;
     }
-    store_version::open(&directory, Arc::new(Fetcher::new(config, keys, stop))).map(Some)
+    let open = || store_version::open(&directory, Arc::new(Fetcher::new(config, keys, stop)));
+    let mut store = open()?;
+    let history = *shared.longest_history.lock();
+    if std::mem::take(&mut findings.lacks_room)
+        && let Some(history) = history.filter(|_| store.is_whole())
+    {
+        let head = block_until(stop, head_of_the_log(config)).flatten().unwrap_or_default();
+        if let Err(error) = reserve::make_room(&config.data_dir, store, history, head) {
+            tracing::debug!(%error, "cannot remove old history");
+        }
+        // This also removes what a failed attempt has left over.
+        store = open()?;
+    }
+    if let Err(error) = reserve::set_aside(&config.data_dir, &store) {
+        tracing::debug!(%error, "cannot set the whole reserve aside");
+    }
+    Ok(Some(store))
+}
+
+/// `None` unless a sequencer answers soon.
+async fn head_of_the_log(config: &Config) -> Option<Offset> {
+    let (passes, start) = (commit::passes_in(&config.seed), Start::Recent(Duration::ZERO));
+    let (_link, mut events) =
+        stream::connect_near(config.sequencers.clone(), None, &config.tls, passes, start).ok()?;
+    let head = async {
+        loop {
+            if let Event::Head(head) = events.recv().await? {
+                return Some(head);
+            }
+        }
+    };
+    tokio::time::timeout(HEAD_PATIENCE, head).await.ok()?
 }
 
 /// Without a backup it leaves the disk as it is, which will do if the whole log is still there.
@@ -108,7 +142,7 @@ async fn restore(
         BackupError::Version(mismatch) => mismatch.into(),
         BackupError::Store(error) => bad_disk(error),
     };
-    let vault = open_vault(config, keys).await.map_err(away)?.without(&findings.abandoned);
+    let vault = open_vault(config, keys).await.map_err(away)?.without(findings.abandoned.ranges());
     let restoring = config.data_dir.join(RESTORING_DIRECTORY);
     let empty_disk = || {
         shared.report(Offset::ZERO, Some("its backup to be restored"));

@@ -20,8 +20,10 @@ use http_body_util::{BodyExt, StreamBody};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-    HttpResponseBody, HttpService, ReqwestConnector,
+    HttpResponseBody, HttpService,
 };
+
+use super::timeouts::IdleTimeouts;
 
 const CHALLENGE: HeaderName = HeaderName::from_static("harbourline-challenge");
 /// The length of the answer's body, its hash, and the keyed hash, with a space between each two.
@@ -93,7 +95,7 @@ impl fmt::Debug for ProofKey {
 
 impl HttpConnector for ProofKey {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let client = IdleTimeouts.connect(options)?;
         Ok(HttpClient::new(Challenger { key: self.clone(), client }))
     }
 }

@@ -359,8 +359,13 @@ impl ParticipantNode {
                         Ok(MemoryDisk::default())
                     };
                     Done::Restore(
-                        backup::restore(&vault.without(&abandoned), at_least, limits, empty_disk)
-                            .await,
+                        backup::restore(
+                            &vault.without(abandoned.ranges()),
+                            at_least,
+                            limits,
+                            empty_disk,
+                        )
+                        .await,
                     )
                 });
             }
@@ -378,6 +383,7 @@ impl ParticipantNode {
                 let decision_timeout = reading.core.context().keyring.roster().decision_timeout;
                 keeper.follow_log(reading.link.archived_through(), decision_timeout);
                 let (store, now) = (reading.store.clone(), env.now());
+                let vault = vault.without(&reading.core.context().abandoned);
                 reading.reports.turn_began_at = now;
                 self.errands.start(env, async move {
                     let turn = keeper.take_turn(now, Ok(&vault), &store, decided_through).await;
@@ -454,7 +460,8 @@ impl ParticipantNode {
                 match turn {
                     Turn::Again => {}
                     Turn::Failed(_) => reading.link.backed_up(env, Timestamp::ZERO),
-                    Turn::BackedUp { through, promise } => {
+                    Turn::BackedUp { through, promise }
+                    | Turn::Refused { through, promise, .. } => {
                         reading.reports.backed_up(env, through)?;
                         self.disk.note_report();
                         env.tally.add(

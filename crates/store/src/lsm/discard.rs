@@ -40,11 +40,27 @@ impl LsmStore {
         &self,
         needless: &[Range<Vec<u8>>],
     ) -> impl Iterator<Item = Result<(), StoreError>> {
+        self.trim_runs(needless, true)
+    }
+
+    /// As [`Self::discard`], for a disk that is full: it rewrites no table.
+    pub fn discard_whole_tables(
+        &self,
+        needless: &[Range<Vec<u8>>],
+    ) -> impl Iterator<Item = Result<(), StoreError>> {
+        self.trim_runs(needless, false)
+    }
+
+    fn trim_runs(
+        &self,
+        needless: &[Range<Vec<u8>>],
+        may_rewrite: bool,
+    ) -> impl Iterator<Item = Result<(), StoreError>> {
         let starts = Vec::from_iter(self.view().runs().iter().map(|run| run.from));
         let (mut trims, mut under_way) = (starts.into_iter().filter_map(|it| self.claim(it)), None);
         std::iter::from_fn(move || {
             let trim = under_way.take().or_else(|| trims.next())?;
-            Some(self.step(trim, needless).map(|unfinished| under_way = unfinished))
+            Some(self.step(trim, needless, may_rewrite).map(|unfinished| under_way = unfinished))
         })
     }
 
@@ -62,6 +78,7 @@ impl LsmStore {
         &self,
         mut trim: Trim,
         needless: &[Range<Vec<u8>>],
+        may_rewrite: bool,
     ) -> Result<Option<Trim>, StoreError> {
         let (files, limits, run) = (&*self.files, &self.limits, trim.run.clone());
         while let Some(table) = run.tables.get(trim.next) {
@@ -71,6 +88,7 @@ impl LsmStore {
             match ranges {
                 [] => trim.kept.push(table.clone()),
                 [all] if all.contains(&table.first_key) && all.contains(&table.last_key) => {}
+                _ if !may_rewrite => trim.kept.push(table.clone()),
                 _ => {
                     match bytes_within(files, table, ranges)? > table.bytes() / NEEDLESS_SHARE {
                         true => trim.kept.extend(rewrite(files, limits, table, ranges)?),

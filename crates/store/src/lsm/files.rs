@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hashbrown::HashMap;
 use parking_lot::Mutex;
-use rustix::io::Errno;
 
 use super::block::{self, Block, Hash, Pointer};
 use super::table::{Table, TableWriter};
+use crate::disk::is_unreadable;
 use crate::{Disk, StoreError};
 
 /// About what an entry of the cache takes beside its block.
@@ -101,14 +101,11 @@ pub fn whole(disk: &dyn Disk, table: &Table) -> Result<Vec<u8>, StoreError> {
     if table.is_intact(&file) { Ok(file) } else { Err(altered(table)) }
 }
 
-/// Bytes that the disk has lost are damage, since asking again will not bring them back.
+/// Bytes that the disk has lost are damage, since it has already been asked again.
 pub fn read(disk: &dyn Disk, name: &str, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
-    disk.read(name, range).map_err(|error| match Errno::from_io_error(&error) {
-        // A file system that checks its own blocks may give the second.
-        Some(Errno::IO | Errno::BADMSG) => {
-            StoreError::Damaged(format!("{name} cannot be read ({error})"))
-        }
-        _ => error.into(),
+    disk.read(name, range).map_err(|error| match is_unreadable(&error) {
+        true => StoreError::Damaged(format!("{name} cannot be read ({error})")),
+        false => error.into(),
     })
 }
 
