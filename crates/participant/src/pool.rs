@@ -27,7 +27,7 @@ pub struct Taken {
     pub first: ContractId,
     pub last: ContractId,
     pub count: u64,
-    /// Saturates, as a balance does, if a hostile owner's node has let that pass 2^64.
+    /// Saturates if a hostile owner's node has let that pass 2^64.
     pub amount: u64,
 }
 

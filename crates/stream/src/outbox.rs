@@ -14,8 +14,8 @@ use crate::fail_slow::{FailSlowDetector, Limp, Sample};
 use crate::own_pace::OwnPace;
 use crate::wire::{Lane, Promise, REPORT_READ_EVERY, Reply, Request, Status, WINDOW_WEIGHT};
 use crate::{
-    Attendance, Batch, Class, MemberId, Outline, Position, Premise, Preview, QuotaUsage, Route,
-    Shut, Submission, Timestamp, Work,
+    Attendance, Batch, Class, MemberId, Outline, OverloadMark, Position, Premise, Preview,
+    QuotaUsage, Route, Shut, Submission, Timestamp, Work,
 };
 
 /// By [`Lane`]. They are separate, so that new work cannot crowd out the votes that end old work.
@@ -30,6 +30,9 @@ const MAX_PREVIEWS: usize = 64;
 const REPEAT_REPORT_AFTER: Duration = Duration::from_millis(175);
 /// While overload makes it turn work away, a member tells the leader so this often.
 const TELL_REFUSALS_EVERY: Duration = Duration::from_millis(250);
+/// For this long after the leader has marked the whole ledger as overloaded, a call that comes after its
+/// settle-by time counts as that overload's backlog.
+const BACKLOG_WITHIN: Duration = Duration::from_secs(4);
 
 /// What a member knows of who cannot keep up.
 #[derive(Clone, Debug, Default)]
@@ -95,6 +98,8 @@ pub struct Outbox {
     queues: [Queue; 3],
     shedding: bool,
     next_refusal_told_at: Duration,
+    /// See [`BACKLOG_WITHIN`].
+    backlog_until: Timestamp,
     /// As the leader last gave it, with all the new work that has yet to settle.
     usage: Option<QuotaUsage>,
     /// The last change of the registry that has been read. It may have changed the quota.
@@ -135,6 +140,7 @@ impl Outbox {
             queues: Default::default(),
             shedding: false,
             next_refusal_told_at: Duration::ZERO,
+            backlog_until: Timestamp::ZERO,
             usage: None,
             governed_at: Timestamp::ZERO,
             log_time: Timestamp::ZERO,
@@ -256,6 +262,13 @@ impl Outbox {
         {
             (self.governed_at, self.usage) = (change.timestamp, None);
         }
+        let is_widespread =
+            |mark: OverloadMark| mark.0.iter().any(|it| it.0 == MemberId::SEQUENCER);
+        if let Some(mark) =
+            batch.deliveries.iter().rfind(|it| OverloadMark::of(it).is_some_and(is_widespread))
+        {
+            self.backlog_until = mark.timestamp.plus(BACKLOG_WITHIN);
+        }
         self.unreported_deliveries += batch.deliveries.len();
         self.is_report_due()
     }
@@ -285,14 +298,23 @@ impl Outbox {
             .inspect_err(|it| self.note_refusal(now, *it))
     }
 
-    /// Turns work away early, if [`Self::admit`] would. `outline` is asked only while there is a pace.
+    /// Turns work away early, if [`Self::admit`] would. `outline` is asked only while there is a pace,
+    /// or may be a backlog.
     pub fn glance(
         &mut self,
         now: Duration,
         outline: impl FnOnce() -> Option<Outline>,
     ) -> Result<(), Shut> {
         self.check_quota()?;
-        let outline = self.door.is_pacing().then(outline).flatten();
+        let may_be_backlog = self.log_time < self.backlog_until;
+        let outline = (self.door.is_pacing() || may_be_backlog).then(outline).flatten();
+        // It costs so little to refuse that the member may show no other sign of the queue in front of it.
+        if let Some(Outline { work: Work::Waiting { settle_by, .. }, .. }) = outline
+            && may_be_backlog
+            && settle_by <= self.log_time
+        {
+            self.tell_overload(now);
+        }
         let passed = outline.map_or(Ok(()), |outline| self.door.glance(now, &outline));
         passed.inspect_err(|shut| self.note_refusal(now, *shut))
     }
@@ -327,7 +349,13 @@ impl Outbox {
 
     /// The other sides of a trade that was turned away here would otherwise not know why it never came.
     fn note_refusal(&mut self, now: Duration, shut: Shut) {
-        if matches!(shut, Shut::Overloaded(_)) && now >= self.next_refusal_told_at {
+        if matches!(shut, Shut::Overloaded(_)) {
+            self.tell_overload(now);
+        }
+    }
+
+    fn tell_overload(&mut self, now: Duration) {
+        if now >= self.next_refusal_told_at {
             (self.is_saturation_due, self.next_refusal_told_at) = (true, now + TELL_REFUSALS_EVERY);
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Buf;
 use rand::RngExt;
-use stream::{Class, MemberId, OnceTag, OverloadMark, Shut, Submission, Work};
+use stream::{Class, MemberId, OnceTag, Outline, OverloadMark, Shut, Submission, Timestamp, Work};
 
 use super::submission;
 use super::world::World;
@@ -443,5 +443,36 @@ fn large_envelopes_for_a_reader_that_lags_get_none_of_a_senders_other_trades_tur
         }
         market.assert_untouched(|_| true, 1_250);
         assert!(sent > 30);
+    }
+}
+
+/// Calls that are refused for being late cost little, so a node can look calm while it works through them.
+#[test]
+fn late_calls_prolong_an_overload_of_the_whole_ledger_but_begin_none() {
+    for (quarters, late_members, is_marked) in [(8, 6, true), (8, 1, false), (0, 6, false)] {
+        let Market { mut world, .. } = Market::new();
+        for _ in 0..quarters {
+            world.members[..6].iter_mut().for_each(|it| it.outbox.set_saturated(true));
+            world.run_ms(250);
+        }
+        world.members.iter_mut().for_each(|it| it.outbox.set_saturated(false));
+        world.run_ms(2000);
+        let call_late = |world: &mut World, quarters, members: usize| {
+            for _ in 0..quarters {
+                for member in &mut world.members[..members] {
+                    let work = Work::Waiting { rank: 0, settle_by: Timestamp(1) };
+                    let outline = Outline { recipients: Vec::new(), mark: OnceTag([0; 16]), work };
+                    member.outbox.glance(world.now, || Some(outline)).unwrap();
+                }
+                world.run_ms(250);
+            }
+            std::mem::take(&mut world.members[SENDERS].read)
+                .iter()
+                .any(|it| OverloadMark::of(it).is_some())
+        };
+        call_late(&mut world, 32, late_members);
+        assert_eq!(call_late(&mut world, 8, late_members), is_marked);
+        call_late(&mut world, 4, 0);
+        assert!(!call_late(&mut world, 8, 0));
     }
 }
