@@ -33,6 +33,8 @@ const TELL_REFUSALS_EVERY: Duration = Duration::from_millis(250);
 /// For this long after the leader has marked the whole ledger as overloaded, a call that comes after its
 /// settle-by time counts as that overload's backlog.
 const BACKLOG_WITHIN: Duration = Duration::from_secs(4);
+/// A new leader is told of the overload that the last one saw, unless the election took longer than this.
+const CARRY_OVER_WITHIN: Duration = Duration::from_secs(4);
 
 /// What a member knows of who cannot keep up.
 #[derive(Clone, Debug, Default)]
@@ -100,6 +102,9 @@ pub struct Outbox {
     next_refusal_told_at: Duration,
     /// See [`BACKLOG_WITHIN`].
     backlog_until: Timestamp,
+    /// As the last status gave it, and as a new leader has yet to be told it.
+    overloaded_since: Option<Timestamp>,
+    overload_to_carry_over: Option<Timestamp>,
     /// As the leader last gave it, with all the new work that has yet to settle.
     usage: Option<QuotaUsage>,
     /// The last change of the registry that has been read. It may have changed the quota.
@@ -141,6 +146,8 @@ impl Outbox {
             shedding: false,
             next_refusal_told_at: Duration::ZERO,
             backlog_until: Timestamp::ZERO,
+            overloaded_since: None,
+            overload_to_carry_over: None,
             usage: None,
             governed_at: Timestamp::ZERO,
             log_time: Timestamp::ZERO,
@@ -422,6 +429,9 @@ impl Outbox {
                 Some(Request::BackedUp(self.backed_up))
             }
             Stage::Welcomed if self.synced.is_some() => self.synced.take().map(Request::Synced),
+            Stage::Welcomed if self.overload_to_carry_over.is_some() => {
+                self.overload_to_carry_over.take().map(Request::WasOverloaded)
+            }
             Stage::Welcomed if std::mem::take(&mut self.is_saturation_due) => {
                 Some(Request::Saturated)
             }
@@ -463,6 +473,10 @@ impl Outbox {
     fn pace(&mut self, now: Duration, status: &Status) {
         self.door.set_paces(now, &status.paces);
         self.door.log_time = status.time;
+        let earlier = std::mem::replace(&mut self.overloaded_since, status.overloaded_since);
+        if status.epoch != self.epoch && status.time < self.log_time.plus(CARRY_OVER_WITHIN) {
+            self.overload_to_carry_over = earlier;
+        }
         let queue = &self.queues[Lane::Starts as usize];
         let taken = status.settled[Lane::Starts as usize].saturating_sub(queue.settled);
         let waiting = (queue.sent.len() + queue.unsent.len()).saturating_sub(taken as usize);

@@ -84,6 +84,8 @@ pub enum Request {
     /// Before `Resume`: signed changes to the registry that were lost, oldest first. Those that still
     /// count are the first that the resumed log orders.
     Replay(Vec<Submission>),
+    /// To a new leader: the [`Status::overloaded_since`] that the one before it last gave.
+    WasOverloaded(Timestamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,6 +183,9 @@ pub struct Status {
     pub typical_delay: Option<Duration>,
     /// If the sequencers lost their disks, the log could go on from here, or from later.
     pub archived_through: Timestamp,
+    /// Of the ledger as a whole, even if that has not yet lasted. An overload often deposes the leader, so
+    /// the members carry this over to the next.
+    pub overloaded_since: Option<Timestamp>,
 }
 
 /// How much new work any one sender should give a reader.

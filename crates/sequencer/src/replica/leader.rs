@@ -562,6 +562,7 @@ impl Leader {
             lag: inlet.lag,
             typical_delay: self.delays.median(),
             archived_through: self.archived_through,
+            overloaded_since: self.overloads.widespread_since(),
         };
         if status.shedding || !status.paces.is_empty() {
             self.refused_at = Some(now);

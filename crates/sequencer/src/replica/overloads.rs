@@ -19,6 +19,8 @@ const WIDESPREAD: (usize, usize) = (3, 32);
 const MARKS_APART: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// A member that has been away for longer gets no marks, which would keep the log from being pruned.
 const AWAY_AFTER: Duration = Duration::from_secs(30);
+/// How far back a member's word can date an overload.
+const OLDEST_INHERITED: Duration = Duration::from_secs(10);
 
 struct Overload {
     since: Timestamp,
@@ -40,7 +42,18 @@ impl Overloads {
     pub fn note(&mut self, now: Duration, since: Timestamp, member: MemberId) {
         let first = Overload { since, last_sign_at: now, is_marked: false };
         let overload = self.members.entry(member).or_insert(first);
+        overload.since = overload.since.min(since);
         overload.last_sign_at = overload.last_sign_at.max(now);
+    }
+
+    /// A member says that the last leader saw the whole ledger overloaded. That counts only for the member
+    /// itself, so it takes as many to carry an overload over as to make one.
+    pub fn inherit(&mut self, now: Duration, head: Timestamp, since: Timestamp, member: MemberId) {
+        self.note(now, since.clamp(head.minus(OLDEST_INHERITED), head), member);
+    }
+
+    pub fn widespread_since(&self) -> Option<Timestamp> {
+        self.members.get(&MemberId::SEQUENCER).map(|it| it.since)
     }
 
     /// A member that is too far behind to be sent work has no pace, and has not recovered either.

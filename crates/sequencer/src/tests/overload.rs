@@ -476,3 +476,24 @@ fn late_calls_prolong_an_overload_of_the_whole_ledger_but_begin_none() {
         assert!(!call_late(&mut world, 8, 0));
     }
 }
+
+/// A sudden overload often deposes the leader, which must not start the count again.
+#[test]
+fn a_new_leader_learns_from_the_members_since_when_the_whole_ledger_has_been_overloaded() {
+    for saturated in [6, 2] {
+        let Market { mut world, .. } = Market::new();
+        let began = world.true_time();
+        for _ in 0..4 {
+            world.members[..saturated].iter_mut().for_each(|it| it.outbox.set_saturated(true));
+            world.run_ms(250);
+        }
+        let leader = world.leader();
+        world.lose_power(leader);
+        world.close_connections_of(leader);
+        world.run_ms(3000);
+        let marks = world.members[SENDERS].read.iter().filter_map(OverloadMark::of);
+        let whole = marks.flat_map(|it| it.0).find(|it| it.0 == MemberId::SEQUENCER);
+        let is_early = whole.map(|(_, since)| since < began.plus(Duration::from_millis(500)));
+        assert_eq!(is_early, (saturated == 6).then_some(true));
+    }
+}
