@@ -62,7 +62,10 @@ impl Overloads {
     }
 
     pub fn add_reader(&mut self, now: Duration, member: MemberId) {
-        self.readers.extend((member >= MemberId::FIRST_PARTICIPANT).then_some((member, now)));
+        if member >= MemberId::FIRST_PARTICIPANT && self.readers.insert(member, now).is_none() {
+            // All of it is news to a member that has only now found this leader.
+            self.members.values_mut().for_each(|it| it.is_marked = false);
+        }
     }
 
     pub fn review(&mut self, now: Duration) {

@@ -497,3 +497,37 @@ fn a_new_leader_learns_from_the_members_since_when_the_whole_ledger_has_been_ove
         assert_eq!(is_early, (saturated == 6).then_some(true));
     }
 }
+
+#[test]
+fn a_member_that_finds_the_leader_during_an_overload_is_sent_a_mark_at_once() {
+    let Market { mut world, .. } = Market::new();
+    let is_marked = |world: &mut World, member: usize| {
+        world.members[BUSY].outbox.set_saturated(true);
+        world.members[member].read.iter().any(|it| OverloadMark::of(it).is_some())
+    };
+    world.until("the overload is marked", |world| is_marked(world, WITNESS));
+    let late = world.join_from_the_beginning(4 + SENDERS as u16, 0);
+    let took = world.until("the newcomer has a mark", |world| is_marked(world, late));
+    assert!(took < Duration::from_millis(500), "{took:?}");
+}
+
+/// On starved processors an overload can keep the log without a steady leader from its first moment. A trade
+/// whose time ends before a leader has marked it is told that it has expired.
+#[test]
+#[should_panic(expected = "known issue 209")]
+fn an_overload_that_leaves_the_log_without_a_leader_is_marked_before_three_seconds_have_passed() {
+    let Market { mut world, .. } = Market::new();
+    let (settle_by, leader) = (world.true_time().plus(Duration::from_secs(3)), world.leader());
+    world.lose_power(leader);
+    world.lose_power((leader + 1) % 3);
+    for quarter in 0..60 {
+        if quarter == 12 {
+            world.start(leader);
+            world.start((leader + 1) % 3);
+        }
+        world.members[..6].iter_mut().for_each(|it| it.outbox.set_saturated(true));
+        world.run_ms(250);
+    }
+    let first = world.members[SENDERS].read.iter().find(|it| OverloadMark::of(it).is_some());
+    assert!(first.expect("it is marked in the end").timestamp <= settle_by, "known issue 209");
+}
