@@ -1,6 +1,6 @@
 # 331: sixteen seeds that were never announced pushed out the pass that counts
 
-**How it showed.** It was found by reading. A member that had rotated once, and then ran `new-keys` sixteen times without a rotation, was shut out as if its keys were retired.
+**How it showed.** It was found by reading. In the test, a member that had rotated once, and then ran `new-keys` twenty times without a rotation, was shut out as if its keys were retired.
 
 **Cause.** A node cannot tell which of its seeds is announced before it has read the log, and showed the passes of only its sixteen newest.
 

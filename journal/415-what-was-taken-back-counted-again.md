@@ -17,7 +17,7 @@ Voiding every mandate at a resumption needs no evidence, and was not built: it w
 The test of an admission that was given up now deletes the governor's copies first, so that it still tries what it did.
 
 **Cost.** A batch with a revocation or a cancellation waits for one sync of the disk, and the journal keeps each for 30 days at least. A mandate that was narrowed in the lost history ends up revoked.
-Requests that wait for such a node after a resumption time out. The sequencers' protocol has one more request. A member whose rotation comes back has no backup under those keys, so it needs the whole log, or its operator's word.
+Requests that wait for such a node after a resumption time out. The sequencers' protocol has one more request. By reading, a member whose rotation comes back has no backup under those keys, so it needs the whole log, or its operator's word.
 
 **What stays open.** The fix rests on evidence, which can be missing.
 
@@ -25,4 +25,4 @@ Requests that wait for such a node after a resumption time out. The sequencers' 
   A backup of the lost history may have it, but is not searched. One is stored only every ten seconds, so it would narrow the gap and not close it.
 - A change of which the resuming governor has no copy, or whose proposal has lapsed, is not played again, and neither is any that followed it. `so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy` shows that.
   Members cannot supply it, since each is sent only its own part of a change.
-- The resuming replica has the changes only in memory. If it loses the lead before it has ordered them, others can be served for the moment that the command takes to send them again.
+- By reading, the resuming replica has the changes only in memory. If it loses the lead before it has ordered them, others can be served for the moment that the command takes to send them again.
