@@ -60,11 +60,19 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 107: [`resume-log` passed over the archive](107-resume-log-passes-over-the-archive.md)
 - 108: [`resume-log` preferred an old disk to real ones](108-disk-put-back-is-given-up.md)
 - 109: [`resume-log` called commits lost that it kept](109-resume-log-calls-kept-commits-lost.md)
+- 110: [after `resume-log`, members with whole disks and backups never served again](110-resumed-log-strands-every-member.md)
+- 111: [a backup's object that could not be read was never replaced](111-an-unreadable-part-is-never-replaced.md)
+- 112: [a start with the old seed file restored a forged backup](112-backup-under-retired-keys-restored.md)
+- 113: [a short stop destroyed a replica's longer history](113-a-restart-loses-the-longer-history.md)
 - 114: [the folder that `govern` said to copy overwrote a rotated seed](114-the-folder-to-copy.md)
 - 115: [submitting an admission again deleted the member's only seed](115-an-admission-submitted-again.md)
 - 116: [two `new-keys` at once lost a seed](116-two-new-keys-at-once.md)
 - 117: [a rotation to keys that no node had could not be undone](117-a-rotation-to-keys-that-nobody-has.md)
 - 118: [new folders were synced without their parent](118-folders-synced-without-their-parent.md)
+- 119: [a quiet ledger that lost every sequencer's disk could lose all of its commits](119-a-quiet-ledger-archives-nothing.md)
+- 120: [a second disaster brought back a history that was given up](120-second-disaster-brings-a-history-back.md)
+- 121: [a machine that ran on from a snapshot voted at once](121-a-snapshot-with-memory-votes-at-once.md)
+- 122: [one member that was down held the whole archive](122-a-member-that-is-down-holds-the-archive.md)
 
 **A client was told something untrue.**
 
@@ -80,29 +88,59 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 210: [`OVERLOADED_UNTIL_DEADLINE` was said when a counterparty was only paused](210-overload-said-of-a-paused-counterparty.md)
 - 211: [`OVERLOADED_UNTIL_DEADLINE` was said when a stranger was over its quota](211-overload-said-of-a-strangers-quota.md)
 - 212: [`ListUpdates` ended early at a twin that lagged](212-a-listing-ended-early.md)
+- 213: [a balance in lots passed 2^63, and from 2^64 was shown wrong](213-balance-in-lots-past-the-limit.md)
 - 214: [a paused node answered `PENDING` and dropped the trade](214-a-pending-trade-was-dropped.md)
+- 215: [a larger instruction took new funds ahead of smaller ones](215-larger-instruction-jumps-the-queue.md)
 - 216: [a rotation that was made again after `resume-log` aborted a sound trade](216-a-rotation-made-again.md)
+- 217: [after a theft, an instruction showed as failed although its legs had committed](217-failed-although-its-legs-committed.md)
+- 218: [reconciliation stopped in silence](218-reconciliation-stopped-in-silence.md)
+- 219: [three smaller wrong answers](219-smaller-wrong-answers.md)
 
 **An ordinary fault stopped the ledger or a member.**
 
 - 301: [a new leader never ended its check](301-a-new-leader-never-ends-its-check.md)
+- 302: [a node that restored was sent no trades](302-restored-issuer-gets-no-trades.md)
+- 303: [one node that was down made funded instructions among healthy nodes expire](303-silent-node-strands-other-instructions.md)
+- 304: [a full archive was never pruned](304-full-archive-is-never-pruned.md)
+- 305: [the archive crowded out the backups that would have let it be pruned](305-archive-crowds-out-backups.md)
+- 306: [sequencers whose disks had filled during an outage of the store freed nothing when it was back](306-full-sequencer-disks-halt-for-good.md)
 - 307: [pruning fell behind without bound or alarm](307-pruning-falls-behind.md)
 - 308: [a leader without the object store kept the lead](308-leader-without-the-store.md)
 - 309: [a leader whose entries got nowhere kept the lead](309-leader-whose-entries-get-nowhere.md)
 - 310: [a wiped sequencer never caught up](310-sequencer-never-catches-up.md)
+- 311: [a loss of power at the object server made the sequencers refuse it as an older copy](311-unsynced-mark-condemns-the-object-store.md)
+- 312: [one unreadable sector on one sequencer halted the ledger after a loss of power](312-unreadable-sector-halts-the-sequencers.md)
+- 313: [no command ended a halt without the dead sequencer's address](313-no-way-on-without-the-dead-sequencers-address.md)
+- 314: [a routine rotation stranded a node that then lost its disk](314-routine-rotation-strands-a-wiped-node.md)
 - 315: [over its quota, a member could not cancel an instruction](315-cancellation-over-quota.md)
 - 316: [over its quota, a member could not revoke a mandate](316-revocation-over-quota.md)
+- 317: [a dead twin's hold never lapsed once backups failed](317-dead-twins-hold-stops-backups-for-good.md)
+- 318: [a restored replica filled the quota for good](318-a-restored-replica-fills-its-quota-for-good.md)
 - 319: [one empty segment ended pruning](319-one-empty-segment-ends-pruning.md)
 - 320: [one wrong bit in a segment stranded a twin](320-damaged-segment-strands-a-twin.md)
 - 321: [a damaged marker halted the ledger](321-damaged-marker-halts-the-ledger.md)
+- 322: [a node that started while its share hung answered nothing](322-a-hung-share-freezes-a-starting-node.md)
+- 323: [a sound node could not start while the object store was away](323-sound-node-needs-the-store-to-start.md)
+- 324: [a shorter history freed nothing on a full disk](324-full-disk-is-not-cured-by-shorter-history.md)
+- 325: [a feed never caught up under a quota, and waited for a frozen database for ever](325-a-feed-never-caught-up.md)
+- 326: [one member's slow link got a sender's unrelated trades refused](326-one-slow-link.md)
 - 327: [`sudo harbourline new-keys` stopped the node](327-new-keys-under-sudo.md)
+- 328: [a retirement was confirmed before it was saved](328-retirement-is-confirmed-before-it-is-saved.md)
 - 329: [an object server that failed while it labelled a new store never finished](329-half-labelled-store-stays-unlabelled.md)
+- 330: [a restart of the sequencers refilled every quota](330-quota-after-restart.md)
 - 331: [a disk that hung just after a hand-over](331-a-hung-disk-after-a-hand-over.md)
+- 331: [an abandoned backup under rotated keys stopped all tidying](331-abandoned-backup-outranks-new-ones.md)
 - 331: [an `admit` that was killed late said "is a member already"](331-an-admission-killed-late.md)
 - 331: [clocks that were ahead for one start](331-clocks-ahead-for-one-start.md)
+- 331: [`BACKUP_DAMAGED` was raised though nothing had harmed the store](331-false-backup-damaged.md)
 - 331: [`govern --dir BUNDLE` dropped `this_machine`](331-govern-in-a-bundle.md)
+- 331: [out of descriptors, a participant exited with `BAD_KEY_FILE`](331-out-of-descriptors.md)
+- 331: [one passing error in reading set a sound store aside](331-passing-read-error-condemns-a-store.md)
 - 331: [a replica whose object store hung kept its readers](331-readers-of-a-replica-whose-store-hangs.md)
+- 331: [a rescan crossed every tombstone in one step](331-rescan-crosses-every-tombstone.md)
+- 331: ["revoke all" failed beyond 10,000 instruments](331-revoke-all-was-too-large.md)
 - 331: [sixteen seeds that were never announced pushed out the pass that counts](331-seeds-that-were-never-announced.md)
+- 331: [an upload was given up after 30 s although it moved](331-slow-upload-is-given-up.md)
 - 331: [two untruths in the runbook](331-two-untruths-in-the-runbook.md)
 - 340: [a stall of all replicas passed for one slow disk](340-a-shared-stall-passes-for-a-slow-disk.md)
 - 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
@@ -113,11 +151,23 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 402: [a member on the same host passed for another's API](402-a-neighbour-passes-for-an-api.md)
 - 403: [an applicant that named an existing machine was handed that machine's secrets](403-an-applicant-names-anothers-machine.md)
 - 404: [a counterparty could make an instruction and a mandate irrevocable](404-irrevocable-instructions.md)
+- 405: [a removed governor retired a sequencer](405-removed-governor-retires-a-sequencer.md)
+- 406: [a stranger filled a member's disk with trades that the member had rejected](406-a-stranger-fills-a-disk.md)
+- 407: [one member could keep any node silent](407-costly-repeats.md)
+- 408: [a hostile side could shut its coordinator's node out](408-padded-parcel.md)
+- 409: [one parcel that had expired stopped all retries at the coordinator's node](409-lapsed-parcel.md)
+- 410: [unread answers filled a node's memory](410-unread-answers-filled-memory.md)
+- 411: [a grantee that could only give measured the grantor's holdings](411-a-giver-measures-the-receiver.md)
+- 412: [a thief could crash a node for ever](412-decoys-overflow-the-attempts.md)
+- 413: [a thief made thousands of commits that each needed a waiver](413-a-waiver-for-each-commit.md)
 - 414: [one tenant used up the object server's inodes](414-tenant-uses-up-the-inodes.md)
+- 415: [after `resume-log`, revoked mandates, retired keys and removed governors counted again](415-what-was-taken-back-counted-again.md)
 - 416: [whoever was on the path could pretend that a backup was stored](416-forged-answers-of-the-object-server.md)
+- 417: [a stolen `api.key` or `node.key` held for ever](417-stolen-tls-keys.md)
 
 **The tests could not see these.**
 
 - 501: [the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
+- 504: [the simulator failed sound runs in four ways](504-the-simulator-failed-sound-runs.md)
 - 505: [the outside check excused too much](505-the-outside-check-excused-too-much.md)
 - 506: [tests that could fail by chance, or hang](506-tests-that-fail-by-chance.md)

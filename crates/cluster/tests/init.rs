@@ -64,7 +64,10 @@ fn a_secret_is_private_to_its_owner_and_on_no_other_members_node() {
             let (holder, owner) = (cluster.node(&holder).unwrap(), owner.expect("no node has it"));
             let twins = owner.role != Role::Sequencer
                 && (holder.role, &holder.participant) == (owner.role, &owner.participant);
-            assert!(holder == owner || twins, "{} has {path:?}", holder.name);
+            // The sequencers write one archive, so they share its key and no other.
+            let shares_archive = path.ends_with("keys/archive.key")
+                && (holder.role, owner.role) == (Role::Sequencer, Role::Sequencer);
+            assert!(holder == owner || twins || shares_archive, "{} has {path:?}", holder.name);
         }
     }
     assert!(secrets > 2 * cluster.nodes.len());
