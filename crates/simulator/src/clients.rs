@@ -276,6 +276,8 @@ impl Clients {
                 answer.said = Said::Lost;
             }
         }
+        self.mandates.forget(&lost);
+        self.back_offices.forget_since(lost.start);
         self.reads.retain(|read| !read.call.offset.is_some_and(is_lost));
         self.streams.iter_mut().for_each(|it| it.batches.retain(|batch| !is_lost(batch.offset)));
         for deal in self.deals.iter_mut().filter(|deal| lost.contains(&deal.offsets.1)) {
@@ -310,15 +312,20 @@ impl Clients {
     }
 
     /// Judges the run. Every node must be ready, and past the last outcome.
-    pub fn close(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
-        self.judge_plans(env, nodes)?;
+    pub fn close(self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
         self.timelines.judge(env, nodes)?;
+        self.close_after_a_loss(env, nodes)
+    }
+
+    /// Judges all but the streams of instructions' changes, from which nothing has been struck.
+    pub fn close_after_a_loss(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
+        self.judge_plans(env, nodes)?;
         self.mandates.judge(env, nodes, self.decided_under_mandates())?;
         self.check_the_record(env, nodes)
     }
 
     /// Judges all that the clients were told of trades and holdings, and where the trades' memos are.
-    pub fn check_the_record(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
+    fn check_the_record(mut self, env: &mut Environment, nodes: &mut Nodes) -> Checked {
         let closing = self.read_everything(env, nodes)?;
         for deal in &self.deals {
             let id = &deal.terms[0].id;

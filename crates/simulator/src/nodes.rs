@@ -134,6 +134,9 @@ impl Nodes {
 
     pub fn crash(&mut self, env: &mut Environment, process: ProcessId, loss: Loss) {
         narrate!(env, "{} crashes, and loses: {loss:?}", self.get(process).name());
+        if process < self.sequencers.len() && !matches!(loss, Loss::Nothing | Loss::Unsynced) {
+            env.witness.log.before_damage(process);
+        }
         self.get(process).crash(env, loss);
         if loss == Loss::Nothing {
             env.hang_up_for(env.schedule.life(process));

@@ -75,7 +75,7 @@ pub fn simulate(seed: u64) -> Checked<Run> {
         let Simulation { mut env, mut nodes, clients } = simulation;
         audit_verdicts(&mut env)?;
         if has_recovered {
-            clients.check_the_record(&mut env, &mut nodes)?;
+            clients.close_after_a_loss(&mut env, &mut nodes)?;
             env.tally.count(Group::Recovery, "disasters after which the clients' record holds");
         }
         count_the_run(&mut env, &nodes);

@@ -44,6 +44,8 @@ struct Plan {
     is_cancelled: bool,
     /// Whether some party has been shown that it has ended for good, unsettled.
     is_over: bool,
+    /// The head of the log when either of those was last learnt.
+    ended_by: Offset,
     /// If it is also handed in by other ways: until when. Then it need not settle at all.
     mixed_until: Option<Offset>,
     /// The parties that have been told that their instruction is in the log, and since when.
@@ -92,6 +94,13 @@ impl ChoreCall {
 }
 
 impl BackOffices {
+    /// What was said of a plan's end from this offset on may have been lost with the log.
+    pub fn forget_since(&mut self, lost: Offset) {
+        for plan in self.plans.iter_mut().filter(|plan| plan.ended_by >= lost) {
+            (plan.is_cancelled, plan.is_over) = (false, false);
+        }
+    }
+
     /// Whether a planned trade is also handed in under mandates.
     pub fn is_also_submitted(&self, deal: TradeIndex) -> bool {
         let mut chores = self.chores.iter().filter(|chore| self.plans[chore.plan].deal == deal);
@@ -181,6 +190,7 @@ impl Clients {
             settle_by,
             is_cancelled: false,
             is_over: false,
+            ended_by: Offset::ZERO,
             mixed_until,
             instructed: BTreeMap::new(),
         });
@@ -227,6 +237,7 @@ impl Clients {
         let BackOffices { plans, chores } = &mut self.back_offices;
         let chore = &mut chores[index];
         let plan = &mut plans[chore.plan];
+        let ending = (plan.is_cancelled, plan.is_over);
         let waiting = chore.call.take().filter(|it| it.is_alive(env) && env.dice.chance(60));
         let process =
             waiting.as_ref().map_or_else(|| pick_node(env, nodes, chore.party), ChoreCall::process);
@@ -312,6 +323,9 @@ impl Clients {
                     require!(problem.retryable(), "{} was told: {problem}", plan.key.id)
                 }
             }
+        }
+        if ending != (plan.is_cancelled, plan.is_over) {
+            plan.ended_by = env.witness.log.head().offset;
         }
         if !chore.is_done {
             Event::Chore(index).after(env, patience);

@@ -205,6 +205,13 @@ impl Mandates {
         }
         Ok(())
     }
+
+    /// The changes that were confirmed at these offsets have been lost, and are not made again.
+    pub fn forget(&mut self, lost: &std::ops::Range<Offset>) {
+        for request in &mut self.requests {
+            request.is_refused |= request.confirmed_at.take_if(|at| lost.contains(at)).is_some();
+        }
+    }
 }
 
 impl Request {

@@ -228,6 +228,16 @@ impl Simulation<'_> {
                     Some(Reply::Redirect(best)) => replica = best.into(),
                     Some(Reply::Resumption(Resumption::Proposed { lost_after, from_archive })) => {
                         narrate!(self.env, "the operator is told of a loss after {lost_after}");
+                        let spared = self.env.witness.log.spared_through();
+                        require!(
+                            lost_after >= spared,
+                            "the operator is asked to give up all after {lost_after}, though a sound disk has the log through {spared}"
+                        );
+                        let archived = self.nodes.archive.latest("ends").unwrap_or_default();
+                        require!(
+                            lost_after >= archived,
+                            "the operator is asked to give up all after {lost_after}, though the archive has the log through {archived}"
+                        );
                         proposed = Some(lost_after);
                         let source = match from_archive {
                             true => "offers to resume from the archive",
@@ -294,7 +304,9 @@ impl Simulation<'_> {
 
     fn is_all_lost(&self) -> bool {
         let is_empty = |it: &crate::nodes::SequencerNode| it.has_no_log(&self.env);
-        self.nodes.archive.latest("ends").is_none() && self.nodes.sequencers.iter().all(is_empty)
+        self.env.witness.log.spared_through() == Timestamp::ZERO
+            && self.nodes.archive.latest("ends").is_none()
+            && self.nodes.sequencers.iter().all(is_empty)
     }
 
     /// A node that is not ready, or stands on a position that the log does not have. A participant

@@ -4,7 +4,7 @@
 //! call an entry committed extends the true log, and from then on no replica, in any life, may call
 //! anything committed that is not on it. Only the loss of a majority of the disks can cut it back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -12,12 +12,15 @@ use commit::codec::decode;
 use commit::{Message, Roster};
 use envelope::PublicKeys;
 use ledger::{Code, Outcome, Update};
-use sequencer::{Entry, Sequenced, Stamp};
+use sequencer::{Entry, Log, Seat, Sequenced, Stamp};
 use stream::{MemberId, ONCE_WINDOW, OnceTag, PassHash, PassHashes, Position, Premise, Timestamp};
 
 use crate::disk::SimulatedDisk;
 use crate::environment::{Breach, Checked, require};
 use crate::schedule::ProcessId;
+
+/// As many as a leader has in flight. A lone disk may not be able to tell that they were committed.
+const DOUBTFUL_ENTRIES: usize = 24;
 
 type Key = (Timestamp, [u8; 8]);
 
@@ -27,6 +30,7 @@ fn key(position: Position) -> Key {
 
 struct Proposed {
     stamp: Stamp,
+    author: ProcessId,
     follows: Position,
     predates_the_disaster: bool,
     submissions: Vec<Sequenced>,
@@ -35,7 +39,8 @@ struct Proposed {
 /// What may be lost of the log, once a majority of the disks has been.
 #[derive(Default)]
 struct Disaster {
-    victims: Vec<ProcessId>,
+    /// How far the disks that were spared show the log to be committed. Nothing up to there may be given up.
+    spared_through: Timestamp,
     /// Whether the disks are old or slightly damaged, so that they may elect a leader unawares.
     may_pass_unseen: bool,
     /// Some witness knows of this position, so a log that lacks it must not grow or be served.
@@ -50,6 +55,8 @@ pub struct TrueLog {
     pub disks: Vec<SimulatedDisk>,
     /// The replica whose disk has lost what it had synced, until it reports itself ready again.
     pub damaged: Option<ProcessId>,
+    /// Uncommitted entries that a replica had synced, and may have said so, when its disk was damaged.
+    once_synced: BTreeSet<(ProcessId, Key)>,
     disaster: Option<Disaster>,
     /// The end of time from a disaster's first failure until every node has recovered from it.
     pub disaster_ended_at: Duration,
@@ -76,6 +83,7 @@ impl TrueLog {
         Self {
             disks: (0..replica_count).map(|_| SimulatedDisk::default()).collect(),
             damaged: None,
+            once_synced: BTreeSet::new(),
             disaster: None,
             disaster_ended_at: Duration::ZERO,
             proposed: BTreeMap::new(),
@@ -124,10 +132,62 @@ impl TrueLog {
         may_pass_unseen: bool,
         witnessed: Position,
     ) {
+        let spared_through = self.provable_without(&victims);
         self.disaster =
-            Some(Disaster { victims, may_pass_unseen, witnessed, ..Disaster::default() });
+            Some(Disaster { spared_through, may_pass_unseen, witnessed, ..Disaster::default() });
         // Old disks go through old terms again.
         self.named.clear();
+    }
+
+    /// The last entry that the other disks hold, and that they can tell was committed: because they and
+    /// its author make a majority, or because too many entries follow it.
+    fn provable_without(&self, victims: &[ProcessId]) -> Timestamp {
+        let ends =
+            Vec::from_iter((0..self.disks.len()).map(|replica| self.readable_through(replica)));
+        let mut later_entries = 0;
+        for position in self.positions[1..].iter().rev() {
+            let spared = self.disks.iter().enumerate().filter(|(it, _)| !victims.contains(it));
+            let holders = spared.filter(|(it, disk)| {
+                position.offset <= ends[*it] && disk.0.borrow().has_synced(&position.mac)
+            });
+            let mut holders = BTreeSet::from_iter(holders.map(|(replica, _)| replica));
+            if holders.is_empty() {
+                continue;
+            }
+            holders.insert(self.proposed[&key(*position)].author);
+            if 2 * holders.len() > self.disks.len() || later_entries == DOUBTFUL_ENTRIES {
+                return position.offset;
+            }
+            later_entries += 1;
+        }
+        Timestamp::ZERO
+    }
+
+    /// Where a copy of a replica's log ends. A torn write can leave an entry's MAC without the rest.
+    fn readable_through(&self, replica: ProcessId) -> Timestamp {
+        let copy = SimulatedDisk::default();
+        copy.0.replace(self.disks[replica].0.borrow().clone());
+        copy.0.borrow_mut().changes_left = None;
+        let seat = Seat::new(replica as u8, self.disks.len());
+        let Ok((_, recovered)) = seat.and_then(|seat| Log::open(copy, seat)) else {
+            return Timestamp::ZERO;
+        };
+        let last = recovered.entries().iter().rev().find_map(Entry::stamp);
+        last.map_or(Timestamp::MAX, |stamp| stamp.position.offset)
+    }
+
+    /// Zero if the disaster has spared no disk that can show anything.
+    pub fn spared_through(&self) -> Timestamp {
+        self.disaster.as_ref().map_or(Timestamp::ZERO, |it| it.spared_through)
+    }
+
+    /// A replica's disk is about to lose what it had synced.
+    pub fn before_damage(&mut self, replica: ProcessId) {
+        let disk = self.disks[replica].0.borrow();
+        let uncommitted =
+            self.proposed.values().map(|it| it.stamp.position).filter(|it| !self.contains(*it));
+        let synced = Vec::from_iter(uncommitted.filter(|it| disk.has_synced(&it.mac)));
+        self.once_synced.extend(synced.into_iter().map(|it| (replica, key(it))));
     }
 
     pub fn give_up_after(&mut self, offset: Timestamp) {
@@ -225,8 +285,8 @@ impl TrueLog {
         reached.offset.min(through)
     }
 
-    /// A replica is about to write these.
-    pub fn proposed(&mut self, entries: &[Entry]) -> Checked {
+    /// A replica is about to write these. The first that does is their author.
+    pub fn proposed(&mut self, author: ProcessId, entries: &[Entry]) -> Checked {
         for entry in entries {
             let Some(stamp @ Stamp { position, .. }) = entry.stamp() else { continue };
             require!(
@@ -250,7 +310,7 @@ impl TrueLog {
             });
             let submissions = submissions.collect();
             let predates_the_disaster = self.disaster.is_none();
-            let proposed = Proposed { stamp, follows, predates_the_disaster, submissions };
+            let proposed = Proposed { stamp, author, follows, predates_the_disaster, submissions };
             self.proposed.insert(key(position), proposed);
         }
         Ok(())
@@ -281,13 +341,9 @@ impl TrueLog {
             self.witnessed().offset
         );
 
-        // An entry holds its own MAC, so this needs no knowledge of the files' format. A disk
-        // that was damaged may have had the entry when it said so.
-        let lost = self.disaster.as_ref();
-        let lost = lost.filter(|_| self.proposed[&key(position)].predates_the_disaster);
+        // An entry holds its own MAC, so this needs no knowledge of the files' format.
         let holders = self.disks.iter().enumerate().filter(|(replica, disk)| {
-            self.damaged == Some(*replica)
-                || lost.is_some_and(|disaster| disaster.victims.contains(replica))
+            self.once_synced.contains(&(*replica, key(position)))
                 || disk.0.borrow().has_synced(&position.mac)
         });
         let holders = holders.count();
@@ -380,8 +436,13 @@ mod tests {
             (at(40, 2), at(20, 2)),
         ] {
             let stamp = Stamp { position, ..Stamp::default() };
-            let entry =
-                Proposed { stamp, follows, predates_the_disaster: true, submissions: Vec::new() };
+            let entry = Proposed {
+                stamp,
+                author: 0,
+                follows,
+                predates_the_disaster: true,
+                submissions: Vec::new(),
+            };
             log.proposed.insert(key(position), entry);
         }
         log.positions.extend([at(10, 1), at(20, 2)]);
@@ -402,5 +463,16 @@ mod tests {
             log.give_up_after(Timestamp(told));
             assert_eq!(log.lose_after(at(10, 1)), is_allowed, "after {told}");
         }
+    }
+
+    #[test]
+    fn a_damaged_disk_counts_only_for_what_it_had_synced() {
+        let mut log = forked();
+        let position = Position { mac: [7; 8], ..at(40, 2) };
+        log.disks.truncate(1);
+        log.before_damage(0);
+        log.damaged = Some(0);
+        let breach = log.committed(0, position).expect_err("no disk has ever had it");
+        assert!(breach.0.contains("only 0 disks have synced"), "{}", breach.0);
     }
 }
