@@ -13,6 +13,8 @@ Closing all those gaps at the waiver would lose legs that honest nodes have, sin
 - The node gives up the rest in a notice to itself. A gap closes at that notice, so every replica and replay applies the same legs.
 - One search shows which of the later gaps nobody has offered anything for, and the node does not read ahead for those again.
 
+The node also read its member's votes over a new connection for each such commit. One read now serves the commits of a batch that follow within 5 s.
+
 **The tests.** `a_few_acts_of_governance_free_a_node_however_many_commits_a_thief_has_made` runs real processes, and fails without the fix. In `crates/simulator/tests/hostile/missing_legs.rs`, one new test mixes commits whose legs the issuer has with
 commits whose legs nobody has, and another has a member that claims legs falsely. `only_governance_ends_the_wait_for_a_leg_that_no_honest_node_has` now shows that a waiver of an earlier offset frees nobody, where it named a later one, and lets the survey's time pass.
 

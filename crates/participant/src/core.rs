@@ -373,6 +373,7 @@ impl Participant {
         own_votes: OwnVotes,
         questions: &mut Vec<Question>,
     ) -> Result<Effects, Fault> {
+        let own_votes = &theft::reading_ahead(own_votes, batch.through.offset);
         let mut step = Step {
             db: Transaction::new(self.state.snapshot()),
             flushed: self.state.flushed(),

@@ -15,6 +15,9 @@
 //!
 //! [`State::decided_through`]: crate::State::decided_through
 
+use std::cell::RefCell;
+use std::time::Duration;
+
 use commit::{Decision, LeafSet, Reason, SealedVerdict, Tagged, Vote};
 use ledger::{Code, Offset, Outcome, TradeKey};
 use seal::{Authority, Header};
@@ -31,6 +34,27 @@ use crate::schema::{ERAS, FLIGHTS, LAST_THEFT, TRADES, TradeRecord};
 /// Gives what the log has from this member to the mediator, later than the first offset and not than
 /// the second. It is asked only about a commit that the node did not approve, and may block.
 pub type OwnVotes<'a> = &'a dyn Fn(Offset, Offset) -> Result<Vec<Delivery>, VotesUnread>;
+
+/// How far beyond a commit the votes are read with it.
+const READ_AHEAD: Duration = Duration::from_secs(5);
+
+/// The same, for a batch that ends at `end`. A thief's commits come by the thousand, and each read is a
+/// connection to a sequencer, so one read serves those that follow closely.
+pub(super) fn reading_ahead(
+    own_votes: OwnVotes<'_>,
+    end: Offset,
+) -> impl Fn(Offset, Offset) -> Result<Vec<Delivery>, VotesUnread> {
+    let kept = RefCell::new((Offset::MAX, Offset::ZERO, Vec::new()));
+    move |after, through| {
+        let (kept_after, kept_through, votes) = &mut *kept.borrow_mut();
+        if after < *kept_after || *kept_through < through {
+            let further = end.min(through.plus(READ_AHEAD)).max(through);
+            (*kept_after, *kept_through, *votes) = (after, further, own_votes(after, further)?);
+        }
+        let is_asked_for = |it: &&Delivery| after < it.timestamp && it.timestamp <= through;
+        Ok(votes.iter().filter(is_asked_for).cloned().collect())
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VotesUnread {
