@@ -337,7 +337,8 @@ impl Shut {
             Self::Silent(longest) => rng.random_range(longest / 2..longest),
             Self::Overloaded(longest) => rng.random_range(longest / 4..longest),
             Self::OverQuota(wait) => {
-                wait.min(LONGEST_OVER_QUOTA) + rng.random_range(Duration::ZERO..2 * SHORTEST_RETRY)
+                let spread = 2 * SHORTEST_RETRY;
+                wait.min(LONGEST_OVER_QUOTA - spread) + rng.random_range(Duration::ZERO..spread)
             }
         }
     }
@@ -369,6 +370,14 @@ mod tests {
         let longest = |delays: &[Duration]| delays.iter().max().unwrap().as_millis();
         assert!((600..1000).contains(&longest(&delays[..2_000])));
         assert!((15_000..16_000).contains(&longest(&delays)));
+    }
+
+    #[test]
+    fn nobody_who_is_over_a_quota_is_sent_away_for_more_than_ten_seconds() {
+        for wait in [9_900, 10_000, 3_600_000].map(Duration::from_millis) {
+            let delays = (0..1_000).map(|_| Shut::OverQuota(wait).retry_after(&mut rand::rng()));
+            assert!(delays.into_iter().all(|it| (9_800..=10_000).contains(&it.as_millis())));
+        }
     }
 
     #[test]
