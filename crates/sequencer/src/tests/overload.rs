@@ -531,3 +531,16 @@ fn an_overload_that_leaves_the_log_without_a_leader_is_marked_before_three_secon
     let first = world.members[SENDERS].read.iter().find(|it| OverloadMark::of(it).is_some());
     assert!(first.expect("it is marked in the end").timestamp <= settle_by, "known issue 209");
 }
+
+#[test]
+#[should_panic(expected = "known issue 370")]
+fn a_burst_for_a_reader_that_lags_gets_none_of_a_senders_other_trades_turned_away() {
+    let mut market = Market::new();
+    market.world.members[BUSY].reads_late_by = Duration::from_millis(450);
+    let mut large = submission(Class::Starts, "large", &[2]);
+    large.parts[0].1 = vec![0; 290 << 10].into();
+    (0..20).for_each(|_| market.world.send(WITNESS + 1, large.clone()));
+    market.offer(10 * 8, 0..8_000, 1, false);
+    market.run_until(10_000);
+    assert_eq!(market.stops(), 0, "known issue 370");
+}
