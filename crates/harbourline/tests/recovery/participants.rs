@@ -192,6 +192,25 @@ async fn a_replica_that_lags_behind_its_twin_restores_the_twins_backup(objects: 
     business.close().await;
 }
 
+/// A restore fetches these last. A trade that was in flight at a sync has its memos in another table too,
+/// which is fetched early. The node must be down.
+async fn parts_with_updates(business: &Business) -> Vec<PathBuf> {
+    let keys = commit::read_keys(&business.cluster().node_dir(NODE).join("keys/seed")).unwrap();
+    let store =
+        shell::ObjectStoreConfig::Directory { path: business.objects_folder().join("backups") };
+    let vault = backup::Vault::new(store.open().unwrap(), stream::MemberId(4), 0, keys.first());
+    let (first_key, mut has_updates) = (format!("u{NODE}\0"), Vec::new());
+    let visit = |plain: Result<Vec<u8>, _>| {
+        let start = Vec::from_iter(plain.unwrap().into_iter().take(16));
+        has_updates.push(String::from_utf8_lossy(&start).contains(&first_key));
+    };
+    vault.for_each_object(visit).await.unwrap();
+    // The parts come last, in the order of their names.
+    let parts =
+        backups_of_node(business).into_iter().filter(|it| it.extension().unwrap() == "part");
+    parts.rev().zip(has_updates.into_iter().rev()).filter(|it| it.1).map(|it| it.0).collect()
+}
+
 /// Each trade adds a quarter of a mebibyte to the node's history. Returns once a backup has them all.
 async fn write_memos(business: &Business, trades: std::ops::Range<u32>) -> Offset {
     let memo = "m".repeat(MAX_MEMO_BYTES).try_into().unwrap();
@@ -225,7 +244,8 @@ async fn damage_that_shows_late_in_a_restore_is_waited_for_if_the_sound_backups_
     business.test.nodes.kill(NODE).unwrap();
     wipe(&business.cluster().data_dir(NODE));
     let has_memos = |file| fs::metadata(file).is_ok_and(|it| it.len() > 256 << 10);
-    parts.retain(|file| !before.contains(file) && has_memos(file.clone()));
+    let updates = parts_with_updates(&business).await;
+    parts.retain(|it| !before.contains(it) && has_memos(it.clone()) && updates.contains(it));
     parts.iter().for_each(|file| flip_a_bit(file, 0.5));
     copy(&early, &folder);
 
