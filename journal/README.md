@@ -95,6 +95,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 217: [after a theft, an instruction showed as failed although its legs had committed](217-failed-although-its-legs-committed.md)
 - 218: [reconciliation stopped in silence](218-reconciliation-stopped-in-silence.md)
 - 219: [three smaller wrong answers](219-smaller-wrong-answers.md)
+- 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 
 **An ordinary fault stopped the ledger or a member.**
 
@@ -168,6 +169,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 **The tests could not see these.**
 
 - 501: [the simulator judged only what a replica had applied](501-the-simulator-judges-the-commit-index.md)
+- 502: [the simulator excused failures, and its default left most kinds of run out](502-the-simulator-excused-failures.md)
 - 504: [the simulator failed sound runs in four ways](504-the-simulator-failed-sound-runs.md)
 - 505: [the outside check excused too much](505-the-outside-check-excused-too-much.md)
 - 506: [tests that could fail by chance, or hang](506-tests-that-fail-by-chance.md)
+- 550: [the simulated disk could tear a write that had been synced](550-simulated-disk-forgets-a-sync.md)
