@@ -38,6 +38,12 @@ impl Consensus {
         self.release_held_entries();
     }
 
+    /// Where the replica's own history begins. Entries that are held for followers may reach further back.
+    pub(super) fn history_start(&self) -> u64 {
+        let held = self.catch_up.held.back().map(|base| base.id.index);
+        held.unwrap_or_default().max(self.node.store().base.index)
+    }
+
     pub(super) fn note_snapshot_sent(&mut self, now: Duration, to: u8, snapshot_index: u64) {
         let follower = Follower { term: self.term(), snapshot_index, sent_at: Some(now) };
         self.catch_up.followers.insert(to, follower);

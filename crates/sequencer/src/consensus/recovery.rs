@@ -29,7 +29,10 @@ use crate::{Now, Output, Write};
 impl Consensus {
     fn report(&self) -> Report {
         let is_restarting = self.restart.waiting_for().is_some();
-        let (stamped, stamp) = self.node.store().stamped_at(self.synced.index);
+        // The entry that resumes the log may take the place of one that is synced, and is not yet itself.
+        let unsynced = self.chosen().filter(|entry| self.synced < *entry);
+        let through = unsynced.map_or(u64::MAX, |entry| entry.index - 1).min(self.synced.index);
+        let (stamped, stamp) = self.node.store().stamped_at(through);
         Report {
             runs: self.restart.runs(),
             term: self.node.raft.term,
@@ -62,12 +65,36 @@ impl Consensus {
         Some(self.node.store().stamped_at(committed).0.index).filter(|index| *index < committed)
     }
 
-    /// Raft must have nothing ready.
-    pub(super) fn rewind(&mut self) -> Option<u64> {
-        let commit_at_start = self.must_rewind_to().filter(|_| self.unsynced.is_empty())?;
+    pub(super) fn rewind_if_held(&mut self) {
+        if let Some(index) = self.must_rewind_to().filter(|_| self.unsynced.is_empty()) {
+            self.rewind(index);
+        }
+    }
+
+    /// Raft must have nothing ready, and the disk nothing to write.
+    fn rewind(&mut self, commit_at_start: u64) {
         let (term_at_start, entries) = (self.term(), std::mem::take(self.node.mut_store()));
         self.node = raft_node(self.seat, Entries { term_at_start, commit_at_start, ..entries });
-        Some(commit_at_start)
+        self.rewound_to = Some(commit_at_start);
+    }
+
+    /// An election among old disks also commits a deposed leader's last entries, and its own may have the
+    /// id of another in the true log. So a replica that is to follow a resumed log first forgets what
+    /// it held to be committed, and drops the elections at the end of its log. Returns false if that
+    /// must wait for its disk.
+    fn prepare_for_resumed_log(&mut self) -> bool {
+        let (base, start) = (self.node.store().base.index, self.history_start());
+        let (stamped, stamp) = self.stamped_at(u64::MAX);
+        let is_needed = self.abandoned_after.is_none()
+            && stamp.resumed.at < self.resumed_at()
+            && (self.node.raft.raft_log.committed > start || stamped.index < self.last_index());
+        if !is_needed || !self.unsynced.is_empty() || self.node.has_ready() {
+            return !is_needed;
+        }
+        self.node.mut_store().entries.truncate((stamped.index - base) as usize);
+        self.synced = stamped;
+        self.rewind(start);
+        true
     }
 
     pub(super) fn ask(&mut self, now: Now, peer: u8, nonce: u64) {
@@ -120,7 +147,13 @@ impl Consensus {
         self.marks.merge(report.marks);
         match self.restart.answer(now.monotonic, from, nonce, report, self.report()) {
             Some(Answered::GoOn { adopt }) => {
-                adopt.into_iter().for_each(|term| self.rejoin(now.monotonic, term));
+                if let Some(term) = adopt {
+                    self.check_not_abandoned();
+                    if !self.prepare_for_resumed_log() {
+                        return self.restart.suspend();
+                    }
+                    self.rejoin(now.monotonic, term);
+                }
                 // Old disks that have held an election would win, and overwrite one that is put back.
                 let survey = self.restart.survey();
                 if let Some(loss) = survey.and_then(|it| it.loss_of(self.committed_before_start)) {
@@ -140,7 +173,6 @@ impl Consensus {
     }
 
     fn rejoin(&mut self, now: Duration, term: u64) {
-        self.check_not_abandoned();
         self.adopt(term);
         self.mark_at_rejoining = self.marks.of(self.seat.replica);
         match self.restart.survey().filter(|survey| survey.has_chosen()) {

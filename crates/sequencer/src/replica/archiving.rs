@@ -273,6 +273,8 @@ impl Archiving {
     }
 
     fn set_archived(&mut self, through: Timestamp, history: &History) {
+        // A job may end after the history has gone back to its start, to be applied again.
+        let through = through.min(history.open.after().offset());
         let archived = history.closed.iter().take_while(|it| it.through().offset <= through);
         self.archived_weight = archived.map(|segment| segment.weight()).sum();
         self.archived_through = through;

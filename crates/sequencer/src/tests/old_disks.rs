@@ -288,3 +288,68 @@ fn only_the_start_of_a_majority_waits_for_a_dead_member_and_not_for_long() {
     world.join_from_the_beginning(3, 0);
     assert!(time_to_order(&mut world, &[0, 1, 2]) < Duration::from_millis(1000));
 }
+
+#[test]
+fn a_leader_that_wakes_among_old_disks_does_not_have_its_whole_term_given_up() {
+    let (mut world, member) = running(3, Retention::default());
+    let paid = world.paid_at(member);
+    world.run_ms(50);
+    let (sleeper, copies) = (world.leader(), copy_disks(&world));
+    (world.machines[sleeper].is_frozen, world.machines[sleeper].is_cut_off) = (true, true);
+    world.say(member, "lost");
+    world.run_ms(1100);
+    world.members[member].is_frozen = true;
+    roll_back(&mut world, &copies, (0..3).filter(|replica| *replica != sleeper));
+    (world.machines[sleeper].is_frozen, world.machines[sleeper].is_cut_off) = (false, false);
+    stays_halted(&mut world);
+    assert!(world.resume_log() >= paid);
+    assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
+}
+
+/// The old disks elect the deposed leader in the term that its true successor had.
+#[test]
+fn old_disks_that_have_committed_a_deposed_leaders_entries_follow_the_real_one() {
+    let (mut world, member) = running(3, Retention::default());
+    let (deposed, mut copies) = (world.leader(), copy_disks(&world));
+    world.machines[deposed].is_cut_off = true;
+    world.paid_at(member);
+    world.run_ms(1100);
+    world.members[member].is_frozen = true;
+    let (real, successor) = (copy_disks(&world), world.leader());
+    copies[deposed] = real[deposed].copy();
+    world.machines[deposed].is_cut_off = false;
+    roll_back(&mut world, &copies, 0..3);
+    stays_halted(&mut world);
+    roll_back(&mut world, &real, successor..successor + 1);
+    stays_halted(&mut world);
+    world.resume_log();
+    assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
+}
+
+#[test]
+fn a_real_disk_that_is_slow_to_take_the_order_is_not_overtaken_by_old_ones() {
+    let (mut world, member) = running(3, Retention::default());
+    // This one is merely behind, so most disks pass for whole.
+    let leader = world.leader();
+    world.machines[(leader + 1) % 3].is_cut_off = true;
+    world.run_ms(100);
+    let copies = copy_disks(&world);
+    world.paid_at(member);
+    world.run_ms(1100);
+    // It ends in entries that were never committed, so the order takes the place of one.
+    world.machines[leader].is_cut_off = true;
+    world.send(member, submission(Class::Starts, "never committed", &[2]));
+    world.run_ms(100);
+    world.members[member].is_frozen = true;
+    let real = copy_disks(&world);
+    world.machines.iter_mut().for_each(|machine| machine.is_cut_off = false);
+    roll_back(&mut world, &copies, 0..3);
+    stays_halted(&mut world);
+    roll_back(&mut world, &real, leader..leader + 1);
+    stays_halted(&mut world);
+    world.machines[leader].sync_ms = 300;
+    world.resume_log();
+    world.run_ms(2000);
+    world.machines[leader].sync_ms = 0;
+    assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
+}
