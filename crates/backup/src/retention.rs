@@ -27,6 +27,16 @@ pub struct Exemptions {
     pub pinned: Vec<Timestamp>,
     /// The catalogs that the last tidying could not read.
     doubted: Vec<Name>,
+    /// The offsets of those that it kept only because they were pinned.
+    spared: Vec<Timestamp>,
+}
+
+impl Exemptions {
+    /// Whether a tidying would now delete a backup that the last one had to keep. An idle replica takes
+    /// no more backups, so nothing else would make one due.
+    pub fn have_lapsed(&self) -> bool {
+        self.spared.iter().any(|offset| !self.pinned.contains(offset))
+    }
 }
 
 pub fn bytes(runs: &[Run]) -> u64 {
@@ -53,9 +63,10 @@ pub async fn tidy(
     tip: Name,
     runs: &[Run],
     mut wanted: BTreeSet<PartName>,
-    Exemptions { pinned, doubted }: &mut Exemptions,
+    Exemptions { pinned, doubted, spared }: &mut Exemptions,
     limits: Limits,
 ) -> Result<(), BackupError> {
+    spared.clear();
     let own = listing.catalogs.iter().filter(|(name, _)| name.replica == tip.replica);
     let mut others = Vec::from_iter(own.filter(|(name, _)| *name != tip));
     others.sort_by_key(|(name, _)| Reverse(name.rank()));
@@ -90,6 +101,7 @@ pub async fn tidy(
                 && !has_shrunk(bytes(&older), newest_bytes, limits);
             is_full |= age >= MOST_KEPT || !(is_cheap || is_recent);
             if !is_full || is_pinned {
+                spared.extend(is_full.then_some(name.offset));
                 wanted.extend(extra.into_iter().map(|(part, _)| part));
                 kept.extend(others);
                 continue;

@@ -322,6 +322,7 @@ impl Writer {
         let ((backups, given_up), bytes) = (self.untidied, retention::bytes(runs));
         let listings = count_parts(runs).div_ceil(self.limits.listed_parts).max(1);
         let is_due = backups >= BACKUPS_PER_TIDYING * listings
+            || self.exemptions.have_lapsed()
             || retention::has_shrunk(bytes + given_up, bytes, self.limits);
         if is_due && !self.keeps_old_backups && self.is_sound(vault, runs) {
             let (local, listing) = (store.synced(), vault.list().await?);

@@ -384,3 +384,18 @@ fn an_old_disk_whose_backup_has_been_tidied_away_raises_no_alarm() {
     assert_eq!(replica.work(3), Ok(6));
     assert_eq!(replica.node.restorable(), Some(1203));
 }
+
+#[test]
+fn an_idle_replica_deletes_the_anchor_that_a_later_one_has_replaced() {
+    let (objects, mut replica, _) = twins();
+    replica.archived_through = Timestamp(3);
+    replica.work(3).unwrap();
+    let anchor = objects.ending_in("backup").remove(0);
+    (0..300).for_each(|_| _ = replica.work(3).unwrap());
+    (0..3).for_each(|_| _ = replica.work(0).unwrap());
+    assert!(objects.ending_in("backup").contains(&anchor));
+
+    replica.archived_through = Timestamp::MAX;
+    (0..3).for_each(|_| _ = replica.work(0).unwrap());
+    assert!(!objects.ending_in("backup").contains(&anchor));
+}
