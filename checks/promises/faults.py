@@ -33,6 +33,7 @@ class Faults:
     def kill(self, *nodes, disk=None):
         """`disk` is what they come back with: their own, or one that is empty, old or damaged."""
         self.cluster.kill(*nodes)
+        died = time.time()  # The search of their disks can take seconds.
         for node in nodes if disk else ():
             self.canaries.search_disk(node)
             if disk == "empty":
@@ -41,7 +42,7 @@ class Faults:
                 self.cluster.put_back_disk(node)
             else:
                 self.cluster.damage(node, self.probe_rng)
-        self.did(f"kill, {disk or 'own'} disk", nodes, lambda: self.start(*nodes))
+        self.did(f"kill, {disk or 'own'} disk", nodes, lambda: self.start(*nodes), died=died)
 
     def start(self, *nodes):
         for node in nodes:

@@ -48,7 +48,7 @@ def rotated_and_wiped(books):
             fault for fault in books.events["fault"] if fault["at"] < wait["at"] and wait["node"] in fault["nodes"]
         )
         lost = [
-            f["at"]
+            f.get("died", f["at"])
             for f in faults
             if f["began"] == wait["began"] and f["what"].endswith(" disk") and "own" not in f["what"]
         ]
