@@ -73,6 +73,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 120: [a second disaster brought back a history that was given up](120-second-disaster-brings-a-history-back.md)
 - 121: [a machine that ran on from a snapshot voted at once](121-a-snapshot-with-memory-votes-at-once.md)
 - 122: [one member that was down held the whole archive](122-a-member-that-is-down-holds-the-archive.md)
+- 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
 
 **A client was told something untrue.**
 
@@ -144,6 +145,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 331: [an upload was given up after 30 s although it moved](331-slow-upload-is-given-up.md)
 - 331: [two untruths in the runbook](331-two-untruths-in-the-runbook.md)
 - 340: [a stall of all replicas passed for one slow disk](340-a-shared-stall-passes-for-a-slow-disk.md)
+- 341: [a resumed log did not reach the replicas with old disks](341-a-resumed-log-does-not-reach-old-disks.md)
 - 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
 
 **A stranger, a member or a thief could harm others.**
