@@ -12,3 +12,36 @@
 **Which test shows it.** These are changes to tests. The test of lasting overload failed because of [bug 209](209-expiry-said-under-overload.md), which was the system's fault.
 
 **What it cost.** Nothing.
+
+## The floods, and a machine that starves a node
+
+**How it showed.** The tests of floods demanded that no honest call is ever held. At a load average of about 200 on 32 cores, 5 of 18 floods failed, four of them for a call that was held for `NODE_SILENT` and then committed.
+
+**What caused it.** We recorded whom the leader struck off, beside the kernel's count of each thread's time. A participant that was struck off had typically run for 2 to 6 ms while it waited 150 to 490 ms for a processor.
+It was silent indeed, and [holding the call](../docs/protocol.md#held-calls) is what the node should do then. The test blamed the flood for it.
+
+**How it was fixed.** `hostile/starvation.rs` reads that count while the attack lasts. A call that was held for `NODE_SILENT` is excused only if, during the call or the second before it, a thread of some node was kept from the processor for 100 ms at a stretch.
+At most five are excused in one test. A refusal, a trade that does not commit and a stop for any other reason fail as they did. On a machine that starves nobody, nothing is excused. The flood, the trades and the limits are unchanged.
+
+| planted fault | what the three floods did |
+| --- | --- |
+| A sender may be 30,000 envelopes ahead of a reader | all failed |
+| For a tenth of each second, the leader strikes off any member that is 10 ms behind | two failed, one of them for a call that was only held. The third had one held call, which was excused, as the machine was starving a node then |
+
+**What is left.** A node that is starved for longer than a call may be held gets that call refused, and the test still fails then: 2 of 36 runs did, with three copies of the tests at once and a load average of up to 280.
+The pauses of `jitter.c` are sleeps, which the kernel does not count as waiting, so they are not excused either.
+
+## The alarm, and peers that are as slow
+
+**How it showed.** The tests of a slow or stuttering sequencer always demanded `SEQUENCER_SLOW`. Under `jitter.c` on the same machine, 9 of 16 runs failed.
+
+**What caused it.** A replica [raises that alarm](../docs/recovery.md#a-replica-that-limps) only if it is twice as slow as its peers, and they stalled too.
+
+**How it was fixed.** `faults/stalls.rs` times every sequencer's health check from outside, so that the detector is not its own witness. A missing alarm is excused only if a peer took 30 ms or more to answer in at least a quarter of the fault's rounds of 100 ms.
+The fault, the load and the other demands of those tests are unchanged.
+
+| case | runs | rounds in which a peer stalled | result |
+| --- | --- | --- | --- |
+| enough processor time | 8 | none | all raised the alarm |
+| the same, with a planted fault: a margin of 400 ms in the detector | 8 | none | all failed |
+| starved, or under `jitter.c` | 24 | 38 to 88 % in the 12 runs without an alarm | all passed |

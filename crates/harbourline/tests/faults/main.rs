@@ -3,6 +3,7 @@
 //! Every test has `replay` check all the guarantees, and `run::survive` check that the fault was real.
 
 mod run;
+mod stalls;
 #[path = "../support/mod.rs"]
 mod support;
 

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::stalls::Stalls;
 use crate::support::load::{self, Fault, Turn};
 use crate::support::replay::{Results, replay, write_trace};
 use crate::support::scratch;
@@ -22,6 +23,8 @@ const TAIL_MS: u64 = 4000;
 const NOTICED_MS: f64 = 3000.0;
 /// Of the 30 or more in a stutter. A starved driver misses some.
 const LEAST_FREEZES: usize = 10;
+/// A replica is held against the worst quarter of its peers' rounds.
+const PEERS_AS_SLOW_FROM: f64 = 0.25;
 
 #[derive(Debug, Deserialize)]
 pub struct Struck {
@@ -51,6 +54,7 @@ pub struct Run {
     results: Results,
     /// By node.
     logs: BTreeMap<String, String>,
+    stalls: Stalls,
     dir: TempDir,
 }
 
@@ -85,7 +89,15 @@ impl Run {
         dir.disable_cleanup(true);
         eprintln!("If this fails, the nodes' logs and the report stay in {}", dir.path().display());
         let mut command = replay(&write_trace(dir.path(), &trace), dir.path());
-        let results = Results::of(command.arg(format!("--sequencers={sequencers}")), dir.path());
+        command.arg(format!("--sequencers={sequencers}"));
+        let mut run = || Results::of(&mut command, dir.path());
+        let limps = |(_, action, node, _): &Fault| {
+            ["slow", "stutter"].contains(action) && node.starts_with("sequencer")
+        };
+        let (results, stalls) = match faults.iter().any(limps) {
+            true => Stalls::during(dir.path(), run),
+            false => (run(), Stalls::default()),
+        };
 
         let nodes = fs::read_dir(dir.path().join("nodes")).expect("the nodes' folders");
         let logs = nodes.flatten().map(|node| {
@@ -93,7 +105,7 @@ impl Run {
             (node.file_name().to_string_lossy().into_owned(), log)
         });
         let faults = Vec::deserialize(&results.report["faults"]).expect("the report's faults");
-        let run = Self { faults, trace, results, logs: logs.collect(), dir };
+        let run = Self { faults, trace, results, logs: logs.collect(), stalls, dir };
         assert_eq!(run.named("sequencer-").len(), sequencers);
         run
     }
@@ -138,11 +150,13 @@ impl Run {
             match (fault.action.as_str(), node.split('-').next()) {
                 ("cut", Some("sequencer")) => self.check_waited(node, "a majority of replicas"),
                 ("cut", _) => self.check_waited(node, "a sequencer"),
-                ("slow", Some("sequencer")) => assert!(logged("SEQUENCER_SLOW")),
+                ("slow", Some("sequencer")) => self.check_alarm(node, fault),
                 ("slow", _) => {}
                 ("stutter", role) => {
                     assert!(fault.freezes_seen >= Some(LEAST_FREEZES), "it ran on: {fault:?}");
-                    assert!(role != Some("sequencer") || logged("SEQUENCER_SLOW"));
+                    if role == Some("sequencer") {
+                        self.check_alarm(node, fault);
+                    }
                 }
                 _ => assert!(fault.health.silent.contains(node), "{node} answered: {fault:?}"),
             }
@@ -154,6 +168,16 @@ impl Run {
                 _ => assert!(fault.lost_bytes > 0, "it lost nothing: {fault:?}"),
             }
         }
+    }
+
+    /// A sequencer that limps says so, unless its peers were seen to stall as well.
+    fn check_alarm(&self, node: &str, fault: &Struck) {
+        let has_alarm = self.log(node, fault).1.iter().any(|line| line.contains("SEQUENCER_SLOW"));
+        let began = humantime::parse_rfc3339(&fault.began_at).expect("a time");
+        let lasted = Duration::from_secs_f64(fault.for_ms / 1e3);
+        let share = self.stalls.share_beside(node, began, lasted);
+        println!("{node}'s alarm: {has_alarm}. Its peers stalled in {share:.2} of the rounds");
+        assert!(has_alarm || share >= PEERS_AS_SLOW_FROM, "{node} raised no SEQUENCER_SLOW");
     }
 
     /// Each node was started once for each time that it was killed, and never else. A rollback

@@ -1,6 +1,6 @@
 //! A member sends all that it can, and honest trades keep committing meanwhile.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::{Client, Wait};
 use commit::Message;
@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::starvation::Starvation;
 use crate::support::load::Turn;
 use crate::support::trading::{leg, trade};
 use crate::support::{PATIENCE, TestCluster, eventually};
@@ -27,6 +28,10 @@ const MAX_UNREAD: usize = 512;
 const WINDOWS_PER_TRADE: usize = 4;
 /// A sealed part opens with its encapsulation.
 const ENCAPSULATION_BYTES: usize = 32;
+/// A member that is this far behind is silent.
+const SILENCE_BUILDS_FOR: Duration = Duration::from_secs(1);
+/// Even on a starved machine, most trades must go through without being held.
+const MOST_EXCUSED: usize = LEAST_TRADES / 4;
 
 /// What costs its readers most for each byte: a request, for the mediator and for every node that
 /// the honest trades need, with parts just long enough that each must try its key on them.
@@ -63,28 +68,57 @@ async fn flood((sender, mut events): (stream::Sender, stream::Receiver), submiss
     }
 }
 
-/// How often `bank-a`'s node has held or refused a call.
-async fn admission_stops(market: &TestCluster) -> f64 {
-    let health = &market.cluster().node("bank-a").unwrap().health;
-    let text = eventually("it is scraped", async || shell::health::scrape(health).await.ok()).await;
-    let series = text.lines().filter(|it| it.starts_with("harbourline_admission_stops_total"));
-    let counts = series.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
-    counts.reduce(|all, count| all + count).expect("the series is there from the start")
+/// Has `bank-a` pay `bank-b` during an attack.
+pub struct Payer<'a> {
+    market: &'a TestCluster,
+    starvation: Starvation,
+    excused: usize,
 }
 
-/// Sends once, as `settle` would hide `NODE_SILENT` by trying again. The node would hide it too, by
-/// holding the call, so its count of those must not rise.
-pub async fn pay_unrefused(market: &TestCluster, client: &Client, id: &str) -> Update {
-    let trade = trade("bank-a", id, vec![leg("bank-a", "bank-b", "EUR", 1)]);
-    let stops = admission_stops(market).await;
-    let sent =
-        async { client.submit_sealed(&trade, client.expiry().await?, Wait::ForOutcome).await };
-    let answer = timeout(PATIENCE, sent).await.expect("the trade is decided");
-    market.nodes.check().expect("every node is running");
-    assert_eq!(admission_stops(market).await, stops, "the trade was stopped: {answer:?}");
-    match answer.map(|status| status.state) {
-        Ok(TradeState::Decided(update)) if update.outcome == Outcome::Committed => update,
-        answer => panic!("the trade did not commit at its first try: {answer:?}"),
+impl<'a> Payer<'a> {
+    /// Call it before the attack begins.
+    pub fn new(market: &'a TestCluster) -> Self {
+        Self { market, starvation: Starvation::watch(market), excused: 0 }
+    }
+
+    /// How often `bank-a`'s node has held or refused a call: for a silent node, and for anything else.
+    async fn admission_stops(&self) -> [f64; 2] {
+        let health = &self.market.cluster().node("bank-a").unwrap().health;
+        let scrape = async || shell::health::scrape(health).await.ok();
+        let text = eventually("it is scraped", scrape).await;
+        [true, false].map(|is_for_silence| {
+            let series = text.lines().filter(|line| {
+                line.starts_with("harbourline_admission_stops_total")
+                    && line.contains("NODE_SILENT") == is_for_silence
+            });
+            let counts = series.map(|it| it.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
+            counts.reduce(|all, count| all + count).expect("the series is there from the start")
+        })
+    }
+
+    /// Sends once, as `settle` would hide `NODE_SILENT` by trying again. The node would hide it too, by
+    /// holding the call, so its count of those must not rise. The one excuse for a held call is that
+    /// the machine had just starved a node, which then was silent indeed. A refusal has none.
+    pub async fn pay_unrefused(&mut self, client: &Client, id: &str) -> Update {
+        let trade = trade("bank-a", id, vec![leg("bank-a", "bank-b", "EUR", 1)]);
+        let (before, began) = (self.admission_stops().await, Instant::now());
+        let sent =
+            async { client.submit_sealed(&trade, client.expiry().await?, Wait::ForOutcome).await };
+        let answer = timeout(PATIENCE, sent).await.expect("the trade is decided");
+        self.market.nodes.check().expect("every node is running");
+        let after = self.admission_stops().await;
+        if after != before {
+            let is_excused =
+                after[1] == before[1] && self.starvation.was_seen_since(began - SILENCE_BUILDS_FOR);
+            assert!(is_excused, "the trade was stopped, {before:?} to {after:?}: {answer:?}");
+            println!("{id} was held while the machine starved a node");
+            self.excused += 1;
+            assert!(self.excused <= MOST_EXCUSED, "too many trades were held to blame the machine");
+        }
+        match answer.map(|status| status.state) {
+            Ok(TradeState::Decided(update)) if update.outcome == Outcome::Committed => update,
+            answer => panic!("the trade did not commit at its first try: {answer:?}"),
+        }
     }
 }
 
@@ -133,7 +167,7 @@ fn watch_flood(
 /// request.
 async fn trade_during_flood(market: &TestCluster, submissions: [Submission; 2]) {
     market.nodes.stop("bank-c").await.unwrap();
-    let mut tasks = JoinSet::new();
+    let (mut payer, mut tasks) = (Payer::new(market), JoinSet::new());
     let sequenced = watch_flood(market, &submissions, &mut tasks);
     for submission in submissions {
         tasks.spawn(flood(link(market, "bank-c"), submission));
@@ -142,10 +176,10 @@ async fn trade_during_flood(market: &TestCluster, submissions: [Submission; 2]) 
     eventually("the flood is in the log", async || has_begun().then_some(())).await;
 
     let client = market.client("bank-a").await;
-    let first = pay_unrefused(market, &client, "t0").await;
+    let first = payer.pay_unrefused(&client, "t0").await;
     let (began, mut ended, mut trades) = (first.offset, first.offset, vec![first]);
     while trades.len() <= LEAST_TRADES || ended.since(began) < FLOOD_LASTS {
-        let update = pay_unrefused(market, &client, &format!("t{}", trades.len())).await;
+        let update = payer.pay_unrefused(&client, &format!("t{}", trades.len())).await;
         ended = update.offset;
         trades.push(update);
     }

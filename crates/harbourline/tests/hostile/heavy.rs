@@ -6,7 +6,7 @@ use ledger::{Amount, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Rights, Term};
 use participant::Notice;
 use stream::{Class, Event, MemberId, OnceTag, Submission, Timestamp};
 
-use crate::flood::{link, pay_unrefused};
+use crate::flood::{Payer, link};
 use crate::support::TestCluster;
 use crate::support::load::Turn;
 use crate::support::trading::trade;
@@ -33,6 +33,7 @@ async fn trade_during(market: &TestCluster, mut submission: Submission, copies: 
     submission.parts.push((attacker, Default::default()));
     submission.parts.sort_by_key(|(member, _)| *member);
     submission.parts.dedup_by_key(|(member, _)| *member);
+    let mut payer = Payer::new(market);
     let attack = tokio::spawn(async move {
         let (mut sent, mut read) = (0, 0);
         while read < copies {
@@ -48,7 +49,7 @@ async fn trade_during(market: &TestCluster, mut submission: Submission, copies: 
     let client = market.client("bank-a").await;
     for number in 0.. {
         let is_over = attack.is_finished();
-        pay_unrefused(market, &client, &format!("t{number}")).await;
+        payer.pay_unrefused(&client, &format!("t{number}")).await;
         if is_over {
             break;
         }
