@@ -22,6 +22,7 @@ class Deals:
     def __init__(self, api, trading):
         self.api, self.record, self.trading = api, api.record, trading
         self.made, self.coordinated, self.short = [], set(), set()
+        self.instructed = set()  # Each (id, party) whose instruction was taken.
 
     # ---- Calls
 
@@ -49,6 +50,8 @@ class Deals:
             self.record.add("deal_call", when=when, again=again, legs=own, wait=fields["wait"], **context, **answer)
             if method == "Coordinate" and not error and not again:
                 self.coordinated.add(deal["key"])
+            if method == "Instruct" and not error:
+                self.instructed.add((deal["key"], party))
             if not error or not (error in AGAIN or error.startswith("grpc:")):
                 return
             fields["wait"] = False
@@ -332,6 +335,10 @@ class Deals:
         states = [self.ask(rng, deal, side, closing=True) for side in sides_of(deal["terms"][0])]
         if any(state in (*FINAL_STATES, "UNKNOWN_INSTRUCTION", "ALLEGED") for state in states):
             return False
+        coordinator = deal["key"].split("/")[0]
+        if "UNMATCHED" in states and coordinator in sides_of(deal["terms"][0]):
+            if (deal["key"], coordinator) not in self.instructed:
+                return False  # Its own instruction never got through, and as the coordinator it still knows the id.
         return deal["key"] in self.coordinated and deal["key"] not in self.short
 
     def close(self, rng):
