@@ -24,9 +24,14 @@
 
 The new faults are a form of their own, `harsh`, as they need root and a C compiler. It also has long outages, wipes right after rotations, and timeouts that outlast the log.
 
+On later builds the check found three new bugs: 175 (rule O1), 275 (Q1) and 375 (L2).
+
+Three faults of its own showed too, and each could have failed the short form by chance. It waited for a deal whose coordinator had never got its own instruction through.
+The forgery of I8 could be undone by a later receipt of the same id, and that of I15 could choose a deal which the rule does not judge. Both were then caught in the very records that had missed them.
+
 **Which tests show it.** Each new rule has a forgery of the record, which it must catch in every run.
 
-**What it cost.** A harsh run takes a quarter of an hour. The short form takes about half a minute more.
+**What it cost.** A harsh run takes a quarter of an hour. The short form has three more episodes.
 
 **What is left.** The short form still leaves out the rules that hold a node to a time, or that a slow machine may rightly answer otherwise, since it must never fail by chance. It names them in each run, and the long forms judge them.
 F16 and I19 cannot tell a busy machine from an overload, so they see less on one.

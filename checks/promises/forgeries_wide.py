@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from rules_instructions import only_waits
+from sides import sides_of
 from world import ISSUER, NEVER, Leg
 
 FOREIGN_LEG = Leg("transfer", "party-gina", "party-broker", "CASH", 1, "", "")
@@ -95,14 +97,23 @@ def end_never_pushed(f):
     f.set(next(life[-1] for life in f.books.lives.values() if life[-1]["state"] == "SETTLED"), state="IN_FLIGHT")
 
 
+def _postponed_side(f):
+    """I15 judges only the sides of ids under which every request was an attempt."""
+
+    def judged(seen):
+        return seen["party"] in sides_of(f.books.trades[seen["key"]]["terms"][0]) and only_waits(f.books, seen["key"])
+
+    return f.first("instruction", lambda seen: _postponed(seen) and judged(seen))
+
+
 def pushed_anothers_funds(f):
-    seen = f.first("instruction", _postponed)
+    seen = _postponed_side(f)
     f.set(f.books.lives[seen["key"], seen["party"]][0], waiting_for=[("SIDE", seen["legs"][0].sender, "", "")])
 
 
 def submitted_in_spite_of_a_claim(f):
     seen = f.first("instruction", lambda seen: _settled(seen) and seen["settle_by"])
-    f.set(f.first("deal_receipt"), key=seen["key"], instructed=False)
+    f.set(f.books.events["deal_receipt"][-1], key=seen["key"], instructed=False)  # An id's last receipt counts.
 
 
 def taken_after_a_claim(f):
@@ -184,7 +195,7 @@ WIDE_FORGERIES = {
     "I13": change_skipped,
     "I13 order": changes_swapped,
     "I14": end_never_pushed,
-    "I15": lambda f: f.set(f.first("instruction", _postponed)["attempts"][0], code="INSUFFICIENT_FUNDS"),
+    "I15": lambda f: f.set(_postponed_side(f)["attempts"][0], code="INSUFFICIENT_FUNDS"),
     "I15 pushed": pushed_anothers_funds,
     "I16": needlessly_postponed,
     "I19": overloaded_in_a_calm,
