@@ -32,7 +32,8 @@ class _Deal:
     def __init__(self, f, sender, receiver, amount):
         self.f, self.api, kind = f, f.trading.api, "issue" if sender == SELLER else "transfer"
         self.name = {"coordinator": SELLER, "trade_id": canary(f.probe_rng)}
-        self.leg, self.settle_by = Leg(kind, sender, receiver, UNIT, amount, "", ""), int((time.time() + 900) * 1e6)
+        self.leg = Leg(kind, sender, receiver, UNIT, amount, "", "")
+        self.settle_by = int((time.time() + (300 if self.api.patience == 1 else 900)) * 1e6)
 
     def instruct(self, party, more=0, **naming):
         legs = self.api.wire_legs([self.leg._replace(amount=self.leg.amount + more)])
@@ -98,7 +99,7 @@ def instructions_wait_and_no_funds_come(f):
 
 
 def _http(f, method, path, body=None, **headers):
-    """Returns the status of the first try that did not find the node unready."""
+    """Returns the status. Only the short form tries again if it finds the node unready."""
     api = f.trading.api
     deadline = time.time() + (limit := FAILOVER_S * api.patience)
     while True:
@@ -109,7 +110,7 @@ def _http(f, method, path, body=None, **headers):
             cors = [name for name in reply.headers if name.lower().startswith("access-control-")]
         connection.close()
         _note(f, "E4", f"the CORS headers of {method} {path}", cors, [])
-        if reply.status != http.HTTPStatus.SERVICE_UNAVAILABLE or time.time() > deadline:
+        if reply.status != http.HTTPStatus.SERVICE_UNAVAILABLE or api.patience == 1 or time.time() > deadline:
             return reply.status
         time.sleep(0.2)
 

@@ -4,36 +4,17 @@ use std::fmt::Debug;
 
 use api::v1::ledger_client::LedgerClient;
 use client::{Client, Holdings, Order, Profile, ReadAt, TradeQuery};
-use cluster::{Cluster, ClusterError, Consortium, Role, Supervisor};
+use cluster::{ClusterError, Consortium, Role, Supervisor};
 use futures::TryStreamExt;
 pub use ledger::{Code, Leg, Offset, Outcome, TradeState, Update};
 use ledger::{Contract, LegKind, Problem, TradeKey, TradeStatus};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
-pub use crate::support::trading::{balance, commit, leg, party, trade};
-use crate::support::trading::{issue_one, issuer, try_trust};
+pub use crate::support::trading::{balance, commit, fund, leg, party, trade, trust};
 pub use crate::support::{PATIENCE, TestCluster, eventually};
 
 pub const PARTIES: [&str; 6] =
     ["central-bank", "registrar", "bank-a", "bank-b", "pension-fund", "bank-c"];
-
-/// These tests start a cluster for each core at once, which on a busy machine can cost one its
-/// leader. So their set-up tries again, as an application would. That of the fault tests must not.
-pub async fn trust(cluster: &Cluster, grantor: &str, grantee: &str, instruments: &[&str]) {
-    let grant = async || match try_trust(cluster, grantor, grantee, instruments).await {
-        Err(Problem { code: Code::NotReady | Code::Unavailable, .. }) => None,
-        answer => Some(answer.unwrap()),
-    };
-    eventually("the mandate is granted", grant).await;
-}
-
-pub async fn fund(cluster: &Cluster, owner: &str, instrument: &str, amount: u64) -> Update {
-    let issuer = issuer(cluster, instrument);
-    if issuer != owner {
-        trust(cluster, owner, issuer, &[instrument]).await;
-    }
-    issue_one(cluster, owner, instrument, amount).await
-}
 
 /// `bank-a` has 10,000 EUR, and `bank-b` has 1,000 XS0001 and lets `bank-a` move both instruments.
 pub async fn market() -> TestCluster {

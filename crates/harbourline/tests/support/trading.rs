@@ -3,8 +3,8 @@
 use client::{Holdings, ReadAt};
 use cluster::Cluster;
 use ledger::{
-    Amount, Leg, LegKind, Mandate, MandateTerms, Offset, Outcome, Party, Problem, Rights, Trade,
-    TradeKey, TradeState, Update,
+    Amount, Code, Leg, LegKind, Mandate, MandateTerms, Offset, Outcome, Party, Problem, Rights,
+    Trade, TradeKey, TradeState, Update,
 };
 use tokio::time::timeout;
 
@@ -28,9 +28,12 @@ pub fn trade(submitter: &str, id: &str, legs: Vec<Leg>) -> Trade {
 }
 
 /// Lets `grantee` move any amount of these instruments to and from `grantor`, for ever.
+///
+/// A busy machine can cost a cluster its leader, so it tries again on that. A grant that is turned
+/// away, as for overload or a quota, fails the test.
 pub async fn trust(cluster: &Cluster, grantor: &str, grantee: &str, instruments: &[&str]) {
     let attempt = async || match try_trust(cluster, grantor, grantee, instruments).await {
-        Err(problem) if problem.retryable() => None,
+        Err(Problem { code: Code::NotReady | Code::Unavailable, .. }) => None,
         answer => Some(answer),
     };
     eventually("the grant is answered", attempt).await.expect("the mandate is granted");

@@ -351,13 +351,19 @@ fn every_member_learns_how_long_the_api_of_one_has_been_saturated() {
         world.members[BUSY].outbox.set_saturated(true);
         world.run_ms(250);
     }
+    let began = world.true_time().minus(Duration::from_millis(1500));
+    for member in &world.members {
+        let OverloadMark(named) = member.read.last().and_then(OverloadMark::of).unwrap();
+        assert!(named[0].1 < began, "{named:?}");
+    }
+    // The next mark says that it has lasted.
     world.run_ms(400);
     let last = world.members[WITNESS].read.last().unwrap();
     let OverloadMark(named) = OverloadMark::of(last).unwrap();
     assert_eq!(Vec::from_iter(named.iter().map(|it| it.0)), [world.members[BUSY].id]);
     let overload = named[0].1..last.timestamp;
     assert!(world.members.iter().all(|member| member.read.last().unwrap().common == last.common));
-    assert!(overload.end.since(overload.start) > Duration::from_millis(1500), "{overload:?}");
+    assert!(overload.end.since(overload.start) > Duration::from_millis(1900), "{overload:?}");
 
     let request = submission(Class::Starts, "instruction", &[2]);
     let mut is_taken = |member: usize, left_ms| {
