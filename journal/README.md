@@ -167,6 +167,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 415: [after `resume-log`, revoked mandates, retired keys and removed governors counted again](415-what-was-taken-back-counted-again.md)
 - 416: [whoever was on the path could pretend that a backup was stored](416-forged-answers-of-the-object-server.md)
 - 417: [a stolen `api.key` or `node.key` held for ever](417-stolen-tls-keys.md)
+- 491: [a small envelope for a member that was down kept large ones in the sequencers' memory](491-a-small-envelope-kept-large-ones.md)
 
 **The tests could not see these.**
 

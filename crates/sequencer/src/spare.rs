@@ -55,7 +55,24 @@ impl Envelopes<'_> {
     }
 }
 
-impl Contents<'_> {
+impl<'a> Contents<'a> {
+    fn weight(&self) -> usize {
+        self.submissions.iter().map(Envelopes::weight).sum()
+    }
+
+    /// The envelopes of these recipients alone.
+    fn narrowed_to(&self, is_kept: impl Fn(MemberId) -> bool) -> Self {
+        let mut previous = self.previous.clone();
+        previous.retain(|member, _| is_kept(*member));
+        let narrow = |envelopes: &Envelopes<'a>| {
+            let parts = envelopes.parts.iter().filter(|(to, _)| previous.contains_key(to));
+            let parts = Vec::from_iter(parts.copied());
+            (!parts.is_empty()).then_some(Envelopes { parts, ..*envelopes })
+        };
+        let submissions = self.submissions.iter().filter_map(narrow).collect();
+        Self { previous, submissions }
+    }
+
     /// The sender and the weight of each urgent envelope for `recipient`.
     fn urgent_for(&self, recipient: MemberId) -> impl Iterator<Item = (MemberId, usize)> {
         self.submissions.iter().filter(|it| it.is_urgent).filter_map(move |it| {
@@ -97,10 +114,7 @@ impl Spare {
         if self.excerpts.contains_key(&offset) {
             return;
         }
-        for envelopes in &contents.submissions {
-            self.weight += envelopes.weight();
-            *self.weight_by_sender.entry(envelopes.sender).or_default() += envelopes.weight();
-        }
+        self.count(&contents);
         for recipient in contents.previous.keys() {
             for (sender, weight) in contents.urgent_for(*recipient) {
                 *self.urgent_weight.entry((*recipient, sender)).or_default() += weight;
@@ -109,6 +123,13 @@ impl Spare {
         self.needed.extend(contents.previous.keys().map(|member| (*member, offset)));
         let recipients = contents.previous.len();
         self.excerpts.insert(offset, (excerpt, recipients));
+    }
+
+    fn count(&mut self, contents: &Contents) {
+        for envelopes in &contents.submissions {
+            self.weight += envelopes.weight();
+            *self.weight_by_sender.entry(envelopes.sender).or_default() += envelopes.weight();
+        }
     }
 
     /// Takes what is still needed out of a segment that is about to leave the replica.
@@ -183,25 +204,31 @@ impl Spare {
         &self.synced
     }
 
-    /// The member needs nothing up to `through` any more.
+    /// The member needs nothing up to `through` any more. An excerpt that others need is written afresh
+    /// once half of it is needed by nobody, or a small envelope could keep any number of large ones.
     pub fn release(&mut self, member: MemberId, through: Timestamp) {
         let synced = self.synced.entry(member).or_default();
         *synced = through.max(*synced);
         let released = (member, Timestamp::ZERO)..=(member, *synced);
-        for (_, offset) in self.needed.extract_if(released, |_| true) {
-            let (excerpt, recipients) = self.excerpts.get_mut(&offset).expect("it is needed");
+        for (_, offset) in Vec::from_iter(self.needed.extract_if(released, |_| true)) {
+            let (excerpt, recipients) = self.excerpts.remove(&offset).expect("it is needed");
             let contents = excerpt.contents();
             for (sender, weight) in contents.urgent_for(member) {
                 *self.urgent_weight.entry((member, sender)).or_default() -= weight;
             }
-            *recipients -= 1;
-            if *recipients == 0 {
-                for envelopes in contents.submissions {
-                    self.weight -= envelopes.weight();
-                    *self.weight_by_sender.entry(envelopes.sender).or_default() -=
-                        envelopes.weight();
-                }
-                self.excerpts.remove(&offset);
+            let rest = contents.narrowed_to(|it| self.needed.contains(&(it, offset)));
+            if recipients > 1 && 2 * rest.weight() > contents.weight() {
+                self.excerpts.insert(offset, (excerpt, recipients - 1));
+                continue;
+            }
+            for envelopes in &contents.submissions {
+                self.weight -= envelopes.weight();
+                *self.weight_by_sender.entry(envelopes.sender).or_default() -= envelopes.weight();
+            }
+            if recipients > 1 {
+                self.count(&rest);
+                self.excerpts
+                    .insert(offset, (Excerpt::new(excerpt.position, &rest), recipients - 1));
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Cancellations and revocations, which nothing may block, and which are bounded all the same.
 
-use stream::{Class, OnceTag, Quota, Submission};
+use stream::{Class, MemberId, OnceTag, Quota, Submission};
 
 use super::archive::trade;
 use super::quotas::with_a_small_quota;
@@ -100,4 +100,37 @@ fn a_member_that_fills_the_spare_room_blocks_no_withdrawal_and_is_kept_only_so_m
     world.members[stopped].outbox.synced(position.offset);
     trade(&mut world, member, 3);
     assert!(withdraw(&mut world, member, 2, 3, 3));
+}
+
+/// Each submission has a large envelope for its sender, which lets that go only once it is spare, and
+/// an empty one for a member that is down.
+#[test]
+fn a_small_envelope_for_a_member_that_is_down_keeps_no_large_one_beside_it() {
+    const LARGE_BYTES: usize = 300 << 10;
+    let mut world = World::new(3, Retention { spare_bytes: 16 << 10, ..SMALL }, 0);
+    let [trader, hostile] = [2, 4].map(|id| world.join_from_the_beginning(id, 0));
+    for round in 0..30 {
+        let parts = vec![(MemberId(3), "".into()), (MemberId(4), vec![0; LARGE_BYTES].into())];
+        let text = format!("round {round}");
+        world.send(hostile, Submission { parts, ..submission(Class::Urgent, text.clone(), &[]) });
+        trade(&mut world, trader, 2);
+        assert!(world.members[hostile].has_read(&text));
+        let position = world.members[hostile].position;
+        world.members[hostile].outbox.synced(position.offset);
+        world.run_ms(100);
+    }
+    trade(&mut world, trader, 30);
+    for machine in &world.machines {
+        assert!(machine.disk.bytes() < 5 * LARGE_BYTES, "{}", machine.disk.bytes());
+    }
+
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    world.all_ready();
+    world.store_is_away = true;
+    let stopped = world.join_from_the_beginning(3, 0);
+    world.until("it has caught up", |world| world.members[stopped].has_read("round 29"));
+    assert_eq!(
+        world.members[stopped].texts().iter().filter(|it| it.starts_with("round")).count(),
+        30
+    );
 }
