@@ -27,3 +27,7 @@ It speaks the inner protocol, so it now offers format version 2 as well as 1 in 
 Each cancellation and revocation is sent twice, though it is sequenced once. The spare room can grow by 256 KiB for each pair of a sender and a member that is behind, and a sender can have 16
 more envelopes unread at a reader. When the second alternative is taken, an issuer's node hears a round trip later, or once it has room. Until then it may still look at the party's funds
 for a request that the party's own node rejects.
+
+**A case that the fix missed.** A node that [makes its cancellations and revocations again](415-what-was-taken-back-counted-again.md) after `resume-log` sent only the first alternative. It neither votes nor answers until the log has them,
+so one counterparty that had no room kept it out of service. It now sends both. `a_member_that_has_no_room_keeps_no_node_from_repeating_what_a_resumed_log_has_lost` fails without that.
+The share for urgent envelopes also opened [bug 491](491-a-small-envelope-kept-large-ones.md).

@@ -14,7 +14,7 @@ use store::{Read, StoreError};
 use stream::Submission;
 
 use super::Effects;
-use crate::desk::Cancelling;
+use crate::desk::{Cancelling, Withdrawal};
 use crate::schema::{MANDATES, MandateKey};
 use crate::{Context, Desk, DeskError, MandateChange};
 
@@ -110,8 +110,8 @@ impl Repetitions {
             // The log takes one change of a grantor's mandates at a time.
             let is_mandates = matches!(retraction.of, Consent::Mandates { .. });
             if waiting < MAX_AT_ONCE && !(is_mandates && grantors.contains(&retraction.party)) {
-                let submission = match retraction.repetition(db, context) {
-                    Ok(Some(submission)) => submission,
+                let Withdrawal { whole, alone } = match retraction.repetition(db, context) {
+                    Ok(Some(withdrawal)) => withdrawal,
                     Err(DeskError::Store(error)) => return Err(error),
                     // The resumed log has no such party or instruction, or the instruction has ended.
                     Ok(None) | Err(DeskError::Problem(_)) => continue,
@@ -120,7 +120,7 @@ impl Repetitions {
                 grantors.extend(is_mandates.then(|| retraction.party.clone()));
                 if due_at <= now {
                     due_at = now.plus(SEND_AGAIN_AFTER);
-                    sends.push(submission);
+                    sends.extend([whole].into_iter().chain(alone));
                 }
             }
             left.push((retraction, due_at));
@@ -136,7 +136,7 @@ impl Retraction {
         &self,
         db: &dyn Read,
         context: &Context,
-    ) -> Result<Option<Submission>, DeskError> {
+    ) -> Result<Option<Withdrawal>, DeskError> {
         let desk = Desk::new(db, context)?;
         let (grantee, instruments) = match &self.of {
             Consent::Mandates { grantee, instruments } => (grantee, instruments),
@@ -144,7 +144,7 @@ impl Retraction {
                 let Cancelling::Send(withdrawal) = desk.cancel(&self.party, key)? else {
                     return Ok(None);
                 };
-                return Ok(Some(withdrawal.whole));
+                return Ok(Some(withdrawal));
             }
         };
         let listed = instruments.iter().filter(|it| context.directory.issuer(it).is_ok());
@@ -161,6 +161,6 @@ impl Retraction {
             expires_at: desk.default_expiry(),
         };
         let is_owed = is_on_file && desk.mandates_changed_at(&change)?.is_none();
-        is_owed.then(|| desk.change_mandates(&change)).transpose()
+        is_owed.then(|| desk.change_or_withdrawal(&change)).transpose()
     }
 }

@@ -1,11 +1,14 @@
 //! A party cancels and revokes while the sequencer has no room for some of the nodes concerned.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use commit::{Ballot, Reason};
 use harbourline_simulator::hostile::Attack;
-use harbourline_simulator::stage::{member, party, trade};
+use harbourline_simulator::stage::{keys, member, party, trade};
 use ledger::{Amount, InstructionState, MandateTerms, Obstacle, Offset, Outcome, Rights};
+use participant::{Effects, Participant};
+use stream::{Batch, MemberId, Position};
 
 use crate::Scene;
 use crate::instructions::{assemble, ballots, contributions};
@@ -105,4 +108,48 @@ fn a_revocation_that_reaches_the_issuer_late_leaves_a_later_grant_with_its_whole
         scene.stage.have_no_room_for(&["mint"]);
         scene.stage.revoke("a", "b");
     }
+}
+
+/// Gives a copy of the node of `a` what the log has for it.
+fn read(core: &mut Participant, scene: &Scene) -> Effects {
+    let unread = scene.stage.log.iter().filter(|it| it.timestamp > core.position().offset);
+    let deliveries =
+        unread.filter_map(|it| it.submission.delivery_to(member("a"), it.sender, it.timestamp));
+    let through = Position { offset: scene.stage.now(), ..Position::default() };
+    let batch = Batch { deliveries: deliveries.collect(), through };
+    core.on_batch(&batch, &|_, _| Ok(Vec::new())).unwrap()
+}
+
+fn copy_of_a(scene: &Scene) -> Participant {
+    let (disk, governance) = (Arc::new(scene.stage.disk("a")), keys(MemberId::GOVERNANCE).public());
+    Participant::open(member("a"), keys(member("a")), governance, disk).unwrap()
+}
+
+#[test]
+fn a_member_that_has_no_room_keeps_no_node_from_repeating_what_a_resumed_log_has_lost() {
+    let [mut lost, mut resumed] = [(); 2].map(|()| {
+        let mut scene = Scene::where_a_trusts_mallory();
+        let own = trade("mallory/t1", "a pays mallory 10 EUR");
+        scene.stage.instruct_within(HOUR, "a", own).unwrap();
+        scene
+    });
+    let mut core = copy_of_a(&lost);
+    assert!(lost.stage.cancel("a", "mallory/t1").unwrap());
+    lost.stage.revoke("a", "mallory");
+    let retractions = read(&mut core, &lost).retractions;
+
+    let (mut core, before) = (copy_of_a(&resumed), mandates(&resumed));
+    core.repeat(retractions.into_iter().collect());
+    core.on_head(resumed.stage.now());
+    resumed.stage.have_no_room_for(&["mallory"]);
+    for _ in 0..5 {
+        for notice in read(&mut core, &resumed).notices {
+            resumed.stage.send(member("a"), notice);
+        }
+        wait(&mut resumed);
+    }
+    assert!(core.has_caught_up() && !core.is_repeating());
+    assert_eq!(mandates(&resumed), before - 1);
+    let state = resumed.stage.instruction("a", "mallory/t1").unwrap().state;
+    assert_eq!(state, InstructionState::Cancelled);
 }
