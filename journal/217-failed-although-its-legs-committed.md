@@ -16,3 +16,8 @@ If the instruction had been cancelled or had expired, the thief forces a choice 
 **Which tests show it.** In `simulator/tests/hostile/missing_legs.rs`: `an_instruction_whose_legs_committed_unseen_has_settled_and_never_shows_another_end`, which replaces the test that demanded `ID_CONFLICT`, and the two after it.
 
 **What it cost.** The stored flight and instruction changed their format, and an instruction that names its sides takes 32 bytes more. `ID_CONFLICT` is shown one round later.
+
+**A case that the fix missed.** An instruction took its answer from whichever trade its id showed, and after a theft that may be another. A party whose attempt had committed under an id that a thief had used first
+was told `REFUSED` when it repeated its `Instruct`, if the thief's trade did not name it. Obeying that would pay twice. If the thief's trade did name it, the party was given that trade's legs as its own. And an instruction that had failed
+was answered with a later stolen commit of other legs. The answer now comes from the instruction's own last attempt (`Desk::last_attempt`). `an_instruction_that_settles_under_an_id_which_shows_another_commit_answers_with_its_own`
+and the test after it fail without that. `GetTrade` and `GetReceipt` still give the id's first commit.

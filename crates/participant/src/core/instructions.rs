@@ -275,7 +275,7 @@ impl Step<'_> {
                 }
                 continue;
             };
-            attempt.outcome = Some((outcome, now));
+            *attempt = Attempt { requested_at, outcome: Some((outcome, now)) };
             life.is_held_back &= matches!(outcome, Outcome::Aborted(Code::TimedOut));
             self.diary.waitlists.on_outcome(&case, now);
             let state = match outcome {

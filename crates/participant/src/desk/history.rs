@@ -1,7 +1,8 @@
 //! What became of a party's trades.
 
 use ledger::{
-    InFlight, InstructionState, Leg, Offset, Party, Term, TradeKey, TradeState, TradeStatus, Update,
+    InFlight, InstructionState, Leg, Offset, Outcome, Party, Term, TradeKey, TradeState,
+    TradeStatus, Update,
 };
 use store::StoreError;
 
@@ -94,8 +95,16 @@ impl Desk<'_> {
         let Some((outcome, offset)) = record.outcome() else {
             return Ok(TradeState::Pending);
         };
-        let requested_at = record.requested_at;
-        let place = UpdatePlace { offset, requested_at };
+        self.decided(party, key, outcome, UpdatePlace { offset, requested_at: record.requested_at })
+    }
+
+    pub(super) fn decided(
+        &self,
+        party: &Party,
+        key: &TradeKey,
+        outcome: Outcome,
+        place @ UpdatePlace { offset, requested_at }: UpdatePlace,
+    ) -> Answer<TradeState> {
         if self.pruned_through(party)? < offset {
             let entry = self.entry(party, place)?;
             return Ok(TradeState::Decided(self.to_update(&entry, place)?));

@@ -129,7 +129,7 @@ impl Desk<'_> {
         let (legs, named) = side.map(|it| (it.legs, it.sides)).unwrap_or_default();
         status.legs = legs;
         if life.state == InstructionState::Settled
-            && let Some(TradeState::Decided(update)) = self.conclusion(&case)?
+            && let Some(TradeState::Decided(update)) = self.last_attempt(&case, &life)?
         {
             status.legs.extend(update.legs.into_iter().filter(|leg| leg.has_side(&case.0)));
         }

@@ -4,13 +4,13 @@
 use std::time::Duration;
 
 use ledger::{
-    Code, Coordination, Instruction, InstructionState, Offset, Outcome, Problem, Term, TradeKey,
-    TradeState,
+    Attempt, Code, Coordination, Instruction, InstructionState, Offset, Outcome, Problem, Term,
+    TradeKey, TradeState,
 };
 use seal::{Authority, SidesDigest, TermsHash};
 
 use super::{Answer, Desk};
-use crate::schema::{Case, LIVES, Life, Side, TRADES};
+use crate::schema::{Case, LIVES, Life, Side, TRADES, UpdatePlace};
 
 /// An instruction and a coordination that are given together have expiries that differ by less.
 const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(3);
@@ -118,12 +118,26 @@ impl Desk<'_> {
             (_, Some(InstructionState::Cancelled)) => return Err(cancelled().into()),
             (_, Some(InstructionState::Expired)) => TradeState::Refused,
             (_, Some(InstructionState::OVERLOADED)) => TradeState::Overloaded,
-            (_, Some(_)) => self.conclusion(case)?.unwrap_or(TradeState::Refused),
+            (_, Some(_)) => self.last_attempt(case, life)?.unwrap_or(TradeState::Refused),
         }))
     }
 
+    /// The trade with which an instruction has settled or failed. After a theft, the id may show another.
+    pub(super) fn last_attempt(
+        &self,
+        (party, key): &Case,
+        life: &Life,
+    ) -> Answer<Option<TradeState>> {
+        let Some(&Attempt { requested_at, outcome: Some((outcome, offset)) }) =
+            life.attempts.last()
+        else {
+            return Ok(None);
+        };
+        self.decided(party, key, outcome, UpdatePlace { offset, requested_at }).map(Some)
+    }
+
     /// The state of the party's trade that decides the id, if there is one.
-    pub(super) fn conclusion(&self, (party, key): &Case) -> Answer<Option<TradeState>> {
+    fn conclusion(&self, (party, key): &Case) -> Answer<Option<TradeState>> {
         let record = TRADES
             .get(self.db, key)?
             .filter(|it| it.is_conclusive() && it.has_party(party, &self.context.names));

@@ -247,6 +247,49 @@ fn an_attempt_whose_id_a_stolen_commit_has_taken_still_ends_its_instruction() {
     }
 }
 
+/// A refusal would have the client pay again under a new id.
+#[test]
+fn an_instruction_that_settles_under_an_id_which_shows_another_commit_answers_with_its_own() {
+    for payer in ["neighbour", "a"] {
+        let mut scene = Scene::new();
+        let neighbour = Change::AddParty { party: party("neighbour"), host: "a".into() };
+        scene.stage.govern(&neighbour).unwrap();
+        scene.stage.brief_the_hostile();
+        scene.stage.fund("neighbour", "10 EUR");
+        let draft = instructed(&mut scene, payer, false);
+        scene.stage.pause("mint");
+        let attempt = scene.stage.hostile().request(&draft);
+        scene.send(attempt);
+        scene.stage.steal_keys("a");
+        scene.attack(Attack::AsItIs, "mallory/t1", "mallory issues a 1 JUNK");
+        scene.stage.wake("mint");
+
+        let own = trade("mallory/t1", &format!("{payer} pays mallory 10 EUR"));
+        let repeated = scene.stage.instruct(payer, own.clone()).unwrap();
+        let TradeState::Decided(update) = repeated else { panic!("{payer} is told {repeated:?}") };
+        assert_eq!((update.outcome, &update.legs), (Outcome::Committed, &own.legs));
+        let status = scene.stage.instruction(payer, "mallory/t1").unwrap();
+        assert_eq!((status.state, status.legs), (InstructionState::Settled, own.legs));
+    }
+}
+
+#[test]
+fn an_instruction_that_has_failed_is_not_answered_with_a_stolen_commit_of_other_legs() {
+    let (mut scene, own) = (Scene::new(), trade("mallory/t1", "a pays mallory 10 EUR"));
+    scene.stage.trust("c", "a", Amount::MAX);
+    scene.stage.submit(&trade("a/all", "a pays c 100 EUR")).unwrap();
+    let draft = instructed(&mut scene, "a", false);
+    let attempt = scene.stage.hostile().request(&draft);
+    scene.send(attempt);
+    let failure = scene.stage.instruct("a", own.clone()).unwrap();
+    assert_eq!(failure.problem().map(|it| it.code), Some(Code::InsufficientFunds));
+
+    scene.stage.steal_keys("a");
+    scene.attack(Attack::AsItIs, "mallory/t1", "mallory issues a 1 JUNK");
+    assert_committed(&scene.stage, "mallory/t1", &["a"]);
+    assert_eq!(scene.stage.instruct("a", own).unwrap(), failure);
+}
+
 #[test]
 fn a_node_answers_no_read_until_it_has_every_leg_even_across_a_restart_and_a_rotation() {
     let mut scene = scene();
