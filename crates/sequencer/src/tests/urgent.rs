@@ -76,6 +76,17 @@ fn a_reader_that_does_not_report_holds_up_no_withdrawal() {
 }
 
 #[test]
+fn a_withdrawal_goes_alone_if_a_reader_has_no_room_even_for_what_is_urgent() {
+    let mut world = World::new(3, SMALL, 0);
+    let member = world.join_from_the_beginning(2, 0);
+    world.say(member, "first");
+    world.send(member, submission(Class::Starts, vec![0; 3 << 20], &[3]));
+    world.run_ms(100);
+    (0..3).for_each(|_| world.send(member, submission(Class::Urgent, vec![0; 100 << 10], &[3])));
+    assert!(!withdraw(&mut world, member, 2, 3, 1));
+}
+
+#[test]
 fn a_member_that_fills_the_spare_room_blocks_no_withdrawal_and_is_kept_only_so_many() {
     let mut world = World::new(3, Retention { spare_bytes: 16 << 10, ..SMALL }, 0);
     let member = world.join_from_the_beginning(2, 0);
