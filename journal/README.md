@@ -29,6 +29,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Fewer rounds** | [early verdicts, and a mediator on several threads](early-verdicts.md) |
 | **Instructions that wait** | [one kind of instruction](one-kind-of-instruction.md) |
 | **Closing blind spots** | [waiting calls as a core](calls-as-a-core.md), [starved machines](starved-machines.md) |
+| **The core and the lanes, attacked** | [three faults beside the fixes, and what held](attacking-the-core-and-the-lanes.md) |
 | **Attacking instructions** | [the life cycle, with fresh eyes](attacking-instructions.md) |
 | **Instructions under pressure** | [overload, and contributions that nobody asked for](instructions-under-overload.md), [reporting overload in time](reporting-overload-in-time.md) |
 | **Machines that limp** | [who judges, and what moves](machines-that-limp.md) |
