@@ -11,3 +11,7 @@ How far back that backup needs the log is kept in the store's label, so a restar
 **Which tests show it.** `a_replica_that_is_refused_room_promises_its_last_backup_for_as_long_as_that_is_sound` and `a_growing_archive_does_not_crowd_out_the_backups_that_would_let_it_be_pruned`. This was seen to fail without the fix.
 
 **What it cost.** A refused turn makes one more listing. An object server walks the archive, once a second at most, for each member that is near its threshold. Once the archive has more than a third of the disk, a member may fill the rest.
+
+**Two cases that the first fix missed.** A replica that had restored its own backup, and was then refused room, promised nothing, since its label lacked the record of how far back that backup needs the log. It now takes the decision timeout for that.
+And an idle replica withdrew its promise when a full share refused a voucher (bug 314). That now counts as a refused upload. `a_replica_that_has_restored_its_own_backup_promises_that_while_it_is_refused_room` and
+`a_replica_that_has_no_room_for_a_voucher_still_promises_its_last_backup` failed before.

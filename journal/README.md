@@ -75,6 +75,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 121: [a machine that ran on from a snapshot voted at once](121-a-snapshot-with-memory-votes-at-once.md)
 - 122: [one member that was down held the whole archive](122-a-member-that-is-down-holds-the-archive.md)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
+- 175: [a replaced object store forgot a twin's longer history](175-a-replaced-store-forgets-the-longer-history.md)
+- 194: [a twin deleted the backup that stood in for a replica's anchor](194-a-twin-deletes-what-stood-in-for-an-anchor.md)
 
 **A client was told something untrue.**
 

@@ -5,6 +5,9 @@
 //!
 //! **Invariant.** A backup is pinned from before it is named as the anchor until a later one has been.
 //! A replica that starts cannot know which one it last named, so it pins all that may be.
+//!
+//! The anchor may lag behind the newest backup within the archive. That is pinned too, since a twin that
+//! lacks room gives up its own anchor for it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +25,9 @@ pub struct Anchors {
     present: Backup,
     /// Oldest first. Only one is added at a time, so that they take little room while the archive stands still.
     candidates: VecDeque<Backup>,
+    newest_within: Timestamp,
+    /// The offset of each backup beyond the archive, oldest first.
+    beyond: VecDeque<Timestamp>,
 }
 
 impl Anchors {
@@ -29,12 +35,19 @@ impl Anchors {
     pub fn among(mut offsets: Vec<Timestamp>, decision_timeout: Duration) -> Self {
         offsets.sort_unstable();
         let backup = |offset: Timestamp| Backup { offset, covers: offset.minus(decision_timeout) };
-        Self { present: Backup::default(), candidates: offsets.into_iter().map(backup).collect() }
+        Self {
+            present: Backup::default(),
+            candidates: offsets.iter().copied().map(backup).collect(),
+            newest_within: Timestamp::ZERO,
+            beyond: offsets.into(),
+        }
     }
 
     pub fn advance(&mut self, archived_through: Timestamp) {
         let within = self.candidates.partition_point(|it| it.offset <= archived_through);
         self.present = self.candidates.drain(..within).next_back().unwrap_or(self.present);
+        let within = self.beyond.partition_point(|offset| *offset <= archived_through);
+        self.newest_within = self.beyond.drain(..within).next_back().unwrap_or(self.newest_within);
     }
 
     /// Takes note of the newest backup, and returns how far the anchor covers the log.
@@ -44,6 +57,9 @@ impl Anchors {
         covers: Timestamp,
         archived_through: Timestamp,
     ) -> Timestamp {
+        if self.beyond.back().is_none_or(|last| *last < offset) {
+            self.beyond.push_back(offset);
+        }
         if offset <= archived_through {
             (self.present, self.candidates) = (Backup { offset, covers }, VecDeque::new());
         } else if self.candidates.is_empty() {
@@ -53,6 +69,7 @@ impl Anchors {
     }
 
     pub fn pinned(&self) -> Vec<Timestamp> {
-        self.candidates.iter().chain([&self.present]).map(|it| it.offset).collect()
+        let anchors = self.candidates.iter().chain([&self.present]).map(|it| it.offset);
+        anchors.chain([self.newest_within]).collect()
     }
 }

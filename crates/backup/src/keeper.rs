@@ -139,7 +139,10 @@ impl Keeper {
             return Ok(None);
         }
         let held = self.look_for_holds(now, vault).await?;
-        let last = self.writer.fall_back(vault, store, self.archived_through).await?;
+        let last = self
+            .writer
+            .fall_back(vault, store, self.archived_through, self.decision_timeout)
+            .await?;
         Ok(last.map(|(through, ceiling)| (through, self.promise(through, ceiling, held))))
     }
 

@@ -21,6 +21,7 @@
 //! **Why a stolen seed forges nothing after a rotation:** a restore takes only a catalog under the
 //! announced keys, whose hashes fix every byte of its parts. A replica adds one as soon as it has read
 //! the rotation. From when it has the new seed until then, it vouches for each catalog with that seed.
+//! Whoever makes the seed vouches for the last one that the replica's own disk names.
 //!
 //! Nothing here has a clock, a thread or a runtime. Over an in-memory object store, every future is
 //! ready at its first poll.
@@ -45,7 +46,7 @@ pub use parts::Inline;
 pub use periods::Periods;
 pub use progress::{OWN_ROWS, last_change, reach, record, record_idle};
 pub use restore::{Restored, restore};
-pub use vault::{Damage, Vault};
+pub use vault::{Damage, Vault, voucher_for_last_backup};
 pub use writer::{Advanced, Limits, Writer};
 
 /// Nothing is lost, and the same call can be made again.

@@ -2,24 +2,37 @@
 //!
 //! Any replica may have to restore a twin's backup, so each keeps the longest of the member's periods
 //! on its disk. It says what its own is with an empty object, `periods/REPLICA-SECONDS`, which stays
-//! while the replica is down.
+//! while the replica is down. The object store may be replaced meanwhile, so the caller keeps what it
+//! learns here in its own store, and with that in its backups.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use object_store::path::Path;
+use serde::{Deserialize, Serialize};
 
 use crate::{BackupError, Vault};
 
 const PERIODS: &str = "periods";
 
-/// What one run of a replica has seen of its twins' periods, in seconds.
-#[derive(Default)]
+/// The period of each of a member's replicas, in seconds, as it was last seen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Periods(BTreeMap<u8, u32>);
 
 impl Periods {
-    /// Publishes the replica's own period, and returns the longest. A twin's still counts once its
+    pub fn longest(&self) -> Duration {
+        Duration::from_secs(self.0.values().copied().max().unwrap_or_default().into())
+    }
+
+    /// These, and those of `earlier` for the replicas of which these say nothing.
+    pub fn or(&self, mut earlier: Self) -> Self {
+        earlier.0.extend(&self.0);
+        earlier
+    }
+
+    /// Publishes the replica's own period, and learns its twins'. A twin's still counts once its
     /// object has gone, since the store may have been replaced while that twin was down.
-    pub async fn exchange(&mut self, vault: &Vault, own: u32) -> Result<u32, BackupError> {
+    pub async fn exchange(&mut self, vault: &Vault, own: u32) -> Result<(), BackupError> {
         vault.check().await?;
         let paths = vault.paths_in(PERIODS).await?;
         vault.check_label().await?;
@@ -28,7 +41,7 @@ impl Periods {
             vault.check_version().await?;
             vault.touch(&path_of(own)).await?;
         }
-        let mut listed = BTreeMap::new();
+        let mut listed = BTreeMap::from([(vault.replica, own)]);
         for (replica, seconds) in paths.iter().filter_map(parse) {
             if replica != vault.replica {
                 let longest = listed.entry(replica).or_default();
@@ -38,7 +51,7 @@ impl Periods {
             }
         }
         self.0.extend(listed);
-        Ok(self.0.values().copied().fold(own, u32::max))
+        Ok(())
     }
 }
 

@@ -48,7 +48,12 @@ pub fn label_with_ceiling(tip: Name, ceiling: Timestamp) -> Vec<u8> {
 
 /// `None` unless the store has made its last backup itself.
 pub fn ceiling(store: &LsmStore) -> Option<Timestamp> {
-    postcard::from_bytes::<(Name, Timestamp)>(&store.label()).ok().map(|(_, ceiling)| ceiling)
+    last_made(&store.label()).map(|(_, ceiling)| ceiling)
+}
+
+/// The backup and its ceiling, if this is the label of the store that made it.
+pub fn last_made(label: &[u8]) -> Option<(Name, Timestamp)> {
+    postcard::from_bytes(label).ok()
 }
 
 pub fn read_label(label: &[u8]) -> Result<Name, StoreError> {

@@ -14,9 +14,9 @@ use shell::version;
 use store::lsm::{Run, RunHead, Table};
 use stream::{Abandoned, MemberId, Timestamp};
 
-use crate::BackupError;
 use crate::names::{self, Hash, Listing, Name, PARTS, PartName, Voucher};
 use crate::parts::sealed_bytes;
+use crate::{BackupError, progress};
 
 const KEY: Purpose = "harbourline backup";
 const UNVOUCHED: &str = "BACKUP_UNVOUCHED";
@@ -63,6 +63,8 @@ pub struct Vault {
     /// For the vouchers of the announced keys, and for those of keys that may be announced next.
     voucher_key: SymmetricKey,
     next_voucher_keys: Vec<SymmetricKey>,
+    /// Those that are kept with the keys, and not in the object store.
+    kept_vouchers: Vec<Voucher>,
     is_vouched_for: Arc<dyn Fn(&str) -> bool + Send + Sync>,
     /// A node always has one. A tool that only reads can do without.
     guard: Option<Arc<Guard>>,
@@ -88,6 +90,7 @@ impl Vault {
             key_epoch: 0,
             voucher_key: keys.own_key(VOUCHER_KEY),
             next_voucher_keys: Vec::new(),
+            kept_vouchers: Vec::new(),
             is_vouched_for: Arc::new(|_| false),
             abandoned: Vec::new(),
             guard: None,
@@ -120,6 +123,11 @@ impl Vault {
         Self { next_voucher_keys: keys.collect(), ..self }
     }
 
+    /// A restore then also counts these `lines`, each of which [`voucher_for_last_backup`] has made.
+    pub fn with_vouchers(self, lines: &str) -> Self {
+        Self { kept_vouchers: lines.lines().filter_map(Voucher::from_path).collect(), ..self }
+    }
+
     pub(crate) fn vouchers_for(&self, tip: &Name) -> Vec<Voucher> {
         self.next_voucher_keys.iter().map(|key| voucher(key, tip)).collect()
     }
@@ -131,8 +139,10 @@ impl Vault {
 
     /// Whether this catalog may be restored. It holds its tables' hashes, and so vouches for them.
     pub(crate) fn trusts(&self, tip: &Name, vouchers: &[Voucher]) -> bool {
+        let voucher = voucher(&self.voucher_key, tip);
         tip.key_epoch == self.key_epoch
-            || vouchers.contains(&voucher(&self.voucher_key, tip))
+            || vouchers.contains(&voucher)
+            || self.kept_vouchers.contains(&voucher)
             || (self.is_vouched_for)(&tip.to_path())
     }
 
@@ -386,6 +396,13 @@ impl Vault {
 /// Every member may read the label, so that can succeed with credentials that open nothing else.
 fn is_refusal(error: &Error) -> bool {
     matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
+}
+
+/// For whoever makes a member's `next` keys: a voucher for the backup that the store with this `label` made last.
+/// There is none for a backup that the store was only restored from, which may have been a forgery.
+pub fn voucher_for_last_backup(label: &[u8], next: &SecretKeys) -> Option<String> {
+    let (tip, _) = progress::last_made(label)?;
+    Some(voucher(&next.own_key(VOUCHER_KEY), &tip).to_path())
 }
 
 fn voucher(key: &SymmetricKey, tip: &Name) -> Voucher {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use store::lsm::{Run, RunHead, Table, View};
 use store::{LsmStore, Store, StoreError};
@@ -151,6 +152,7 @@ impl Writer {
         vault: &Vault,
         store: &LsmStore,
         archived_through: Timestamp,
+        decision_timeout: Duration,
     ) -> Result<Option<(Timestamp, Timestamp)>, BackupError> {
         let Some(tip) = progress::tip(store)? else { return Ok(None) };
         if tip.replica != vault.replica {
@@ -160,7 +162,9 @@ impl Writer {
         let mut checked = self.look(vault, store, Some(tip)).await?;
         let is_sound = self.catalog.as_ref().is_some_and(|runs| self.is_sound(vault, runs));
         let stands = is_sound && tip.key_epoch == vault.key_epoch;
-        let ceiling = progress::ceiling(store).filter(|_| stands);
+        // A restored store lacks that record, but no request stays undecided for longer than the timeout.
+        let ceiling = progress::ceiling(store).unwrap_or(tip.offset.minus(decision_timeout));
+        let ceiling = Some(ceiling).filter(|_| stands && !store.label().is_empty());
         if checked.is_ok() && ceiling.is_some() {
             checked = self.scrub(vault, store, tip).await?;
         }
@@ -273,8 +277,9 @@ impl Writer {
             }
         }
         let Some(tip) = tip else { return Ok(Advanced::BackedUp(Timestamp::ZERO)) };
-        self.is_uploading = false;
+        self.is_uploading = true;
         self.vouch(vault, tip).await?;
+        self.is_uploading = false;
         let scrubbed = self.scrub(vault, store, tip).await?;
         if scrubbed.is_err() {
             // Whatever took one object may have taken others.

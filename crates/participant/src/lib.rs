@@ -41,7 +41,9 @@ pub use desk::{
     Progress, Subscription, outline,
 };
 pub use inspect::{Inspection, inspect};
-pub use node::{ApiConfig, BackupConfig, Config, api_authority, run};
+pub use node::{
+    ApiConfig, BackupConfig, Config, VOUCHERS_FILE, api_authority, run, voucher_for_last_backup,
+};
 pub use notice::{CommitOffsets, Notice, SharedLegs, Word};
 pub use reconcile::{
     Author, Digest, ROUNDS_PER_SCRUB, Reconciled, Reconciler, Statement, StatementPage,

@@ -50,7 +50,7 @@ use stream::MemberId;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-pub use self::backups::BackupConfig;
+pub use self::backups::{BackupConfig, VOUCHERS_FILE, voucher_for_last_backup};
 pub use self::certificates::api_authority;
 use self::shared::Shared;
 

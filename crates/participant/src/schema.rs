@@ -9,6 +9,7 @@ mod updates;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use backup::Periods;
 use bytes::Bytes;
 use commit::Roster;
 use ledger::{
@@ -63,6 +64,8 @@ pub const UNSOLICITED: Table<MemberId, (u64, u64)> = Table::new(b'~');
 pub const PRUNED_THROUGH: Table<Party, Offset> = Table::new(b'G');
 /// Holdings can be read as of this offset and later ones. What only earlier reads need may be gone.
 pub const HORIZON: Table<(), Offset> = Table::new(b'Z');
+/// How much history each of the member's replicas keeps. Only a sweep reads it.
+pub const PERIODS: Table<(), Periods> = Table::new(b'%');
 
 pub const HOLDINGS: Table<Account, Holding> = Table::new(b'h');
 /// The keys of [`HOLDINGS`] the other way round, for issuers.

@@ -18,13 +18,14 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::time::Duration;
 
+use backup::Periods;
 use ledger::{InstructionChange, InstructionState, Offset, Party};
 use store::{Read, StoreError, Transaction};
 
 use crate::pool;
 use crate::schema::{
     Account, CHANGES, CHANGES_PRUNED, CONTRACTS, DIRECTORY, HOLDINGS, HORIZON, Holding,
-    INSTRUCTIONS, LATEST_UPDATES, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
+    INSTRUCTIONS, LATEST_UPDATES, PERIODS, POSITION, PRUNED_THROUGH, UNDO, UPDATES,
 };
 
 /// One pass over a store.
@@ -50,6 +51,7 @@ pub struct Pruning {
     updates: Option<(Party, Offset)>,
     /// Of one party, oldest first.
     changes: Vec<((Party, u64), InstructionChange)>,
+    periods: Option<Periods>,
 }
 
 impl Sweep {
@@ -143,8 +145,13 @@ fn consumed_keys(
 }
 
 impl Pruning {
+    /// A step that removes nothing, and records how much history the member's replicas keep.
+    pub(crate) fn of_periods(periods: Periods) -> Self {
+        Self { periods: Some(periods), ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.updates.is_none() && self.changes.is_empty()
+        self.updates.is_none() && self.changes.is_empty() && self.periods.is_none()
     }
 
     /// About how many rows it writes.
@@ -191,6 +198,9 @@ impl Pruning {
 
     /// For the one writer, whose state may be far ahead of the snapshot that the sweep saw.
     pub fn carry_out(self, db: &mut Transaction) -> Result<(), StoreError> {
+        if let Some(periods) = &self.periods {
+            PERIODS.put(db, &(), periods);
+        }
         if HORIZON.get(db, &())?.unwrap_or_default() < self.horizon {
             HORIZON.put(db, &(), &self.horizon);
         }

@@ -144,6 +144,11 @@ impl LsmStore {
         Ok(view)
     }
 
+    /// The label of a store that another process may have open. It changes nothing.
+    pub fn label_on(disk: Arc<dyn Disk>) -> Result<Vec<u8>, StoreError> {
+        Ok(Self::load(disk, Limits::default(), None)?.label())
+    }
+
     /// Makes a store of these runs on an empty disk, without any of their tables.
     pub fn create_from(disk: Arc<dyn Disk>, runs: &[Run], label: &[u8]) -> Result<(), StoreError> {
         let files = Files::new(disk);

@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::executor::block_on;
-use harbourline_backup::{HOLD_LAPSES_AFTER, Holder, Keeper, Need, Turn};
+use harbourline_backup::{HOLD_LAPSES_AFTER, Holder, Keeper, Need, Periods, Turn};
 use object_store::path::Path;
 use shell::objects::Label;
 use stream::Timestamp;
 
-use crate::node::{LIMITS, Node};
+use crate::node::{LIMITS, Node, keys};
 use crate::objects::Objects;
 use crate::stored_bytes;
 
@@ -19,6 +19,7 @@ struct Replica {
     keeper: Keeper,
     now: Duration,
     archived_through: Timestamp,
+    decision_timeout: Duration,
     /// As it was last promised.
     anchor: u64,
     /// What the sequencer was last told.
@@ -35,6 +36,7 @@ impl Replica {
             keeper: Keeper::new(LIMITS, HOLD_LAPSES_AFTER),
             now: Duration::ZERO,
             archived_through: Timestamp::MAX,
+            decision_timeout: Duration::ZERO,
             anchor: 0,
             told: 0,
             ceiling: Timestamp::MAX,
@@ -53,7 +55,7 @@ impl Replica {
         }
         self.now += Duration::from_secs(1);
         loop {
-            self.keeper.follow_log(self.archived_through, Duration::ZERO);
+            self.keeper.follow_log(self.archived_through, self.decision_timeout);
             let turn = self.keeper.take_turn(
                 self.now,
                 Ok(&self.node.vault),
@@ -398,4 +400,65 @@ fn an_idle_replica_deletes_the_anchor_that_a_later_one_has_replaced() {
     replica.archived_through = Timestamp::MAX;
     (0..3).for_each(|_| _ = replica.work(0).unwrap());
     assert!(!objects.ending_in("backup").contains(&anchor));
+}
+
+#[test]
+fn a_replica_learns_of_a_twins_new_period_however_many_backups_it_has_taken_since_it_last_asked() {
+    let (_, mut replica, twin) = twins();
+    let (vault, mut periods) = (replica.node.vault.clone().guarded("ours"), Periods::default());
+    for seconds in [40, 50, 60] {
+        (0..6).for_each(|_| _ = replica.work(3).unwrap());
+        block_on(Periods::default().exchange(&twin.node.vault, seconds)).unwrap();
+        block_on(periods.exchange(&vault, 12)).unwrap();
+        assert_eq!(periods.longest(), Duration::from_secs(seconds.into()));
+    }
+}
+
+#[test]
+fn a_replica_that_has_no_room_for_a_voucher_still_promises_its_last_backup() {
+    let (objects, mut replica, _) = twins();
+    replica.work(3).unwrap();
+    objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
+    objects.is_jammed.store(true, Relaxed);
+    replica.node.vault = replica.node.vault.clone().with_next_keys([&keys(99)]);
+    for _ in 0..3 {
+        assert!(replica.work(0).unwrap_err().contains("full"));
+        assert_eq!(replica.told, 3);
+    }
+}
+
+#[test]
+fn a_replica_that_has_restored_its_own_backup_promises_that_while_it_is_refused_room() {
+    let (objects, mut replica, _) = twins();
+    replica.work(6).unwrap();
+    replica.node.restore_lazily();
+    replica.restart();
+    objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
+    replica.decision_timeout = Duration::from_micros(2);
+    for _ in 0..3 {
+        assert!(replica.work(3).unwrap_err().contains("full"));
+        assert_eq!(replica.told, 4);
+    }
+}
+
+/// The log has been pruned to the anchor that was given up, which is later than the twin's own.
+#[test]
+fn a_backup_within_the_archive_stays_once_a_twin_has_given_up_its_anchor_for_it() {
+    let (objects, mut ahead, mut behind) = twins();
+    (ahead.archived_through, behind.archived_through) = (Timestamp::ZERO, Timestamp(20));
+    (0..10).for_each(|_| _ = ahead.work(3).unwrap());
+    behind.work(15).unwrap();
+    ahead.archived_through = Timestamp(20);
+    ahead.work(3).unwrap();
+    assert_eq!((ahead.anchor, behind.anchor), (3, 15));
+
+    behind.node.restore_lazily();
+    behind.restart();
+    objects.quota_bytes.store(0, Relaxed);
+    behind.work(0).unwrap_err();
+    objects.quota_bytes.store(u64::MAX, Relaxed);
+    (0..300).for_each(|_| _ = ahead.work(3).unwrap());
+    let offset = |it: Path| it.filename().unwrap()[..20].parse::<u64>().unwrap();
+    let offsets = Vec::from_iter(objects.ending_in("backup").into_iter().map(offset));
+    assert!(offsets.iter().any(|it| (15..=20).contains(it)), "{offsets:?}");
 }

@@ -146,7 +146,7 @@ impl Node {
     }
 }
 
-fn keys(seed: u64) -> SecretKeys {
+pub fn keys(seed: u64) -> SecretKeys {
     SecretKeys::derive(&Seed::random(&mut ChaCha8Rng::seed_from_u64(seed)))
 }
 

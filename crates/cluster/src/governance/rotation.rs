@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use commit::Announcement;
@@ -18,9 +19,11 @@ use super::{Approve, Governance, Made, Motion, PATIENCE, READING_PATIENCE};
 use crate::files::{self, Readers};
 use crate::processes::POLL_INTERVAL;
 use crate::token::{renew_profiles, write_api_authority};
-use crate::{ClusterError, Node, NodeFile, Role};
+use crate::{ClusterError, Node, NodeFile, Role, RoleConfig};
 
 const PROOF: Purpose = "harbourline new keys";
+/// A disk that hangs must not hold up a rotation.
+const DISK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What a member sends to governance. It is no secret, but must not be changed on its way.
 #[derive(Debug, Serialize, Deserialize)]
@@ -116,6 +119,12 @@ pub fn new_keys(node_files: &[PathBuf]) -> Result<NewKeys, ClusterError> {
         seeds.extend(lines);
     }
     let keys = SecretKeys::derive(&seed);
+    for node_file in node_files {
+        // A running node soon vouches for itself, and for any other its operator can.
+        if let Err(error) = vouch_for_last_backup(node_file, &seed) {
+            tracing::warn!(%error, "cannot vouch for the node's last backup");
+        }
+    }
     let held = chains.iter().flat_map(Keychain::iter).map(|it| Fingerprint(it.public().signing));
     let files = SeedFiles { count: paths.len(), new_seed, seeds, held: held.collect() };
     let folder = seed_files[0].1.with_file_name("");
@@ -130,6 +139,19 @@ pub fn new_keys(node_files: &[PathBuf]) -> Result<NewKeys, ClusterError> {
     made.signatures =
         [&**first, &keys].map(|it| hex::encode(it.sign(PROOF, &made.statement().0).to_bytes()));
     Ok(made)
+}
+
+/// Notes beside a participant's seed file, which outlasts its disk, that the new `seed` trusts the last
+/// backup that the disk names.
+fn vouch_for_last_backup(node_file: &Path, seed: &Seed) -> Result<(), ClusterError> {
+    let RoleConfig::Participant(config) = NodeFile::load(node_file)?.role else { return Ok(()) };
+    let (folder, keys) = (node_file.with_file_name(""), SecretKeys::derive(seed));
+    let (data_dir, (found, finding)) = (folder.join(config.data_dir), mpsc::channel());
+    std::thread::spawn(move || found.send(participant::voucher_for_last_backup(&data_dir, &keys)));
+    let Ok(Some(voucher)) = finding.recv_timeout(DISK_PATIENCE) else { return Ok(()) };
+    let path = folder.join(config.seed).with_file_name(participant::VOUCHERS_FILE);
+    let earlier = fs::read_to_string(&path).unwrap_or_default();
+    files::replace(&path, &format!("{earlier}{voucher}\n"), Readers::Anyone)
 }
 
 fn seed_file(node_file: &Path) -> Result<(MemberId, PathBuf), ClusterError> {

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::num::NonZero;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use client::{Holdings, ReadAt, TradeQuery};
@@ -16,7 +16,7 @@ use shell::{Health, ObjectStoreConfig};
 use tokio::time::timeout;
 
 use crate::business::{Business, Objects, consortium};
-use crate::disks::{bytes_in, limit_files, wipe};
+use crate::disks::{bytes_in, files, limit_files, wipe};
 use crate::support::trading::{commit, fund, leg, party, trade};
 use crate::support::{self, TestCluster, eager, eventually};
 
@@ -133,6 +133,60 @@ async fn a_replica_keeps_its_longer_history_though_it_restores_the_backup_of_a_f
     test.bring_up(MINDFUL).await;
     assert!(business.times_logged(MINDFUL, "restored a backup") > restores);
     test.nodes.kill(FORGETFUL).unwrap();
+    assert_eq!(business.books(FORGETFUL, early).await, books);
+}
+
+/// The new object store says nothing of the twin that is down, and the other has only its own backup to go by.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_twins_longer_history_outlasts_the_object_store_and_the_forgetful_replicas_disk() {
+    const FORGETFUL: &str = "bank-a";
+    const MINDFUL: &str = "bank-a-1";
+    let mut participants = support::participants();
+    participants.iter_mut().find(|it| it.name == FORGETFUL).unwrap().replicas = 2;
+    let consortium = Consortium::local(3, participants, support::instruments()).unwrap();
+    let business = Business::open(Objects::Directory, eager(consortium)).await;
+    let test = &business.test;
+    let early = business.more_commits(5).await;
+    let books = business.books(FORGETFUL, early).await;
+    let (me, share) = (party(FORGETFUL), business.objects_folder());
+    let is_period = |file: &PathBuf| file.ends_with("periods/1-604800");
+    let is_published = async || files(&share).iter().any(is_period).then_some(());
+    eventually("the mindful twin has said what it keeps", is_published).await;
+    let has_forgotten = async |offset| {
+        let client = test.client(FORGETFUL).await;
+        eventually("the forgetful twin has forgotten", async || {
+            let problem = client.follow(&me, Offset::ZERO).next().await?.err()?;
+            problem.earliest_offset.filter(|it| *it > offset)
+        })
+        .await;
+    };
+    let has_backed_up = async || {
+        let at = business.more_commits(5).await;
+        business.health_when(FORGETFUL, "it has a backup", |it| it.backed_up >= at.0).await;
+        at
+    };
+    test.nodes.kill(MINDFUL).unwrap();
+    test.nodes.kill(FORGETFUL).unwrap();
+    configure(test, FORGETFUL, |config| config.history_seconds = NonZero::new(1).unwrap());
+    test.bring_up(FORGETFUL).await;
+    has_forgotten(has_backed_up().await).await;
+
+    fs::rename(&share, share.with_extension("lost")).unwrap();
+    ["archive", "backups"].iter().for_each(|part| fs::create_dir_all(share.join(part)).unwrap());
+    let sequencer = test.cluster().node_file("sequencer-0");
+    support::success(support::harbourline().arg("label-store").arg(sequencer));
+    // The first of these may have been confirmed by the old store.
+    has_backed_up().await;
+    has_backed_up().await;
+    test.nodes.kill(FORGETFUL).unwrap();
+    wipe(&test.cluster().data_dir(FORGETFUL));
+    test.bring_up(FORGETFUL).await;
+    has_forgotten(has_backed_up().await).await;
+    has_backed_up().await;
+
+    test.nodes.kill(FORGETFUL).unwrap();
+    wipe(&test.cluster().data_dir(MINDFUL));
+    test.bring_up(MINDFUL).await;
     assert_eq!(business.books(FORGETFUL, early).await, books);
 }
 

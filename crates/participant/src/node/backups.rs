@@ -5,6 +5,8 @@
 
 use std::convert::Infallible;
 use std::num::NonZero;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use backup::{HOLD_LAPSES_AFTER, Keeper, Limits, Need, RENEW_EVERY, Turn, Vault};
@@ -12,19 +14,21 @@ use commit::Keyring;
 use envelope::{Keychain, SecretKeys};
 use serde::{Deserialize, Serialize};
 use shell::{Alarm, ObjectStoreConfig};
-use store::{Store, StoreError};
+use store::{Folder, LsmStore, Store, StoreError};
 use stream::Timestamp;
 
-use super::Config;
 use super::merger::MAX_REST;
 use super::metrics::METRICS;
 use super::shared::{Serving, Shared};
+use super::{Config, STORE_DIRECTORY};
 use crate::{Context, GROWING_TABLES};
 
 /// An object store that hangs takes minutes to fail a call.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
 /// The sequencers keep a node's envelopes until it reports its disk, so that cannot be as rare as backups may be.
 const MAX_UNREPORTED: Duration = Duration::from_secs(10);
+/// Beside the seed file, with a line from [`voucher_for_last_backup`] for each time that a seed was added.
+pub const VOUCHERS_FILE: &str = "vouchers";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,6 +68,13 @@ pub async fn open_vault(config: &Config, keys: &Keychain) -> Result<Vault, Strin
 
 pub fn with_keys(vault: Vault, keyring: &Keyring) -> Vault {
     vault.with_keys(keyring.keychain(), keyring.secret(), keyring.key_epoch())
+}
+
+/// Lets the node's last backup be restored once the `next` keys are announced, although the node may
+/// be frozen or down, or cut off from its object store. `None` if its disk names no backup of its own.
+pub fn voucher_for_last_backup(data_dir: &Path, next: &SecretKeys) -> Option<String> {
+    let disk = Arc::new(Folder::pinning(&data_dir.join(STORE_DIRECTORY)));
+    backup::voucher_for_last_backup(&LsmStore::label_on(disk).ok()?, next)
 }
 
 /// Newest first. Every member's first keys are announced, though the node may not have read that yet.

@@ -20,7 +20,7 @@ use store::{Folder, LsmStore, StoreError};
 use stream::{Event, Start, StreamError};
 use tokio_util::sync::CancellationToken;
 
-use super::backups::{limits, open_vault, with_keys};
+use super::backups::{VOUCHERS_FILE, limits, open_vault, with_keys};
 use super::fetcher::Fetcher;
 use super::reader::Stop;
 use super::shared::Shared;
@@ -96,12 +96,12 @@ pub fn open_store(
     }
     let open = || store_version::open(&directory, Arc::new(Fetcher::new(config, keys, stop)));
     let mut store = open()?;
-    let history = *shared.longest_history.lock();
+    let periods = shared.periods.borrow().clone();
     if std::mem::take(&mut findings.lacks_room)
-        && let Some(history) = history.filter(|_| store.is_whole())
+        && let Some(periods) = periods.filter(|_| store.is_whole())
     {
         let head = block_until(stop, head_of_the_log(config)).flatten().unwrap_or_default();
-        if let Err(error) = reserve::make_room(&config.data_dir, store, history, head) {
+        if let Err(error) = reserve::make_room(&config.data_dir, store, &periods, head) {
             tracing::debug!(%error, "cannot remove old history");
         }
         // This also removes what a failed attempt has left over.
@@ -157,6 +157,8 @@ async fn restore(
     // A node that has nothing to restore, as at its first start, need not ask the log for its keys.
     let Restored { backup, damage } = if vault.has_backups().await.map_err(failed)? {
         let vault = with_keys(vault, &announced_keys(config, keys, shared).await?);
+        let vouchers = fs::read_to_string(config.seed.with_file_name(VOUCHERS_FILE));
+        let vault = vault.with_vouchers(&vouchers.unwrap_or_default());
         backup::restore(&vault, at_least, limits, empty_disk).await.map_err(failed)?
     } else {
         Restored { backup: None, damage: Vec::new() }

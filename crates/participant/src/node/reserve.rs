@@ -8,12 +8,13 @@ use std::io::{self, Write};
 use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
+use backup::Periods;
 use ledger::Offset;
 use store::{LsmStore, StagedStore, Store, StoreError, Transaction};
 
-use crate::schema::POSITION;
+use crate::schema::{PERIODS, POSITION};
 use crate::{Sweep, pruned_keys};
 
 const FILE: &str = "reserve";
@@ -38,15 +39,16 @@ pub fn set_aside(data_dir: &Path, store: &LsmStore) -> io::Result<()> {
     Ok(())
 }
 
-/// Removes what is older than `history` from a store that nothing else is using, and closes it. The store's own
+/// Removes what is older than the longest of the `periods` from a store that nothing else is using, and closes it. The store's own
 /// position stopped when the disk filled, so the log's `head` tells the time.
 pub fn make_room(
     data_dir: &Path,
     store: LsmStore,
-    history: Duration,
+    periods: &Periods,
     head: Offset,
 ) -> Result<(), StoreError> {
     let Some((_, position)) = POSITION.get(&store.synced(), &())? else { return Ok(()) };
+    let history = periods.or(PERIODS.get(&store.synced(), &())?.unwrap_or_default()).longest();
     let _ = fs::remove_file(data_dir.join(FILE));
     let store = Arc::new(store);
     let state = StagedStore::new(store.clone());

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use backup::{BackupError, Holder, Need, Vault};
+use backup::{BackupError, Holder, Need, Periods, Vault};
 use ledger::{Code, Comparison, Offset, Party, Problem, Timeline};
 use parking_lot::{Mutex, RwLock};
 use shell::{Alarm, Health};
@@ -35,8 +35,8 @@ pub struct Shared {
     holder: tokio::sync::Mutex<Holder>,
     /// It has begun or ceased to need a hold.
     pub need_has_changed: Notify,
-    /// The longest `history_seconds` of the member's replicas. `None` until the object store has told.
-    pub longest_history: Mutex<Option<Duration>>,
+    /// What the object store has told this run of the replicas' `history_seconds`, once it has.
+    pub periods: watch::Sender<Option<Periods>>,
     pub signals: Arc<Signals>,
     /// When the last read barrier that calls share was begun, and how it ended.
     pub last_barrier: Arc<tokio::sync::Mutex<(Duration, Result<(), Problem>)>>,
@@ -98,7 +98,7 @@ impl Shared {
             last_barrier: Arc::new((Duration::ZERO, Ok(())).into()),
             started: Instant::now(),
             clock: Mutex::default(),
-            longest_history: Mutex::default(),
+            periods: watch::Sender::default(),
             need: Mutex::default(),
             holder: Default::default(),
             need_has_changed: Notify::new(),

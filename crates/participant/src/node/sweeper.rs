@@ -3,7 +3,8 @@
 //! It hands the core one small step at a time, and the core takes at most one with each batch.
 //!
 //! It removes only what none of the member's replicas keeps, since a twin may have to restore this
-//! one's backup. The node still answers by its own period.
+//! one's backup. The node still answers by its own period. The twins' periods are recorded in the store,
+//! since an object store that has been replaced says nothing of a twin that is down.
 
 use std::convert::Infallible;
 use std::num::NonZero;
@@ -19,6 +20,7 @@ use super::Config;
 use super::backups::open_with_seed_file;
 use super::merger::MAX_REST;
 use super::shared::Shared;
+use crate::schema::PERIODS;
 use crate::{Pruning, State, Sweep, pruned_keys};
 
 const ROWS_PER_STEP: NonZero<usize> = NonZero::new(1024).unwrap();
@@ -39,9 +41,9 @@ pub async fn keep_comparing_periods(config: &Config, shared: &Shared) -> Infalli
         let mut pause = COMPARE_AGAIN_AFTER;
         // The restore and the backups report an object store that is away.
         if let Some(vault) = &vault
-            && let Ok(longest) = periods.exchange(vault, config.history_seconds.get()).await
+            && periods.exchange(vault, config.history_seconds.get()).await.is_ok()
         {
-            *shared.longest_history.lock() = Some(Duration::from_secs(longest.into()));
+            shared.periods.send_if_modified(|told| told.replace(periods.clone()) != *told);
             pause = COMPARE_EVERY.min(config.history() / 4);
         }
         tokio::time::sleep(pause).await;
@@ -74,14 +76,47 @@ impl Sweeper {
         history: Duration,
         shared: &Shared,
     ) -> StoreError {
-        let interval = MAX_INTERVAL.min(history / 4);
+        let Err(error) = self.sweep_now_and_then(disk, state, history, shared).await;
+        error
+    }
+
+    async fn sweep_now_and_then(
+        &self,
+        disk: &LsmStore,
+        state: &State,
+        history: Duration,
+        shared: &Shared,
+    ) -> Result<Infallible, StoreError> {
+        let (interval, mut told) = (MAX_INTERVAL.min(history / 4), shared.periods.subscribe());
         loop {
             // Or nodes that started together would go on sweeping at the same moment.
-            tokio::time::sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
-            if let Err(error) = self.sweep(disk, state, history, shared).await {
-                return error;
-            }
+            let due_at = Instant::now() + interval.mul_f64(rand::random_range(0.5..1.5));
+            let longest = loop {
+                let periods = told.borrow_and_update().clone();
+                let longest = self.record(periods, state).await?;
+                if tokio::time::timeout_at(due_at.into(), told.changed()).await.is_err() {
+                    break longest;
+                }
+            };
+            self.sweep(disk, state, history, longest).await?;
         }
+    }
+
+    /// Adds what the object store has told to what the store knew, and returns the longest period.
+    async fn record(
+        &self,
+        told: Option<Periods>,
+        state: &State,
+    ) -> Result<Option<Duration>, StoreError> {
+        let Some(told) = told else { return Ok(None) };
+        let known = PERIODS.get(&*state.snapshot(), &())?.unwrap_or_default();
+        let periods = told.or(known.clone());
+        let longest = periods.longest();
+        if periods != known {
+            self.hand_over(Pruning::of_periods(periods)).await;
+            self.hand_over(Pruning::default()).await;
+        }
+        Ok(Some(longest))
     }
 
     async fn sweep(
@@ -89,10 +124,9 @@ impl Sweeper {
         disk: &LsmStore,
         state: &State,
         history: Duration,
-        shared: &Shared,
+        longest: Option<Duration>,
     ) -> Result<(), StoreError> {
         let now = Offset::ZERO.plus(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let longest = *shared.longest_history.lock();
         if longest != Some(history) {
             let horizon = Sweep::begin(&*disk.snapshot(), now, history)?.horizon();
             let mut own = self.own_horizon.lock();

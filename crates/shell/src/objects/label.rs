@@ -228,7 +228,10 @@ impl Guard {
         self.check_unchanged(store, serial).await?;
         let mut seen = self.seen.lock();
         // This writer may have just raised its mark in an older copy, which then lacks the one before.
+        // Under a guard that only reads, that mark goes in the ordinary way, by another guard's writes.
+        let has_written = self.attempted.lock().contains_key(&serial);
         let own = seen_before.of(self.writer).filter(|own| seen.of(self.writer) == Some(*own));
+        let own = own.filter(|_| has_written);
         let lacks_own =
             seen_before.serial == serial && own.is_some_and(|own| !marks.has(self.writer, own));
         if lacks_own || marks.is_older_than(&seen_before) {

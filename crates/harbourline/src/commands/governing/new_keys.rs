@@ -14,10 +14,12 @@ It adds a line to the node's seed file, and prints the public keys for governanc
 until governance announces them. Before it does, copy the seed file to the member's other replica,
 and to the safe: a replica without it stops, and later backups cannot be read.
 
+Name the file beside the node's disk, and it also vouches for the last backup that the disk names.
+
 For a sequencer replica it makes a key for `govern rekey-sequencer`.
 
 Example:
-  harbourline new-keys /etc/harbourline/bundle/nodes/bank-a/node.toml > bank-a.keys")]
+  harbourline new-keys /var/lib/harbourline/nodes/bank-a/node.toml > bank-a.keys")]
 pub struct Arguments {
     /// The configuration of a participant or a mediator, and of its other replica if that is here too. Or of one sequencer
     #[arg(required = true, value_name = "FILE")]
