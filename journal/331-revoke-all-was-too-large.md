@@ -10,3 +10,6 @@ it alone counts as the change. A change that is not valid sends no instalment.
 **Which test shows it.** `all_mandates_can_be_revoked_however_many_there_are` in `simulator/tests/mandates.rs` failed without the fix.
 
 **What it cost.** A change that needs instalments is not atomic. If it fails or expires, it may have revoked some of the mandates that it was to revoke. It never grants in part.
+
+**When it was attacked.** By reading, no instalment can count as the change, and the last submission is made only from a snapshot in which all that is left fits into it. A revocation could still report success
+while mandates stood, for another reason, which is [bug 288](288-a-revocation-crossed-lost-keys.md).

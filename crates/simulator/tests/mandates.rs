@@ -3,11 +3,15 @@
 // Helpers may panic as freely as the tests that call them.
 #![allow(clippy::unwrap_used)]
 
-use commit::{Ballot, Reason};
-use harbourline_simulator::stage::{Stage, member, party, trade};
+use std::time::Duration;
+
+use commit::{Announcement, Ballot, Reason};
+use harbourline_simulator::stage::{Stage, keys, member, party, trade};
 use ledger::{
     Amount, Code, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Offset, Outcome, Right, Rights,
 };
+use seal::Change;
+use stream::MemberId;
 
 const DENIED: Option<Outcome> = Some(Outcome::Aborted(Code::NoMandate));
 const COMMITTED: Option<Outcome> = Some(Outcome::Committed);
@@ -217,4 +221,23 @@ fn all_mandates_can_be_revoked_however_many_there_are() {
     stage.revoke("a", "b");
     assert_eq!(listed(&stage), 0);
     assert_eq!(objections(&mut stage, "late", 1), [Some(Reason::NoMandate); 2]);
+}
+
+/// Retired keys outlast whatever is on its way, but keys that are given up as lost do not.
+#[test]
+fn a_revocation_that_crosses_the_loss_of_an_issuers_keys_is_made_again() {
+    let mut stage = with_a_total();
+    let [wrong, right] = [98, 99].map(|number| keys(MemberId(number)));
+    let rotation = |to, lost| {
+        let (name, to) = ("mint".into(), Announcement::from(to));
+        Change::RotateKeys { name, to, overlap: Duration::ZERO, lost }
+    };
+    stage.pause("mint");
+    stage.govern(&rotation(&wrong, Vec::new())).unwrap();
+    stage.delay("a");
+    stage.revoke("a", "b");
+    stage.govern(&rotation(&right, vec![wrong.public()])).unwrap();
+    stage.let_through("a");
+    let listed = stage.ask(&party("a"), |desk| desk.mandates(&party("a"), Some(&party("b"))));
+    assert_eq!(listed.unwrap(), [], "the call has ended");
 }

@@ -41,14 +41,18 @@ pub struct Draw {
 
 impl Step<'_> {
     pub(super) fn on_mandates(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
-        for (recipient, notices) in Notice::open_copied(delivery, &self.context.keyring) {
+        let shares = Notice::open_copied(delivery, &self.context.keyring);
+        // A rotation that gives up an issuer's keys as lost voids the share that was on its way to it.
+        let is_whole = delivery.sender == self.context.me()
+            && shares.len() == delivery.copies().filter(|(_, part)| !part.is_empty()).count();
+        for (recipient, notices) in shares {
             for notice in notices.iter().take(MAX_NOTICES) {
                 if let Notice::Mandates { grantor, revoke, grant, tag } = notice
                     && self.context.directory.is_hosted_by(grantor, delivery.sender)
                 {
                     self.file_mandates(recipient, grantor, revoke, grant, delivery.timestamp)?;
                     if self.context.hosts(grantor) {
-                        self.note_change(grantor, tag, delivery.timestamp);
+                        self.note_change(grantor, is_whole.then_some(tag), delivery.timestamp);
                     }
                 }
             }
@@ -77,12 +81,15 @@ impl Step<'_> {
                 }
             }
         }
-        self.note_change(grantor, tag, now);
+        self.note_change(grantor, Some(tag), now);
         Ok(())
     }
 
-    fn note_change(&mut self, grantor: &Party, tag: &OnceTag, now: Offset) {
-        MANDATE_CHANGES.put(&mut self.db, tag, &now);
+    /// Without its `tag` a change does not count as made, and its call makes it again.
+    fn note_change(&mut self, grantor: &Party, tag: Option<&OnceTag>, now: Offset) {
+        if let Some(tag) = tag {
+            MANDATE_CHANGES.put(&mut self.db, tag, &now);
+        }
         LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &now);
         self.effects.touched.push(Topic::Mandates(grantor.clone()));
     }
