@@ -290,7 +290,8 @@ class Client:
         if expires_at or settle_by:
             return send(expires_at)
         expires_at, began = self.offset(LIFETIME), time.monotonic()
-        while (status := send(expires_at)).status == "refused":
+        # A refusal before the expiry is of an instruction that has ended, which none can revive.
+        while (status := send(expires_at)).status == "refused" and status.offset >= expires_at:
             try:
                 afresh = self.offset(LIFETIME)
             except Problem as problem:

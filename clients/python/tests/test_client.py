@@ -149,6 +149,22 @@ class ClientTest(unittest.TestCase):
         with mock.patch.object(Transport, "lines", stale):
             self.assertEqual(issuer.submit("reckoned", [leg]).status, "committed")
 
+    def test_an_instruction_that_has_expired_is_refused_without_another_send(self) -> None:
+        real, sends = Transport.lines, []
+
+        def ended(transport: Transport, path: str, request: Json) -> Generator[Json, None, None]:
+            if path == "/v1/instruct":
+                sends.append(request)
+                self.assertEqual(len(sends), 1)
+                # The node refuses this too, and long before the expiry that the client chose.
+                request = request | {"expires_at": passed}
+            yield from real(transport, path, request)
+
+        side, legs = client("bank-a"), [Leg("bank-a", "bank-c", "EUR", 1)]
+        passed = side.offset()
+        with mock.patch.object(Transport, "lines", ended):
+            self.assertEqual(side.instruct("bank-c", "ended", legs).status, "refused")
+
     def test_an_abort_is_an_outcome_and_a_refused_call_is_a_problem(self) -> None:
         payer, legs = client("bank-a"), [Leg("bank-a", "bank-c", "EUR", 1, memo="canary")]
         client("bank-c").grant("bank-a", ["EUR"], limit=1, until=payer.offset(HOUR))

@@ -117,7 +117,9 @@ impl Client {
         let (began, mut backoff) = (Instant::now(), Backoff::default());
         loop {
             let status = send(deadline).await?;
-            if !matches!(status.state, TradeState::Refused | TradeState::Overloaded) {
+            let is_refusal = matches!(status.state, TradeState::Refused | TradeState::Overloaded);
+            // One that comes before the deadline is of an instruction that has ended, which none can revive.
+            if !is_refusal || status.offset < deadline {
                 return Ok(status);
             }
             let now = persist(|| self.read_clock()).await.map_err(|last| {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use api::v1;
 use client::{Client, DEFAULT_LIFETIME, Wait};
 use cluster::{Role, Supervisor};
+use ledger::{Instruction, Term};
 use tokio::time::{Instant, sleep};
 
 use crate::helpers::*;
@@ -43,6 +44,29 @@ async fn a_refusal_at_an_expiry_that_was_reckoned_too_early_is_not_passed_on() {
     let send = |_| client.send(&late, stale, Wait::No);
     let status = in_time(client.give_time(late.key(), span, stale, send)).await;
     assert!(matches!(status.unwrap().state, TradeState::Refused | TradeState::Overloaded));
+}
+
+#[tokio::test]
+async fn a_repeat_of_an_instruction_that_has_expired_is_refused_at_once_whatever_its_span() {
+    let test = market().await;
+    let (client, legs) = (test.client("bank-a").await, vec![leg("bank-a", "bank-b", "EUR", 1)]);
+    let side = Instruction { party: party("bank-a"), key: key("bank-b", "t1"), legs, sides: None };
+    let give = async || {
+        let term = Term::SettleBy(client.now().await.ok()?.plus(Duration::from_secs(2)));
+        client.instruct(&side, term, Wait::No).await.ok()?;
+        client.instruction(&side.party, &side.key).await.ok().filter(|it| it.state.is_final())
+    };
+    eventually("the instruction is taken, and expires", give).await;
+
+    let (span, sends) = (Duration::from_secs(3600), Cell::new(0));
+    let deadline = client.now().await.unwrap().plus(span);
+    let send = async |settle_by| {
+        assert_eq!(sends.replace(1), 0, "it is sent again");
+        let send = async || client.instruct(&side, Term::SettleBy(settle_by), Wait::No).await.ok();
+        Ok(eventually("the node answers", send).await)
+    };
+    let status = in_time(client.give_time(&side.key, span, deadline, &send)).await.unwrap();
+    assert!(matches!(status.state, TradeState::Refused | TradeState::Overloaded));
 }
 
 #[tokio::test]
