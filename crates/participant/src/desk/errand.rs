@@ -72,6 +72,15 @@ impl Errand {
         !matches!(self.task, Task::Submit { .. } | Task::Coordinate(_, Term::Once(_)))
     }
 
+    /// Whether it is a coordination, or its coordinator's own instruction.
+    fn is_of_the_coordinator(&self) -> bool {
+        match &self.task {
+            Task::Submit { .. } => false,
+            Task::Instruct(side, _) => side.party == self.key.submitter,
+            Task::Coordinate(..) => true,
+        }
+    }
+
     /// Whether what it last sent has gone out, for all that the node knows.
     pub(crate) fn was_sent(&self) -> bool {
         self.sent_until.is_some()
@@ -192,9 +201,7 @@ impl Desk<'_> {
             Standing::Barred(_) | Standing::Absent => {}
         }
         if self.offset >= errand.expires_at {
-            if matches!(errand.task, Task::Coordinate(_, Term::Once(_)))
-                && self.awaits_own_instruction(&errand.key)?
-            {
+            if errand.is_of_the_coordinator() && self.awaits_other_role(&errand.key)? {
                 return progress(TradeState::Pending, None, false);
             }
             return progress(

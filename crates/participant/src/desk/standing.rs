@@ -45,10 +45,10 @@ impl Desk<'_> {
         }
     }
 
-    /// For a coordination that has expired. A refusal would invite a new id, while the coordinator's
-    /// own instruction can still settle under this one. So the call waits if that is about to
-    /// expire too, and fails if it stands for longer.
-    pub(super) fn awaits_own_instruction(&self, key: &TradeKey) -> Answer<bool> {
+    /// For a coordination that has expired, or its coordinator's own instruction. A refusal would invite
+    /// a new id, while the other of the two can still settle under this one. So the call waits if that
+    /// is about to expire too, and fails if it stands for longer.
+    pub(super) fn awaits_other_role(&self, key: &TradeKey) -> Answer<bool> {
         let life = LIVES.get(self.db, &(key.submitter.clone(), key.clone()))?;
         match life.filter(|it| it.fate(self.offset).is_none()).map(|it| it.term.end()) {
             Some(end) if end.since(self.offset) > ABOUT_TO_EXPIRE => {
@@ -172,8 +172,8 @@ fn given_a_time(TradeKey { submitter, id }: &TradeKey) -> Problem {
 
 fn still_instructed(TradeKey { submitter, id }: &TradeKey, end: Offset) -> Problem {
     let message = format!(
-        "The coordination has expired, but the instruction of {submitter} under the id {id} stands \
-         until {end}. Coordinate again with a later expiry, or cancel it before you take a new id."
+        "This call's time has passed, but what {submitter} gave earlier under the id {id} stands \
+         until {end}. Call again with a later time, or cancel that before you take a new id."
     );
     Problem { message, ..Code::IdConflict.into() }
 }

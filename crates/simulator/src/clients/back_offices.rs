@@ -77,6 +77,22 @@ enum Task {
     Look,
 }
 
+impl Chore {
+    fn deadline(&self) -> Option<Offset> {
+        match &self.task {
+            Task::Instruct(_, term) | Task::Coordinate(_, term) => Some(term.end()),
+            Task::Cancel | Task::Submit(..) | Task::Look => None,
+        }
+    }
+
+    /// Its own time, if its party has a later one in its other role under the same id. The node must
+    /// not say `REFUSED` while that stands.
+    fn outlasted_from(&self, all: &[Self]) -> Option<Offset> {
+        let mut own = all.iter().filter(|it| (it.plan, it.party) == (self.plan, self.party));
+        self.deadline().filter(|end| own.any(|it| it.deadline() > Some(*end)))
+    }
+}
+
 impl ChoreCall {
     fn process(&self) -> ProcessId {
         match self {
@@ -235,6 +251,7 @@ impl Clients {
         index: usize,
     ) -> Checked {
         let BackOffices { plans, chores } = &mut self.back_offices;
+        let outlasted_from = chores[index].outlasted_from(chores);
         let chore = &mut chores[index];
         let plan = &mut plans[chore.plan];
         let ending = (plan.is_cancelled, plan.is_over);
@@ -314,7 +331,12 @@ impl Clients {
                 }
                 Err(problem)
                     if matches!(problem.code, Code::TooLate | Code::Cancelled)
-                        || problem.code == Code::IdConflict && plan.mixed_until.is_some() =>
+                        || problem.code == Code::IdConflict
+                            && (plan.mixed_until.is_some()
+                                || outlasted_from.is_some_and(|end| {
+                                    answer(node, |desk| Ok(desk.offset()))
+                                        .is_ok_and(|now| end <= now)
+                                })) =>
                 {
                     env.tally.count(Group::Instructions, problem.code.as_str());
                     chore.is_done = true;

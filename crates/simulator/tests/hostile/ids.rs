@@ -263,6 +263,37 @@ fn a_coordination_is_not_refused_while_the_coordinators_own_instruction_stands()
 }
 
 #[test]
+fn nor_is_either_of_its_roles_with_a_settle_by_time_while_the_other_stands() {
+    for has_instructed in [true, false] {
+        let mut stage = Scene::new().stage;
+        let (ledger::Trade { key, legs }, began) = (trade("a/t1", PAYMENT), stage.now());
+        let at = |seconds| began.plus(Duration::from_secs(seconds));
+        let side = ledger::Instruction { party: party("a"), key: key.clone(), legs, sides: None };
+        let coordination = ledger::Coordination { key, sides: ["a", "b"].map(party).into() };
+        let progress = |stage: &Stage, instructs, seconds| {
+            let (mut rng, term) = (stage.rng.clone(), ledger::Term::SettleBy(at(seconds)));
+            stage.ask(&party("a"), |desk| {
+                let mut errand = match instructs {
+                    true => desk.instruct(side.clone(), term)?,
+                    false => desk.coordinate(coordination.clone(), term)?,
+                };
+                desk.advance(&mut errand, &mut rng)
+            })
+        };
+        let first = progress(&stage, has_instructed, 60).unwrap().send.unwrap();
+        stage.send(member("a"), first).unwrap();
+        let answers = [11, 59, 60].map(|seconds| {
+            stage.pass_to(at(seconds));
+            progress(&stage, !has_instructed, 10).map(|it| it.status.state).map_err(|it| it.code)
+        });
+        assert_eq!(
+            answers,
+            [Err(Code::IdConflict), Ok(TradeState::Pending), Ok(TradeState::Refused)]
+        );
+    }
+}
+
+#[test]
 fn pruned_history_is_never_said_to_begin_at_an_offset_that_was_given_up() {
     let mut stage = Scene::new().stage;
     let after = stage.now();
