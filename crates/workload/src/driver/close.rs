@@ -26,14 +26,15 @@ pub async fn run(
     unknown: Table<Unknown>,
     offset: Offset,
 ) -> Vec<String> {
-    let asking = stream::iter(unknown.into_items()).map(Ok);
-    let asked = asking.try_for_each_concurrent(CALLS_AT_ONCE, |it| ask(context, it, offset)).await;
+    // These come first, since the nodes may prune that offset while the questions below are answered.
     let reads = stream::iter(balances(context, offset)).buffered(CALLS_AT_ONCE);
     let note = async |read: Read| {
         context.scribe.note(Note::ClosingRead(read.into()));
         Ok(())
     };
     let read = reads.try_for_each(&note).await;
+    let asking = stream::iter(unknown.into_items()).map(Ok);
+    let asked = asking.try_for_each_concurrent(CALLS_AT_ONCE, |it| ask(context, it, offset)).await;
     [asked, read, followers.reach(offset).await].into_iter().filter_map(Result::err).collect()
 }
 
