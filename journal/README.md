@@ -16,7 +16,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Storage that does not age** | [files that are the backup](files-that-are-the-backup.md), [what a trade leaves](what-a-trade-leaves.md), [spans of contracts](spans-of-contracts.md) |
 | **Integrating** | [JSON from the definition](json-from-the-definition.md), [tokens that name many parties](tokens-that-name-many-parties.md), [a bank's own tokens](a-banks-own-tokens.md), [a newcomer's first trade](a-newcomers-first-trade.md), [the console](the-console.md), [the demo](what-the-demo-shows.md) |
 | **Showing that it holds** | [the commit's model](commit-model.md), [the simulator](simulator.md), [faults on real processes](faults-on-real-processes.md), [hostile members](hostile-members.md), [attacking the protocol](attacking-the-protocol.md), [attacking the API](attacking-the-api.md), [the outside check](the-outside-check.md), [the canary audit](canary-audit.md), [planted bugs](planted-bugs.md), [tests that went slack](fault-tests-that-went-slack.md), [what it missed](what-the-outside-check-missed.md) |
-| **Attacking it again** | [attacking the fixes](attacking-the-fixes.md), [no hidden mandates](no-hidden-mandates.md) |
+| **Attacking it again** | [what clients are told](attacking-what-clients-are-told.md), [attacking the fixes](attacking-the-fixes.md), [no hidden mandates](no-hidden-mandates.md) |
 | **Showing that it holds** | [the commit's model](commit-model.md), [the simulator](simulator.md), [faults on real processes](faults-on-real-processes.md), [hostile members](hostile-members.md), [attacking the protocol](attacking-the-protocol.md), [attacking the API](attacking-the-api.md), [the outside check](the-outside-check.md), [what it missed](what-the-outside-check-missed.md), [checking one life cycle](checking-one-life-cycle.md), [the canary audit](canary-audit.md), [planted bugs](planted-bugs.md), [tests that went slack](fault-tests-that-went-slack.md) |
 | **Reading it again** | [a second reading of changed tests](a-second-reading-of-changed-tests.md), [a reading of the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md) |
 | **Running it** | [local clusters](local-clusters.md), [many machines](many-machines.md), [what they uncovered](what-machines-uncovered.md), [sparing the leader](sparing-the-leader.md), [what operators are shown](what-operators-are-shown.md), [whom a trade waits for](whom-a-trade-waits-for.md) |
@@ -100,6 +100,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 218: [reconciliation stopped in silence](218-reconciliation-stopped-in-silence.md)
 - 219: [three smaller wrong answers](219-smaller-wrong-answers.md)
 - 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
+- 288: [a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
+- 289: [the repeat of an instruction that had ended was sent again and again](289-an-ended-instruction-was-sent-again.md)
 
 **An ordinary fault stopped the ledger or a member.**
 
@@ -170,6 +172,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 415: [after `resume-log`, revoked mandates, retired keys and removed governors counted again](415-what-was-taken-back-counted-again.md)
 - 416: [whoever was on the path could pretend that a backup was stored](416-forged-answers-of-the-object-server.md)
 - 417: [a stolen `api.key` or `node.key` held for ever](417-stolen-tls-keys.md)
+- 488: [a token's connections are not counted](488-connections-are-not-counted.md)
 - 491: [a small envelope for a member that was down kept large ones in the sequencers' memory](491-a-small-envelope-kept-large-ones.md)
 
 **The tests could not see these.**

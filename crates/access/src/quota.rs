@@ -49,6 +49,21 @@ impl Default for TokenQuota {
 }
 
 impl TokenQuota {
+    /// For a token that acts for all parties, unless it is given another. It has no rate that a node
+    /// could reach, and only keeps a client that has gone wrong from filling the node's memory.
+    fn for_all_parties() -> Self {
+        let [rate, budget] =
+            [1 << 40, 512 << 20].map(|it| NonZero::new(it).expect("it is not zero"));
+        let (unfinished_bytes, unsent_bytes) = (budget, budget);
+        Self {
+            calls_per_s: rate,
+            bytes_per_s: rate,
+            unfinished_bytes,
+            unsent_bytes,
+            ..Self::default()
+        }
+    }
+
     fn at_rate(&self, per_s: NonZero<u64>) -> Quota {
         Quota { bytes_per_s: per_s, burst_bytes: per_s.saturating_mul(self.burst_seconds) }
     }
@@ -57,21 +72,20 @@ impl TokenQuota {
 /// The accounts of a node's callers.
 pub struct Accounts {
     quota: TokenQuota,
-    all_parties_quota: Option<TokenQuota>,
+    all_parties_quota: TokenQuota,
     /// By a keyed hash of what the caller's token allows.
     by_caller: Mutex<HashMap<u64, Account>>,
 }
 
 impl Accounts {
-    /// Tokens that act for all of the node's parties have the second quota, or none.
+    /// Tokens that act for all of the node's parties have the second quota, or else only a bound on memory.
     pub fn new(quota: TokenQuota, all_parties_quota: Option<TokenQuota>) -> Self {
+        let all_parties_quota = all_parties_quota.unwrap_or_else(TokenQuota::for_all_parties);
         Self { quota, all_parties_quota, by_caller: Mutex::default() }
     }
 
     pub(crate) fn of(&self, claims: &Claims) -> Account {
-        let quota =
-            if claims.act == Parties::All { self.all_parties_quota } else { Some(self.quota) };
-        let Some(quota) = quota else { return Account::default() };
+        let quota = if claims.act == Parties::All { self.all_parties_quota } else { self.quota };
         let mut by_caller = self.by_caller.lock();
         let caller = by_caller.hasher().hash_one((&claims.read, &claims.act));
         // Only a map that is about to grow is swept, so that sweeping takes constant time for each caller.
@@ -215,4 +229,22 @@ impl Drop for Unfinished {
 fn exceeded(setting: &str, wait: Duration) -> Problem {
     let what = format!("This token has used up the `{setting}` that the node's operator gave it");
     Problem::new(Code::QuotaExceeded, what).retry_after(wait)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Unsent;
+
+    #[test]
+    fn a_token_for_all_parties_has_no_rate_but_cannot_fill_the_memory() {
+        let claims = Claims::new(Parties::All, Parties::All, Duration::from_secs(60));
+        let account = Accounts::new(TokenQuota::default(), None).of(&claims);
+        (0..1_000_000).for_each(|_| account.admit_call(|| 1 << 20).unwrap());
+
+        let answers = Vec::from_iter((0..1024).map(|_| Unsent::new(account.clone())));
+        assert_eq!(answers.iter().filter(|it| it.admit(1 << 20).is_ok()).count(), 512);
+        let unfinished = account.begin_request().map(|mut it| it.set(1 << 30));
+        assert!(matches!(unfinished, Some(Err(_))));
+    }
 }

@@ -108,7 +108,7 @@ pub struct ApiConfig {
     /// For each token that names the parties which it acts for.
     #[serde(default)]
     pub quota: access::TokenQuota,
-    /// For a token that acts for all of the node's parties. By default it has only the member's quota.
+    /// For a token that acts for all of the node's parties. By default only its memory is bounded.
     pub all_parties_quota: Option<access::TokenQuota>,
 }
 

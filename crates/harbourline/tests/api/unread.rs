@@ -110,3 +110,38 @@ async fn unread_reflection_ends_its_connection_whether_or_not_a_token_was_shown_
     known.stub().get_offset(known.request(v1::GetOffsetRequest {})).await.unwrap();
     assert!(reflections_kept(&known.channel, limit).await < limit);
 }
+
+fn resident_mib(test: &TestCluster) -> usize {
+    let status = format!("/proc/{}/status", test.nodes.pid("custodian").unwrap());
+    let status = std::fs::read_to_string(status).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+}
+
+/// An exchange whose answers are not read takes no more calls. Those wait in the connection's window,
+/// where nothing counts them.
+#[tokio::test]
+#[should_panic(expected = "known issue 488")]
+async fn a_token_cannot_multiply_its_budgets_by_opening_connections() {
+    let [unsent_bytes, unfinished_bytes] = [4u64 << 20, 32 << 20].map(|it| it.try_into().unwrap());
+    let quota = cluster::TokenQuota { unsent_bytes, unfinished_bytes, ..Default::default() };
+    let test = crate::quotas::market_with(quota).await;
+    let call = v1::SubmitRequest { trade_id: "t".repeat(16 << 10), ..Default::default() };
+    let call = Some(v1::exchange_request::Call::Submit(call));
+    let request = move |number| v1::ExchangeRequest { number, call: call.clone(), brief: true };
+    let (before, mut unread) = (resident_mib(&test), Vec::new());
+    for _ in 0..8 {
+        let deaf = deaf_connection(&test).await;
+        let open = async |_| {
+            let calls = stream::iter(0..).map(request.clone());
+            deaf.stub().exchange(deaf.request(calls)).await
+        };
+        unread.push(in_time(futures::future::join_all((0..24).map(open))).await);
+    }
+    let began = std::time::Instant::now();
+    while began.elapsed() < PATIENCE {
+        let grown = resident_mib(&test).saturating_sub(before);
+        assert!(grown < 100, "known issue 488: it holds {grown} MiB for budgets of 36 MiB");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
