@@ -25,9 +25,12 @@ appear that its sender had been told did not go out. Only one run passed as a wh
 | 6683702 | the same | 40,127 | `IncompleteRecord` |
 | 90212 | for tests, with the driver mended | 20,540 | no violation |
 | 492418366 | the same | 4,654 | one party's stream was lost |
+| 90212 | for tests, `544b398`, before the fix | 384 | `IncompleteRecord` |
 
-The first four had no other kind of violation. The driver asked after every trade whose fate it did not know, and only then read the closing balances. After this fix many more sends are of unknown fate, and by then the nodes had
+The old build did not show this bug either, so these runs say little for the fix, and its test says more.
+
+The runs with `IncompleteRecord` had no other kind of violation. The driver asked after every trade whose fate it did not know, and only then read the closing balances. On such a machine most sends are of unknown fate, and by then the nodes had
 pruned the closing offset, and truly said `HISTORY_PRUNED`. The driver now reads the balances first, and checks all that it did before.
 
-In the last run `p002` was not ready for 18 s, which is longer than the history of 10 s. So `bank-029`'s stream ended with `HISTORY_PRUNED`, as [the driver's guide](../docs/measuring.md) says that it will. The checker reports such an end as
+In the run that lost a stream, `p002` was not ready for 18 s, which is longer than the history of 10 s. So `bank-029`'s stream ended with `HISTORY_PRUNED`, as [the driver's guide](../docs/measuring.md) says that it will. The checker reports such an end as
 `NeverSent`. It also reported 98 partial commits and one stale read, and those that it printed are all of that party, after its stream had ended. The command has not been run on a quiet machine.
