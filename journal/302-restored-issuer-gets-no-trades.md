@@ -15,3 +15,10 @@ The client of such a submission is answered as before, when it expires.
 `a_leader_that_passes_submissions_over_for_lack_of_spare_room_names_who_is_behind` on the sequencer's core. Both failed before the fix.
 
 **What it cost.** A node syncs its store once more in each interval that a backup or a restore outlasts. There is one more alarm.
+
+**The long case was not shown at full size.** `bench --seed 27 --seconds 1200 --history 120 --fault 1020000:wipe:p001:1000` was tried with a release build of `e71ba06`, on 32 cores that other work had loaded to 260 to 320.
+The whole cluster got about two of them, and could not keep up. After less than three minutes the lead had changed some thirty times and 128 nodes were behind or waiting, so the run was stopped, long before its fault.
+
+The same command with `--scale 0.2` ran to its end, at a load of 90 to 340, with 30 participants, 10 million contracts and 800 trades a second. Every guarantee held, over 961,578 trades. The archive stayed between 139 and 152 MiB, and no sequencer raised an alarm.
+The cash issuer's only replica was wiped after 17 minutes, and a new trade with it committed 1.8 s after its start. All was normal after 3 s. The 168 fundable trades that failed timed out, and were due within the two seconds around the wipe.
+Its store had only about 110 MiB, so the restore was too short to fill `spare_bytes`, and this run does not show the fix. The script 302 does: 815 trades committed during the 56 s that the rest of a restore took.
