@@ -10,3 +10,9 @@ If envelopes must be kept apart first (bug 122), the segments from which nothing
 **Which test shows it.** `an_archive_without_room_for_one_byte_is_pruned_and_loses_nothing_that_an_anchor_lacks`, in `sequencer/src/tests/pruning.rs`. The script 304 holds.
 
 **What it cost.** Nothing that was measured. If every segment that could go has envelopes to be kept apart, and there is no room even for the first one's, the archive still waits for an operator to make that much room.
+
+**A case that was missed.** Room was sought only among the segments up to the first that was missing. So if uploads took the room that one attempt had made, the next found none, however many later segments could go.
+Pruning now looks through all that are old enough. The test is `a_full_archive_is_pruned_though_uploads_took_the_room_that_the_last_attempt_made`.
+
+**What is still open.** `a_full_archive_is_pruned_though_every_segment_has_envelopes_to_keep_apart` shows the wait for an operator, and is expected to fail. Deleting before the copy is stored would leave those envelopes in one process's memory alone.
+A reserve in the store was considered and not built, since uploads and backups compete for any room that it gives up.

@@ -10,3 +10,6 @@ Nothing is deleted for that reason: a segment that a member still needs stays be
 **Which tests show it.** `pruning_goes_on_past_a_segment_that_is_cut_short` and `a_marker_with_a_bad_sector_is_not_taken_for_a_store_that_is_away`, in `sequencer/src/tests/damage.rs`. The script 319 holds.
 
 **What it cost.** A store that fails one object three times in a row, and then recovers, can raise `ARCHIVE_GAP` until the members' next backups.
+
+**A case that was missed.** A segment that could not be read for a while was deleted if any backup covered it, even one beyond the archive's end, which a disaster gives up (bug 110).
+A note of a gap is now made, and stays, until the member's anchor covers it. The alarm still ends with the member's next backup. The test is `a_segment_that_cannot_be_read_for_a_while_stays_until_an_anchor_covers_it`, in `sequencer/src/tests/pruning.rs`.

@@ -36,7 +36,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **After a stall** | [calls that the node holds](held-calls.md) |
 | **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [old disks, found in time](old-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
 | **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md) |
-| **The store, attacked** | [six faults in backups and restores, and what held](attacking-the-store.md), [pruning by files, recycled segments and old disks](attacking-pruning-by-files.md) |
+| **The store, attacked** | [the fixes to the archive](attacking-the-archive.md), [six faults in backups and restores, and what held](attacking-the-store.md), [pruning by files, recycled segments and old disks](attacking-pruning-by-files.md) |
 | **What a trade writes** | [the bytes that the log writes](bytes-of-the-log.md), [what the archive must keep, and how fast](what-the-archive-must-keep.md) |
 | **A participant's wake-ups** | [one thread while it is quiet, and three when it is busy](one-thread-for-a-participant.md) |
 | **What a trade computes** | [the CPU that batching cannot remove](what-batching-cannot-remove.md) |
@@ -76,6 +76,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 122: [one member that was down held the whole archive](122-a-member-that-is-down-holds-the-archive.md)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
 - 175: [a replaced object store forgot a twin's longer history](175-a-replaced-store-forgets-the-longer-history.md)
+- 185: [after `resume-log`, a slow replica deleted the first segment of the new history](185-a-slow-replica-deletes-the-first-segment-after-a-resumption.md)
 - 194: [a twin deleted the backup that stood in for a replica's anchor](194-a-twin-deletes-what-stood-in-for-an-anchor.md)
 
 **A client was told something untrue.**
@@ -152,6 +153,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 340: [a stall of all replicas passed for one slow disk](340-a-shared-stall-passes-for-a-slow-disk.md)
 - 341: [a resumed log did not reach the replicas with old disks](341-a-resumed-log-does-not-reach-old-disks.md)
 - 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
+- 385: [a replica with an old store waited for a backup that nobody had](385-an-old-store-waits-for-a-backup-that-nobody-has.md)
 
 **A stranger, a member or a thief could harm others.**
 

@@ -159,12 +159,15 @@ impl Archive<'_> {
             Some(opened) if !opened.is_cut_short => {}
             _ if self.is_needless(through.offset).await? => return Ok(Presence::Pruned),
             _ if !may_upload => return Ok(Presence::Missing),
-            _ => {
-                let encoded = layout::encode(segment, self.key, &path);
-                self.store.put(&path, encoded.into_iter().collect()).await?;
-            }
+            _ => self.upload(segment).await?,
         }
         Ok(Presence::At(path))
+    }
+
+    async fn upload(&self, segment: &Segment) -> Result<(), Error> {
+        let path = path(SEGMENTS, segment.after().offset());
+        let encoded = layout::encode(segment, self.key, &path);
+        Ok(self.store.put(&path, encoded.into_iter().collect()).await.map(drop)?)
     }
 
     /// From the segments, or else from what has been kept apart of them.
@@ -176,10 +179,8 @@ impl Archive<'_> {
     ) -> Result<Stretch, Error> {
         let recipient = if direction == Direction::Received { member } else { MemberId::MEDIATOR };
         let mut stretch = self.read(recipient, from).await?;
-        if let Stretch::Broken(_) = stretch
-            && let Some(batches) = self.read_kept(member, direction, from).await?
-        {
-            stretch = Stretch::Batches(batches);
+        if let Stretch::Broken(StreamError::Pruned { through }) = stretch {
+            stretch = self.read_kept(member, direction, from, through).await?;
         }
         self.guard.check_unchanged(self.store, self.serial).await?;
         Ok(stretch)

@@ -52,6 +52,10 @@ impl Lineage {
         Self { epochs: if has_loss { epochs.to_vec() } else { Vec::new() }, head }
     }
 
+    pub fn end(&self) -> Timestamp {
+        self.head.position.offset
+    }
+
     /// Whether the log has passed `timestamp`, and by another way than through this epoch.
     pub fn has_given_up(&self, epoch: [u8; 8], timestamp: Timestamp) -> bool {
         !self.epochs.is_empty()

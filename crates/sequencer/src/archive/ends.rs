@@ -14,6 +14,8 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use stream::{Position, Timestamp};
 
+use super::key::Place;
+use super::layout::Directory;
 use super::pruning::PRUNED;
 use super::records::if_found;
 use super::{Archive, Error, SEGMENTS, path};
@@ -47,7 +49,8 @@ impl End {
 }
 
 impl Archive<'_> {
-    /// It takes the place of the earlier ends, and of any that are damaged.
+    /// It takes the place of the earlier ends, and of damaged ones beyond this replica's log. One within it
+    /// stays until a later one is stored, since it may be readable again, and members' anchors rest on it.
     pub(super) async fn store_end(&self, end: &Base) -> Result<(), Error> {
         let (through, others) = (end.checkpoint.offset(), self.list(ENDS).await?);
         for &later in others.iter().rev().take_while(|time| **time >= through) {
@@ -69,7 +72,9 @@ impl Archive<'_> {
         self.key.mask(&mut rest.checkpoint.stamp.key);
         self.put_value(&path(ENDS, through), &(rest, changed_at)).await?;
         let older = registries.into_iter().filter(|time| *time < changed_at);
-        let needless = others.into_iter().filter(|time| *time != through).map(|it| path(ENDS, it));
+        let is_replaced =
+            |time: &Timestamp| !(through..=through.max(self.lineage.end())).contains(time);
+        let needless = others.into_iter().filter(is_replaced).map(|it| path(ENDS, it));
         for path in needless.chain(older.map(|it| path(REGISTRIES, it))) {
             self.delete(&path).await?;
         }
@@ -143,8 +148,17 @@ impl Archive<'_> {
                 lineage::place(&end.epochs, &end.checkpoint.stamp, opened.directory.through)
             {
                 let bytes = self.store.get(&opened.path).await?.bytes().await?;
-                self.store.put(&path(ABANDONED, after), bytes.into()).await?;
-                self.delete(&opened.path).await?;
+                // Another replica may have replaced it since it was opened, and may still do so.
+                let read =
+                    self.key.take::<Directory>(bytes.clone(), Place::start_of(&opened.path))?;
+                if read.is_some_and(|it| it.through == opened.directory.through) {
+                    self.store.put(&path(ABANDONED, after), bytes.into()).await?;
+                }
+                // So the name that both histories use is written over, and never deleted.
+                match after == span.start {
+                    true => self.upload(segment).await?,
+                    false => self.delete(&opened.path).await?,
+                }
             }
         }
         for time in self.list(PRUNED).await? {

@@ -15,11 +15,11 @@ use futures::stream::iter;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use stream::{Batch, MemberId, Position, Timestamp};
+use stream::{Batch, MemberId, Position, StreamError, Timestamp};
 
 use super::pruning::REQUESTS_IN_FLIGHT;
 use super::records::if_found;
-use super::{Archive, Backups, Boundary, Error, Opened, is_covered};
+use super::{Archive, Backups, Boundary, Error, Opened, Pruning, Stretch, is_covered};
 
 const KEPT: &str = "kept";
 /// An object that is smaller is absorbed by the next, or each round of pruning would leave one.
@@ -79,13 +79,15 @@ impl Archive<'_> {
         Ok(kept)
     }
 
-    /// What follows `from`, if it has been kept.
+    /// What follows `from`, which the segments lack up to `lost_through`. A reader is never told that it
+    /// has lost what is kept, since it would then wait for a backup that nobody has.
     pub(super) async fn read_kept(
         &self,
         member: MemberId,
         direction: Direction,
         from: Timestamp,
-    ) -> Result<Option<Vec<Batch>>, Error> {
+        mut lost_through: Timestamp,
+    ) -> Result<Stretch, Error> {
         // A listing that is under way can miss both a new object and the one that it has absorbed.
         let mut listed = [self.list_kept().await?, self.list_kept().await?].concat();
         listed.sort_unstable();
@@ -94,11 +96,12 @@ impl Archive<'_> {
             let Some(found) = self.get_value::<KeptEnvelopes>(&kept.path()).await? else {
                 continue;
             };
-            let (is_complete, mut batches) = match direction {
-                Direction::Received => (found.previous <= from, found.received),
-                Direction::SentToMediator => (kept.after <= from, found.sent),
+            let (complete_after, mut batches) = match direction {
+                Direction::Received => (found.previous, found.received),
+                Direction::SentToMediator => (kept.after, found.sent),
             };
-            if !is_complete {
+            if complete_after > from {
+                lost_through = lost_through.min(complete_after);
                 break;
             }
             if batches.last().is_none_or(|last| last.through != found.end) {
@@ -109,10 +112,10 @@ impl Archive<'_> {
             });
             batches.iter_mut().for_each(|it| it.deliveries.retain(|it| it.timestamp > from));
             if !batches.is_empty() {
-                return Ok(Some(batches));
+                return Ok(Stretch::Batches(batches));
             }
         }
-        Ok(None)
+        Ok(Stretch::Broken(StreamError::Pruned { through: lost_through }))
     }
 
     /// Deletes those that `anchors` have made needless, and returns the others.
@@ -136,21 +139,15 @@ impl Archive<'_> {
     pub(super) async fn keep_apart(
         &self,
         segments: &[Arc<Opened>],
-        anchors: &Backups,
+        pruning: &Pruning,
         listed: &[Kept],
     ) -> Result<usize, Error> {
+        let anchors = &pruning.anchors;
         let gathered = self.gather(segments, anchors, listed).await?;
         let Some((gathered, count)) = gathered else { return Ok(0) };
         let Err(refusal) = self.store_kept(&gathered, listed).await else { return Ok(count) };
         let Error::Refused(_) = refusal else { return Err(refusal) };
-        // The store is full, so the segments from which nothing is kept make the room.
-        let is_needless = |opened: &&Arc<Opened>| {
-            let directory = &opened.directory;
-            directory.recipients().all(|(member, last)| is_covered(anchors, member, last))
-                && !gathered.keys().any(|member| directory.voters.contains(member))
-        };
-        let needless = segments[..count].iter().filter(is_needless);
-        self.delete_each(Vec::from_iter(needless.map(|it| it.path.clone()))).await?;
+        self.make_room(segments[0].directory.boundary.at, pruning).await?;
         match self.store_kept(&gathered, listed).await {
             Err(Error::Refused(_)) if count > 1 => {
                 let first = self.gather(&segments[..1], anchors, listed).await?;

@@ -2,7 +2,7 @@
 //!
 //! `pruned/T` says that the segments up to `T` are gone, and when each member's last envelope in
 //! them was. `gaps/T` says the same of segments before `T` that were lost and not pruned. It stays
-//! for as long as it names an envelope that no backup covers, and meanwhile whatever is left or put
+//! for as long as it names an envelope that no anchor covers, and meanwhile whatever is left or put
 //! back before `T` stays too. A marker that is damaged counts as missing, since the next segment's
 //! directory says all that it did.
 
@@ -110,12 +110,12 @@ impl Archive<'_> {
         let mut pruned = marked.clone();
         let (segments, mut findings) = self.choose(pruning, &kept, &mut pruned).await?;
         let kept = self.review_kept(kept, anchors, &pruned).await?;
-        let count = self.keep_apart(&segments, anchors, &kept).await?;
+        let count = self.keep_apart(&segments, pruning, &kept).await?;
         if let Some(last) = segments[..count].last() {
             pruned = last.directory.end();
         }
         let kept_before;
-        (findings.exposed, kept_before) = self.review_gaps(backups).await?;
+        (findings.exposed, kept_before) = self.review_gaps(pruning).await?;
         if pruned.at > marked.at {
             match self.put_boundary(PRUNED, &pruned).await {
                 // Freeing space must need none. Until the marker follows, this is a gap that exposes nobody.
@@ -161,7 +161,7 @@ impl Archive<'_> {
                 } else if !segments.is_empty() {
                     break;
                 }
-                *pruned = self.note_gap(at, backups, kept).await?;
+                *pruned = self.note_gap(at, anchors, kept).await?;
                 continue;
             };
             let (directory, through) = (&opened.directory, opened.directory.through.offset);
@@ -186,6 +186,34 @@ impl Archive<'_> {
             }
         }
         Ok((segments, Findings { has_more: true, ..findings }))
+    }
+
+    /// For a store that is full. Deletes old segments after `from` out of turn, if nothing would be kept of
+    /// them. It looks past those that are gone, since uploads may have taken the room that they left.
+    pub(super) async fn make_room(
+        &self,
+        from: Timestamp,
+        Pruning { anchors, older_than, .. }: &Pruning,
+    ) -> Result<(), Error> {
+        let is_needless = |opened: &Arc<Opened>| {
+            let (directory, end) = (&opened.directory, opened.directory.end());
+            // A member's votes are kept for as long as any envelope that it had by then.
+            let voters = end.last_envelopes.iter().filter(|it| directory.voters.contains(it.0));
+            let mut needs = directory.recipients().chain(voters.map(|(id, last)| (*id, *last)));
+            end.at < *older_than && needs.all(|(member, last)| is_covered(anchors, member, last))
+        };
+        let mut listed = self.list(SEGMENTS).await?;
+        listed.retain(|after| (from..*older_than).contains(after));
+        for some in listed.chunks(MAX_PRUNED_AT_ONCE) {
+            let each = Vec::from_iter(some.iter().map(|after| self.open_on_log(*after)));
+            let opened: Vec<_> = iter(each).buffered(REQUESTS_IN_FLIGHT).try_collect().await?;
+            let needless = opened.into_iter().flatten().filter(is_needless);
+            let paths = Vec::from_iter(needless.map(|it| it.path.clone()));
+            if !paths.is_empty() {
+                return self.delete_each(paths).await;
+            }
+        }
+        Ok(())
     }
 
     /// By listing, so that what an interrupted pruning left behind goes too.
@@ -219,7 +247,7 @@ impl Archive<'_> {
     async fn note_gap(
         &self,
         from: Timestamp,
-        backups: &Backups,
+        anchors: &Backups,
         kept: &[Kept],
     ) -> Result<Boundary, Error> {
         let end = self.end_of_missing(from).await?;
@@ -232,7 +260,7 @@ impl Archive<'_> {
         lost.last_envelopes.retain(|member, last| {
             let has_it =
                 |it: &Kept| it.member == *member && it.after < *last && *last <= it.through;
-            *last > from && !is_covered(backups, *member, *last) && !kept.iter().any(has_it)
+            *last > from && !is_covered(anchors, *member, *last) && !kept.iter().any(has_it)
         });
         if lost.last_envelopes.is_empty() {
             tracing::warn!(%from, through = %end.at, "passing over missing segments that nobody needs");
@@ -258,9 +286,12 @@ impl Archive<'_> {
         self.put_boundary(GAPS, &lost).await
     }
 
-    /// Forgets the gaps that backups cover. Returns the members that the others expose, and where
-    /// the last of those ends.
-    async fn review_gaps(&self, backups: &Backups) -> Result<(Vec<MemberId>, Timestamp), Error> {
+    /// Forgets the gaps that anchors cover. Returns the members that the others leave without any backup,
+    /// and where the last of those gaps ends.
+    async fn review_gaps(
+        &self,
+        Pruning { backups, anchors, .. }: &Pruning,
+    ) -> Result<(Vec<MemberId>, Timestamp), Error> {
         let (mut exposed, mut end) = (Vec::new(), Timestamp::ZERO);
         for time in self.list(GAPS).await? {
             let mut lost = match self.get_value::<Boundary>(&path(GAPS, time)).await? {
@@ -272,12 +303,13 @@ impl Archive<'_> {
                     all.map(|(member, last)| (*member, time.min(*last))).collect()
                 }
             };
-            lost.retain(|member, last| !is_covered(backups, *member, *last));
+            lost.retain(|member, last| !is_covered(anchors, *member, *last));
             if lost.is_empty() {
                 self.delete(&path(GAPS, time)).await?;
             } else {
                 end = time;
             }
+            lost.retain(|member, last| !is_covered(backups, *member, *last));
             exposed.extend(lost.into_keys());
         }
         exposed.sort_unstable();

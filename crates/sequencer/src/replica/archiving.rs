@@ -101,6 +101,12 @@ pub struct Archiving {
     findings: Result<Findings, String>,
     /// The ends of the segments that have left memory but not the disk.
     on_disk_only: VecDeque<(Checkpoint, Arc<Boundary>)>,
+    /// Where the segments in memory began for the latest store, and for the latest review.
+    store_began_from: Timestamp,
+    review_began_from: Timestamp,
+    /// A job that knew them to begin here has succeeded, so under any label that it meets from now on,
+    /// this process marks at least this far. The disk claims no more, or a start could refuse the store.
+    marked_through: Timestamp,
     /// Not replicated: a leader that knows less only deletes less.
     promises: BTreeMap<MemberId, Promise>,
     /// Backups cover every envelope up to here. The leader works it out, and tells the others.
@@ -127,6 +133,9 @@ impl Archiving {
             absence: None,
             findings: Ok(Findings::default()),
             on_disk_only: VecDeque::new(),
+            store_began_from: Timestamp::ZERO,
+            review_began_from: Timestamp::ZERO,
+            marked_through: Timestamp::ZERO,
             promises: BTreeMap::new(),
             covered_through: Timestamp::ZERO,
             refill: Refill::default(),
@@ -233,6 +242,9 @@ impl Archiving {
     }
 
     pub fn stored(&mut self, now: Duration, stored: Result<Stored, String>, history: &History) {
+        if stored.is_ok() {
+            self.marked_through = self.marked_through.max(self.store_began_from);
+        }
         match stored {
             Ok(Stored { serial, through: Some(through), has_checkpoint }) => {
                 (self.store_at, self.missing_since) = (Some(now), None);
@@ -258,6 +270,7 @@ impl Archiving {
         self.last_review_took = now.saturating_sub(self.review_began.0);
         self.absence = review.as_ref().err().cloned();
         let Ok(Review { serial, findings }) = review else { return self.promises.clear() };
+        self.marked_through = self.marked_through.max(self.review_began_from);
         if findings.as_ref().is_ok_and(|it| it.has_more) {
             self.review_at = Some(now);
         }
@@ -303,9 +316,10 @@ impl Archiving {
         }
 
         let is_old = |(end, _): &(Checkpoint, _)| end.offset().plus(ONCE_WINDOW) < history.offset();
-        let old = self.on_disk_only.partition_point(is_old);
-        let has_tags = duties.must_free_disk && old < self.on_disk_only.len();
-        let old = if has_tags { self.on_disk_only.len() } else { old };
+        let marked = self.on_disk_only.partition_point(|it| it.0.offset() <= self.marked_through);
+        let old = self.on_disk_only.partition_point(is_old).min(marked);
+        let has_tags = duties.must_free_disk && old < marked;
+        let old = if has_tags { marked } else { old };
         if let Some((end, boundary)) = self.on_disk_only.drain(..old).next_back() {
             outputs.push(Output::Write(Write {
                 discard: Some(history.base_at(end, &boundary).into()),
@@ -360,7 +374,7 @@ impl Archiving {
             self.store_problem = None;
             return None;
         }
-        self.store_at = None;
+        (self.store_at, self.store_began_from) = (None, history.start().offset());
         let end = history.lasting_base_before(stored + segments.len()).into();
         let may_upload = is_uploader
             || segments[0].through().offset <= self.replaced_at
@@ -371,6 +385,7 @@ impl Archiving {
     fn review(&mut self, now: Duration, is_leader: bool, history: &History) -> Option<Task> {
         self.review_at.take_if(|at| now >= *at)?;
         self.review_began = (now, is_leader);
+        self.review_began_from = history.start().offset();
         let pruning = is_leader.then(|| {
             let mut promises = self.promises.clone();
             promises.extend(history.policy.released().map(|it| (it, Timestamp::MAX.into())));

@@ -9,6 +9,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use shell::objects::Label;
 use stream::{Class, MemberId, Start, Timestamp};
 
+use super::damage::names;
 use super::disk::FakeDisk;
 use super::world::{KEY, LEDGER, World};
 use super::{SMALL, submission};
@@ -57,6 +58,37 @@ fn nothing_is_dropped_for_an_empty_or_older_store_and_either_raises_an_alarm() {
         let late = world.join_from_the_beginning(3, 0);
         world.until("it is read", |world| world.members[late].has_read("meanwhile"));
         assert_eq!(alarm(&mut world, "ARCHIVE_FAILING"), None);
+    }
+}
+
+/// An upload under the last label is answered after the first mark under the new one has been made.
+#[test]
+fn a_replica_that_dies_just_after_the_store_was_labelled_again_does_not_take_it_for_an_older_copy()
+{
+    for uploads in 1..4 {
+        let mut world = World::new(3, SMALL, 0);
+        let active = world.join_from_the_beginning(2, 0);
+        trade(&mut world, active, 1);
+        let leader = world.leader();
+        (0..3).for_each(|replica| world.machines[replica].store_hangs = replica != leader);
+        world.machines[leader].store_late_ms = 4_000;
+        trade(&mut world, active, 1);
+        world.store_is_away = true;
+        trade(&mut world, active, 15);
+        world.store_is_away = false;
+        for _ in 0..=uploads {
+            let marks = names(&world, "marks/0");
+            world.until("it uploads", |world| names(world, "marks/0") != marks);
+        }
+        world.label_store(1);
+        world.until("it has seen the label", |world| !names(world, "marks/1").is_empty());
+        world.machines[leader].store_hangs = true;
+        world.run_ms(5_000);
+
+        (world.machines[leader].store_hangs, world.machines[leader].store_late_ms) = (false, 0);
+        world.restart(leader, |_, _| {});
+        world.run_ms(3_000);
+        assert_eq!(world.health(leader).alarms.get("ARCHIVE_FAILING"), None);
     }
 }
 

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::executor::block_on;
-use futures::future::poll_fn;
+use futures::future::{FutureExt, poll_fn};
 use futures::stream::{BoxStream, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -25,7 +25,7 @@ use super::lost_disks::stays_halted;
 use super::world::{KEY, LEDGER, World};
 use super::{SMALL, submission};
 use crate::archive::{Backups, Job, Key, Local, Outcome, Pruning, Session, Stretch, Task};
-use crate::entry::{Boundary, Checkpoint};
+use crate::entry::{Base, Boundary, Checkpoint};
 use crate::lineage::{self, Lineage};
 use crate::{ConnectionId, checked};
 
@@ -62,7 +62,7 @@ fn forge(world: &World, path: &Path, change: impl FnOnce(&mut Vec<Vec<u8>>)) {
 }
 
 /// Member 3 is stopped, and only the archive has what it was sent. Returns that segment.
-fn with_a_stopped_member() -> (World, usize, Path) {
+pub fn with_a_stopped_member() -> (World, usize, Path) {
     let mut world = World::new(3, SMALL, 0);
     let active = world.join_from_the_beginning(2, 0);
     trade(&mut world, active, 1);
@@ -284,6 +284,16 @@ async fn round_trip() {
     .await;
 }
 
+fn finish(job: impl Future<Output = Outcome>) -> Outcome {
+    let mut job = pin!(job);
+    loop {
+        match job.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(outcome) => return outcome,
+            Poll::Pending => POLLS.set(POLLS.get() + 1),
+        }
+    }
+}
+
 impl fmt::Display for Distant {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.inner.fmt(f)
@@ -357,19 +367,27 @@ pub fn review(
     unreadable: Option<Path>,
     room_bytes: u64,
 ) -> usize {
+    review_at(Timestamp::ZERO, world, pruning, unreadable, room_bytes)
+}
+
+/// The same, by a replica whose own segments begin `at` that time.
+pub fn review_at(
+    at: Timestamp,
+    world: &mut World,
+    pruning: Pruning,
+    unreadable: Option<Path>,
+    room_bytes: u64,
+) -> usize {
     let task = Task::Review { serial: Some(0), pruning: Some(pruning) };
-    let job = Job { local: Default::default(), task };
+    let local =
+        Local { boundary: Boundary { at, ..Boundary::default() }.into(), ..Local::default() };
+    let job = Job { local: local.into(), task };
     let (store, session) = (
         Distant { inner: world.store.fork(), unreadable, room_bytes },
         Session::new(LEDGER, 0, KEY),
     );
-    let (mut pruning, began) = (pin!(session.perform(&store, &job)), turn());
-    let outcome = loop {
-        match pruning.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(outcome) => break outcome,
-            Poll::Pending => POLLS.set(POLLS.get() + 1),
-        }
-    };
+    let began = turn();
+    let outcome = finish(session.perform(&store, &job));
     let Outcome::Reviewed(Ok(review)) = outcome else { panic!("the store is there") };
     assert_eq!(review.findings.err(), None);
     world.store = store.inner.fork();
@@ -390,4 +408,75 @@ fn a_marker_with_a_bad_sector_is_not_taken_for_a_store_that_is_away() {
     let (mut world, ..) = with_a_stopped_member();
     let marker = names(&world, "pruned").pop();
     prune_all(&mut world, marker);
+}
+
+/// The slow replica is held up after each number of requests in turn, while the other does all of its job.
+#[test]
+fn a_replica_that_is_slow_to_set_an_abandoned_segment_aside_never_deletes_its_successor() {
+    let (kept, fork) = segment(Checkpoint::default(), 1, 2);
+    let (abandoned, _) = segment(fork, 2, 2);
+    let (successor, mut checkpoint) = segment(fork, 3, 4);
+    checkpoint.stamp.resumed.at = checkpoint.offset();
+    let mut epochs = Vec::new();
+    lineage::extend(&mut epochs, &Default::default(), &fork.stamp);
+    lineage::extend(&mut epochs, &fork.stamp, &checkpoint.stamp);
+    let job = |segments, end, may_upload| {
+        let task = Task::Store { serial: 0, segments, end: Box::new(end), may_upload };
+        Job { local: Default::default(), task }
+    };
+    let end = Base { checkpoint, epochs, ..Base::default() };
+    let [looking, uploading] =
+        [false, true].map(|it| job(vec![successor.clone()], end.clone(), it));
+    let before = job(vec![kept, abandoned], Base::default(), true);
+
+    for turns in 0..30 {
+        let store = Distant { inner: InMemory::new(), unreadable: None, room_bytes: u64::MAX };
+        let read = |folder| {
+            let path = format!("{folder}/{:020}", fork.offset().0).into();
+            block_on(async { store.inner.get(&path).await?.bytes().await }).ok()
+        };
+        block_on(Label::first(LEDGER).write(&store.inner, "")).unwrap();
+        let [quick, slow] = [0, 1].map(|replica| Session::new(LEDGER, replica, KEY));
+        block_on(quick.perform(&store.inner, &before));
+        let evidence = read("segments");
+
+        let (mut held_up, began) = (pin!(slow.perform(&store, &looking).fuse()), turn());
+        let mut run_until = |end| {
+            while turn() < end {
+                _ = held_up.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+                POLLS.set(POLLS.get() + 1);
+            }
+        };
+        run_until(began + turns);
+        let stored = block_on(quick.perform(&store.inner, &uploading));
+        assert!(matches!(stored, Outcome::Stored(Ok(_))));
+        let confirmed = read("segments");
+        run_until(began + 100);
+        assert!(confirmed != evidence && read("segments") == confirmed, "lost after {turns}");
+        assert!(read("abandoned") == evidence, "the evidence is lost after {turns}");
+    }
+}
+
+#[test]
+fn a_follower_that_cannot_read_the_checkpoint_for_a_while_does_not_put_an_earlier_one_in_its_place()
+{
+    let (first, earlier) = segment(Checkpoint::default(), 1, 2);
+    let (second, later) = segment(earlier, 1, 2);
+    let job = |segments, checkpoint| {
+        let end = Box::new(Base { checkpoint, ..Base::default() });
+        let local = Local { lineage: Lineage::new(&[], later.stamp), ..Local::default() };
+        Job {
+            local: local.into(),
+            task: Task::Store { serial: 0, segments, end, may_upload: true },
+        }
+    };
+    let (inner, newest) = (InMemory::new(), format!("ends/{:020}", later.offset().0).into());
+    block_on(Label::first(LEDGER).write(&inner, "")).unwrap();
+    block_on(
+        Session::new(LEDGER, 0, KEY).perform(&inner, &job(vec![first.clone(), second], later)),
+    );
+    let store = Distant { inner, unreadable: Some(Path::clone(&newest)), room_bytes: u64::MAX };
+    let (follower, job) = (Session::new(LEDGER, 1, KEY), job(vec![first], earlier));
+    assert!(matches!(finish(follower.perform(&store, &job)), Outcome::Stored(Ok(_))));
+    assert!(block_on(store.inner.head(&newest)).is_ok(), "it has been deleted");
 }

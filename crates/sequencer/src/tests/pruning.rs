@@ -1,12 +1,15 @@
 //! What the archive keeps for a disaster, for a member that stays down, and when it is full.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use futures::executor::block_on;
 use object_store::ObjectStore;
 use stream::{Class, MemberId, Promise, Start, Timestamp};
 
 use super::archive::{alarm, pruned_through, trade};
-use super::damage::{names, review};
+use super::damage::{names, review, review_at, with_a_stopped_member};
 use super::disk::FakeDisk;
 use super::world::{KEY, LEDGER, World};
 use super::{SMALL, submission};
@@ -26,6 +29,10 @@ fn reads_from_the_beginning(world: &mut World, id: u16, text: &str) -> usize {
     let member = world.join_from_the_beginning(id, 0);
     world.until("it is read", |world| world.members[member].has_read(text));
     member
+}
+
+fn start_of_newest_segment(world: &World) -> Timestamp {
+    Timestamp(names(world, "segments").pop().unwrap().filename().unwrap().parse().unwrap())
 }
 
 fn stored_bytes(world: &World) -> u64 {
@@ -143,7 +150,7 @@ fn an_archive_without_room_for_one_byte_is_pruned_and_loses_nothing_that_an_anch
         let full = stored_bytes(&world);
         let backups = Backups::from([2, 3].map(|id| (MemberId(id), Timestamp::MAX)));
         let anchors = Backups::from([(MemberId(2), Timestamp::MAX), (MemberId(3), anchor)]);
-        let older_than = world.true_time().minus(std::time::Duration::from_secs(1));
+        let older_than = world.true_time().minus(Duration::from_secs(1));
         let pruning = Pruning { backups, anchors, older_than, ..Pruning::default() };
         review(&mut world, pruning, None, full);
         assert!(stored_bytes(&world) < full / 2);
@@ -152,4 +159,90 @@ fn an_archive_without_room_for_one_byte_is_pruned_and_loses_nothing_that_an_anch
             reads_from_the_beginning(&mut world, 3, "unread");
         }
     }
+}
+
+/// Its store is an old one, and it has a backup from before the envelopes that are kept apart.
+#[test]
+fn a_reader_from_before_what_is_kept_apart_is_asked_only_for_a_backup_that_exists() {
+    let mut world = World::new(3, SMALL, 0);
+    let [active, late] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(active, "backed up");
+    trade(&mut world, active, 1);
+    let anchor = world.members[late].position;
+    world.say(active, "kept apart");
+    trade(&mut world, active, 1);
+    let through = world.members[late].position.offset;
+    world.members[late].outbox.backed_up(Promise { through, anchor: anchor.offset });
+    trade(&mut world, active, 3);
+    assert!(pruned_through(&world) > through);
+
+    let old = world.join_from_the_beginning(3, 0);
+    world.members[old].may_lose = true;
+    world.until("it is told", |world| world.members[old].lost_through.is_some());
+    assert!(world.members[old].lost_through <= Some(anchor.offset), "it cannot restore");
+    let restored = world.join(3, Start::After(anchor), 0);
+    world.until("it is read", |world| world.members[restored].has_read("kept apart"));
+}
+
+#[test]
+fn a_segment_that_cannot_be_read_for_a_while_stays_until_an_anchor_covers_it() {
+    let (mut world, _, segment) = with_a_stopped_member();
+    let backups = Backups::from([2, 3, 4].map(|id| (MemberId(id), Timestamp::MAX)));
+    let mut anchors = backups.clone();
+    anchors.remove(&MemberId(3));
+    let at = start_of_newest_segment(&world);
+    let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
+    for unreadable in [Some(segment.clone()), None] {
+        review_at(at, &mut world, pruning.clone(), unreadable, u64::MAX);
+    }
+    assert!(pruned_through(&world) > at.minus(Duration::from_secs(1)));
+    assert!(names(&world, "segments").contains(&segment), "it has been deleted");
+    let restored = reads_from_the_beginning(&mut world, 3, "commit");
+
+    let position = world.members[restored].position.offset;
+    let anchors = Backups::from([2, 3, 4].map(|id| (MemberId(id), position)));
+    review(&mut world, Pruning { anchors, ..pruning }, None, u64::MAX);
+    assert_eq!(names(&world, "gaps"), []);
+}
+
+/// Member 3 has a backup of everything, but beyond the archive's end.
+fn prune_when_full(world: &mut World) {
+    let backups = Backups::from([2, 3].map(|id| (MemberId(id), Timestamp::MAX)));
+    let anchors = Backups::from([(MemberId(2), Timestamp::MAX)]);
+    let (at, full) = (start_of_newest_segment(world), stored_bytes(world));
+    let pruning = Pruning { backups, anchors, older_than: at, ..Pruning::default() };
+    for _ in 0..3 {
+        review_at(at, world, pruning.clone(), None, full);
+    }
+    assert!(stored_bytes(world) < full / 2);
+}
+
+#[test]
+fn a_full_archive_is_pruned_though_uploads_took_the_room_that_the_last_attempt_made() {
+    let mut world = World::new(3, SMALL, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    world.say(active, "unread");
+    trade(&mut world, active, 5);
+    for deleted in &names(&world, "segments")[1..10] {
+        block_on(object_store::ObjectStoreExt::delete(&world.store, deleted)).unwrap();
+    }
+    prune_when_full(&mut world);
+    assert_eq!(names(&world, "gaps"), []);
+    reads_from_the_beginning(&mut world, 3, "unread");
+}
+
+#[test]
+#[should_panic(expected = "known issue 304")]
+fn a_full_archive_is_pruned_though_every_segment_has_envelopes_to_keep_apart() {
+    let mut world = World::new(3, SMALL, 0);
+    let active = world.join_from_the_beginning(2, 0);
+    for _ in 0..30 {
+        world.send(active, submission(Class::Starts, vec![0; 4 << 10], &[2]));
+        world.say(active, "unread");
+        world.send(active, submission(Class::Starts, "unread", &[3]));
+        world.run_ms(100);
+    }
+    let pruned = catch_unwind(AssertUnwindSafe(|| prune_when_full(&mut world)));
+    let why = pruned.err().map(|panic| *panic.downcast::<String>().unwrap());
+    assert!(why.is_none_or(|why| !why.contains("no room")), "known issue 304");
 }

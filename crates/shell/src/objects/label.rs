@@ -12,6 +12,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join_all};
@@ -121,6 +123,8 @@ pub struct Guard {
     seen: Mutex<Marks>,
     /// By serial number, the highest mark that this process has set out to write.
     attempted: Mutex<BTreeMap<u64, u64>>,
+    /// The most that the writer has said it has written, since one check may overtake another.
+    written: AtomicU64,
 }
 
 impl Guard {
@@ -133,6 +137,7 @@ impl Guard {
             writer,
             seen: Mutex::default(),
             attempted: Mutex::default(),
+            written: AtomicU64::default(),
         }
     }
 
@@ -167,9 +172,11 @@ impl Guard {
         written: u64,
         reached: u64,
     ) -> Result<u64> {
+        self.written.fetch_max(written, SeqCst);
         let marks = self.look(store, self.serial(store).await?, &[]).await?;
         if marks.of(self.writer).is_none() {
             // The label is new to this writer, so whatever the store lacks has been accepted as lost.
+            let reached = reached.max(self.written.load(SeqCst));
             self.confirm(store, marks.serial, reached, &[]).await?;
         } else if marks.highest() < Some(written) {
             // A write under the last label may have been confirmed after `reached` was taken for this one.
