@@ -13,18 +13,18 @@
 mod business;
 mod doors;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use commit::codec::decode;
 use commit::{Announcement, Ballot, Keyring, Member, Message, Roster, Vote};
-use envelope::{Keychain, SecretKeys, Seed};
+use envelope::{Keychain, PublicKeys, SecretKeys, Seed};
 use ledger::{Code, InstrumentKind, Party, Problem};
 use mediator::Mediator;
 use participant::{
     ChangeMandates, Command, Desk, DeskError, Fault, HandIn, OwnVotes, Participant, PendingCommand,
-    Poll, VotesUnread,
+    Poll, Retraction, VotesUnread,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -77,12 +77,15 @@ struct Node {
     store: Arc<MemoryStore>,
     /// Or why it halted.
     core: Result<Participant, Fault>,
+    /// Those that it has read since it started.
+    retractions: BTreeSet<Retraction>,
 }
 
 impl Node {
     fn open(member: MemberId, keychain: Keychain, store: MemoryStore) -> Self {
         let (store, governance) = (Arc::new(store), keys(MemberId::GOVERNANCE).public());
-        Self { core: Participant::open(member, keychain, governance, store.clone()), store }
+        let core = Participant::open(member, keychain, governance, store.clone());
+        Self { core, store, retractions: BTreeSet::new() }
     }
 }
 
@@ -205,6 +208,11 @@ impl Stage {
     }
 
     pub fn rotate_keys(&mut self, name: &str) {
+        self.rotate_giving_up(name, Vec::new());
+    }
+
+    /// The node keeps the `lost` keys, if it has them.
+    pub fn rotate_giving_up(&mut self, name: &str, lost: Vec<PublicKeys>) {
         let next = SecretKeys::derive(&Seed::random(&mut self.rng));
         let (to, keychain) = (Announcement::from(&next), self.keychain(member(name)).with(next));
         match self.nodes.get_mut(&member(name)).map(|node| &mut node.core) {
@@ -215,7 +223,7 @@ impl Stage {
         }
         self.seed_files.insert(member(name), keychain);
         let overlap = *Change::OVERLAPS.start();
-        self.govern(&Change::RotateKeys { name: name.into(), to, overlap, lost: Vec::new() })
+        self.govern(&Change::RotateKeys { name: name.into(), to, overlap, lost })
             .expect("they are new");
     }
 
@@ -301,6 +309,24 @@ impl Stage {
     pub fn restart(&mut self, name: &str, disk: MemoryStore) {
         self.start(member(name), disk);
         self.run();
+    }
+
+    /// The node has read the `abandoned` fork of this stage, and comes back to this one with its journal.
+    pub fn come_back_from(&mut self, abandoned: &Self, name: &str) {
+        self.start(member(name), self.disk(name));
+        let node = self.nodes.get_mut(&member(name)).expect("it has just started");
+        let lost = &abandoned.nodes[&member(name)].retractions;
+        node.core.iter_mut().for_each(|core| core.repeat(lost.clone()));
+        self.run();
+    }
+
+    /// A twin takes the node's place, which reads the whole log and has none of the keys that were given up.
+    pub fn restart_without_lost_keys(&mut self, name: &str) {
+        let (held, roster) = (self.keychain(member(name)), &self.registry.roster);
+        let kept = held.iter().skip(1).filter(|it| !roster.is_lost(&it.public())).cloned();
+        let keychain = kept.fold(keys(member(name)).into(), Keychain::with);
+        self.seed_files.insert(member(name), commit::with_stand_ins(keychain, &roster.lost));
+        self.restart(name, MemoryStore::default());
     }
 
     /// It has no disk, and reads the log again.
@@ -501,6 +527,7 @@ impl Node {
             core.look_ahead(&batch).run();
             let effects = core.on_batch(&batch, own_votes)?;
             answers.extend(effects.votes.into_iter().chain(effects.notices));
+            self.retractions.extend(effects.retractions);
             if effects.rewinds {
                 core.on_head(batch.through.offset);
                 continue;

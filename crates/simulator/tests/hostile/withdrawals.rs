@@ -153,3 +153,20 @@ fn a_member_that_has_no_room_keeps_no_node_from_repeating_what_a_resumed_log_has
     let state = resumed.stage.instruction("a", "mallory/t1").unwrap().state;
     assert_eq!(state, InstructionState::Cancelled);
 }
+
+/// Bug 397.
+#[test]
+fn a_counterparty_that_has_no_room_stops_no_node_from_repeating_what_a_resumed_log_has_lost() {
+    let mut scene = Scene::where_a_trusts_mallory();
+    scene.stage.instruct_within(HOUR, "a", trade("mallory/t1", "a pays mallory 10 EUR")).unwrap();
+    let (before, mut abandoned) = (mandates(&scene), scene.stage.fork());
+    assert!(abandoned.cancel("a", "mallory/t1").unwrap());
+    abandoned.revoke("a", "mallory");
+
+    scene.stage.have_no_room_for(&["mallory"]);
+    scene.stage.come_back_from(&abandoned, "a");
+    wait(&mut scene);
+    assert_eq!(mandates(&scene), before - 1);
+    let state = scene.stage.instruction("a", "mallory/t1").unwrap().state;
+    assert_eq!(state, InstructionState::Cancelled);
+}
