@@ -132,6 +132,11 @@ impl Vault {
         self.next_voucher_keys.iter().map(|key| voucher(key, tip)).collect()
     }
 
+    /// From the announced keys.
+    pub(crate) fn voucher_for(&self, catalog: &Name) -> Voucher {
+        voucher(&self.voucher_key, catalog)
+    }
+
     /// Lets a restore end at a backup under retired keys, if the operator trusts the object of that name.
     pub fn vouching_for(self, trusts: impl Fn(&str) -> bool + Send + Sync + 'static) -> Self {
         Self { is_vouched_for: Arc::new(trusts), ..self }
@@ -139,7 +144,7 @@ impl Vault {
 
     /// Whether this catalog may be restored. It holds its tables' hashes, and so vouches for them.
     pub(crate) fn trusts(&self, tip: &Name, vouchers: &[Voucher]) -> bool {
-        let voucher = voucher(&self.voucher_key, tip);
+        let voucher = self.voucher_for(tip);
         tip.key_epoch == self.key_epoch
             || vouchers.contains(&voucher)
             || self.kept_vouchers.contains(&voucher)

@@ -15,6 +15,8 @@ use stream::Timestamp;
 use crate::names::{Listing, Name, PartName, Voucher};
 use crate::{BackupError, Damage, Vault, progress, restore, retention};
 
+/// Beyond this many of its own catalogs, a writer forgets those that have been deleted.
+const MOST_REMEMBERED: usize = 1024;
 /// A merged run is stored whatever its size, if it replaces this many.
 const MANY_RUNS: usize = 24;
 /// Objects read back for each backup, beside those that it has stored.
@@ -94,6 +96,8 @@ pub struct Writer {
     pub(crate) is_uploading: bool,
     /// Those that it has stored for the last backup.
     vouchers: Vec<Voucher>,
+    /// The catalogs that it knows to be the replica's own, each with the latest keys under which it counts.
+    own_catalogs: Vec<(Name, u32)>,
 }
 
 /// One backup in the making.
@@ -122,6 +126,7 @@ impl Writer {
             ceiling: Timestamp::ZERO,
             is_uploading: false,
             vouchers: Vec::new(),
+            own_catalogs: Vec::new(),
         }
     }
 
@@ -246,6 +251,10 @@ impl Writer {
         // A twin may delete its backups at any time, so nothing is built on one of those.
         let own = |tip: Option<Name>| tip.filter(|tip| tip.replica == vault.replica);
         let mut tip = own(tip);
+        if let Some(tip) = tip.filter(|tip| self.own_catalogs.last().is_none_or(|it| it.0 != *tip))
+        {
+            self.own_catalogs.push((tip, tip.key_epoch));
+        }
         let mut attempt = self.under_way.take();
         if attempt.is_none() {
             if let Err(damage) = self.look(vault, store, tip).await? {
@@ -279,6 +288,7 @@ impl Writer {
         let Some(tip) = tip else { return Ok(Advanced::BackedUp(Timestamp::ZERO)) };
         self.is_uploading = true;
         self.vouch(vault, tip).await?;
+        self.vouch_for_earlier(vault).await?;
         self.is_uploading = false;
         let scrubbed = self.scrub(vault, store, tip).await?;
         if scrubbed.is_err() {
@@ -295,6 +305,21 @@ impl Writer {
             vault.touch(&vault.path(voucher.to_path())).await?;
         }
         self.vouchers = vouchers;
+        Ok(())
+    }
+
+    /// Lets its backups from before a rotation be restored after it. It needs one if the history that has
+    /// the later ones is abandoned, and the rotation is made again.
+    async fn vouch_for_earlier(&mut self, vault: &Vault) -> Result<(), BackupError> {
+        let is_due = |it: &(Name, u32)| it.1 < vault.key_epoch;
+        if self.own_catalogs.len() > MOST_REMEMBERED || self.own_catalogs.iter().any(is_due) {
+            let listed = vault.catalogs().await?;
+            self.own_catalogs.retain(|it| listed.contains(&it.0));
+        }
+        for own in self.own_catalogs.iter_mut().filter(|it| is_due(it)) {
+            vault.touch(&vault.path(vault.voucher_for(&own.0).to_path())).await?;
+            own.1 = vault.key_epoch;
+        }
         Ok(())
     }
 

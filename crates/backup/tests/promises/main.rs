@@ -487,3 +487,22 @@ fn a_backup_that_a_twin_replaces_just_as_it_is_restored_is_no_damage() {
     assert!(!objects.ending_in("part").contains(&first));
     assert_eq!((restored.backup.unwrap().1, restored.damage), (Timestamp(1203), Vec::new()));
 }
+
+/// Bug 398. The rotation is made again on the resumed log, which has none of the backups under its keys.
+#[test]
+fn a_backup_from_before_an_abandoned_rotation_is_restored_under_its_keys_and_no_forgery_is() {
+    let objects = Objects::new();
+    let (mut lost, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
+    lost.work(2);
+    thief.read(7);
+    thief.back_up();
+    lost.read(3);
+    lost.back_up();
+    lost.rotate();
+    lost.work(1);
+    let mut resumed = Node::new(&objects, 0);
+    resumed.rotate();
+    let range = Abandoned { after: Timestamp(8), before: Timestamp(100) };
+    resumed.vault = resumed.vault.without(&[range]);
+    assert_eq!(resumed.restorable(), Some(6));
+}
