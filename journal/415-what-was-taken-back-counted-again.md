@@ -17,7 +17,7 @@ Voiding every mandate at a resumption needs no evidence, and was not built: it w
 The test of an admission that was given up now deletes the governor's copies first, so that it still tries what it did.
 
 **Cost.** A batch with a revocation or a cancellation waits for one sync of the disk, and the journal keeps each for 30 days at least. A mandate that was narrowed in the lost history ends up revoked.
-Requests that wait for such a node after a resumption time out. The sequencers' protocol has one more request. By reading, a member whose rotation comes back has no backup under those keys, so it needs the whole log, or its operator's word.
+Requests that wait for such a node after a resumption time out. The sequencers' protocol has one more request.
 
 **What stays open.** The fix rests on evidence, which can be missing.
 
@@ -25,4 +25,14 @@ Requests that wait for such a node after a resumption time out. The sequencers' 
   A backup of the lost history may have it, but is not searched. One is stored only every ten seconds, so it would narrow the gap and not close it.
 - A change of which the resuming governor has no copy, or whose proposal has lapsed, is not played again, and neither is any that followed it. `so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy` shows that.
   Members cannot supply it, since each is sent only its own part of a change.
-- By reading, the resuming replica has the changes only in memory. If it loses the lead before it has ordered them, others can be served for the moment that the command takes to send them again.
+- By reading, the replicas have the changes only in memory. If all that have them start afresh before they are ordered, others can be served until the command has sent them again.
+
+**A second reading** reproduced three cases that the fix missed, and two bugs that it caused, [397](397-a-laggard-stops-a-repetition.md) and [398](398-a-replayed-rotation-strands-a-member.md).
+
+| case | fix | test |
+| --- | --- | --- |
+| Only the replica that resumed the log had the changes. When it lost power, the next leader served a member first | Each replica that has them tells the others, until its committed log has them (`sequencer/src/replica/replay.rs`) | `lost_changes_come_first_whenever_the_replica_that_has_resumed_the_log_loses_power` |
+| A replica that had begun took a list of changes from anybody with a governor's certificate, and then ignored the real one | It takes a list only with the governors' approval of the order | `nobody_hands_in_changes_to_be_ordered_first_without_the_governors_approval` |
+| A governor's copies kept their first offsets, so a second loss just after the resumption passed over them | The governor notes each resumption, and after a loss that reaches back into one hands in its changes again | `lost_changes_come_back_once_more_if_every_disk_is_lost_before_they_have_been_archived` |
+
+The replicas have one more message, which each sends to each other at 1 MB a second at most while changes are outstanding.

@@ -17,7 +17,8 @@ use crate::ClusterError;
 use crate::files::{self, Readers};
 use crate::layout::GOVERNANCE_FOLDER;
 
-/// In a governor's folder. It has `DIGEST.sent`, and then `OFFSET-DIGEST.made`.
+/// In a governor's folder. It has `DIGEST.sent`, and then `OFFSET-DIGEST.made`. For each order that came with
+/// changes it has `OFFSET-LOST_AFTER.resumed`, whose first offset is beyond where the log got them back.
 const FOLDER: &str = "changes";
 
 fn sent_file(folder: &Path, digest: Fingerprint) -> PathBuf {
@@ -49,20 +50,41 @@ pub(super) fn note_made(
     files::sync(&folder.join(FOLDER))
 }
 
+/// The changes after `lost_after` have been handed in again, and will have been ordered by `through`.
+pub(super) fn note_resumed(
+    folder: &Path,
+    lost_after: Offset,
+    through: Offset,
+) -> Result<(), ClusterError> {
+    files::create_folder(&folder.join(FOLDER)).and_then(|()| files::sync(folder))?;
+    let note = folder.join(FOLDER).join(format!("{}-{}.resumed", through.0, lost_after.0));
+    files::replace(&note, "", Readers::Anyone)
+}
+
 /// Those that this governor or the records have, oldest first. One that this governor had signed alone is signed afresh.
 pub(super) fn made_after(
     lost_after: Offset,
     cluster_dir: &Path,
     credentials: &Credentials,
 ) -> Result<Vec<Submission>, ClusterError> {
-    let mut paths = BTreeSet::new();
+    let (mut paths, mut resumptions) = (BTreeSet::new(), BTreeSet::new());
     for folder in [&credentials.folder, &cluster_dir.join(GOVERNANCE_FOLDER)] {
         for file in fs::read_dir(folder.join(FOLDER)).into_iter().flatten().flatten() {
             let name = file.file_name().to_string_lossy().into_owned();
-            let at = name.strip_suffix(".made").and_then(|it| it.split_once('-')?.0.parse().ok());
-            paths.extend(at.map(Offset).filter(|at| *at > lost_after).map(|at| (at, file.path())));
+            let Some((at, rest)) = name.split_once('-') else { continue };
+            let at = at.parse().ok().map(Offset);
+            paths.extend(at.filter(|_| rest.ends_with(".made")).map(|at| (at, file.path())));
+            let from = rest.strip_suffix(".resumed").and_then(|it| it.parse().ok()).map(Offset);
+            resumptions.extend(at.zip(from));
         }
     }
+    // A copy has the offset at which it was first made. One too many does no harm, since no log takes it twice.
+    let reach = |after: Offset, (through, from): &(Offset, Offset)| match after < *through {
+        true => after.min(*from),
+        false => after,
+    };
+    let lost_after = resumptions.iter().rev().fold(lost_after, reach);
+    paths.retain(|(at, _)| *at > lost_after);
     let (mut changes, mut followed) = (Vec::new(), BTreeSet::new());
     for (_, path) in paths.into_iter().rev() {
         let text = fs::read_to_string(&path).map_err(ClusterError::io("read", &path))?;

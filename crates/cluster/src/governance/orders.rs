@@ -16,6 +16,8 @@ use crate::processes::POLL_INTERVAL;
 use crate::{Cluster, ClusterError, Role};
 
 const REPLY_PATIENCE: Duration = Duration::from_secs(2);
+/// Far longer than a resumed log takes to get its changes back, even if it is halted once more meanwhile.
+const REPLAYED_WITHIN: Duration = Duration::from_secs(24 * 3600);
 
 struct Replicas {
     tls: Tls,
@@ -82,9 +84,11 @@ pub(super) async fn give(
             )?;
             let replicas = Replicas { lost, ..replicas };
             let mut resumed = resume_log(&replicas, Some(lost_after), approval).await?;
-            if let Resumed::At { changes, are_restored, .. } = &mut resumed
+            if let Resumed::At { offset, changes, are_restored, .. } = &mut resumed
                 && !replicas.lost.is_empty()
             {
+                // The log has been resumed, whatever becomes of the note.
+                let _ = changes::note_resumed(folder, lost_after, offset.plus(REPLAYED_WITHIN));
                 // One of them may have removed this very governor, which then cannot tell.
                 let restoring = async {
                     Governance::open(cluster.clone(), folder).await?.restore(&replicas.lost).await

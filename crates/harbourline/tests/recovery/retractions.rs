@@ -16,7 +16,9 @@ use seal::{Draft, Registry};
 use stream::{Class, Event, Start, Submission};
 
 use crate::disks::wipe;
-use crate::lost_majority::{forget_changes, health_when, market, pay, resume_from_the_third, run};
+use crate::lost_majority::{
+    forget_changes, health_when, market, pay, resume_from_the_archive, resume_from_the_third, run,
+};
 use crate::support::trading::{leg, party, trade, trust};
 use crate::support::{self, PATIENCE, TestCluster, eventually, failure, harbourline, success};
 
@@ -208,4 +210,19 @@ async fn a_revocation_holds_though_its_node_has_lost_its_disk_too() {
     test.bring_up("bank-a").await;
     are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
     assert!(take(&test, "later").await.is_some(), "known issue 415: the mandate counts again");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_changes_come_back_once_more_if_every_disk_is_lost_before_they_have_been_archived() {
+    let test = market(support::consortium(3)).await;
+    begin_the_loss(&test).await;
+    let made = run(&test, &["govern", "suspend", "--party", "pension-fund"]).1["offset"].as_u64();
+    health_when(&test, "bank-a", "it has read it", |it| it.offset >= made.unwrap()).await;
+    let before = test.client("bank-a").await.refresh_registry().await.unwrap();
+    resume_from_the_third(&test).await;
+    resume_from_the_archive(&test).await;
+    are_back(&test, &["bank-a", "bank-c", "central-bank"]).await;
+    pay(&test, "after", 1).await;
+    let after = test.client("bank-a").await.refresh_registry().await.unwrap();
+    assert_eq!(after.directory, before.directory);
 }

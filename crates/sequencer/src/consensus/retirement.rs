@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stream::{Approval, Order};
+use stream::{Approval, Order, Submission, Timestamp};
 
 use super::Consensus;
 use super::message::{Body, PeerMessage};
@@ -43,6 +43,11 @@ pub enum Consultation {
         nonce: u64,
         /// If its governors have not approved: its last stamped entry, and how many of them must sign.
         objection: Option<(LogId, usize)>,
+    },
+    /// What came with the order that resumed the log at this offset. See [`stream::wire::Request::Replay`].
+    Replay {
+        at: Timestamp,
+        changes: Vec<Submission>,
     },
 }
 

@@ -2,10 +2,11 @@
 
 use shell::Fingerprint;
 use signing::Signer;
-use stream::wire::Reply;
-use stream::{Amendment, Approval, Council, MemberId, Order, Timestamp};
+use stream::wire::{Reply, Request, Resumption};
+use stream::{Amendment, Approval, Class, Council, MemberId, Order, Submission, Timestamp};
 
-use super::lost_disks::running;
+use super::lost_disks::{running, stays_halted};
+use super::submission;
 use super::world::World;
 use crate::Retention;
 
@@ -18,8 +19,7 @@ fn signed(governor: &Signer, subject: Fingerprint) -> Approval {
     approval
 }
 
-/// Makes `next` the only governor, and returns the digest of that change.
-fn appoint(world: &mut World, previous: Fingerprint, by: &Signer, next: &Signer) -> Fingerprint {
+fn appointment(previous: Fingerprint, by: &Signer, next: &Signer) -> Amendment {
     let mut change = Amendment {
         previous,
         council: Some(Council::of_founder(next.public())),
@@ -28,6 +28,12 @@ fn appoint(world: &mut World, previous: Fingerprint, by: &Signer, next: &Signer)
         approval: Approval::default(),
     };
     change.approval = signed(by, change.digest());
+    change
+}
+
+/// Makes `next` the only governor, and returns the digest of that change.
+fn appoint(world: &mut World, previous: Fingerprint, by: &Signer, next: &Signer) -> Fingerprint {
+    let change = appointment(previous, by, next);
     let leader = world.leader();
     let governance = world.join_from_the_beginning(MemberId::GOVERNANCE.0, leader);
     let submission = change.submission(Vec::new(), Timestamp::MAX);
@@ -84,4 +90,75 @@ fn a_retirement_that_has_been_confirmed_outlasts_a_loss_of_power() {
         (0..4).for_each(|replica| world.start(replica));
         world.until("four are ready", |it| (0..4).all(|replica| it.health(replica).ready));
     }
+}
+
+/// The third replica alone has the log, and has just resumed it with `replay`. Returns three changes that follow
+/// its last, the member, and the order.
+fn just_resumed(
+    replay: impl FnOnce(&[Submission]) -> Vec<Submission>,
+) -> (World, Vec<Submission>, usize, Request) {
+    let governor = Signer::new(&[1; 32]);
+    let (mut world, member) = running(3, Retention::default());
+    let mut last = appoint(&mut world, LEDGER, &governor, &governor);
+    world.run_ms(3000);
+    (0..3).for_each(|replica| world.lose_power(replica));
+    (0..2).for_each(|replica| world.machines[replica].disk = Default::default());
+    (0..3).for_each(|replica| world.start(replica));
+    stays_halted(&mut world);
+    let lost = Vec::from_iter((0..3).map(|_| {
+        let change = appointment(last, &governor, &governor);
+        last = change.digest();
+        change.submission(Vec::new(), Timestamp::MAX)
+    }));
+    world.replay = replay(&lost);
+    let mut lost_after = None;
+    world.until("the log is resumed", |world| {
+        if let Some(Resumption::Proposed { lost_after: it, .. }) = world.told_operator {
+            world.approval = signed(&governor, Order::ResumeLog { lost_after: it }.digest(LEDGER));
+            lost_after = Some(it);
+        }
+        world.order(2, Request::Resume { lost_after });
+        matches!(world.told_operator, Some(Resumption::Begun { .. }))
+    });
+    (world, lost, member, Request::Resume { lost_after })
+}
+
+/// How many of the changes the log has before the member's first words.
+fn ordered_first(world: &mut World, changes: &[Submission], member: usize) -> usize {
+    world.say(member, "a thief's");
+    let said = world.members[member].read.iter().find(|it| it.common == "a thief's").unwrap();
+    let (said_at, leader) = (said.timestamp, world.leader());
+    let governance = world.join_from_the_beginning(MemberId::GOVERNANCE.0, leader);
+    world.until("it has read as far", |it| it.members[governance].position.offset >= said_at);
+    let earlier = world.members[governance].read.iter().filter(|it| it.timestamp < said_at);
+    earlier.filter(|it| changes.iter().any(|change| change.common == it.common)).count()
+}
+
+/// Bug 415.
+#[test]
+fn lost_changes_come_first_whenever_the_replica_that_has_resumed_the_log_loses_power() {
+    for (after_ms, is_quick) in (0..20).flat_map(|it| [(it, true), (it, false)]) {
+        let (mut world, lost, member, _) = just_resumed(<[_]>::to_vec);
+        world.until("it leads", |world| world.health(2).leader);
+        world.run_ms(after_ms);
+        world.lose_power(2);
+        if !is_quick {
+            world.run_ms(3000);
+        }
+        world.start(2);
+        assert_eq!(ordered_first(&mut world, &lost, member), 3, "after {after_ms} ms");
+    }
+}
+
+/// Bug 415. A governor that has been removed still has its certificate.
+#[test]
+fn nobody_hands_in_changes_to_be_ordered_first_without_the_governors_approval() {
+    let (mut world, lost, member, order) = just_resumed(|_| Vec::new());
+    let approval = std::mem::take(&mut world.approval);
+    world.replay = vec![submission(Class::Registry, "junk", &[2])];
+    world.order(2, order.clone());
+    world.run_ms(2);
+    (world.approval, world.replay) = (approval, lost.clone());
+    world.order(2, order);
+    assert_eq!(ordered_first(&mut world, &lost, member), 3);
 }
