@@ -14,4 +14,8 @@
 **Tests.** `harbourline/tests/governance/lost_keys.rs` has the refusals, the cure for the mediator, the cure for twins from a disk and from none, and the replica that must not pass over its twin's keys.
 
 **Cost.** The roster and the file that `new-keys` prints have new fields. The health port has `/seeds`, which gives hashes of the seeds. What was sent under lost keys stays unreadable, and must be sent again.
-Giving a key up rests on the member's word that no replica has it. If that word is wrong and the twin only read under that key, the two may differ in the mandates and instructions that they have on file.
+
+**What stays open.** Giving a key up rests on the member's word that no replica has it. If that word is wrong and the twin only read under that key, the two differ in the mandates and instructions that they have on file.
+`twins_vote_alike_though_one_has_keys_that_were_given_up` in `simulator/tests/governance.rs` shows it: of two replicas of an issuer, one approves a trade under a mandate from that time, and the other rejects it as `NO_MANDATE`.
+It takes `--trust-file`, or a copy of the seed that `new-keys` was not shown. No fix was built. The replica that lacks the key cannot know that its twin read anything, and the one that has it has stored what it read by the time
+it learns that the key is given up. It would have to set its store aside, and find out by reading again whether its member had acted.

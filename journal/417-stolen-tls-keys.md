@@ -33,4 +33,6 @@ They cost one more command, one read of a small file for each handshake with a r
 | A flood of handshakes from about 2,048 addresses, or from the victim's own | The fix above. Before a handshake, its address is all that tells a member from a stranger | `so_does_a_flood_from_as_many_addresses_as_there_are_places` |
 | The directory's key is never rotated, so a retired seed and a copy of the log give the names of later parties | Not built. Each rotation would have to seal a new key for every participant and governor, and a newcomer would need all of the earlier ones | `retired_keys_do_not_open_later_changes_to_the_directory` in `simulator/tests/governance.rs` |
 | One request of 4 MiB, with a good token, can take hundreds of MB to decode | Not built. It needs a count of the fields before they are decoded, in the codec that clients share | `one_request_takes_little_more_memory_than_its_own_size` in `harbourline/tests/api/exhaustion.rs` |
-| No token can be revoked alone. A stranger can keep an API's thread busy. A member that writes to itself faster than the store accepts has others' trades refused | Not attempted | no test |
+| No token can be revoked alone | Not attempted. It needs a list at each replica, which open streams must follow too | `a_stolen_token_can_be_revoked_alone` in `harbourline/tests/api/tokens.rs` |
+| A stranger can keep an API's thread busy | Not attempted. The test shows only that nothing bounds a connection's bad tokens. Handshakes would need a bound too | `a_stranger_cannot_have_bad_tokens_checked_without_end` in `harbourline/tests/api/exhaustion.rs` |
+| A member that writes to itself faster than the store accepts has others' trades refused, and no alarm names it | Not attempted. The leader would have to know whose bytes the backlog is. The test has a store that takes nothing | `a_member_that_writes_to_itself_faster_than_the_store_accepts_has_no_others_work_refused` in `sequencer/src/tests/quotas.rs` |

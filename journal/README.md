@@ -43,6 +43,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Long runs** | [a driver that streams](a-driver-that-streams.md) |
 | **A back office** | [the SQL feed](the-sql-feed.md) |
 | **Governors and early verdicts, attacked** | [three faults in what one governor could do, and what held](attacking-governors-and-early-verdicts.md) |
+| **Keys and governance, attacked** | [five faults in what a resumed log gets back, and what held](attacking-keys.md) |
 | **Age, on separate machines** | [a day in an hour](a-day-in-an-hour.md) |
 
 ## Bugs
@@ -154,6 +155,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 341: [a resumed log did not reach the replicas with old disks](341-a-resumed-log-does-not-reach-old-disks.md)
 - 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
 - 385: [a replica with an old store waited for a backup that nobody had](385-an-old-store-waits-for-a-backup-that-nobody-has.md)
+- 397: [after `resume-log`, a counterparty without room stopped another member](397-a-laggard-stops-a-repetition.md)
+- 398: [a rotation that came back after `resume-log` left its member without a backup](398-a-replayed-rotation-strands-a-member.md)
 
 **A stranger, a member or a thief could harm others.**
 

@@ -2,7 +2,8 @@
 """SECURITY.md: nothing leaves a party that has not agreed to it. bank-a revokes a mandate, and is told that this is done. The sequencers
 then come back on disks from before that, and governance resumes the log. The mandate counts again, and its grantee takes bank-a's cash
 before bank-a can repeat the revocation. Retired keys and removed governors come back in the same way.
-With CONTROL=1 the revocation comes before the copies are made."""
+With CONTROL=1 the revocation comes before the copies are made.
+This case is fixed."""
 from harness import *
 
 SEQUENCERS = ["sequencer-%d" % n for n in range(3)]

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A thief has copied bank-b's `keys` folder, and governance has rotated bank-b's keys. The thief must then be shut out. But nothing replaces
 or revokes `api.key`, so whoever is on the path still passes for bank-b's API, and is sent its clients' new tokens.
-With CONTROL=1 the thief has the keys of another consortium's bank-b."""
+With CONTROL=1 the thief has the keys of another consortium's bank-b.
+This case is fixed."""
 import socket
 from harness import *
 

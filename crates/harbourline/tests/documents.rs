@@ -149,6 +149,7 @@ fn every_known_issue_has_a_test_that_shows_it_and_every_expected_failure_is_a_kn
     collect_expected_failures(&root().join("crates"), &mut shown);
     assert_eq!(Vec::from_iter(shown.difference(&known)), [""; 0], "the README lacks these");
     let scripts = entries("checks/breaches")
+        .filter(|it| fs::read_to_string(it).is_ok_and(|it| !it.contains("This case is fixed.")))
         .filter_map(|it| it.file_name()?.to_str()?.get(..3).map(str::to_owned));
     shown.extend(scripts);
     assert_eq!(Vec::from_iter(known.difference(&shown)), [""; 0], "no test shows these");

@@ -281,3 +281,23 @@ fn retired_keys_do_not_open_later_changes_to_the_directory() {
         "known issue 417: the directory's key is never rotated"
     );
 }
+
+/// The member's word that no replica has the keys is wrong, and the one that has them has only read under them.
+#[test]
+#[should_panic(expected = "known issue 117")]
+fn twins_vote_alike_though_one_has_keys_that_were_given_up() {
+    let mut stage = Stage::default();
+    stage.fund("a", "10 EUR");
+    stage.rotate_keys("mint");
+    let lost = *stage.registry.roster.keys(member("mint")).unwrap();
+    stage.trust("a", "b", Amount::MAX);
+    stage.rotate_giving_up("mint", vec![lost]);
+    let mut twin = stage.fork();
+    twin.restart_without_lost_keys("mint");
+
+    let outcomes = [stage, twin].map(|mut stage| {
+        stage.submit(&trade("b/t1", "a pays b 1 EUR")).unwrap();
+        stage.outcome("a", "b/t1").expect("it is decided")
+    });
+    assert!(outcomes[0] == outcomes[1], "known issue 117: {outcomes:?}");
+}

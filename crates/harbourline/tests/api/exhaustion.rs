@@ -187,3 +187,18 @@ async fn one_request_takes_little_more_memory_than_its_own_size() {
     raw.stub().submit(raw.request(request)).await.unwrap_err();
     assert!(peak_mib() < before + 64, "known issue 417: from {before} MiB to {}", peak_mib());
 }
+
+/// Each is checked on the API's one thread, and nothing counts the failures of a connection or an address.
+#[tokio::test]
+#[should_panic(expected = "known issue 417")]
+async fn a_stranger_cannot_have_bad_tokens_checked_without_end() {
+    let test = TestCluster::start().await;
+    let token = test.profile("bank-b").token;
+    let stranger = Raw::connect(Profile { token, ..test.profile("bank-a") }).await;
+    let mut checked = 0;
+    for _ in 0..500 {
+        let answer = stranger.stub().get_offset(stranger.request(v1::GetOffsetRequest {})).await;
+        checked += usize::from(answer.unwrap_err().code() == tonic::Code::Unauthenticated);
+    }
+    assert!(checked < 250, "known issue 417: {checked} of 500 were checked");
+}

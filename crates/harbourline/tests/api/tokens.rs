@@ -119,3 +119,24 @@ async fn a_token_allows_what_it_names_at_its_own_node_until_it_expires() {
     let end = in_time(batches.collect::<Vec<_>>()).await.pop().unwrap();
     assert_eq!(failed(end), Code::Unauthenticated);
 }
+
+/// The only remedy is to replace the key under which all of the node's tokens were made.
+#[tokio::test]
+#[should_panic(expected = "known issue 417")]
+async fn a_stolen_token_can_be_revoked_alone() {
+    let test = TestCluster::start().await;
+    let stolen = holder_of(&test, Claims::new(Parties::All, Parties::All, 100 * PATIENCE)).await;
+    let other = test.client("bank-b").await;
+    test.nodes.kill("custodian").unwrap();
+    let key_of = |node| test.cluster().node_dir(node).join("keys/token.key");
+    std::fs::copy(key_of("bank-a"), key_of("custodian")).unwrap();
+    test.bring_up("custodian").await;
+
+    let is_refused = async |client: &Client| match client.offset().await {
+        Ok(_) => Some(false),
+        Err(problem) => (problem.code == Code::Unauthenticated).then_some(true),
+    };
+    assert!(eventually("it is answered", async || is_refused(&stolen).await).await);
+    let is_other_refused = eventually("it is answered", async || is_refused(&other).await).await;
+    assert!(!is_other_refused, "known issue 417: every token has gone with the stolen one");
+}

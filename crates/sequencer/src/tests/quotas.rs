@@ -7,6 +7,7 @@ use stream::{Class, MemberId, Policy, Quota, Shut, Submission, Terms, Timestamp,
 use super::archive::{alarm, pruned_through, trade};
 use super::world::World;
 use super::{SMALL, submission};
+use crate::Retention;
 
 const BYTES_PER_S: u64 = 10_000;
 const BURST_BYTES: u64 = 200_000;
@@ -144,4 +145,24 @@ fn a_member_that_holds_up_pruning_is_named_and_once_released_is_told_what_it_has
     let sent_at = world.members[active].read.last().unwrap().timestamp;
     trade(&mut world, active, 4);
     assert!(pruned_through(&world) < sent_at);
+}
+
+/// It stays within its quota, which takes no account of what the object store accepts.
+#[test]
+#[should_panic(expected = "known issue 417")]
+fn a_member_that_writes_to_itself_faster_than_the_store_accepts_has_no_others_work_refused() {
+    let mut world = World::new(3, Retention { backlog_bytes: 512 << 10, ..SMALL }, 0);
+    let [flooder, other] = [2, 3].map(|id| world.join_from_the_beginning(id, 0));
+    world.say(flooder, "ready");
+    world.all_ready();
+    let leader = world.leader();
+    world.slow_uploader = Some(leader);
+    for _ in 0..200 {
+        let _ =
+            world.members[flooder].outbox.send(submission(Class::Starts, vec![0; 64 << 10], &[2]));
+        world.run_ms(20);
+        let sent = world.members[other].outbox.send(submission(Class::Starts, "trade", &[3]));
+        let alarms = world.health(leader).alarms;
+        assert!(sent.is_ok(), "known issue 417: {sent:?}, with the alarms {alarms:?}");
+    }
 }
