@@ -27,12 +27,13 @@ Requests that wait for such a node after a resumption time out. The sequencers' 
   Members cannot supply it, since each is sent only its own part of a change.
 - By reading, the replicas have the changes only in memory. If all that have them start afresh before they are ordered, others can be served until the command has sent them again.
 
-**A second reading** reproduced three cases that the fix missed, and two bugs that it caused, [397](397-a-laggard-stops-a-repetition.md) and [398](398-a-replayed-rotation-strands-a-member.md).
+**A second reading** reproduced four cases that the fix missed, and two bugs that it caused, [397](397-a-laggard-stops-a-repetition.md) and [398](398-a-replayed-rotation-strands-a-member.md).
 
 | case | fix | test |
 | --- | --- | --- |
 | Only the replica that resumed the log had the changes. When it lost power, the next leader served a member first | Each replica that has them tells the others, until its committed log has them (`sequencer/src/replica/replay.rs`) | `lost_changes_come_first_whenever_the_replica_that_has_resumed_the_log_loses_power` |
 | A replica that had begun took a list of changes from anybody with a governor's certificate, and then ignored the real one | It takes a list only with the governors' approval of the order | `nobody_hands_in_changes_to_be_ordered_first_without_the_governors_approval` |
 | A governor's copies kept their first offsets, so a second loss just after the resumption passed over them | The governor notes each resumption, and after a loss that reaches back into one hands in its changes again | `lost_changes_come_back_once_more_if_every_disk_is_lost_before_they_have_been_archived` |
+| A change whose command was cut short after the log had it was not played again, and so neither was any that followed | A copy that a later change names counts as made | `a_change_whose_command_was_cut_short_comes_back_with_those_that_followed_it` |
 
 The replicas have one more message, which each sends to each other at 1 MB a second at most while changes are outstanding.

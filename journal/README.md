@@ -43,7 +43,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Long runs** | [a driver that streams](a-driver-that-streams.md) |
 | **A back office** | [the SQL feed](the-sql-feed.md) |
 | **Governors and early verdicts, attacked** | [three faults in what one governor could do, and what held](attacking-governors-and-early-verdicts.md) |
-| **Keys and governance, attacked** | [five faults in what a resumed log gets back, and what held](attacking-keys.md) |
+| **Keys and governance, attacked** | [six faults in what a resumed log gets back, and what held](attacking-keys.md) |
 | **Age, on separate machines** | [a day in an hour](a-day-in-an-hour.md) |
 
 ## Bugs

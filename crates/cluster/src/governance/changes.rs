@@ -1,7 +1,7 @@
 //! A governor's copies of the signed changes that it has submitted, so that a resumed log gets them back.
 //!
 //! Each change names the one before it, so a copy counts only on a log that has lost just that change.
-//! A copy is written before the change is sent, and is played again only once the log was seen to have it.
+//! A copy is written before the change is sent, and is played again only once the log was seen to have it, or one that follows it.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -68,7 +68,8 @@ pub(super) fn made_after(
     credentials: &Credentials,
 ) -> Result<Vec<Submission>, ClusterError> {
     let (mut paths, mut resumptions) = (BTreeSet::new(), BTreeSet::new());
-    for folder in [&credentials.folder, &cluster_dir.join(GOVERNANCE_FOLDER)] {
+    let folders = [credentials.folder.clone(), cluster_dir.join(GOVERNANCE_FOLDER)];
+    for folder in &folders {
         for file in fs::read_dir(folder.join(FOLDER)).into_iter().flatten().flatten() {
             let name = file.file_name().to_string_lossy().into_owned();
             let Some((at, rest)) = name.split_once('-') else { continue };
@@ -84,9 +85,10 @@ pub(super) fn made_after(
         false => after,
     };
     let lost_after = resumptions.iter().rev().fold(lost_after, reach);
-    paths.retain(|(at, _)| *at > lost_after);
+    let lost = paths.into_iter().filter(|(at, _)| *at > lost_after);
+    let mut paths = Vec::from_iter(lost.map(|(_, path)| path));
     let (mut changes, mut followed) = (Vec::new(), BTreeSet::new());
-    for (_, path) in paths.into_iter().rev() {
+    while let Some(path) = paths.pop() {
         let text = fs::read_to_string(&path).map_err(ClusterError::io("read", &path))?;
         let kept = hex::decode(text.trim()).ok().and_then(|it| decode::<Submission>(&it).ok());
         let Some((mut change, kept)) =
@@ -101,6 +103,9 @@ pub(super) fn made_after(
         if !followed.insert(change.previous) {
             continue;
         }
+        // The log had the one before it, even if that one's command did not live to see it.
+        let earlier = folders.iter().map(|folder| sent_file(folder, change.previous));
+        paths.extend(earlier.filter(|it| it.exists()));
         let (subject, signed) = (change.digest(), &change.approval);
         if signed.signatures.len() == 1 && signed.is_signed_by(credentials.signing_key(), subject) {
             change.approval = Approval::until(Offset::MAX);

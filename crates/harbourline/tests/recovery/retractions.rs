@@ -15,7 +15,7 @@ use ledger::{
 use seal::{Draft, Registry};
 use stream::{Class, Event, Start, Submission};
 
-use crate::disks::wipe;
+use crate::disks::{files, wipe};
 use crate::lost_majority::{
     forget_changes, health_when, market, pay, resume_from_the_archive, resume_from_the_third, run,
 };
@@ -225,4 +225,20 @@ async fn lost_changes_come_back_once_more_if_every_disk_is_lost_before_they_have
     pay(&test, "after", 1).await;
     let after = test.client("bank-a").await.refresh_registry().await.unwrap();
     assert_eq!(after.directory, before.directory);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_whose_command_was_cut_short_comes_back_with_those_that_followed_it() {
+    let test = market(support::consortium(3)).await;
+    let before = make_changes(&test).await;
+    let first = files(&test.dir().join("governance/changes")).into_iter().min().unwrap();
+    let digest = first.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap().1;
+    std::fs::rename(&first, first.with_file_name(format!("{digest}.sent"))).unwrap();
+    resume_from_the_third(&test).await;
+    are_back(&test, &["bank-a"]).await;
+    eventually("the registry has them", async || {
+        let after = test.client("bank-a").await.refresh_registry().await.ok()?;
+        (after.roster.members == before.roster.members).then_some(())
+    })
+    .await;
 }
