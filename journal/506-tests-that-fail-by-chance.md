@@ -45,3 +45,15 @@ The fault, the load and the other demands of those tests are unchanged.
 | enough processor time | 8 | none | all raised the alarm |
 | the same, with a planted fault: a margin of 400 ms in the detector | 8 | none | all failed |
 | starved, or under `jitter.c` | 24 | 38 to 88 % in the 12 runs without an alarm | all passed |
+
+## A second reading of those two changes
+
+A reader who did not write them found that the attacks, the loads and the limits are unchanged, and that each test demands all that it did unless a stall is measured. Where one is, they demand less, in these ways.
+
+- A flood may have five calls held for `NODE_SILENT`. The starved thread may be any node's, and need not be that of the member that was silent.
+- A missing alarm is excused by the stalls of all peers taken together. A stall of the test's own watcher counts as theirs.
+
+Neither excuse comes from the system under test, and neither covers a refusal, an abort or a wrong answer. The old demands were wrong on a starved machine, so the changes stand. But only a run on a machine with enough processor time shows as much as before.
+
+The flood that calls itself `Finishes` had failed in two full runs, each time for one held call that then committed. To see whether a fix had caused that, it was run 37 times at `544b398` and 37 times at `313ece2`, side by side, at a load average of about 125.
+All passed, and no call was held. Half of the trades took under 134 ms in both, and 99 in 100 under 453 ms before and 450 ms after.
