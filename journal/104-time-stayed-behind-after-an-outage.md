@@ -12,3 +12,7 @@ and made up the difference at one per cent.
 **Which test shows it.** `old_entries_that_bring_a_follower_up_to_date_do_not_set_its_time_back`. Before the fix it found time 25.5 s behind.
 
 **What it cost.** Nothing that we know of.
+
+**A case that the fix missed.** A leader that is frozen through the outage wakes in its old term, so its old entries are of the present term. They set the clocks of followers that had restarted, and time
+stayed 25 s behind once one of those was elected. An entry now sets the clock only if it is beyond the floor of the replica's restart, and the log is not in doubt.
+`old_entries_of_a_leader_that_was_frozen_do_not_set_time_back` failed before that.

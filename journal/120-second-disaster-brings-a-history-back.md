@@ -13,3 +13,7 @@ The log keeps all its resumptions, and a replica is held against the first that 
 `a_log_that_goes_on_from_the_archive_does_not_run_ahead_of_the_clocks`, in the sequencer's crate. All failed before the fix, and the script now holds.
 
 **What it cost.** A resumption from the archive may wait up to 10 s. The list of epochs has another format. If the object store is lost together with every later disk, nothing is left that knows of the resumption.
+
+**A case that the fix missed.** Only a leader waited for the archive. If the lead moved just after the resumption, the chosen replica reported success at once, and a second disaster brought the lost history back.
+A follower now looks at the archive itself. `a_resumption_is_archived_before_it_succeeds_though_the_lead_has_moved` failed before that. A follower cannot tell that the store refuses uploads, so the command
+then fails, and says that it waits for the archive, although the log goes on.

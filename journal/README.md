@@ -35,7 +35,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Machines that limp** | [who judges, and what moves](machines-that-limp.md) |
 | **After a stall** | [calls that the node holds](held-calls.md) |
 | **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [old disks, found in time](old-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
-| **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md) |
+| **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md), [the fixes to the sequencers' recovery](attacking-the-sequencers-recovery.md) |
 | **The store, attacked** | [the fixes to the archive](attacking-the-archive.md), [six faults in backups and restores, and what held](attacking-the-store.md), [pruning by files, recycled segments and old disks](attacking-pruning-by-files.md) |
 | **What a trade writes** | [the bytes that the log writes](bytes-of-the-log.md), [what the archive must keep, and how fast](what-the-archive-must-keep.md) |
 | **A participant's wake-ups** | [one thread while it is quiet, and three when it is busy](one-thread-for-a-participant.md) |
@@ -154,6 +154,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 340: [a stall of all replicas passed for one slow disk](340-a-shared-stall-passes-for-a-slow-disk.md)
 - 341: [a resumed log did not reach the replicas with old disks](341-a-resumed-log-does-not-reach-old-disks.md)
 - 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
+- 375: [the log halted again just after `resume-log`](375-resume-log-halts-again.md)
+- 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)
+- 381: [the survivors of a disaster were slow to raise the alarm](381-survivors-were-slow-to-raise-the-alarm.md)
+- 382: [a disk with a resumption that never took effect was not refused](382-a-disk-with-a-stray-resumption-never-catches-up.md)
 - 385: [a replica with an old store waited for a backup that nobody had](385-an-old-store-waits-for-a-backup-that-nobody-has.md)
 - 397: [after `resume-log`, a counterparty without room stopped another member](397-a-laggard-stops-a-repetition.md)
 - 398: [a rotation that came back after `resume-log` left its member without a backup](398-a-replayed-rotation-strands-a-member.md)

@@ -177,6 +177,17 @@ impl FailSlowDetector {
         self.recent_probes(now).map(|(peer, probe)| (peer, probe.fitness))
     }
 
+    /// The usual one, or zero if it is not known.
+    pub fn round_trip(&self, peer: u8) -> Duration {
+        self.peers[usize::from(peer)].usual_round_trip.unwrap_or_default()
+    }
+
+    /// Whether a sync hangs here, while those of some peer are quick.
+    pub fn has_hung_alone(&self, now: Duration) -> bool {
+        self.last_round.sync >= HUNG_SYNC
+            && self.reports(now).any(|(_, report)| report.sync < HUNG_SYNC / 3)
+    }
+
     /// When this run sent the latest probe that the peer says it has received.
     pub fn last_echoed(&self, peer: u8) -> Option<Duration> {
         let (probe, _) = self.peers[usize::from(peer)].heard.as_ref()?;

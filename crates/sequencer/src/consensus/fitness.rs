@@ -94,11 +94,17 @@ impl Consensus {
 
     /// See [`super::stranded::Stranded::tick`].
     pub(super) fn undelivered(&self, now: Duration) -> Option<u64> {
-        let (term, next) = (self.leading()?, self.node.raft.raft_log.committed + 1);
+        let (term, log) = (self.leading()?, &self.node.raft.raft_log);
+        let next = log.committed.min(log.persisted) + 1;
         let fit = || self.detector.fitness(now).filter_map(|(_, peer)| peer.received);
         let holders = 1 + fit().filter(|last| last.term == term && last.index >= next).count();
         let majority = usize::from(self.seat.replica_count / 2 + 1);
-        (next <= self.last_index() && holders < majority && fit().count() >= majority)
-            .then_some(next)
+        let is_stuck = holders < majority || self.detector.has_hung_alone(now);
+        // A peer whose link to this replica is cut may well reach the others.
+        let is_unheard = |peer: &u8| {
+            self.retired() != Some(*peer) && self.detector.fitness(now).all(|(it, _)| it != *peer)
+        };
+        let voters = fit().count() + self.seat.others().filter(is_unheard).count();
+        (next <= self.last_index() && is_stuck && voters >= majority).then_some(next)
     }
 }

@@ -1,6 +1,8 @@
 //! What replicas say to each other. Raft's messages are spelt out here and built field by field on
 //! arrival, so that its protobuf code never parses a byte and its local commands cannot be sent.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{self, MessageType};
@@ -11,6 +13,7 @@ use super::doubt::Assurance;
 use super::entries::{from_raft, to_raft};
 use super::fail_slow::Probe;
 use super::marks::Marks;
+use super::restart::Claim;
 use super::retirement::{Consultation, Retirement};
 use super::survey::{Loss, Report};
 use crate::entry::{Base, Entry, LogId};
@@ -60,7 +63,10 @@ impl PeerMessage {
     }
 
     pub(crate) fn grants_pre_vote(&self) -> bool {
-        matches!(self.body, Body::Raft { call: Call::Vote { pre_vote: true, granted: true }, .. })
+        matches!(
+            self.body,
+            Body::Raft { call: Call::Vote { pre_vote: true, granted: true, .. }, .. }
+        )
     }
 
     pub(crate) fn asks_to_upload(&self) -> bool {
@@ -97,10 +103,12 @@ pub(super) enum Body {
     Greeting,
     Question {
         nonce: u64,
-        /// Whether it is of the first round, and so asks for the sender's run to be heard.
-        is_claim: bool,
+        /// One of the first round asks for the sender's run to be heard.
+        claim: Claim,
         /// Whether the asker's last round found that entries may have been lost.
         is_halted: bool,
+        /// Whether it is sure enough of that to raise an alarm.
+        is_halt_confirmed: bool,
         /// The proof of that, if it has any.
         loss: Option<Loss>,
         /// When the asker's own log was last resumed.
@@ -159,6 +167,8 @@ pub(super) enum Call {
     Vote {
         pre_vote: bool,
         granted: bool,
+        /// For how much longer the voter's last leader may stamp: see [`super::lease`].
+        lease_left: Duration,
     },
     AskHead {
         context: Bytes,
@@ -202,9 +212,11 @@ impl Call {
                 let is_invited = message.context == CAMPAIGN_TRANSFER;
                 Self::Canvass { pre_vote: kind == MsgRequestPreVote, is_invited, last: id }
             }
-            MsgRequestVoteResponse | MsgRequestPreVoteResponse => {
-                Self::Vote { pre_vote: kind == MsgRequestPreVoteResponse, granted: !message.reject }
-            }
+            MsgRequestVoteResponse | MsgRequestPreVoteResponse => Self::Vote {
+                pre_vote: kind == MsgRequestPreVoteResponse,
+                granted: !message.reject,
+                lease_left: Duration::ZERO,
+            },
             MsgReadIndex => Self::AskHead { context: head_context() },
             MsgReadIndexResp => Self::Head { index, context: head_context() },
             _ => unreachable!("we forward no proposals, and send `TakeOver` ourselves: {kind:?}"),
@@ -266,7 +278,7 @@ impl Call {
                 (message.log_term, message.index) = (last.term, last.index);
                 if *pre_vote { MsgRequestPreVote } else { MsgRequestVote }
             }
-            Self::Vote { pre_vote, granted } => {
+            Self::Vote { pre_vote, granted, .. } => {
                 message.reject = !granted;
                 if *pre_vote { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
             }

@@ -20,7 +20,7 @@ use stream::Timestamp;
 use super::entries::{Entries, to_raft};
 use super::marks::Marks;
 use super::message::{Body, PeerMessage};
-use super::restart::Answered;
+use super::restart::{Answered, Claim};
 use super::survey::{Loss, Report, Survey};
 use super::{Consensus, raft_id, raft_node};
 use crate::entry::{Base, Draft, Entry, LogId, Resumed, Stamp};
@@ -99,15 +99,19 @@ impl Consensus {
 
     pub(super) fn ask(&mut self, now: Now, peer: u8, nonce: u64) {
         let (is_halted, loss) = (self.halt().is_some(), self.loss.filter(|it| self.stands(*it)));
-        let (is_claim, resumed_at) = (self.restart.is_claiming(), self.last_stamp().resumed.at);
-        self.send(now, peer, Body::Question { nonce, is_claim, is_halted, loss, resumed_at });
+        let (claim, resumed_at) = (self.restart.own_claim(), self.last_stamp().resumed.at);
+        let is_halt_confirmed = self.confirmed_halt().is_some();
+        let body = Body::Question { nonce, claim, is_halted, is_halt_confirmed, loss, resumed_at };
+        self.send(now, peer, body);
     }
 
     /// Returns whether `message` may be read. If not, its sender is told what it lacks.
     pub(super) fn admit_run(&mut self, now: Now, from: u8, message: &PeerMessage) -> bool {
         let hears = self.restart.hears(from, message.run);
         match message.body {
-            Body::Question { is_claim: true, .. } => {
+            Body::Question { claim, .. }
+                if claim == Claim::Always || (claim == Claim::IfVacant && hears != Some(false)) =>
+            {
                 if self.restart.claim(from, message.run, message.shown) {
                     return true;
                 }
@@ -140,7 +144,15 @@ impl Consensus {
     fn first_resumption_after(&self, time: Timestamp) -> Option<Resumed> {
         Some(self.last_stamp().resumed).filter(|last| last.at > time)?;
         let unapplied = self.entries_after(0).filter_map(|entry| Some(entry.stamp()?.resumed));
-        self.resumptions.iter().copied().chain(unapplied).find(|it| it.at > time)
+        let mut is_shared = time == Timestamp::ZERO;
+        let all = self.resumptions.iter().copied().chain(unapplied);
+        let missed = all.inspect(|it| is_shared |= it.at == time).find(|it| it.at > time)?;
+        if is_shared {
+            return Some(missed);
+        }
+        // This log never had the asker's own resumption, so nothing that the asker has is known to be kept.
+        let lost_after = missed.lost_after.min(Timestamp(time.0 - 1));
+        Some(Resumed { lost_after, kept_through: Timestamp::ZERO, ..missed })
     }
 
     pub(super) fn on_answer(&mut self, now: Now, from: u8, nonce: u64, report: Report) {

@@ -29,6 +29,7 @@
 //! hears one run of each peer:
 //!
 //! - A question of the first round claims the seat. It must show the pass, which a late one cannot.
+//!   A run that has once joined claims only a seat in which no other is heard.
 //! - A replica that has started knows no runs. It takes those that answer its first round, if its
 //!   second shows that every other replica hears the same ones.
 //! - Any other run is told so. It begins again if it has yet to join, and otherwise ends.
@@ -39,6 +40,8 @@
 //! The `models` crate checks both rules exhaustively, and shows what goes wrong without each part.
 
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use super::retirement::Retirement;
 use super::survey::{Report, Runs, Survey};
@@ -58,6 +61,15 @@ enum Purpose {
     DrawLines,
     Rejoin,
     ReplaceFloor,
+}
+
+/// Whether a question asks for its sender's run to be heard from now on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Claim {
+    Never,
+    /// Unless another run is.
+    IfVacant,
+    Always,
 }
 
 struct Round {
@@ -97,8 +109,8 @@ pub struct Restart {
     run: u64,
     /// Whether it has gone on from a round since it last claimed the seat.
     has_joined: bool,
-    /// False once it has started over, since it may be the old process of a replica that was moved.
-    may_claim: bool,
+    /// For its first round. Once it has joined, it may be the old process of a replica that was moved.
+    claim: Claim,
     /// When it was first and last told that another run has its seat.
     unheard: Option<(Duration, Duration)>,
     lines: Vec<Line>,
@@ -126,7 +138,7 @@ impl Restart {
             drawn: 0,
             run: 0,
             has_joined: false,
-            may_claim: true,
+            claim: Claim::Always,
             unheard: None,
             lines,
             round,
@@ -160,10 +172,14 @@ impl Restart {
         self.lines[usize::from(peer)].run.map(|heard| heard == run)
     }
 
-    /// Whether its questions are those of the first round, and claim the seat.
-    pub fn is_claiming(&self) -> bool {
-        self.may_claim
-            && self.round.as_ref().is_some_and(|round| round.purpose == Purpose::DrawLines)
+    /// Only the questions of the first round claim the seat.
+    pub fn own_claim(&self) -> Claim {
+        let first = self.round.as_ref().filter(|round| round.purpose == Purpose::DrawLines);
+        first.map_or(Claim::Never, |_| self.claim)
+    }
+
+    fn is_claiming(&self) -> bool {
+        self.own_claim() != Claim::Never
     }
 
     /// Returns whether `run` is heard from now on, in place of any other.
@@ -177,7 +193,7 @@ impl Restart {
 
     /// A peer hears another run in this seat. Returns whether that is the end of this one.
     pub fn yield_seat(&mut self, now: Duration) -> bool {
-        let may_try_again = self.may_claim && !self.has_joined;
+        let may_try_again = self.claim == Claim::Always;
         if may_try_again && !self.is_claiming() {
             self.issue_passes();
             self.begin(Purpose::DrawLines);
@@ -194,7 +210,7 @@ impl Restart {
         self.seed ^= entropy;
         self.issue_passes();
         self.set_retirement(self.retirement, true);
-        self.may_claim = false;
+        self.claim = Claim::Never;
     }
 
     /// A number that neither this run nor any other has used.
@@ -238,7 +254,7 @@ impl Restart {
         if as_if_started {
             // The others may have restarted without asking it.
             self.lines.iter_mut().for_each(|line| line.run = None);
-            self.may_claim = true;
+            self.claim = self.claim.max(Claim::IfVacant);
         }
         if as_if_started || self.waiting_for().is_some() {
             self.begin(Purpose::DrawLines);
@@ -367,7 +383,7 @@ impl Restart {
         let adopt = (round.purpose == Purpose::Rejoin).then_some(self.term);
         (self.floor, self.ask_at) = (Some(survey.floor()), now + ASK_AGAIN);
         self.issue_passes();
-        self.has_joined = true;
+        (self.has_joined, self.claim) = (true, self.claim.min(Claim::IfVacant));
         Some(Answered::GoOn { adopt })
     }
 

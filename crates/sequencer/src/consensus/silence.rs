@@ -17,8 +17,6 @@ use crate::TICK;
 pub const SECONDED_EARLY_BY: usize = 5;
 /// With an election and the members' move, this leaves commits stopped for under a quarter of a second.
 const LEAST_PATIENCE: Duration = Duration::from_millis(140);
-/// After its last answer. It is less than its patience, and more than the time between two heartbeats.
-pub const SURELY_FOLLOWED_FOR: Duration = Duration::from_millis(120);
 /// A peer is waited for this many times as long as it has lately been overdue.
 const TIMES_OVERDUE: u32 = 3;
 const HALF_LIFE: Duration = Duration::from_secs(30);
@@ -54,12 +52,6 @@ impl Regularity {
 }
 
 impl Consensus {
-    /// A leader's lease. It only keeps a deposed leader's entries earlier than its successor's commits.
-    pub fn is_surely_followed(&self, now: Duration) -> bool {
-        let followers = self.followed_until.iter().filter(|until| now < **until).count();
-        2 * (followers + 1) > usize::from(self.seat.replica_count)
-    }
-
     /// A connection from this peer has closed, as it does at once when a process dies.
     pub fn lost_connection(&mut self, peer: u8) {
         self.detector.forget(peer);

@@ -2,10 +2,12 @@
 //!
 //! Heartbeats are small and have a connection of their own, so they can pass where entries do not.
 //! A leader whose entries reach no majority cannot hand the lead over either, since no successor can
-//! get its whole log. So it steps down, and leaves the election to the others.
+//! get its whole log. So it steps down, and leaves the election to the others. So does one whose own
+//! disk hangs, if it has not managed to hand the lead over.
 //!
-//! It goes by what its followers have received and not by what they have synced, so slow disks do
-//! not move the lead. Nor does it step down unless the others could elect a leader without it.
+//! It goes by what its followers have received and not by what they have synced, so slow disks that
+//! all have do not move the lead. Nor does it step down if the others are known to be unable to elect
+//! a leader without it.
 
 use std::time::Duration;
 
@@ -26,8 +28,8 @@ pub struct Stranded {
 }
 
 impl Stranded {
-    /// `undelivered` is the first index that is not committed, if this replica leads, no majority
-    /// has received that entry, and the others are fit to go on alone.
+    /// `undelivered` is the first index that it cannot apply, if this replica leads, no majority has
+    /// received that entry or its own disk hangs, and the others may be fit to go on alone.
     pub fn tick(&mut self, now: Duration, undelivered: Option<u64>) {
         self.stepped_down.take_if(|(at, _)| now >= *at + FORGOTTEN_AFTER);
         let earlier = self.waiting.filter(|(index, _)| Some(*index) == undelivered);

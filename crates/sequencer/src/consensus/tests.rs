@@ -13,8 +13,9 @@ const LAST: LogId = LogId { term: 1, index: 1 };
 fn question(nonce: u64) -> Body {
     Body::Question {
         nonce,
-        is_claim: false,
+        claim: super::restart::Claim::Never,
         is_halted: false,
+        is_halt_confirmed: false,
         loss: None,
         resumed_at: Timestamp::ZERO,
     }
@@ -63,7 +64,7 @@ impl Subject {
             self.consensus.written(NOW, u64::MAX);
         }
         let mut calls = Vec::new();
-        for output in self.consensus.take_outputs() {
+        for output in self.consensus.take_outputs(Duration::ZERO) {
             let Output::Peer { to, message } = output else { continue };
             self.passes[usize::from(to)] = message.issued;
             match message.body {
@@ -115,8 +116,8 @@ impl Subject {
 
     fn votes_for(&mut self, shown: u64, term: u64, last: LogId) -> bool {
         let call = Call::Canvass { pre_vote: false, is_invited: false, last };
-        self.hear(1, shown, Body::Raft { term, call })
-            == [Call::Vote { pre_vote: false, granted: true }]
+        let said = self.hear(1, shown, Body::Raft { term, call });
+        matches!(said[..], [Call::Vote { pre_vote: false, granted: true, .. }])
     }
 }
 

@@ -54,7 +54,9 @@ impl Replica {
         let Some(survey) = self.consensus.halt() else {
             return match self.consensus.unanswered() {
                 Some(peers) => waiting(&peers),
-                None if self.is_yet_to_archive(confirmed) => waiting("the archive to record it"),
+                None if self.is_yet_to_archive(now, confirmed) => {
+                    waiting("the archive to record it")
+                }
                 None if self.audit.lacks_witness() => self.halt_unvouched(now, confirmed, approval),
                 None => Reply::Resumption(Resumption::NotHalted),
             };
@@ -106,11 +108,22 @@ impl Replica {
 
     /// Whether the order has been obeyed, but only disks know of it. Were those lost too, a disk of
     /// the history that it gave up would pass for the best. A store that is away is not waited for.
-    fn is_yet_to_archive(&self, confirmed: Option<Timestamp>) -> bool {
+    fn is_yet_to_archive(&mut self, now: Now, confirmed: Option<Timestamp>) -> bool {
         let Resumed { at, lost_after, .. } = self.consensus.last_stamp().resumed;
-        confirmed == Some(lost_after)
-            && self.consensus.fresh_leader().is_none()
-            && self.archiving.is_storing(at)
+        if confirmed != Some(lost_after) {
+            return false;
+        } else if self.consensus.fresh_leader().is_none() {
+            return self.archiving.is_storing(at);
+        }
+        // The lead has moved since, and a follower archives nothing, so it looks for itself.
+        let Some(found) = self.audit.archive_end() else { return true };
+        let is_missing = found.as_ref().is_ok_and(|end| {
+            end.base.as_ref().is_none_or(|base| base.checkpoint.stamp.resumed.at < at)
+        });
+        if is_missing {
+            self.audit.look_afresh(now.monotonic);
+        }
+        is_missing
     }
 
     /// No witness can vouch for the leader's log, so governance may give up whatever followed it. The

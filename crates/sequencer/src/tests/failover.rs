@@ -127,3 +127,25 @@ fn old_entries_that_bring_a_follower_up_to_date_do_not_set_its_time_back() {
     let lag = world.true_time().since(world.members[member].position.offset);
     assert!(lag < Duration::from_secs(1), "time is {lag:?} behind");
 }
+
+/// The leader's term outlasts the outage, so its old entries are of the present term.
+#[test]
+fn old_entries_of_a_leader_that_was_frozen_do_not_set_time_back() {
+    let (mut world, member) = super::lost_disks::running(3, Retention::default());
+    let leader = world.leader();
+    let followers = [(leader + 1) % 3, (leader + 2) % 3];
+    followers.iter().for_each(|it| world.lose_power(*it));
+    world.run_ms(100);
+    world.machines[leader].is_frozen = true;
+    world.run_ms(25_000);
+
+    // It stalls again once it has brought them up to date, and before it stamps anything.
+    followers.iter().for_each(|it| world.start(*it));
+    world.machines[leader].is_frozen = false;
+    world.until("all follow", |it| (0..3).all(|r| it.is_waiting_for(r, "the leader to check")));
+    world.run_ms(20);
+    world.machines[leader].is_frozen = true;
+    world.say(member, "after");
+    let lag = world.true_time().since(world.members[member].position.offset);
+    assert!(lag < Duration::from_secs(1), "time is {lag:?} behind");
+}

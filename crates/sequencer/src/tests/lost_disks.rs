@@ -348,6 +348,10 @@ fn the_log_halts_again_if_the_disk_that_it_was_resumed_from_is_lost_before_it_is
 
 /// Returns a disk that holds "lost", which an operator has given up.
 fn with_a_history_given_up() -> (World, FakeDisk) {
+    with_a_history_given_up_while(|_| {})
+}
+
+fn with_a_history_given_up_while(meanwhile: fn(&mut World)) -> (World, FakeDisk) {
     let (mut world, member) = running(3, Retention::default());
     world.lose_power(2);
     world.say(member, "lost");
@@ -357,6 +361,7 @@ fn with_a_history_given_up() -> (World, FakeDisk) {
     (0..2).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
     world.start(2);
     let lost_after = Some(world.resume_log());
+    meanwhile(&mut world);
     world.until("the operator is told that it is done", |world| {
         world.order(2, Request::Resume { lost_after });
         world.told_operator.take() == Some(Resumption::NotHalted)
@@ -367,6 +372,18 @@ fn with_a_history_given_up() -> (World, FakeDisk) {
 #[test]
 fn a_second_disaster_does_not_bring_back_what_the_first_gave_up() {
     let (mut world, found) = with_a_history_given_up();
+    world.restart(0, |disk, _| *disk = found);
+    (1..3).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.resume_log();
+    assert_eq!(world.whole_log(), ["founding", "ready", "end"]);
+}
+
+#[test]
+fn a_resumption_is_archived_before_it_succeeds_though_the_lead_has_moved() {
+    let (mut world, found) = with_a_history_given_up_while(|world| {
+        world.until("it is elected", |it| it.is_waiting_for(2, "the leader to check"));
+        world.ask_to_stop(2);
+    });
     world.restart(0, |disk, _| *disk = found);
     (1..3).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
     world.resume_log();
@@ -397,4 +414,48 @@ fn a_log_that_goes_on_from_the_archive_does_not_run_ahead_of_the_clocks() {
     world.resume_log();
     world.all_ready();
     assert!(world.health(0).offset <= world.true_time().0 + 1000);
+}
+
+/// Bug 381. Elections that come in a row stretch the timeouts after which survivors give up on their leader.
+#[test]
+fn survivors_raise_the_alarm_at_once_however_long_they_would_wait_for_their_leader() {
+    let (mut world, _) = running(5, Retention::default());
+    for _ in 0..6 {
+        let leader = world.leader();
+        world.machines[leader].is_cut_off = true;
+        world.leader();
+        world.machines[leader].is_cut_off = false;
+        world.run_ms(500);
+    }
+    let leader = world.leader();
+    (1..4).for_each(|step| world.restart((leader + step) % 5, |disk, _| wipe(disk)));
+    let took = world.until("all have halted", |world| {
+        (0..5).all(|replica| world.health(replica).alarms.contains_key("LOG_LOST"))
+    });
+    assert!(took.as_millis() < 1000, "{took:?}");
+}
+
+/// Bug 382.
+#[test]
+fn a_disk_with_a_resumption_that_never_took_effect_is_refused_after_a_later_one() {
+    let (mut world, member) = running(3, Retention::default());
+    world.run_ms(32_000);
+    world.members[member].is_frozen = true;
+    let real = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.resume_log();
+    world.run_ms(5);
+    let stray = world.machines[0].disk.copy();
+
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = real[replica].copy()));
+    goes_on(&mut world, 0, 0..3);
+    world.members.iter_mut().for_each(|member| member.is_frozen = true);
+    (0..2).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.resume_log();
+    world.all_ready();
+
+    world.machines[0].may_end = true;
+    world.restart(0, |disk, _| *disk = stray);
+    goes_on(&mut world, 1, 1..3);
+    assert_eq!(world.machines[0].ended_with.as_deref(), Some("LOG_ABANDONED"));
 }

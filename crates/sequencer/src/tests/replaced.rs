@@ -55,3 +55,25 @@ fn a_replica_that_restarts_and_reaches_the_old_process_does_not_count_it() {
     world.cuts.clear();
     world.all_ready();
 }
+
+/// The old process wakes to orders that it has missed, which send it through the restart rule.
+#[test]
+fn the_old_process_does_not_take_back_a_seat_that_was_retired_and_reinstated() {
+    let (mut world, member) = running(5, Retention::default());
+    let mut other = Machine::default();
+    world.swap_machine(4, &mut other);
+    world.set_retired(0, 4, true);
+    world.say(member, "without it");
+    world.run_ms(500);
+    world.start(4);
+    world.set_retired(0, 4, false);
+    world.all_ready();
+
+    other.may_end = true;
+    world.swap_machine(4, &mut other);
+    world.run_ms(5000);
+    assert_eq!(world.machines[4].ended_with.as_deref(), Some("SEQUENCER_REPLACED"));
+    world.swap_machine(4, &mut other);
+    world.run_ms(3000);
+    world.all_ready();
+}

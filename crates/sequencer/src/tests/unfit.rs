@@ -89,6 +89,25 @@ fn a_leader_whose_large_messages_are_lost_steps_down() {
     }
 }
 
+/// Bug 380. It can then neither compare itself with both of the others, nor be sure to reach its heir.
+#[test]
+fn a_leader_that_cannot_commit_steps_down_though_one_of_its_links_is_cut() {
+    for (has_hung_disk, step) in [(true, 1), (true, 2), (false, 1)] {
+        for is_inbound in [false, true] {
+            let mut world = running(3);
+            let old = world.leader();
+            let peer = (old + step) % 3;
+            world.cuts.insert(if is_inbound { (peer, old) } else { (old, peer) });
+            world.run_ms(2000);
+            match has_hung_disk {
+                true => world.machines[old].sync_ms = 1_000_000,
+                false => world.machines[old].max_message_bytes = Some(1400),
+            }
+            world.say(0, &"large".repeat(400));
+        }
+    }
+}
+
 #[test]
 fn followers_that_receive_entries_and_are_slow_to_sync_them_do_not_depose_their_leader() {
     let mut world = running(3);
