@@ -1,6 +1,6 @@
 # A reading of the tests that the fixes changed
 
-Somebody who wrote none of the fixes read every change since `544b398` that took a line out of an existing test, witness, rule or script, and the lines that the documents lost.
+Somebody who wrote none of the fixes read every change from `544b398` to `30c067f` that took a line out of an existing test, witness, rule or script, and the lines that the documents lost.
 The question for each was whether it is as strict as before, and whether a limit, a timing, a workload or a seed was eased. The verdicts come from reading. New tests were not read,
 and neither are [the changes to the floods and to the alarm](506-tests-that-fail-by-chance.md) judged here, as they are this reader's own.
 
@@ -37,6 +37,9 @@ and neither are [the changes to the floods and to the alarm](506-tests-that-fail
 | The outside check's C2, C10 and O1, and its `govern`, which is not repeated (505) | Stricter. The short form gives one `govern` the time that its fifteen tries had |
 | A5 leaves an `OVERLOADED` cancellation to F16 | Stricter in the long forms. The short form has no F16, and excuses it as before |
 | The outside check does not wait at its close for a deal whose coordinator's own instruction was never taken | Such a deal cannot settle. It must also show as unmatched |
+| The simulator's back offices accept `ID_CONFLICT` for a party that is both coordinator and side (219) | Only once that call's own time has passed, and the party has a later one in its other role. `REFUSED` was the wrong answer then |
+| The expected failure of bug 140 is a narrower case | Its old case must now pass |
+| `known-issues` passes over the scripts of 117, 415 and 417, whose cases are fixed | Their demands are unchanged, and what is left of those bugs has other tests |
 | New fields, arguments and visibility, and the member's name in the tests of `curl` and Python (402) | No demand changed |
 
 No seed was changed or dropped, and `failed-seeds.txt` only grew.
@@ -48,6 +51,7 @@ Each of the 187 promises that were listed at `544b398` is in [the list](../docs/
 - After a theft of keys, an instruction whose very legs were moved shows as settled, even if it had shown another end (217). That end was final but untrue, and I3 asks for both.
 - Cancellations and revocations outlive `resume-log` (415). L9 says that nothing after its offset has happened, and U3 that these are never lost.
 - A coordination that sees that a side is not ready no longer always expires under overload. If its last attempt timed out, it may fail with `OVERLOADED_UNTIL_DEADLINE` (209).
+- A coordinator whose call runs out of time while its other role stands is told `ID_CONFLICT` in more cases, though its terms were faithful (219).
 - Beyond 1 MiB a day, a node keeps no legs or memos of aborted trades that nobody agreed to (406).
 - A member may exceed its quota by an overdraft, for cancellations and revocations (315, 316).
 - A waiver gives up a range of requests, where it gave up one (413).
