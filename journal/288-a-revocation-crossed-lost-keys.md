@@ -10,5 +10,4 @@ ten seconds, so every copy could always be opened. Lost keys end at once. The is
 
 **Which test shows it.** `a_revocation_that_crosses_the_loss_of_an_issuers_keys_is_made_again` in `simulator/tests/mandates.rs` failed without the fix.
 
-**What it cost.** No format changes. In this case the other issuers' shares take effect twice, a moment apart. So a change that revokes a mandate and grants it again starts its total afresh twice,
-and a call that fails in between may have been made in part.
+**What it cost.** No format changes. In this case a call that fails in between may have been made in part. At first the other issuers' shares took effect twice, which was [bug 260](260-a-total-started-afresh-twice.md).

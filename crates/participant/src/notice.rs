@@ -132,6 +132,11 @@ impl Notice {
     }
 }
 
+/// Names `recipient`'s share of the change of mandates that has this `tag`.
+pub(crate) fn tag_of_share(tag: OnceTag, recipient: MemberId) -> OnceTag {
+    OnceTag((u128::from_be_bytes(tag.0) ^ (u128::from(recipient.0) + 1)).to_be_bytes())
+}
+
 /// The pairs of grantee and instrument in a change of mandates.
 pub(crate) fn count_changes(revoke: &[Revocation], grant: &[Mandate]) -> usize {
     let revoked = revoke.iter().map(|revocation| revocation.instruments.len().max(1));

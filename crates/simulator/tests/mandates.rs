@@ -8,7 +8,8 @@ use std::time::Duration;
 use commit::{Announcement, Ballot, Reason};
 use harbourline_simulator::stage::{Stage, keys, member, party, trade};
 use ledger::{
-    Amount, Code, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Offset, Outcome, Right, Rights,
+    Amount, Code, MAX_MANDATE_CHANGES, Mandate, MandateTerms, Offset, Outcome, Revocation, Right,
+    Rights,
 };
 use seal::Change;
 use stream::MemberId;
@@ -240,4 +241,40 @@ fn a_revocation_that_crosses_the_loss_of_an_issuers_keys_is_made_again() {
     stage.let_through("a");
     let listed = stage.ask(&party("a"), |desk| desk.mandates(&party("a"), Some(&party("b"))));
     assert_eq!(listed.unwrap(), [], "the call has ended");
+}
+
+/// Bug 260. The call fails after its first send, and is repeated under its id once the total is spent.
+#[test]
+fn a_change_that_is_made_again_for_one_issuer_starts_no_total_afresh_at_another() {
+    let mut stage = with_a_total();
+    let [wrong, right] = [98, 99].map(|number| keys(MemberId(number)));
+    let rotation = |to, lost| {
+        let (name, to) = ("registrar".into(), Announcement::from(to));
+        Change::RotateKeys { name, to, overlap: Duration::ZERO, lost }
+    };
+    stage.pause("registrar");
+    stage.govern(&rotation(&wrong, Vec::new())).unwrap();
+    let instruments = ["EUR", "BOND"].map(|it| it.parse().unwrap()).into();
+    let all = Revocation { grantee: party("b"), instruments: Vec::new() };
+    let anew = Mandate { grantee: party("b"), instruments, terms: in_all(50) };
+    let change = stage.mandate_change("a", vec![all], vec![anew]);
+    let make = |stage: &Stage| stage.ask(&party("a"), |it| it.change_mandates(&change)).unwrap();
+    let is_made = |stage: &Stage| {
+        stage.ask(&party("a"), |desk| desk.mandates_changed_at(&change)).unwrap().is_some()
+    };
+
+    let first = make(&stage);
+    stage.govern(&rotation(&right, vec![wrong.public()])).unwrap();
+    stage.send(member("a"), first).unwrap();
+    assert!(!is_made(&stage));
+    assert_eq!(settle(&mut stage, "b", "a pays b 50 EUR"), COMMITTED);
+    stage.send(member("a"), make(&stage)).unwrap();
+    assert!(is_made(&stage));
+    assert_eq!(settle(&mut stage, "b", "a pays b 1 EUR"), DENIED);
+    assert_eq!(used(&stage), (50, 0));
+
+    let listed = stage.ask(&party("a"), |desk| desk.mandates(&party("a"), Some(&party("b"))));
+    let terms =
+        listed.unwrap().into_iter().map(|it| (it.mandate.instruments.len(), it.mandate.terms));
+    assert_eq!(Vec::from_iter(terms), [(1, in_all(50)); 2]);
 }

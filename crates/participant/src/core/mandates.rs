@@ -25,6 +25,7 @@ use super::flights::LocalTrade;
 use super::notices::MAX_NOTICES;
 use super::small_map::SmallMap;
 use super::{Flight, Step, Topic};
+use crate::notice::tag_of_share;
 use crate::schema::{
     BUDGETS, Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MandateKey,
     UNTOLD_REVOCATIONS,
@@ -43,6 +44,7 @@ impl Step<'_> {
     pub(super) fn on_mandates(&mut self, delivery: &Delivery) -> Result<(), StoreError> {
         let shares = Notice::open_copied(delivery, &self.context.keyring);
         // A rotation that gives up an issuer's keys as lost voids the share that was on its way to it.
+        // Then only the other shares count as made, and the call makes the rest again.
         let is_whole = delivery.sender == self.context.me()
             && shares.len() == delivery.copies().filter(|(_, part)| !part.is_empty()).count();
         for (recipient, notices) in shares {
@@ -52,7 +54,8 @@ impl Step<'_> {
                 {
                     self.file_mandates(recipient, grantor, revoke, grant, delivery.timestamp)?;
                     if self.context.hosts(grantor) {
-                        self.note_change(grantor, is_whole.then_some(tag), delivery.timestamp);
+                        let tag = if is_whole { *tag } else { tag_of_share(*tag, recipient) };
+                        self.note_change(grantor, &tag, delivery.timestamp);
                     }
                 }
             }
@@ -81,15 +84,12 @@ impl Step<'_> {
                 }
             }
         }
-        self.note_change(grantor, Some(tag), now);
+        self.note_change(grantor, tag, now);
         Ok(())
     }
 
-    /// Without its `tag` a change does not count as made, and its call makes it again.
-    fn note_change(&mut self, grantor: &Party, tag: Option<&OnceTag>, now: Offset) {
-        if let Some(tag) = tag {
-            MANDATE_CHANGES.put(&mut self.db, tag, &now);
-        }
+    fn note_change(&mut self, grantor: &Party, tag: &OnceTag, now: Offset) {
+        MANDATE_CHANGES.put(&mut self.db, tag, &now);
         LAST_MANDATE_CHANGE.put(&mut self.db, grantor, &now);
         self.effects.touched.push(Topic::Mandates(grantor.clone()));
     }

@@ -18,7 +18,7 @@ use serde::Serialize;
 use stream::{MemberId, OnceTag, Submission};
 
 use super::{Answer, Desk, Withdrawal, check_size};
-use crate::notice::{Notice, count_changes};
+use crate::notice::{Notice, count_changes, tag_of_share};
 use crate::schema::{
     Budget, Direction, LAST_MANDATE_CHANGE, MANDATE_CHANGES, MANDATES, UNTOLD_REVOCATIONS,
 };
@@ -57,15 +57,28 @@ impl Desk<'_> {
             revoke.iter().cloned().partition(|it| it.instruments.is_empty());
         named.extend(self.untold_revocations(grantor, grant)?);
         check_count(&named)?;
+        let served = self.served_hosts(change)?;
         let (on_file, is_all) =
-            self.spell_out(grantor, all.iter().map(|it| &it.grantee).collect())?;
+            self.spell_out(grantor, all.iter().map(|it| &it.grantee).collect(), &served)?;
         let (whole, tag) = ([&on_file[..], &named].concat(), self.receipt_tag(change));
         if is_all && check_count(&whole).is_ok() {
-            return self.submissions_of(change, whole, grant, tag);
+            return self.submissions_of(change, whole, grant, tag, &served);
         }
         // A change that will be refused must revoke nothing.
-        self.submissions_of(change, named, grant, tag)?;
-        self.submissions_of(change, on_file, &[], self.once_tag(&("instalment", tag)))
+        self.submissions_of(change, named, grant, tag, &served)?;
+        self.submissions_of(change, on_file, &[], self.once_tag(&("instalment", tag)), &served)
+    }
+
+    /// The issuers' nodes that have had their grants from a send of which another share was void. They
+    /// are told nothing more, or a total would start afresh twice.
+    fn served_hosts(&self, change: &MandateChange) -> Answer<BTreeSet<MemberId>> {
+        let granted = change.grant.iter().flat_map(|it| &it.instruments);
+        let hosts = BTreeSet::from_iter(granted.filter_map(|it| self.issuers_host(it).ok()));
+        let (tag, mut served) = (self.receipt_tag(change), BTreeSet::new());
+        for host in hosts {
+            served.extend(MANDATE_CHANGES.get(self.db, &tag_of_share(tag, host))?.map(|_| host));
+        }
+        Ok(served)
     }
 
     /// For the change itself, or for an instalment of it.
@@ -75,10 +88,10 @@ impl Desk<'_> {
         spelt_out: Vec<Revocation>,
         grant: &[Mandate],
         tag: OnceTag,
+        served: &BTreeSet<MemberId>,
     ) -> Answer<Withdrawal> {
         let grantor = &change.grantor;
         let mut shares = BTreeMap::<MemberId, (Vec<Revocation>, Vec<Mandate>)>::new();
-        shares.entry(self.context.me()).or_default();
         for Revocation { grantee, instruments } in &spelt_out {
             for (host, instruments) in self.split_by_host(grantee, instruments)? {
                 let share = Revocation { grantee: grantee.clone(), instruments };
@@ -96,6 +109,8 @@ impl Desk<'_> {
                 shares.entry(host).or_default().1.push(share);
             }
         }
+        shares.retain(|host, _| !served.contains(host));
+        shares.entry(self.context.me()).or_default();
 
         let notices = shares.into_iter().map(|(host, (revoke, grant))| {
             (host, Notice::Mandates { grantor: grantor.clone(), revoke, grant, tag })
@@ -139,12 +154,16 @@ impl Desk<'_> {
         &self,
         grantor: &Party,
         grantees: BTreeSet<&Party>,
+        served: &BTreeSet<MemberId>,
     ) -> Answer<(Vec<Revocation>, bool)> {
         grantees.iter().try_for_each(|it| self.context.directory.host(it).map(drop))?;
         let (mut revocations, mut room) = (Vec::new(), MAX_MANDATE_CHANGES);
         for grantee in grantees {
             let on_file = self.mandates(grantor, Some(grantee))?;
-            let mut on_file = on_file.into_iter().flat_map(|it| it.mandate.instruments);
+            let mut on_file = on_file
+                .into_iter()
+                .flat_map(|it| it.mandate.instruments)
+                .filter(|it| !self.issuers_host(it).is_ok_and(|host| served.contains(&host)));
             let instruments = Vec::from_iter(on_file.by_ref().take(room));
             room -= instruments.len();
             if !instruments.is_empty() {
@@ -209,13 +228,16 @@ impl Desk<'_> {
         grantee: &Party,
         instruments: &[Instrument],
     ) -> Result<BTreeMap<MemberId, Vec<Instrument>>, Problem> {
-        let directory = &self.context.directory;
-        directory.host(grantee)?;
+        self.context.directory.host(grantee)?;
         let mut shares = BTreeMap::<MemberId, Vec<Instrument>>::new();
         for instrument in instruments {
-            let issuers_host = directory.host(directory.issuer(instrument)?)?;
-            shares.entry(issuers_host).or_default().push(instrument.clone());
+            shares.entry(self.issuers_host(instrument)?).or_default().push(instrument.clone());
         }
         Ok(shares)
+    }
+
+    fn issuers_host(&self, instrument: &Instrument) -> Result<MemberId, Problem> {
+        let directory = &self.context.directory;
+        directory.host(directory.issuer(instrument)?)
     }
 }
