@@ -18,7 +18,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Showing that it holds** | [the commit's model](commit-model.md), [the simulator](simulator.md), [faults on real processes](faults-on-real-processes.md), [hostile members](hostile-members.md), [attacking the protocol](attacking-the-protocol.md), [attacking the API](attacking-the-api.md), [the outside check](the-outside-check.md), [the canary audit](canary-audit.md), [planted bugs](planted-bugs.md), [tests that went slack](fault-tests-that-went-slack.md), [what it missed](what-the-outside-check-missed.md) |
 | **Attacking it again** | [the fixes to backups](attacking-backups.md), [what clients are told](attacking-what-clients-are-told.md), [attacking the fixes](attacking-the-fixes.md), [no hidden mandates](no-hidden-mandates.md) |
 | **Showing that it holds** | [the commit's model](commit-model.md), [the simulator](simulator.md), [faults on real processes](faults-on-real-processes.md), [hostile members](hostile-members.md), [attacking the protocol](attacking-the-protocol.md), [attacking the API](attacking-the-api.md), [the outside check](the-outside-check.md), [what it missed](what-the-outside-check-missed.md), [checking one life cycle](checking-one-life-cycle.md), [the canary audit](canary-audit.md), [planted bugs](planted-bugs.md), [tests that went slack](fault-tests-that-went-slack.md) |
-| **Reading it again** | [a second reading of changed tests](a-second-reading-of-changed-tests.md), [a reading of the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md) |
+| **Reading it again** | [attacking the later fixes](attacking-the-later-fixes.md), [a second reading of changed tests](a-second-reading-of-changed-tests.md), [a reading of the tests that the fixes changed](a-reading-of-the-tests-that-the-fixes-changed.md) |
 | **Running it** | [local clusters](local-clusters.md), [many machines](many-machines.md), [what they uncovered](what-machines-uncovered.md), [sparing the leader](sparing-the-leader.md), [what operators are shown](what-operators-are-shown.md), [whom a trade waits for](whom-a-trade-waits-for.md) |
 | **Versions and times** | [one format version](format-versions.md), [times that cannot be meant](times-that-cannot-be-meant.md), [silence outlasts a connection](silence-outlasts-a-connection.md) |
 | **Governing it** | [changing the registry](changing-the-registry.md), [the size of the registry](the-size-of-the-registry.md), [shutting out old keys](shutting-out-old-keys.md), [a thief who votes](a-thief-who-votes.md), [forged backups](forged-backups.md) |
@@ -101,6 +101,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 217: [after a theft, an instruction showed as failed although its legs had committed](217-failed-although-its-legs-committed.md)
 - 218: [reconciliation stopped in silence](218-reconciliation-stopped-in-silence.md)
 - 219: [three smaller wrong answers](219-smaller-wrong-answers.md)
+- 260: [a change of mandates that was made again started a total afresh twice](260-a-total-started-afresh-twice.md)
 - 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 - 288: [a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
 - 289: [the repeat of an instruction that had ended was sent again and again](289-an-ended-instruction-was-sent-again.md)
@@ -154,6 +155,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 340: [a stall of all replicas passed for one slow disk](340-a-shared-stall-passes-for-a-slow-disk.md)
 - 341: [a resumed log did not reach the replicas with old disks](341-a-resumed-log-does-not-reach-old-disks.md)
 - 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
+- 361: [after the decision timeout is shortened, a restored replica promises too much](361-a-shorter-timeout-promises-too-much.md)
 - 375: [the log halted again just after `resume-log`](375-resume-log-halts-again.md)
 - 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)
 - 381: [the survivors of a disaster were slow to raise the alarm](381-survivors-were-slow-to-raise-the-alarm.md)

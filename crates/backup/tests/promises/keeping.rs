@@ -441,6 +441,21 @@ fn a_replica_that_has_restored_its_own_backup_promises_that_while_it_is_refused_
     }
 }
 
+/// A request keeps the timeout that it was made under, and one is still undecided at the backup.
+#[test]
+#[should_panic(expected = "known issue 361")]
+fn a_restored_backup_keeps_the_log_that_it_needs_after_the_decision_timeout_was_shortened() {
+    let (objects, mut replica, _) = twins();
+    (replica.decision_timeout, replica.ceiling) = (Duration::from_micros(5), Timestamp(2));
+    assert_eq!(replica.work(6), Ok(2));
+    replica.decision_timeout = Duration::from_micros(2);
+    replica.node.restore_lazily();
+    replica.restart();
+    objects.quota_bytes.store(stored_bytes(&objects), Relaxed);
+    assert!(replica.work(3).unwrap_err().contains("full"));
+    assert!(replica.told <= 2, "known issue 361: it promises {}", replica.told);
+}
+
 /// The log has been pruned to the anchor that was given up, which is later than the twin's own.
 #[test]
 fn a_backup_within_the_archive_stays_once_a_twin_has_given_up_its_anchor_for_it() {
