@@ -157,6 +157,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
 - 361: [after the decision timeout is shortened, a restored replica promises too much](361-a-shorter-timeout-promises-too-much.md)
 - 375: [the log halted again just after `resume-log`](375-resume-log-halts-again.md)
+- 376: [a rotation strands a node that has just been restored](376-rotation-strands-a-node-that-has-just-been-restored.md)
 - 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)
 - 381: [the survivors of a disaster were slow to raise the alarm](381-survivors-were-slow-to-raise-the-alarm.md)
 - 382: [a disk with a resumption that never took effect was not refused](382-a-disk-with-a-stray-resumption-never-catches-up.md)
