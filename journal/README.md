@@ -156,6 +156,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 341: [a resumed log did not reach the replicas with old disks](341-a-resumed-log-does-not-reach-old-disks.md)
 - 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
 - 361: [after the decision timeout is shortened, a restored replica promises too much](361-a-shorter-timeout-promises-too-much.md)
+- 365: [a leader stepped down while its only follower took a snapshot](365-a-leader-stepped-down-under-a-snapshot.md)
 - 375: [the log halted again just after `resume-log`](375-resume-log-halts-again.md)
 - 376: [a rotation strands a node that has just been restored](376-rotation-strands-a-node-that-has-just-been-restored.md)
 - 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)

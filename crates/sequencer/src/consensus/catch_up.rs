@@ -44,6 +44,11 @@ impl Consensus {
         held.unwrap_or_default().max(self.node.store().base.index)
     }
 
+    /// Whether that follower has been sent a snapshot, and does not yet keep up.
+    pub(super) fn is_catching_up(&self, peer: u8) -> bool {
+        self.catch_up.followers.contains_key(&peer)
+    }
+
     pub(super) fn note_snapshot_sent(&mut self, now: Duration, to: u8, snapshot_index: u64) {
         let follower = Follower { term: self.term(), snapshot_index, sent_at: Some(now) };
         self.catch_up.followers.insert(to, follower);

@@ -99,12 +99,16 @@ impl Consensus {
         let fit = || self.detector.fitness(now).filter_map(|(_, peer)| peer.received);
         let holders = 1 + fit().filter(|last| last.term == term && last.index >= next).count();
         let majority = usize::from(self.seat.replica_count / 2 + 1);
-        let is_stuck = holders < majority || self.detector.has_hung_alone(now);
+        let has_hung = self.detector.has_hung_alone(now);
+        let is_stuck = holders < majority || has_hung;
         // A peer whose link to this replica is cut may well reach the others.
         let is_unheard = |peer: &u8| {
             self.retired() != Some(*peer) && self.detector.fitness(now).all(|(it, _)| it != *peer)
         };
-        let voters = fit().count() + self.seat.others().filter(is_unheard).count();
+        // But it may be down, and then a new term would only begin a follower's catching up again.
+        let is_repairing = self.detector.fitness(now).any(|(peer, _)| self.is_catching_up(peer));
+        let unheard = self.seat.others().filter(is_unheard).filter(|_| has_hung || !is_repairing);
+        let voters = fit().count() + unheard.count();
         (next <= self.last_index() && is_stuck && voters >= majority).then_some(next)
     }
 }

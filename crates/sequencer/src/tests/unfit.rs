@@ -167,3 +167,26 @@ fn a_wiped_follower_catches_up_from_one_snapshot_that_takes_longer_than_a_segmen
     );
     assert_eq!(world.machines[leader].snapshots_sent, 1);
 }
+
+/// Bug 365. Nobody else could be elected, and each new term would send the snapshot again.
+#[test]
+fn a_leader_stays_while_its_only_follower_takes_a_slow_snapshot() {
+    let mut world = World::new(3, Retention { spare_bytes: 1 << 20, ..SMALL }, 0);
+    world.join_from_the_beginning(2, 0);
+    world.all_ready();
+    let leader = world.leader();
+    let (follower, third) = ((leader + 1) % 3, (leader + 2) % 3);
+    world.machines[follower].is_cut_off = true;
+    for _ in 0..200 {
+        world.send(0, submission(Class::Starts, vec![0; 4 << 10], &[2, 4]));
+        world.run_ms(10);
+    }
+    trade(&mut world, 0, 12);
+    (world.machines[follower].bulk_bytes_per_ms, world.max_delay_ms) = (Some(40), 0);
+    world.machines[follower].is_cut_off = false;
+    world.until("a snapshot is sent", |it| it.machines[leader].snapshots_sent > 0);
+    world.lose_power(third);
+    world.run_ms(1500);
+    world.until("the log goes on", |it| it.health(leader).ready);
+    assert_eq!(world.machines[leader].snapshots_sent, 1);
+}
