@@ -5,7 +5,7 @@
 **Cause.** The fix of [415](415-what-was-taken-back-counted-again.md) brings the rotation back, but the backups under its keys are of the abandoned history. The earlier ones are under retired keys, and had no voucher.
 
 **Fix.** A writer remembers the names of the catalogs that its own store has named. After a rotation it stores a [voucher](314-routine-rotation-strands-a-wiped-node.md) from the new keys for each that is still there. A name has the
-hash of its catalog, so no forgery gains by that.
+hash of its catalog, so no forgery gains by that. At first that included one that the store was only restored from, which was [bug 465](465-a-restored-forgery-gets-a-voucher.md).
 
 **Test.** `a_backup_from_before_an_abandoned_rotation_is_restored_under_its_keys_and_no_forgery_is` in `backup/tests/promises/main.rs`. It was not tried on real processes.
 

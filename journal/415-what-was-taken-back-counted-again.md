@@ -25,7 +25,8 @@ Requests that wait for such a node after a resumption time out. The sequencers' 
   A backup of the lost history may have it, but is not searched. One is stored only every ten seconds, so it would narrow the gap and not close it.
 - A change of which the resuming governor has no copy, or whose proposal has lapsed, is not played again, and neither is any that followed it. `so_do_changes_of_which_the_governor_who_resumes_the_log_has_no_copy` shows that.
   Members cannot supply it, since each is sent only its own part of a change.
-- By reading, the replicas have the changes only in memory. If all that have them start afresh before they are ordered, others can be served until the command has sent them again.
+- The replicas have the changes only in memory. If all that have them start afresh before they are ordered, others can be served until the command has sent them again.
+  `lost_changes_come_first_if_every_replica_starts_afresh_just_after_the_order` shows that.
 
 **A second reading** reproduced four cases that the fix missed, and two bugs that it caused, [397](397-a-laggard-stops-a-repetition.md) and [398](398-a-replayed-rotation-strands-a-member.md).
 

@@ -35,7 +35,7 @@ true when it was written. [docs/](../docs) says what is true now.
 | **Machines that limp** | [who judges, and what moves](machines-that-limp.md) |
 | **After a stall** | [calls that the node holds](held-calls.md) |
 | **Losing sequencers** | [losing most of their disks](losing-most-disks.md), [old disks, found in time](old-disks.md), [retiring one that is gone](retiring-a-sequencer.md) |
-| **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md), [the fixes to the sequencers' recovery](attacking-the-sequencers-recovery.md) |
+| **Recovery, attacked** | [a stopped member and a lost store, and where the ways of recovering meet](attacking-recovery.md), [the fixes to the sequencers' recovery](attacking-the-sequencers-recovery.md), [the last fixes to recovery](attacking-the-last-fixes-to-recovery.md) |
 | **The store, attacked** | [the fixes to the archive](attacking-the-archive.md), [six faults in backups and restores, and what held](attacking-the-store.md), [pruning by files, recycled segments and old disks](attacking-pruning-by-files.md) |
 | **What a trade writes** | [the bytes that the log writes](bytes-of-the-log.md), [what the archive must keep, and how fast](what-the-archive-must-keep.md) |
 | **A participant's wake-ups** | [one thread while it is quiet, and three when it is busy](one-thread-for-a-participant.md) |
@@ -76,6 +76,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 121: [a machine that ran on from a snapshot voted at once](121-a-snapshot-with-memory-votes-at-once.md)
 - 122: [one member that was down held the whole archive](122-a-member-that-is-down-holds-the-archive.md)
 - 140: [old disks commit a deposed leader's last entries](140-old-disks-commit-a-deposed-leaders-entries.md)
+- 165: [a disk with a resumption that never took effect outranks the real ones](165-a-stray-resumption-outranks-the-real-disks.md)
+- 166: [a history that was given up comes back if the log is resumed while the store is away](166-a-history-comes-back-while-the-store-is-away.md)
 - 175: [a replaced object store forgot a twin's longer history](175-a-replaced-store-forgets-the-longer-history.md)
 - 185: [after `resume-log`, a slow replica deleted the first segment of the new history](185-a-slow-replica-deletes-the-first-segment-after-a-resumption.md)
 - 194: [a twin deleted the backup that stood in for a replica's anchor](194-a-twin-deletes-what-stood-in-for-an-anchor.md)
@@ -157,6 +159,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 345: [a store that had just been labelled again passed for an older copy](345-a-new-label-passes-for-an-older-copy.md)
 - 361: [after the decision timeout is shortened, a restored replica promises too much](361-a-shorter-timeout-promises-too-much.md)
 - 365: [a leader stepped down while its only follower took a snapshot](365-a-leader-stepped-down-under-a-snapshot.md)
+- 366: [a follower on a slow link takes far longer to catch up than the link needs](366-a-follower-on-a-slow-link-catches-up-very-slowly.md)
 - 375: [the log halted again just after `resume-log`](375-resume-log-halts-again.md)
 - 376: [a rotation strands a node that has just been restored](376-rotation-strands-a-node-that-has-just-been-restored.md)
 - 380: [a leader that could not commit kept the lead if one of its links was cut](380-a-stuck-leader-with-a-cut-link-keeps-the-lead.md)
@@ -185,6 +188,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 415: [after `resume-log`, revoked mandates, retired keys and removed governors counted again](415-what-was-taken-back-counted-again.md)
 - 416: [whoever was on the path could pretend that a backup was stored](416-forged-answers-of-the-object-server.md)
 - 417: [a stolen `api.key` or `node.key` held for ever](417-stolen-tls-keys.md)
+- 465: [a forged backup that a node was restored from gets a voucher](465-a-restored-forgery-gets-a-voucher.md)
 - 488: [a token's connections are not counted](488-connections-are-not-counted.md)
 - 491: [a small envelope for a member that was down kept large ones in the sequencers' memory](491-a-small-envelope-kept-large-ones.md)
 

@@ -18,4 +18,4 @@
 
 **What was left.** If the new process of a replaced replica dies and the old one wakes, the old one is not heard, and may never end. The replica then counts as down until it is started again.
 Two storms kept what an order had given up: in one the chosen disk was swapped within the order, and in the other all disks were put back to copies from before it, and the archive was passed over, probably because the store was away.
-By reading, the disk of bug 382 would outrank the real ones if it turned up before any later resumption. That was not run.
+By reading, the disk of bug 382 would outrank the real ones if it turned up before any later resumption. That was not run then. [A later attack](attacking-the-last-fixes-to-recovery.md) showed it, and the case of the store.

@@ -22,7 +22,7 @@
 //! announced keys, whose hashes fix every byte of its parts. A replica adds one as soon as it has read
 //! the rotation. From when it has the new seed until then, it vouches for each catalog with that seed.
 //! Whoever makes the seed vouches for the last one that the replica's own disk names.
-//! After the rotation a replica vouches for the earlier catalogs that its own store has named since it started.
+//! After the rotation a replica vouches for the earlier catalogs that it has made, from the last before it started.
 //!
 //! Nothing here has a clock, a thread or a runtime. Over an in-memory object store, every future is
 //! ready at its first poll.

@@ -251,9 +251,11 @@ impl Writer {
         // A twin may delete its backups at any time, so nothing is built on one of those.
         let own = |tip: Option<Name>| tip.filter(|tip| tip.replica == vault.replica);
         let mut tip = own(tip);
-        if let Some(tip) = tip.filter(|tip| self.own_catalogs.last().is_none_or(|it| it.0 != *tip))
+        // One that the store was only restored from may have been a forgery.
+        if let Some(made) = own(progress::last_made(&store.label()).map(|(made, _)| made))
+            && self.own_catalogs.last().is_none_or(|it| it.0 != made)
         {
-            self.own_catalogs.push((tip, tip.key_epoch));
+            self.own_catalogs.push((made, made.key_epoch));
         }
         let mut attempt = self.under_way.take();
         if attempt.is_none() {

@@ -506,3 +506,37 @@ fn a_backup_from_before_an_abandoned_rotation_is_restored_under_its_keys_and_no_
     resumed.vault = resumed.vault.without(&[range]);
     assert_eq!(resumed.restorable(), Some(6));
 }
+
+/// Bug 465. The node restores the forgery while the stolen keys still count, and makes no backup under those.
+#[test]
+fn a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_after_a_rotation() {
+    let objects = Objects::new();
+    let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
+    node.work(2);
+    thief.read(7);
+    thief.back_up();
+    node.restore_lazily();
+    node.rotate();
+    node.work(1);
+    let mut resumed = Node::new(&objects, 0);
+    resumed.rotate();
+    let range = Abandoned { after: Timestamp(8), before: Timestamp(100) };
+    resumed.vault = resumed.vault.without(&[range]);
+    assert_eq!(resumed.restorable(), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue 465")]
+fn a_forgery_that_a_node_was_only_restored_from_gets_no_voucher_from_its_next_keys() {
+    let objects = Objects::new();
+    let (mut node, mut thief) = (Node::new(&objects, 0), Node::new(&objects, 0));
+    node.work(2);
+    thief.read(7);
+    thief.back_up();
+    node.restore_lazily();
+    node.prepare_to_rotate(1);
+    node.back_up();
+    let mut wiped = Node::new(&objects, 0);
+    wiped.rotate();
+    assert_ne!(wiped.restorable(), Some(7), "known issue 465");
+}

@@ -459,3 +459,36 @@ fn a_disk_with_a_resumption_that_never_took_effect_is_refused_after_a_later_one(
     goes_on(&mut world, 1, 1..3);
     assert_eq!(world.machines[0].ended_with.as_deref(), Some("LOG_ABANDONED"));
 }
+
+/// The disk of bug 382 turns up before any later resumption. The operator does as each replica says.
+#[test]
+#[should_panic(expected = "known issue 165")]
+fn a_disk_with_a_resumption_that_never_took_effect_does_not_outrank_those_that_have_gone_on() {
+    let (mut world, member) = running(3, Retention::default());
+    world.run_ms(32_000);
+    world.members[member].is_frozen = true;
+    let real = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| wipe(disk)));
+    world.resume_log();
+    world.run_ms(5);
+    let stray = world.machines[0].disk.copy();
+
+    (0..3).for_each(|replica| world.restart(replica, |disk, _| *disk = real[replica].copy()));
+    world.members[member].is_frozen = false;
+    world.say(member, "paid");
+    world.run_ms(3000);
+    world.members[member].is_frozen = true;
+
+    world.machines.iter_mut().for_each(|machine| machine.may_end = true);
+    world.restart(0, |disk, _| *disk = stray);
+    (1..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    for _ in 0..5 {
+        world.run_ms(3000);
+        if let Some(ended) = (0..3).find(|replica| !world.is_up(*replica)) {
+            world.restart(ended, |disk, _| wipe(disk));
+        } else if world.health(0).alarms.contains_key("LOG_LOST") {
+            world.resume_log();
+        }
+    }
+    assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"], "known issue 165");
+}

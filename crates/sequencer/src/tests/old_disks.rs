@@ -353,3 +353,30 @@ fn a_real_disk_that_is_slow_to_take_the_order_is_not_overtaken_by_old_ones() {
     world.machines[leader].sync_ms = 0;
     assert_eq!(world.whole_log(), ["founding", "ready", "paid", "end"]);
 }
+
+/// The archive has the first resumption, and the store is only away for a while.
+#[test]
+#[should_panic(expected = "known issue 166")]
+fn a_history_that_was_given_up_does_not_come_back_unnoticed_while_the_object_store_is_away() {
+    let (mut world, member) = running_with_two_members();
+    world.lose_power(2);
+    world.say(member, "lost");
+    world.run_ms(1500);
+    world.members.iter_mut().for_each(|member| member.is_frozen = true);
+    let copies = copy_disks(&world);
+    (0..2).for_each(|replica| world.restart(replica, |disk, _| *disk = FakeDisk::default()));
+    world.start(2);
+    world.resume_log();
+    world.all_ready();
+    world.run_ms(35_000);
+
+    world.store_is_away = true;
+    roll_back(&mut world, &copies, 0..3);
+    world.run_ms(6000);
+    world.resume_log();
+    world.run_ms(6000);
+    world.store_is_away = false;
+    world.run_ms(40_000);
+    let has_halted = world.health(0).alarms.contains_key("LOG_LOST");
+    assert!(has_halted || !world.whole_log().contains(&"lost".to_owned()), "known issue 166");
+}

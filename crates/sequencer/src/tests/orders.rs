@@ -162,3 +162,13 @@ fn nobody_hands_in_changes_to_be_ordered_first_without_the_governors_approval() 
     world.order(2, order);
     assert_eq!(ordered_first(&mut world, &lost, member), 3);
 }
+
+/// Bug 415. The replicas have the changes only in memory.
+#[test]
+#[should_panic(expected = "known issue 415")]
+fn lost_changes_come_first_if_every_replica_starts_afresh_just_after_the_order() {
+    let (mut world, lost, member, _) = just_resumed(<[_]>::to_vec);
+    world.run_ms(5);
+    (0..3).for_each(|replica| world.restart(replica, |_, _| {}));
+    assert_eq!(ordered_first(&mut world, &lost, member), 3, "known issue 415");
+}

@@ -190,3 +190,28 @@ fn a_leader_stays_while_its_only_follower_takes_a_slow_snapshot() {
     world.until("the log goes on", |it| it.health(leader).ready);
     assert_eq!(world.machines[leader].snapshots_sent, 1);
 }
+
+/// It lacks 3.3 MB, which its link carries in nine seconds.
+#[test]
+#[should_panic(expected = "known issue 366")]
+fn the_only_follower_that_is_up_catches_up_nearly_as_fast_as_its_link_allows() {
+    let mut world = World::new(3, Retention::default(), 0);
+    world.join_from_the_beginning(2, 0);
+    world.all_ready();
+    let leader = world.leader();
+    let follower = (leader + 1) % 3;
+    world.machines[follower].is_cut_off = true;
+    for _ in 0..800 {
+        world.send(0, submission(Class::Starts, vec![0; 4 << 10], &[2, 4]));
+        world.run_ms(10);
+    }
+    (world.machines[follower].bulk_bytes_per_ms, world.max_delay_ms) = (Some(400), 0);
+    world.machines[follower].is_cut_off = false;
+    world.run_ms(100);
+    world.lose_power((leader + 2) % 3);
+    let goes_on = (0..30).any(|_| {
+        world.run_ms(2000);
+        world.health(leader).ready
+    });
+    assert!(goes_on, "known issue 366");
+}
