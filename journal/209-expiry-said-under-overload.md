@@ -30,3 +30,4 @@ An open instruction keeps the list of the nodes that it needs.
 **What is left.** The bug is still open for the first seconds of a sudden overload. With the overload carried over, the script failed three runs of four on that machine, with 611 to 5,215 of about 70,000 trades.
 In each of those the leader changed several times in the first three seconds, and the trades' time ended before a mark had reached their nodes. A mark cannot speak for an earlier time without changing answers that have been given.
 `an_overload_that_leaves_the_log_without_a_leader_is_marked_before_three_seconds_have_passed` shows it, and is expected to fail. A trade whose time ends within the first 1.25 s of an overload is also told `EXPIRED`. Nothing moves in either case.
+On a release build the script held once. With the build for tests it still failed in both full runs of the suite, with 11 and 197 of about 68,000 trades.
