@@ -12,3 +12,5 @@ committed, as a restart would, so that Raft can replace them. A disk that is put
 It failed before the fix, and the script now holds.
 
 **What it cost.** The replicas' answers to each other are longer.
+
+At `f7c0899` the script once could not finish. The offset rose by 52 ms between the dry run and the order, so the order was refused, and nothing was given up. The cause was not found. Its next run held.

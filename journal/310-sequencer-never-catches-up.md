@@ -9,3 +9,5 @@
 **Which test shows it.** `a_wiped_follower_catches_up_from_one_snapshot_that_takes_longer_than_a_segment_lasts` failed before the fix. Its member withholds `Synced`, so it does not depend on bug 302. The script holds: the replica caught up in 3.0 s at 9.5 MB/s of log.
 
 **What it cost.** A leader may keep up to 256 MiB more in memory while a follower catches up.
+
+Since the fix of 302 the script cannot set up, because no spare envelopes are kept for its member. It has no copy with another trigger yet, so only the test above shows this bug.
