@@ -107,6 +107,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 275: [a client over its quota was sent away for more than 10 s](275-retry-after-a-quota.md)
 - 288: [a revocation reported success while its mandates stood](288-a-revocation-crossed-lost-keys.md)
 - 289: [the repeat of an instruction that had ended was sent again and again](289-an-ended-instruction-was-sent-again.md)
+- 290: [the real object store does not halt sequencers that went on from old disks](290-the-real-store-does-not-halt-old-disks.md)
 
 **An ordinary fault stopped the ledger or a member.**
 
@@ -166,6 +167,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - 381: [the survivors of a disaster were slow to raise the alarm](381-survivors-were-slow-to-raise-the-alarm.md)
 - 382: [a disk with a resumption that never took effect was not refused](382-a-disk-with-a-stray-resumption-never-catches-up.md)
 - 385: [a replica with an old store waited for a backup that nobody had](385-an-old-store-waits-for-a-backup-that-nobody-has.md)
+- 390: [under overload, instructions that were taken starve behind new ones](390-taken-instructions-starve-behind-new-ones.md)
 - 397: [after `resume-log`, a counterparty without room stopped another member](397-a-laggard-stops-a-repetition.md)
 - 398: [a rotation that came back after `resume-log` left its member without a backup](398-a-replayed-rotation-strands-a-member.md)
 
