@@ -15,7 +15,25 @@
 
 **Cost.** The roster and the file that `new-keys` prints have new fields. The health port has `/seeds`, which gives hashes of the seeds. What was sent under lost keys stays unreadable, and must be sent again.
 
-**What stays open.** Giving a key up rests on the member's word that no replica has it. If that word is wrong and the twin only read under that key, the two differ in the mandates and instructions that they have on file.
-`twins_vote_alike_though_one_has_keys_that_were_given_up` in `simulator/tests/governance.rs` shows it: of two replicas of an issuer, one approves a trade under a mandate from that time, and the other rejects it as `NO_MANDATE`.
-It takes `--trust-file`, or a copy of the seed that `new-keys` was not shown. No fix was built. The replica that lacks the key cannot know that its twin read anything, and the one that has it has stored what it read by the time
-it learns that the key is given up. It would have to set its store aside, and find out by reading again whether its member had acted.
+## Twins that differed
+
+**How it showed.** Giving a key up rests on the member's word that no replica has it. If that word was wrong, and the twin had only read under that key, the two differed in what they had on file.
+Of two replicas of an issuer, one approved a trade under a mandate from that time, and the other rejected it as `NO_MANDATE`.
+
+**Cause.** Reading leaves no trace in the log. So what a replica opened depended on its own seed file, and not on the log alone.
+
+**Fix.** The log now decides (`participant/src/core/key_claims.rs`). A replica that meets a rotation of its member's keys applies nothing until it has read ahead to one of two things.
+
+| what comes first | the keys are | a replica that has them | one that lacks them |
+| --- | --- | --- | --- |
+| a *claim*, which a replica that has the keys signs with them, and sends once it has reached the head | claimed | reads with them | stops with `MISSING_KEY` before the first request or notice of their time |
+| a rotation that gives them up | void | ignores them, also after a restart | reads on, as before |
+
+If somebody has acted under void keys all the same, as a thief could, every replica needs them from that delivery on. A member with a single replica has nobody to differ from, and neither claims nor reads ahead.
+Reading first and setting the store aside afterwards was weighed and not built, since the log may by then have been pruned on the strength of that replica's backups.
+
+**Tests.** In `simulator/tests/governance.rs`, `no_replica_passes_over_what_its_twin_has_read_with_keys_that_were_given_up`, `twins_vote_alike_though_one_has_keys_that_were_given_up` and
+`twins_store_alike_if_a_claim_comes_too_late` failed without the fix. `no_replica_passes_over_keys_with_which_its_twin_has_only_read` runs the first on real processes.
+
+**Cost.** One more kind of message and one more row, in format version 3. At a rotation of its own keys, a member with twins reads nothing for one trip through the log and a new subscription.
+If a twin has claimed a seed, the member was sent something under it, and every copy of it is then lost, the member is lost even if it never voted under it.

@@ -4,7 +4,7 @@
 //! retired ones until their time is up, so a rotation takes nothing back from what is on its way.
 //!
 //! It must have every key that was announced for its member, unless governance has given that key up as
-//! [lost](crate::Lost). The keys of that rotation then stand in for it, so every replica that lacks it reads alike.
+//! [lost](Lost). The keys of that rotation then stand in for it, so every replica that lacks it reads alike.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -14,8 +14,8 @@ use shell::NodeError;
 use stream::{MemberId, Timestamp};
 use tree::Hash;
 
-use crate::Roster;
 use crate::codec::{Malformed, encode, require};
+use crate::{Lost, Roster};
 
 /// A node that went on would reject what its replicas approve, and so must stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,7 +85,16 @@ impl Keyring {
 
     /// With keys that a later roster may announce. Until one does, they change nothing.
     pub fn with_keychain(&self, keychain: Keychain) -> Result<Self, MissingKey> {
-        let keychain = self.keychain.clone().merged(&keychain);
+        self.with_only(self.keychain.clone().merged(&keychain))
+    }
+
+    /// As if it lacked the `void` keys, and no others that it holds.
+    pub fn ignoring(&self, void: &[Lost]) -> Result<Self, MissingKey> {
+        let keychain = self.keychain.clone().ignoring(void.iter().map(|it| it.keys).collect());
+        self.with_only(crate::with_stand_ins(keychain, void))
+    }
+
+    fn with_only(&self, keychain: Keychain) -> Result<Self, MissingKey> {
         if self.roster.members.is_empty() {
             return Ok(Self::new(self.me, keychain));
         }

@@ -41,4 +41,6 @@ pub enum Message {
     Verdict(SealedVerdict),
     /// Each part is something that one participant tells another, such as a mandate.
     Notice,
+    /// From a participant to itself. Its part proves that a replica has the member's new keys.
+    KeyClaim,
 }

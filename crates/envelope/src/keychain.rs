@@ -10,8 +10,10 @@ use crate::{CryptoError, PublicKeys, SecretKeys};
 #[derive(Clone)]
 pub struct Keychain {
     held: Vec<Arc<SecretKeys>>,
-    /// Keys that were announced and lost, each with held ones that are used in their place.
-    stand_ins: Vec<(PublicKeys, Arc<SecretKeys>)>,
+    /// Keys that were announced and lost, each with the heir that is used in their place.
+    stand_ins: Vec<(PublicKeys, PublicKeys)>,
+    /// Keys that are not found, even if they are held.
+    ignored: Vec<PublicKeys>,
 }
 
 impl Keychain {
@@ -22,13 +24,13 @@ impl Keychain {
 
     /// With whatever `other` has beside. A seed file that has lost a line takes nothing from a node that runs.
     pub fn merged(mut self, other: &Self) -> Self {
-        let added =
-            Vec::from_iter(other.held.iter().filter(|it| self.find(&it.public()).is_none()));
+        let is_new = |it: &&Arc<SecretKeys>| self.iter().all(|held| held.public() != it.public());
+        let added = Vec::from_iter(other.held.iter().filter(is_new));
         self.held.extend(added.into_iter().cloned());
         let known = self.stand_ins.len();
         for stand_in in &other.stand_ins {
             if self.stand_ins[..known].iter().all(|it| it.0 != stand_in.0) {
-                self.stand_ins.push(stand_in.clone());
+                self.stand_ins.push(*stand_in);
             }
         }
         self
@@ -36,18 +38,29 @@ impl Keychain {
 
     /// Lets `heir` be used where `lost` would be. It opens nothing that was made for those.
     pub fn standing_in(mut self, lost: PublicKeys, heir: &PublicKeys) -> Self {
-        let heir = self.find_or_stand_in(heir).cloned();
-        self.stand_ins.extend(heir.map(|heir| (lost, heir)));
+        if self.find_or_stand_in(heir).is_some() && !self.stand_ins.contains(&(lost, *heir)) {
+            self.stand_ins.push((lost, *heir));
+        }
         self
     }
 
+    /// From now on it ignores these keys, and no others.
+    pub fn ignoring(self, ignored: Vec<PublicKeys>) -> Self {
+        Self { ignored, ..self }
+    }
+
     pub fn find_or_stand_in(&self, public: &PublicKeys) -> Option<&Arc<SecretKeys>> {
-        self.find(public)
-            .or_else(|| self.stand_ins.iter().find(|it| it.0 == *public).map(|it| &it.1))
+        let heir =
+            |lost: &PublicKeys| self.stand_ins.iter().find(|it| it.0 == *lost).map(|it| it.1);
+        let heirs = std::iter::successors(Some(*public), heir);
+        heirs.take(self.stand_ins.len() + 1).find_map(|it| self.find(&it))
     }
 
     pub fn find(&self, public: &PublicKeys) -> Option<&Arc<SecretKeys>> {
-        self.held.iter().find(|keys| keys.public() == *public)
+        self.held
+            .iter()
+            .find(|keys| keys.public() == *public)
+            .filter(|_| !self.ignored.contains(public))
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &SecretKeys> + ExactSizeIterator {
@@ -62,7 +75,7 @@ impl Keychain {
 
 impl From<SecretKeys> for Keychain {
     fn from(keys: SecretKeys) -> Self {
-        Self { held: vec![keys.into()], stand_ins: Vec::new() }
+        Self { held: vec![keys.into()], stand_ins: Vec::new(), ignored: Vec::new() }
     }
 }
 

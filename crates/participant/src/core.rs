@@ -30,6 +30,7 @@ mod flights;
 mod fronts;
 mod instructions;
 mod invariants;
+mod key_claims;
 mod look_ahead;
 mod lost_keys;
 mod mandates;
@@ -66,6 +67,8 @@ pub(crate) use self::cache::Cache;
 use self::expiries::Expiries;
 use self::flights::Flights;
 pub use self::flights::{Flight, LocalTrade};
+use self::key_claims::FateSearch;
+pub(crate) use self::key_claims::KeyFate;
 pub use self::look_ahead::LookAhead;
 use self::look_ahead::Results;
 use self::missing_legs::Hold;
@@ -132,9 +135,9 @@ pub struct Effects {
     pub retractions: Vec<Retraction>,
     /// For the [`Reconciler`](crate::Reconciler), each with its sender.
     pub statements: Vec<(MemberId, Statement)>,
-    /// Questions and answers about missing legs. They are sent whoever is silent.
+    /// Claims of keys, and questions and answers about missing legs. They are sent whoever is silent.
     pub notices: Vec<Submission>,
-    /// The node has read ahead and found its missing legs. Its stream must begin again at its
+    /// The node has read ahead and found what it lacked. Its stream must begin again at its
     /// [position](Participant::position), with a head.
     pub rewinds: bool,
 }
@@ -163,6 +166,10 @@ pub struct Participant {
     /// What holds have found, by the offset of the commit, until that has been applied.
     recovered: BTreeMap<Offset, Option<Excerpt>>,
     given_up: Vec<GivenUp>,
+    /// While there is one, too, batches are only searched.
+    fate_search: Option<FateSearch>,
+    /// What those searches have found since the store was opened.
+    key_fates: Vec<KeyFate>,
     retransmitter: Retransmitter,
     repetitions: Repetitions,
 }
@@ -191,7 +198,7 @@ impl Participant {
         if owner != me {
             return Err(Fault::AnotherMembersStore(owner));
         }
-        let mut keyring = Keyring::new(me, keys);
+        let mut keyring = Keyring::new(me, keys).ignoring(&key_claims::void_keys(&*db)?)?;
         if let Some(roster) = ROSTER.get(&*db, &())?.filter(|it| it.members.contains_key(&me)) {
             keyring = keyring.with_roster(roster)?;
         }
@@ -231,6 +238,8 @@ impl Participant {
             hold: None,
             recovered: BTreeMap::new(),
             given_up: Vec::new(),
+            fate_search: None,
+            key_fates: Vec::new(),
             retransmitter: Retransmitter::default(),
             repetitions: Repetitions::default(),
         })
@@ -259,6 +268,11 @@ impl Participant {
     /// The commit whose legs the node is waiting for. It stays just short of that, and is not caught up.
     pub fn missing_legs(&self) -> Option<CommitOffsets> {
         self.hold.as_ref().map(|hold| hold.gap.offsets())
+    }
+
+    /// Whether it only searches the batches that it is given, and keeps its position.
+    pub fn is_reading_ahead(&self) -> bool {
+        self.hold.is_some() || self.fate_search.is_some()
     }
 
     /// While it waits for legs: the latest of its requests that the log has decided. A waiver of that
@@ -300,7 +314,7 @@ impl Participant {
             || self.expiries.lower_bound().is_some_and(|(end, ..)| *end <= soon)
             || self.diary.is_due(soon)
             || self.is_pruning()
-            || self.hold.is_some()
+            || self.is_reading_ahead()
     }
 
     pub fn in_flight(&self) -> usize {
@@ -346,6 +360,9 @@ impl Participant {
         let (mut effects, mut questions) = (Effects::default(), Vec::new());
         let ahead = self.ahead.take();
         if self.hold.is_none() {
+            if let Some(effects) = self.search_for_key_fate(batch)? {
+                return Ok(effects);
+            }
             effects = self.apply(batch, ahead.as_deref(), own_votes, &mut questions)?;
         }
         if let Some(hold) = &mut self.hold {
@@ -363,6 +380,24 @@ impl Participant {
             effects.notices.extend(hold.ask(head));
         }
         Ok(effects)
+    }
+
+    /// `None` if the batch can be applied.
+    fn search_for_key_fate(&mut self, batch: &Batch) -> Result<Option<Effects>, Fault> {
+        let (keyring, governance) = (&self.context.keyring, &self.governance);
+        if self.fate_search.is_none() {
+            self.fate_search = FateSearch::needed_for(batch, keyring, governance, &self.key_fates)?;
+        }
+        let Some(search) = &mut self.fate_search else { return Ok(None) };
+        let mut effects = Effects::default();
+        match search.read_ahead(batch, keyring.me(), governance)? {
+            Some(fate) => {
+                self.key_fates.push(fate);
+                (self.fate_search, self.head, effects.rewinds) = (None, None, true);
+            }
+            None => effects.notices.extend(self.head.and_then(|head| search.claim(head, keyring))),
+        }
+        Ok(Some(effects))
     }
 
     /// Applies the whole batch, or none of it if that begins a hold.
@@ -389,6 +424,7 @@ impl Participant {
             last_theft: &mut self.last_theft,
             recovered: &self.recovered,
             given_up: &self.given_up,
+            key_fates: &self.key_fates,
             gap: None,
             questions,
             changed: BTreeSet::new(),
@@ -431,7 +467,7 @@ impl Participant {
         (self.head, self.pruning, self.hold) = (old.head, old.pruning, Some(hold));
         (self.recovered, self.retransmitter) = (old.recovered, old.retransmitter);
         (self.given_up, self.context.abandoned) = (old.given_up, old.context.abandoned);
-        self.repetitions = old.repetitions;
+        (self.repetitions, self.key_fates) = (old.repetitions, old.key_fates);
         Ok(())
     }
 
@@ -472,7 +508,7 @@ impl Participant {
         if self.has_caught_up && self.diary.reporter.is_due() {
             self.diary.report_overload(&*self.state.snapshot(), &self.context, &mut send)?;
         }
-        let is_current = self.hold.is_none() && self.head.is_some_and(|head| head <= now);
+        let is_current = !self.is_reading_ahead() && self.head.is_some_and(|head| head <= now);
         if is_current && self.reminders.is_due(now) {
             let reminders = self.reminders.take(&*self.state.snapshot(), &self.context)?;
             reminders.into_iter().for_each(|it| _ = send(it, Work::Unpaced));

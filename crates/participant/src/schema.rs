@@ -25,7 +25,7 @@ pub use self::mandates::{Budget, Direction, MandateKey};
 pub use self::names::{Names, Number};
 pub use self::trades::{Proof, TradeRecord};
 pub use self::updates::{Move, StoredUpdate, UpdateKey, UpdatePlace};
-use crate::core::{Flight, Resource};
+use crate::core::{Flight, KeyFate, Resource};
 use crate::overload::{Bottleneck, Episode};
 use crate::table::Table;
 
@@ -39,6 +39,8 @@ pub const LAST_DELIVERY: Table<(), Offset> = Table::new(b'T');
 pub const ROSTER: Table<(), Roster> = Table::new(b'R');
 /// What each roster changed, so that old receipts can be verified. None is ever pruned.
 pub const ERAS: Table<Offset, Era> = Table::new(b'E');
+/// Whether the keys of each of this member's rotations were claimed, or are void.
+pub const KEY_FATES: Table<(), Vec<KeyFate>> = Table::new(b'F');
 pub const DIRECTORY: Table<(), Directory> = Table::new(b'D');
 /// The numbers of the directory's names.
 pub const NAMES: Table<(), Names> = Table::new(b'#');

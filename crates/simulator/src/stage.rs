@@ -73,6 +73,14 @@ pub fn own_votes(
     }
 }
 
+fn batch_of(log: &[Sequenced], reader: MemberId, after: Timestamp, through: Timestamp) -> Batch {
+    let unread = &log[log.partition_point(|it| it.timestamp <= after)..];
+    let deliveries = (unread.iter().take_while(|it| it.timestamp <= through))
+        .filter_map(|it| it.submission.delivery_to(reader, it.sender, it.timestamp));
+    let through = Position { offset: through, ..Position::default() };
+    Batch { deliveries: deliveries.collect(), through }
+}
+
 struct Node {
     store: Arc<MemoryStore>,
     /// Or why it halted.
@@ -429,13 +437,7 @@ impl Stage {
     /// Gives a member one batch, even if it is paused, and sequences what it answers.
     pub fn read(&mut self, name: &str, through: Timestamp) {
         let reader = member(name);
-        let batch = |after: Timestamp| {
-            let unread = &self.log[self.log.partition_point(|it| it.timestamp <= after)..];
-            let deliveries = (unread.iter().take_while(|it| it.timestamp <= through))
-                .filter_map(|it| it.submission.delivery_to(reader, it.sender, it.timestamp));
-            let through = Position { offset: through, ..Position::default() };
-            Batch { deliveries: deliveries.collect(), through }
-        };
+        let batch = |after: Timestamp| batch_of(&self.log, reader, after, through);
         let answers = match self.nodes.get_mut(&reader) {
             None => {
                 let verdicts = self.mediator.on_batch(&batch(self.mediator.offset()));
@@ -449,6 +451,19 @@ impl Stage {
         if name != "mallory" || self.hostile.is_none() {
             answers.into_iter().for_each(|answer| _ = self.sequence(reader, answer));
         }
+    }
+
+    /// A paused node applies the log up to `through` and no further, though it may read ahead of that.
+    pub fn stop_reading_at(&mut self, name: &str, through: Timestamp) {
+        let (reader, log) = (member(name), &self.log);
+        let node = self.nodes.get_mut(&reader).expect("it is a participant");
+        let core = node.core.as_mut().expect("it has not halted");
+        while core.position().offset < through {
+            let end = if core.is_reading_ahead() { self.now } else { through };
+            let batch = batch_of(log, reader, core.position().offset, end);
+            core.on_batch(&batch, &own_votes(log, reader)).expect("it does not halt");
+        }
+        core.state().flush().expect("memory does not fail");
     }
 
     fn poll_calls(&mut self) {

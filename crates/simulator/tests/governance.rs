@@ -265,7 +265,7 @@ fn retired_keys_do_not_open_later_changes_to_the_directory() {
 
     let (thief, mut key) = (commit::Keyring::new(member("a"), keys(member("a"))), None);
     let mut directory = seal::Directory::default();
-    for entry in &stage.log {
+    for entry in stage.log.iter().filter(|it| it.sender == MemberId::GOVERNANCE) {
         let delivery =
             entry.submission.delivery_to(member("a"), entry.sender, entry.timestamp).unwrap();
         let founder = keys(MemberId::GOVERNANCE).public();
@@ -282,16 +282,17 @@ fn retired_keys_do_not_open_later_changes_to_the_directory() {
     );
 }
 
-/// The member's word that no replica has the keys is wrong, and the one that has them has only read under them.
+/// The member's word that no replica has the keys is wrong, and the one that has them reads their time afterwards (bug 117).
 #[test]
-#[should_panic(expected = "known issue 117")]
 fn twins_vote_alike_though_one_has_keys_that_were_given_up() {
     let mut stage = Stage::default();
     stage.fund("a", "10 EUR");
+    stage.pause("mint");
     stage.rotate_keys("mint");
     let lost = *stage.registry.roster.keys(member("mint")).unwrap();
     stage.trust("a", "b", Amount::MAX);
     stage.rotate_giving_up("mint", vec![lost]);
+    stage.wake("mint");
     let mut twin = stage.fork();
     twin.restart_without_lost_keys("mint");
 
@@ -299,5 +300,47 @@ fn twins_vote_alike_though_one_has_keys_that_were_given_up() {
         stage.submit(&trade("b/t1", "a pays b 1 EUR")).unwrap();
         stage.outcome("a", "b/t1").expect("it is decided")
     });
-    assert!(outcomes[0] == outcomes[1], "known issue 117: {outcomes:?}");
+    assert_eq!(outcomes[0], outcomes[1]);
+}
+
+/// The one that has them has only read under them, before they were given up.
+#[test]
+fn no_replica_passes_over_what_its_twin_has_read_with_keys_that_were_given_up() {
+    let mut stage = Stage::default();
+    stage.rotate_keys("mint");
+    let lost = *stage.registry.roster.keys(member("mint")).unwrap();
+    stage.trust("a", "b", Amount::MAX);
+    stage.rotate_giving_up("mint", vec![lost]);
+    assert_eq!(stage.halted("mint"), None);
+    stage.restart_without_lost_keys("mint");
+    assert!(matches!(stage.halted("mint"), Some(participant::Fault::MissingKey(_))));
+}
+
+/// Its claim is on its way when the keys are given up, and it restarts at each step of its reading.
+#[test]
+fn twins_store_alike_if_a_claim_comes_too_late() {
+    let mut stage = Stage::default();
+    stage.delay("mint");
+    stage.rotate_keys("mint");
+    let (lost, rotated_at) = (*stage.registry.roster.keys(member("mint")).unwrap(), stage.now());
+    stage.trust("a", "b", Amount::MAX);
+    stage.pause("mint");
+    stage.rotate_giving_up("mint", vec![lost]);
+    stage.let_through("mint");
+    for _ in 0..2 {
+        stage.read("mint", stage.now());
+    }
+    let whole = stage.disk("mint");
+    stage.restart("mint", MemoryStore::default());
+    stage.stop_reading_at("mint", rotated_at);
+    stage.restart("mint", stage.disk("mint"));
+    stage.wake("mint");
+    let resumed = stage.disk("mint");
+    stage.restart_without_lost_keys("mint");
+    let rows = |disk: MemoryStore| {
+        let rows = store::Store::snapshot(&disk);
+        Vec::from_iter(rows.scan(vec![]..vec![backup::OWN_ROWS]).map(Result::unwrap))
+    };
+    let lacking = rows(stage.disk("mint"));
+    assert!(rows(whole) == lacking && rows(resumed) == lacking);
 }

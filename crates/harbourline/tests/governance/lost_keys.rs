@@ -151,6 +151,33 @@ async fn no_replica_passes_over_keys_under_which_its_twin_has_approved_a_trade()
     assert_eq!(at_twin(&test, 1, at).await, 2);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_replica_passes_over_keys_with_which_its_twin_has_only_read() {
+    let participants = support::participants().into_iter().map(|it| LocalParticipant {
+        replicas: if it.name == "central-bank" { 2 } else { 1 },
+        ..it
+    });
+    let local = Consortium::local(3, participants, support::instruments()).unwrap();
+    let (test, twins) = (TestCluster::start_with(&local).await, ["central-bank", "central-bank-1"]);
+    test.nodes.stop(twins[1]).await.unwrap();
+    success(&mut rotation(&test, twins[0], new_keys(&test, &twins[..1])));
+    let read_by = async |node: &str, at: u64| {
+        let address = &test.cluster().node(node).unwrap().health;
+        let has_read =
+            async || shell::health::probe(address).await.ok().filter(|it| it.offset >= at);
+        eventually("it has read the rotation", has_read).await
+    };
+    let rotated = test.client(twins[0]).await.offset().await.unwrap();
+    read_by("bank-a", rotated.0).await;
+    trust(test.cluster(), "bank-a", "bank-c", &["EUR"]).await;
+    test.nodes.kill(twins[0]).unwrap();
+    success(rotation(&test, twins[0], new_keys(&test, &twins[1..])).arg("--trust-file"));
+
+    test.nodes.start_node(twins[1]).unwrap();
+    let error = eventually("it stops", async || test.nodes.check().err()).await;
+    assert_eq!(error.code, "MISSING_KEY");
+}
+
 /// Bug 331.
 #[tokio::test(flavor = "multi_thread")]
 async fn seeds_that_were_never_announced_do_not_push_out_the_pass_that_counts() {

@@ -1,28 +1,28 @@
 //! Reading through a time in which the member's announced keys were ones that this node does not have.
 //!
-//! **Invariant:** a node passes over such keys only if its member never acted under them.
+//! **Invariant:** a node passes over an envelope for such keys only if no twin has claimed them
+//! (`key_claims.rs`), and its member never acted under them.
 //!
-//! Governance gives keys up on the member's word that no replica has them. If that word was wrong, a
-//! replica that had them may have approved trades that this one cannot open. The log has those votes, and
-//! all else that the member sent. So every replica that lacks the keys stops at the same delivery, before
-//! it could take a commit for an abort.
+//! A member that has a single replica makes no claims, and a thief need not. Either may have approved trades
+//! that this node cannot open. The log has those votes, and all else that the member sent. So every replica
+//! that lacks the keys stops at the same delivery, before it could take a commit for an abort.
 
 use commit::codec::decode;
-use commit::{Message, MissingKey, Vote};
+use commit::{Keyring, Message, MissingKey, Vote};
+use envelope::PublicKeys;
 use ledger::Offset;
 use stream::{Delivery, MemberId};
 
 use super::confirm::OpenedRequest;
+use super::key_claims::{KeyFate, void_keys};
 use super::{Fault, Step};
 use crate::notice::Notice;
+use crate::schema::KEY_FATES;
 
 impl Step<'_> {
-    pub(super) fn check_is_not_sent_under_lost_keys(
-        &self,
-        delivery: &Delivery,
-    ) -> Result<(), MissingKey> {
-        let (me, keyring) = (self.context.me(), &self.context.keyring);
-        if delivery.sender != me || !keyring.lacks_keys_at(delivery.timestamp) {
+    pub(super) fn check_needs_no_lost_keys(&mut self, delivery: &Delivery) -> Result<(), Fault> {
+        let (me, keyring, now) = (self.context.me(), &self.context.keyring, delivery.timestamp);
+        if !keyring.lacks_keys_at(now) || delivery.sender == MemberId::GOVERNANCE {
             return Ok(());
         }
         let is_readable = match decode(&delivery.common) {
@@ -31,13 +31,18 @@ impl Step<'_> {
                 !Notice::open_copied(delivery, keyring).is_empty()
             }
             Ok(Message::Notice) => Notice::open(delivery, keyring).is_ok(),
-            _ => true,
+            _ => return Ok(()),
         };
-        if is_readable { Ok(()) } else { Err(MissingKey(me)) }
+        let (fates, lacked) = (KEY_FATES.get(&self.db, &())?, lacked_at(keyring, now));
+        let is_missed = |it: &KeyFate| matches!(it, KeyFate::Claimed(it) if lacked.contains(it));
+        if fates.iter().flatten().any(is_missed) {
+            return Err(MissingKey(me).into());
+        }
+        if is_readable || delivery.sender != me { Ok(()) } else { self.demand_keys_at(now) }
     }
 
     pub(super) fn check_has_not_voted_under_lost_keys(
-        &self,
+        &mut self,
         requested_at: Offset,
         verdict: &Delivery,
     ) -> Result<(), Fault> {
@@ -51,8 +56,23 @@ impl Step<'_> {
                 keyring,
             )
         {
-            return Err(MissingKey(keyring.me()).into());
+            return self.demand_keys_at(requested_at);
         }
         Ok(())
     }
+
+    /// The member has acted under keys of that time. That counts as a claim of them from here on.
+    fn demand_keys_at(&mut self, time: Offset) -> Result<(), Fault> {
+        let lacked = lacked_at(&self.context.keyring, time);
+        for void in void_keys(&self.db)?.into_iter().filter(|it| lacked.contains(&it.keys)) {
+            self.set_key_fate(KeyFate::Claimed(void.keys))?;
+        }
+        let keyring = &self.context.keyring;
+        if keyring.lacks_keys_at(time) { Err(MissingKey(keyring.me()).into()) } else { Ok(()) }
+    }
+}
+
+fn lacked_at(keyring: &Keyring, time: Offset) -> Vec<PublicKeys> {
+    let counting = keyring.roster().keys_at(keyring.me(), time);
+    counting.filter(|it| keyring.keychain().find(it).is_none()).copied().collect()
 }

@@ -29,6 +29,7 @@ impl Step<'_> {
         }
         ROSTER.put(&mut self.db, &(), &roster);
         if roster.members.contains_key(&self.context.me()) {
+            self.file_key_fate(&earlier, &roster)?;
             self.context.keyring = self.context.keyring.with_roster(roster)?.into();
             // A release must be made again if its parcels are under keys that are now retired, and
             // one that a suspension held back may now be due.

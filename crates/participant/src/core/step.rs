@@ -8,7 +8,7 @@
 //! | any other notice | `notices.rs`, and from there `instructions.rs`, `contributions.rs`, `allegements.rs` and `reminders.rs` |
 //! | the end of an instruction's time | `expiries.rs` |
 //! | the leader's mark of an overload | `overload.rs`, beside the core |
-//! | a change to the registry | `registry.rs` |
+//! | a change to the registry | `registry.rs`, and `key_claims.rs` if it rotates this member's keys |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +23,7 @@ use stream::{Batch, Delivery, MemberId, OverloadMark};
 use super::cache::Cache;
 use super::expiries::Expiries;
 use super::flights::{Flights, Stance};
+use super::key_claims::KeyFate;
 use super::look_ahead::{Opened, Results};
 use super::missing_legs::Gap;
 use super::needs::Resource;
@@ -52,6 +53,7 @@ pub struct Step<'a> {
     pub last_theft: &'a mut Option<Offset>,
     pub recovered: &'a BTreeMap<Offset, Option<Excerpt>>,
     pub given_up: &'a [GivenUp],
+    pub key_fates: &'a [KeyFate],
     /// A commit that cannot be applied yet. The step ends there, and none of it is written.
     pub gap: Option<Gap>,
     pub questions: &'a mut Vec<Question>,
@@ -96,7 +98,7 @@ impl Step<'_> {
         if let Some(mark) = OverloadMark::of(delivery) {
             return Ok(overload::note_mark(&mut self.db, mark, delivery.timestamp)?);
         }
-        self.check_is_not_sent_under_lost_keys(delivery)?;
+        self.check_needs_no_lost_keys(delivery)?;
         match decode(&delivery.common) {
             Ok(Message::Request) => self.on_request(delivery)?,
             Ok(Message::Verdict(verdict)) => {
@@ -108,7 +110,7 @@ impl Step<'_> {
             _ if delivery.sender == MemberId::GOVERNANCE => {
                 self.on_amendment(delivery, governance)?
             }
-            Ok(Message::Vote) | Err(_) => {}
+            Ok(Message::Vote | Message::KeyClaim) | Err(_) => {}
         }
         Ok(())
     }

@@ -247,8 +247,10 @@ fn apply(
         let _ = serving.send(notice);
     }
     // It has only read ahead, so it reports no progress, and others find it silent.
-    if effects.rewinds || core.missing_legs().is_some() {
-        shared.set_serving(None);
+    if effects.rewinds || core.is_reading_ahead() {
+        if !core.has_caught_up() {
+            shared.set_serving(None);
+        }
         return Ok(effects.rewinds);
     }
     for vote in effects.votes {

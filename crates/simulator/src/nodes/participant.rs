@@ -528,6 +528,7 @@ impl ParticipantNode {
         if (batch.through.offset.0 + u64::from(self.node.replica)).is_multiple_of(2) {
             core.look_ahead(batch).run();
         }
+        let was_held = core.missing_legs().is_some();
         let applied = has_keys.and_then(|()| core.on_batch(batch, &own_votes));
         drop(own_votes);
         let effects = match applied {
@@ -540,10 +541,10 @@ impl ParticipantNode {
             let _ = link.send(env, notice);
         }
         if effects.rewinds {
-            env.tally.count(Group::Attacks, "holds for missing legs");
+            env.tally.add(Group::Attacks, "holds for missing legs", was_held.into());
             link.subscribe(env, Start::After(core.position()));
         }
-        if effects.rewinds || core.missing_legs().is_some() {
+        if effects.rewinds || core.is_reading_ahead() {
             return Ok(());
         }
         link.has_read(batch);

@@ -35,8 +35,8 @@ pub fn replay(env: &Environment, member: MemberId, at: Position) -> Checked<Part
         .and_then(|mut core| {
             loop {
                 let mut rewinds = core.on_batch(&batch(at), &own_votes)?.rewinds;
-                // The legs that it was not sent may be later in the log than `at`.
-                if core.missing_legs().is_some() {
+                // What it looks for may be later in the log than `at`.
+                if core.is_reading_ahead() {
                     rewinds = core.on_batch(&batch(env.witness.log.head()), &own_votes)?.rewinds;
                 }
                 if !rewinds {
