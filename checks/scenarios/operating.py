@@ -345,3 +345,23 @@ def object_server_keeps_and_confines():
         got = [b("PUT", theirs + "/n%d" % n, bytes(100_000))[0] for n in range(30)]
     must(set(got) == {200}, "beside a busy tenant and", len(idle), "idle connections, another got", got)
     return "%d confirmed objects outlived twelve losses of power, no path left the folder, and a busy tenant failed no other's request" % len(stored)
+
+
+@scenario
+def a_restart_reads_only_the_last_seconds():
+    """B8 for the restart, and C13 for how far a store is set back. It needs a C compiler."""
+    behind = []
+    for interval_s, most_s in (2, 2), (600, 15):
+        c = power.Cluster({"central-bank": 1, "bank-a": 1}, "backup_interval_ms = %d" % (1000 * interval_s))
+        c.up(), c.grant("bank-a", "central-bank", "EUR")
+        cash = Party(c, "central-bank")
+        with repeating(lambda: cash.pay(leg("central-bank", "bank-a", 1, kind="KIND_ISSUE")), 2):
+            for _ in range(2):
+                time.sleep(2 * most_s + random.uniform(4, 8))
+                read, logged = c.health("bank-a")["offset"], len(c.log("bank-a"))
+                c.cut("bank-a", loss=1), c.up("bank-a")
+                opened = next(int(offset) for offset in re.findall(r"offset=(\d+)", c.log("bank-a")[logged:]) if int(offset))
+                behind.append(round((read - opened) / 1e6, 1))
+                must(behind[-1] < most_s + 3, "with backups every", interval_s, "s, a loss of power set the store back by", behind[-1], "s")  # 3 s are for a busy machine.
+        c.kill(*list(c.processes))
+    return "losses of power set the store back by %s s with backups every 2 s, and by %s s with none" % (behind[:2], behind[2:])

@@ -193,3 +193,54 @@ def console_shows_memos_as_text():
     finally:
         browser.terminate(), browser.wait()
     return "the console showed an amount above 2^53 exactly and a memo as text, and its token was in no address, cookie or page"
+
+
+def alter_memory(pid, old, new):
+    """Replaces a number wherever the process has it, as eight bytes in either order, or seven bits at a time."""
+    varint = lambda number: bytes(number >> shift & 127 | (128 if number >> shift + 7 else 0) for shift in range(0, number.bit_length(), 7))
+    forms = [varint, lambda number: number.to_bytes(8, "big"), lambda number: number.to_bytes(8, "little")]
+    with open("/proc/%d/mem" % pid, "r+b", buffering=0) as memory:
+        for start, end in re.findall(r"(?m)^(\w+)-(\w+) rw-p", open("/proc/%d/maps" % pid).read()):
+            region = os.pread(memory.fileno(), int(end, 16) - int(start, 16), int(start, 16))
+            for form in forms:
+                for found in re.finditer(re.escape(form(old)), region):
+                    os.pwrite(memory.fileno(), form(new), int(start, 16) + found.start())
+
+
+@scenario
+def bad_memory_is_found():
+    """V5. It needs to write to the memory of the nodes that it starts."""
+    for victim in "bank-a", "central-bank":
+        c, cash, a, b = bank("backup_interval_ms = 600000\nreconcile_interval_ms = 1000")
+        amount = 2**48 + 2 * random.getrandbits(40)
+        issue(cash, "bank-a", 5000, contracts=5000), issue(cash, "bank-b", 1), time.sleep(3)
+        at = issue(cash, "bank-a", amount)
+        assert until(lambda: any(int(row["offset"]) > at for row in a.call("reconciliation", party="bank-a")["comparisons"]), 20)
+        c.send_signal(signal.SIGSTOP, victim), time.sleep(0.1), alter_memory(c.processes[victim].pid, amount, amount + 1), c.send_signal(signal.SIGCONT, victim)
+        held = lambda party, **more: [one["amount"] for page in party.pages("contracts", page_size=10_000, **more) for one in page["contracts"] if one["owner"] == "bank-a"]
+        assert held(a) != held(cash, as_issuer=True), "no row was altered"
+        differ = lambda: [node for node in c.nodes if "BOOKS_DIFFER" in c.health(node).get("alarms", ())]
+        must(until(lambda: differ() == ["bank-a", "central-bank"], 9 + 6), "15 intervals after a row was altered at", victim, "the alarm is raised by", differ())
+        c.kill(victim), c.wipe(victim), c.up(victim)
+        must(until(lambda: not differ(), 20) and c.balance("bank-a") == 5000 + amount, "after a restore the alarm is raised by", differ())
+        c.kill(*list(c.processes))
+    return "a contract that was altered in the memory of its owner's node, and of its issuer's, raised BOOKS_DIFFER at those two, and a restore cured it"
+
+
+@scenario
+def a_thiefs_mandate_is_listed():
+    """A11, for a thief who runs an unmodified node"""
+    c, cash, a, b = bank(SMALL, replicas=2, more={"mallory": 1})
+    issue(cash, "bank-a", 100), c.kill("bank-a"), c.kill("bank-a-1")
+    shutil.copytree(c.dir + "/objects", c.root + "/loot"), edit(c, "bank-a-1", r'^path = .*backups"', 'path = "%s/loot/backups"' % c.root)
+    c.up("bank-a-1")  # It now stands for the thief: it has the keys, and shares no backup with the member.
+    grant = dict(grantee="mallory", instruments=["EUR"], limit=1, expires_at=FAR)
+    assert "offset" in Party(c, "bank-a", 1).call("set-mandates", grantor="bank-a", grant=[grant])
+    c.kill("bank-a-1"), c.up("bank-a"), c.cli("govern", "rotate-keys", "bank-a")
+    takes = lambda: outcome(Party(c, "mallory").pay(leg("bank-a", "mallory", 1), retry=True))
+    for when in "after the rotation", "after a restore":
+        must("mallory" in str(a.call("mandates", grantor="bank-a")) and takes() == "COMMITTED", when, a.call("mandates", grantor="bank-a"))
+        c.traffic(13, legs=1), c.kill("bank-a"), c.wipe("bank-a"), c.up("bank-a")
+    a.call("set-mandates", grantor="bank-a", revoke=[dict(grantee="mallory")])
+    must(takes() == "ABORTED NO_MANDATE", "it cannot be revoked")
+    return "a mandate that a copy of the keys had granted behind the node's back was listed after a rotation and a restore, and could be revoked"
