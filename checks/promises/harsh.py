@@ -22,6 +22,7 @@ from trading import together
 from world import HOSTED, ISSUER, MEDIATORS, NODES, PARTICIPANTS, REPLICAS, SEQUENCERS
 
 ARCHIVE_ROOM = 6 << 20  # A few times what the archive needs while it is being pruned.
+FILLING_LEGS = 16  # With one leg to a trade, a busy machine does not fill that room and the backlog in time.
 
 
 @contextmanager
@@ -200,7 +201,7 @@ def the_archive_fills_while_a_member_is_down_and_nobody_makes_room(f):
         f.kill("gamma")
 
         def full():
-            together(*[lambda: f.trading.flood(f.probe_rng, 2)] * 4)
+            together(*[lambda: f.trading.flood(f.probe_rng, 2, size=FILLING_LEGS)] * 4)
             return "object store" in ((f.cluster.health(f.roles()[0]) or {}).get("waiting_for") or "")
 
         f.expects("S11", "the archive fills, and the leader says that it waits for the object store", full, 120)

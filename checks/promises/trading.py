@@ -223,12 +223,13 @@ class Trading:
         legs = [self.leg(rng, sender, receiver, "FUND", rng.randint(1, 120)) for _ in range(rng.randint(1, 2))]
         self.settle(rng, self.declare(rng, BROKER, "sealed", [legs]))
 
-    def flood(self, rng, seconds, until=None):
-        """Sends as fast as the node will take them, and waits for no outcome."""
+    def flood(self, rng, seconds, until=None, size=1):
+        """Sends as fast as the node will take them, and waits for no outcome. Each has `size` legs."""
         end = time.time() + seconds
         while time.time() < end:
             sender, receiver = rng.sample(TRADERS, 2)
-            legs = [self.leg(rng, sender, receiver, rng.choice(["CASH", "FUND"]), rng.randint(1, 9))]
+            instruments = [rng.choice(["CASH", "FUND"]) for _ in range(size)]
+            legs = [self.leg(rng, sender, receiver, instrument, rng.randint(1, 9)) for instrument in instruments]
             answer = self.send(rng, self.declare(rng, sender, "plain", [legs]), wait=False)
             if until and answer["error"] == until:
                 return
